@@ -4,6 +4,7 @@
 
 mod budget;
 mod deadline;
+mod remote;
 mod text;
 
 use std::fmt;
@@ -13,6 +14,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 pub use budget::Budget;
 pub use deadline::Deadline;
+pub use remote::RemoteClock;
 pub use text::{BadDuration, parse_duration};
 
 /// How far two members' wall clocks may differ.

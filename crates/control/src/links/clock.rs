@@ -1,13 +1,10 @@
-//! The clock guard: a replica whose wall clock is further than [`MAX_SKEW`] from its peers' and
+//! The clock guard: a replica whose wall clock is further than [`tessa_clock::MAX_SKEW`] from its peers' and
 //! neighbours' neither serves nor deletes.
-//!
-//! Others' clocks are remembered against our monotonic clock, so a jump of our wall clock is seen
-//! at once, without asking anybody.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessa_clock::{MAX_SKEW, Mono, Now};
+use tessa_clock::{Mono, Now, RemoteClock, Wall};
 use tessa_proto::tessa::links::{Clock, ClockAnswer, ClockQuestion, links_message::Kind};
 use tessa_rpc::Peer;
 use tessa_wire::{IfId, IsdAs};
@@ -20,7 +17,7 @@ const RECENT: Duration = Duration::from_secs(30);
 const FIRST_READ_WITHIN: Duration = Duration::from_secs(10);
 const FORGET_AFTER: Duration = Duration::from_secs(100);
 /// A clock that moves this much between two readings has been set.
-const JUMP_NS: i128 = 500_000_000;
+const JUMP: Duration = Duration::from_millis(500);
 /// A neighbour that leaves a question unanswered for so long is silent, though its connection lasts.
 const SILENT_AFTER: Duration = Duration::from_secs(5);
 /// Gathers several neighbours' news before the siblings are told.
@@ -30,8 +27,8 @@ pub(super) struct ClockGuard {
     readings: BTreeMap<Witness, Reading>,
     /// Since when each neighbour that we call has left a round's question unanswered.
     unanswered: BTreeMap<IfId, Mono>,
-    /// Our wall clock less our monotonic one.
-    offset: i128,
+    /// Our own clocks, when they were last judged.
+    ours: Now,
     started: Mono,
     ask_at: Mono,
     tell_at: Mono,
@@ -44,24 +41,11 @@ pub(super) enum Witness {
     Neighbour(IsdAs),
 }
 
-/// The bounds on another's wall clock less our monotonic one.
 #[derive(Clone, Copy)]
 struct Reading {
-    low: i128,
-    high: i128,
+    clock: RemoteClock,
     taken_at: Mono,
     first_hand: bool,
-}
-
-impl Reading {
-    /// How far that clock is ahead of one with `offset`, at least.
-    fn lead(&self, offset: i128) -> i128 {
-        offset.clamp(self.low, self.high.max(self.low)) - offset
-    }
-
-    fn agrees(&self, offset: i128) -> bool {
-        self.lead(offset).unsigned_abs() <= MAX_SKEW.as_nanos()
-    }
 }
 
 impl ClockGuard {
@@ -69,7 +53,7 @@ impl ClockGuard {
         ClockGuard {
             readings: BTreeMap::new(),
             unanswered: BTreeMap::new(),
-            offset: offset(now.wall.0, now.mono),
+            ours: now,
             started: now.mono,
             ask_at: now.mono,
             tell_at: Mono::NEVER,
@@ -79,7 +63,9 @@ impl ClockGuard {
 
     /// How many milliseconds that clock is ahead of ours, at least.
     pub fn lead_ms(&self, witness: Witness) -> Option<i64> {
-        self.readings.get(&witness).map(|reading| (reading.lead(self.offset) / 1_000_000) as i64)
+        self.readings
+            .get(&witness)
+            .map(|reading| (reading.clock.lead_ns(self.ours) / 1_000_000) as i64)
     }
 
     pub fn is_silent(&self, interface: IfId, now: Mono) -> bool {
@@ -103,7 +89,7 @@ impl ClockGuard {
     fn is_witness(&self, sender: Sender, now: Mono) -> bool {
         let reading = self.readings.get(&Witness::Neighbour(sender.isd_as));
         let is_known =
-            reading.is_some_and(|it| now < it.taken_at + RECENT && it.agrees(self.offset));
+            reading.is_some_and(|it| now < it.taken_at + RECENT && it.clock.agrees(self.ours));
         matches!(sender.peer, Peer::Neighbour(_)) || sender.interface.is_some() && !is_known
     }
 
@@ -112,17 +98,12 @@ impl ClockGuard {
             ClockAnswer { token: question.token, wall: cx.now.wall.0, ..ClockAnswer::default() };
         let mut way_back = Some(from.peer);
         if let Peer::Sibling(_) = from.peer {
-            let wall =
-                |offset: i128| u64::try_from(offset + i128::from(cx.now.mono.0)).unwrap_or(0);
             for (&witness, reading) in
                 self.readings.iter().filter(|(_, reading)| reading.first_hand)
             {
                 if let Witness::Neighbour(IsdAs(isd_as)) = witness {
-                    answer.neighbours.push(Clock {
-                        isd_as,
-                        earliest: wall(reading.low),
-                        latest: wall(reading.high),
-                    });
+                    let [Wall(earliest), Wall(latest)] = reading.clock.shows(cx.now.mono);
+                    answer.neighbours.push(Clock { isd_as, earliest, latest });
                 }
             }
         } else {
@@ -138,8 +119,7 @@ impl ClockGuard {
     pub fn on_answer(&mut self, cx: &Cx, from: Sender, answer: ClockAnswer) {
         let (now, asked_at) = (cx.now.mono, Mono(answer.token));
         let reading = |earliest, latest, first_hand| Reading {
-            low: offset(earliest, now),
-            high: offset(latest, asked_at),
+            clock: RemoteClock::new(Wall(earliest)..=Wall(latest), asked_at..=now),
             taken_at: now,
             first_hand,
         };
@@ -160,8 +140,10 @@ impl ClockGuard {
             (_, Some(interface)) => {
                 self.unanswered.remove(&interface);
                 let earlier = self.readings.insert(Witness::Neighbour(from.isd_as), theirs);
-                let has_moved =
-                    earlier.is_some_and(|earlier| theirs.lead(earlier.low).abs() > JUMP_NS);
+                let has_moved = earlier.is_some_and(|earlier| {
+                    let [wall, _] = earlier.clock.shows(now);
+                    theirs.clock.lead_ns(Now { mono: now, wall }).unsigned_abs() > JUMP.as_nanos()
+                });
                 if has_moved || earlier.is_none() {
                     self.tell_at = self.tell_at.min(now + TELL_AFTER);
                 }
@@ -173,10 +155,9 @@ impl ClockGuard {
 
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
         let now = cx.now.mono;
-        let offset = offset(cx.now.wall.0, now);
-        let jumped = (offset - self.offset).abs() > JUMP_NS;
+        let jumped = cx.now.set_since(self.ours).iter().any(|&step| step > JUMP);
         if jumped || now >= self.ask_at {
-            (self.offset, self.ask_at, self.judge_again) = (offset, cx.next_round(), true);
+            (self.ours, self.ask_at, self.judge_again) = (cx.now, cx.next_round(), true);
             self.readings.retain(|_, reading| now < reading.taken_at + FORGET_AFTER);
             let neighbours = cx.connected().filter(|&sender| self.is_witness(sender, now));
             let peers: Vec<_> = neighbours.map(|it| it.peer).chain(siblings(cx)).collect();
@@ -225,13 +206,13 @@ impl ClockGuard {
             .readings
             .iter()
             .filter(|(witness, _)| matches!(witness, Witness::Neighbour(_)) == of_neighbours);
-        votes.map(|(_, reading)| if reading.agrees(self.offset) { 1 } else { -1 }).sum()
+        votes.map(|(_, reading)| if reading.clock.agrees(self.ours) { 1 } else { -1 }).sum()
     }
 
     /// Neighbours decide if they can, since siblings may share a wrong time source. We count as
     /// one voice for ourselves, but need at least one other once anybody dissents.
     fn is_off(&self) -> bool {
-        if !self.readings.values().any(|reading| reading.agrees(self.offset)) {
+        if !self.readings.values().any(|reading| reading.clock.agrees(self.ours)) {
             return !self.readings.is_empty();
         }
         match self.margin(true) {
@@ -244,8 +225,4 @@ impl ClockGuard {
 
 pub(super) fn ask(cx: &mut Cx, peer: Peer, ask_back: bool) {
     send(cx, peer, Kind::ClockQuestion(ClockQuestion { token: cx.now.mono.0, ask_back }));
-}
-
-fn offset(wall: u64, mono: Mono) -> i128 {
-    i128::from(wall) - i128::from(mono.0)
 }

@@ -115,6 +115,9 @@ impl Links {
             (Kind::Subscribe(_), Peer::Host(_)) => self.flood.subscribe(cx, from.peer),
             (Kind::States(states), _) => self.flood.on_states(cx, from, states),
             (Kind::Digest(digest), _) => flood::on_digest(cx, from, digest),
+            (Kind::ClockQuestion(question), Peer::Host(_)) if !cx.links.clock_is_off => {
+                self.clock.on_question(cx, from, question)
+            }
             (Kind::Subscribe(_), _) | (_, Peer::Host(_)) => {}
             (Kind::Have(have), _) => flood::on_have(cx, from, &have),
             (Kind::Want(want), _) => flood::on_want(cx, from, want),

@@ -12,10 +12,14 @@ use nix::time::ClockId;
 use tessa_clock::{Clock, Mono, Now};
 use tessa_config::{Service, Topology};
 use tessa_path::{Path, Policy};
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::links::LinksMessage;
+use tessa_proto::tessa::links::links_message::Kind;
 use tessa_rpc::HostLink;
 use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
+use super::skew::Skew;
 use super::{Directory, Event, NoPaths, Options, Output};
 
 /// Messages read from one replica in one call of [`Client::drive`].
@@ -45,6 +49,7 @@ pub struct Client {
     epoll: Epoll,
     /// When it last had nothing left to read.
     drained: Mono,
+    skew: Skew,
 }
 
 struct Connection {
@@ -77,6 +82,7 @@ impl Client {
                 .collect(),
             epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
             drained: now.mono,
+            skew: Skew::default(),
         })
     }
 
@@ -89,6 +95,11 @@ impl Client {
         };
         self.connections = topology.replicas.iter().map(keep_or_replace).collect();
         self.directory.on_topology(topology, now);
+    }
+
+    /// Those of [`Directory::alarms`], and a clock that disagrees with the replicas'.
+    pub fn alarms(&self, now: Now) -> impl Iterator<Item = String> + use<> {
+        self.directory.alarms(now).chain(self.skew.alarm(now))
     }
 
     /// Reads, polls the directory and writes. Returns when to be called again at the latest.
@@ -107,7 +118,11 @@ impl Client {
         let deadline = self.directory.poll(now);
         let mut failed = Vec::new();
         while let Some(output) = self.directory.next_output() {
-            failed.extend(self.carry_out(output).err());
+            failed.extend(self.carry_out(output, now).err());
+        }
+        if self.skew.begin_round(now) {
+            let links = self.connections.iter_mut().flat_map(|it| &mut it.link);
+            links.for_each(|link| link.send(Skew::question(now.mono)));
         }
         for (replica, connection) in self.connections.iter_mut().enumerate() {
             let flushed = connection.link.as_mut().map_or(Ok(()), HostLink::flush);
@@ -193,7 +208,12 @@ impl Client {
                 tracing::warn!(%addr, "a replica sends more than this host can read");
                 return Err(io::ErrorKind::QuotaExceeded.into());
             }
-            self.directory.on_message(replica, body, now);
+            match body {
+                Body::Links(LinksMessage { kind: Some(Kind::ClockAnswer(answer)) }) => {
+                    self.skew.on_answer(replica, &answer, now.mono)
+                }
+                body => self.directory.on_message(replica, body, now),
+            }
         }
         // Only a line that the host has to wait for excuses a late answer.
         if !*readable && link.as_mut().is_some_and(HostLink::take_progress) {
@@ -202,7 +222,7 @@ impl Client {
         Ok(())
     }
 
-    fn carry_out(&mut self, output: Output) -> Result<(), (usize, io::Error)> {
+    fn carry_out(&mut self, output: Output, now: Now) -> Result<(), (usize, io::Error)> {
         let (Output::Connect(replica) | Output::Send(replica, _) | Output::Close(replica)) = output;
         let Some(Connection { addr, link, .. }) = self.connections.get_mut(replica) else {
             return Ok(());
@@ -213,7 +233,7 @@ impl Client {
                 let opened = HostLink::connect(*addr).map_err(|error| (replica, error))?;
                 let added = self.epoll.add(&opened, EpollEvent::new(flags, replica as u64));
                 added.map_err(|error| (replica, error.into()))?;
-                *link = Some(opened);
+                link.insert(opened).send(Skew::question(now.mono));
             }
             (Output::Send(_, body), Some(link)) => link.send(body),
             (Output::Send(..), None) => {}

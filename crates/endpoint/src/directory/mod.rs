@@ -19,6 +19,7 @@ mod reminders;
 mod replicas;
 mod route;
 mod routes;
+mod skew;
 #[cfg(test)]
 mod tests;
 mod top_up;

@@ -2,12 +2,16 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use serde_json::json;
-use tessa_endpoint::Host;
+use tessa_clock::Clock;
+use tessa_endpoint::{Host, HostOptions};
 
 use crate::harness::{Lab, PAIR, Run, SMALL, eventually, own_address};
 use crate::revocations::new_host;
@@ -20,9 +24,28 @@ fn says(lab: &Lab, node: &str, words: &str) -> bool {
 
 /// Starts a host. The result gives its alarms.
 fn watch(folder: &Path) -> impl Fn() -> String + use<> {
+    watch_with(folder, HostOptions::default())
+}
+
+fn watch_with(folder: &Path, options: HostOptions) -> impl Fn() -> String + use<> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let host = Host::open(folder).unwrap();
+    let host = Host::open_with(folder, options).unwrap();
     move || runtime.block_on(host.status()).unwrap().alarms.join("\n")
+}
+
+#[test]
+fn a_host_says_when_its_own_clock_is_wrong_and_not_when_a_replicas_is() {
+    let (lab, offset_s) = (Lab::up(SMALL), Arc::new(AtomicI64::new(-10)));
+    lab.fault("{do: skew_clock, nodes: ['1-ff00:0:111/control-2'], offset_s: -10}");
+    eventually(10, "the replica knows", || says(&lab, "1-ff00:0:111/control-2", "clock"));
+    let offset = offset_s.clone();
+    let clock = Clock::skewed(move || offset.load(Relaxed) * 1_000_000_000);
+    let alarms = watch_with(&lab.net("1-ff00:0:111"), HostOptions { clock, bind: None });
+    eventually(10, "the host knows", || alarms().contains("s behind its replicas'"));
+    offset_s.store(0, Relaxed);
+    assert_eq!(alarms(), "");
+    offset_s.store(5, Relaxed);
+    assert!(alarms().contains("s ahead of its replicas'"));
 }
 
 #[test]
