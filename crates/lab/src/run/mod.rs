@@ -197,7 +197,7 @@ impl Stage<'_> {
                     .say(format_args!("all {} flows have their paths and sessions", state.flows));
                 return Ok(None);
             }
-            advance.read(state.connected as usize, Instant::now());
+            advance.read(state.connected, Instant::now());
             if sampled.elapsed() > Duration::from_secs(2) {
                 self.meter.control()?;
                 sampled = Instant::now();
