@@ -53,5 +53,5 @@ pub use packet::{Kind, Prefix};
 pub use spread::spread;
 pub use status::{AvoidedLink, RouteStatus, Stats, Status};
 pub use tessa_clock::Deadline;
-pub use tessa_path::{Path, Policy};
+pub use tessa_path::{Path, PeerPolicy, Policy, PolicyError};
 pub use tessa_wire::IsdAs;

@@ -15,7 +15,7 @@ pub use combine::{
     Approaches, Link, Path, PathHop, Query, Risk, Risks, all_fall_to, combine, links_allow_a_way,
 };
 pub use link_state::{LinkState, LinkStates};
-pub use policy::{Policy, PolicyError, Rejection, YamlTrap};
+pub use policy::{PeerPolicy, Policy, PolicyError, Rejection, YamlTrap};
 pub use segment::{
     EXP_TIME_UNIT, ExtendError, Extender, Hop, MAX_HOPS, MAX_SEGMENT_BYTES, Malformed, PeerHop,
     Port, Segment, SegmentId, Stamp, Version,

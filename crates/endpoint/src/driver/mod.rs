@@ -17,7 +17,7 @@ use std::time::Duration;
 use nix::poll::{PollFd, PollFlags};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use tessa_clock::{Clock, Mono, Now};
-use tessa_path::{Path, Policy};
+use tessa_path::{Path, PeerPolicy, Policy};
 use tessa_underlay::{Batch, HostSocket, Pacer, Poller};
 
 use self::membership::Membership;
@@ -188,6 +188,16 @@ impl Driver {
     /// See [`Engine::set_policy`].
     pub fn set_policy(&mut self, number: EndpointId, policy: Policy) {
         self.engine.set_policy(number, policy, self.clock.now());
+    }
+
+    /// See [`Engine::set_peer_policy`].
+    pub fn set_peer_policy(
+        &mut self,
+        number: EndpointId,
+        peer: Address,
+        policy: Option<PeerPolicy>,
+    ) {
+        self.engine.set_peer_policy(number, peer, policy, self.clock.now());
     }
 
     /// See [`Engine::diagnose`].

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessa_clock::{MAX_SKEW, Mono, Now};
-use tessa_path::{Path, Policy};
+use tessa_path::{Path, PeerPolicy, Policy};
 use tessa_trust::{Signer, TrustStore};
 use tessa_wire::scmp::ScmpError;
 use tessa_wire::{IfId, IsdAs, Packet, ScionAddr, Scmp, protocol};
@@ -78,12 +78,19 @@ pub struct Engine {
 struct Endpoint {
     identity: Identity,
     policy: Policy,
+    /// The policies that peers have stated.
+    peers: BTreeMap<Address, PeerPolicy>,
     allow: Vec<IsdAs>,
     opened: Mono,
     is_receiving: bool,
 }
 
 impl Endpoint {
+    /// What binds the packets that it sends to `peer`.
+    fn policy_to(&self, peer: Address) -> Policy {
+        self.peers.get(&peer).map_or_else(|| self.policy.clone(), |it| self.policy.and(it))
+    }
+
     fn admits(&self, member: IsdAs) -> bool {
         self.allow.is_empty() || self.allow.iter().any(|allowed| allowed.matches(member))
     }
@@ -152,7 +159,17 @@ impl Engine {
         let EndpointOptions { policy, allow, answers_calls, .. } = options;
         let identity = Identity::new(Arc::clone(&self.key), self.machine, answers_calls);
         let opened = now.mono;
-        endpoints.insert(number, Endpoint { identity, policy, allow, opened, is_receiving: true });
+        endpoints.insert(
+            number,
+            Endpoint {
+                identity,
+                policy,
+                peers: BTreeMap::new(),
+                allow,
+                opened,
+                is_receiving: true,
+            },
+        );
         Ok(address)
     }
 
@@ -165,6 +182,24 @@ impl Engine {
             cx.out.withdraw(number);
             self.sender.reroute(number);
         }
+    }
+
+    /// Has a peer's policy bind what an endpoint sends to that peer, beside its own, resends included.
+    /// It is kept until it is replaced, or removed by `None`.
+    pub fn set_peer_policy(
+        &mut self,
+        number: EndpointId,
+        peer: Address,
+        policy: Option<PeerPolicy>,
+        now: Now,
+    ) {
+        self.sender.cx.now = now;
+        let Some(endpoint) = self.sender.cx.endpoints.get_mut(&number) else { return };
+        match policy {
+            Some(policy) => endpoint.peers.insert(peer, policy),
+            None => endpoint.peers.remove(&peer),
+        };
+        self.sender.reroute(number);
     }
 
     /// Takes the member's present signer, as after a renewal or a rollover.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::Deadline;
-use tessa_path::Policy;
+use tessa_path::{PeerPolicy, Policy};
 use tokio::sync::{oneshot, watch};
 
 use self::arrivals::Arrivals;
@@ -285,6 +285,16 @@ impl Endpoint {
         self.worker.tell(Command::SetPolicy(self.address.endpoint, life, policy, reply));
         // A host that has stopped sends nothing.
         let _ = bound.recv();
+    }
+
+    /// Has the policy that `peer` has stated bind what this endpoint sends there, beside its own, also of
+    /// messages under way. It takes effect ahead of every later send and answer.
+    ///
+    /// Each is kept until it is removed by `None`, and each different one costs a route. So bound
+    /// what a member may state.
+    pub fn set_peer_policy(&self, peer: Address, policy: Option<PeerPolicy>) {
+        let life = self.life.clone();
+        self.worker.tell(Command::SetPeerPolicy(self.address.endpoint, life, peer, policy));
     }
 
     /// Takes no more messages, and gives back those that no `recv` has taken. Their senders wait

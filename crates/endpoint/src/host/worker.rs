@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use tessa_clock::{Clock, Deadline, Mono, Now};
-use tessa_path::Policy;
+use tessa_path::{PeerPolicy, Policy};
 use tokio::sync::{oneshot, watch};
 
 use super::arrivals::{AnswerTime, Inbox};
@@ -40,6 +40,7 @@ pub(super) enum Command {
     Remove(EndpointId),
     /// It holds only during that life of the endpoint.
     SetPolicy(EndpointId, watch::Receiver<()>, Policy, std::sync::mpsc::Sender<()>),
+    SetPeerPolicy(EndpointId, watch::Receiver<()>, Address, Option<PeerPolicy>),
     Connect(EndpointId, Address, Duration, Connecting),
     /// With its deadline, which the wait in this queue must not move.
     Send(Submission, Deadline, Option<Arc<dyn Witness>>, Waiter),
@@ -247,6 +248,11 @@ impl State {
                     self.driver.set_policy(number, policy);
                 }
                 let _ = reply.send(());
+            }
+            Command::SetPeerPolicy(number, life, peer, policy) => {
+                if life.has_changed().is_ok() {
+                    self.driver.set_peer_policy(number, peer, policy);
+                }
             }
             Command::Connect(from, to, timeout, reply) => {
                 let until = self.driver.clock().mono() + timeout;

@@ -2,7 +2,7 @@
 
 use tessa_endpoint::directory::NoPaths;
 use tessa_endpoint::sim::Fault;
-use tessa_endpoint::{EndpointOptions, NotSent, Policy, Unknown};
+use tessa_endpoint::{EndpointOptions, NotSent, PeerPolicy, Policy, Unknown};
 
 use super::*;
 
@@ -57,6 +57,52 @@ fn a_reply_takes_the_repliers_own_paths() {
     assert_all_delivered(&world, SECOND);
     assert!(world.messages[request].last_use(2).is_some());
     assert_eq!(world.messages[reply].last_use(2), None);
+}
+
+fn stated(policy: &Policy) -> Option<PeerPolicy> {
+    Some(PeerPolicy::parse(policy.statement().unwrap().as_bytes()).unwrap())
+}
+
+#[test]
+fn a_peers_policy_binds_what_goes_to_that_peer_alone_and_outlasts_a_reload() {
+    let mut world = diamond();
+    world.start(NEAR, Default::default());
+    let (now, bob) = (world.now, World::address(BOB));
+    world.host(ALICE).set_peer_policy(0, bob, stated(&without(NEAR)), now);
+    let [to_bob, to_other] = [BOB, NEAR].map(|to| world.send(ALICE, to, 100));
+    world.run(SECOND);
+    assert_all_delivered(&world, SECOND);
+    assert_eq!(world.messages[to_bob].last_use(1), None);
+    assert!(world.messages[to_other].last_use(1).is_some());
+
+    let now = world.now;
+    world.host(ALICE).set_policy(0, without(FAR), now);
+    let apart = world.send(ALICE, BOB, 100);
+    world.run(SECOND);
+    assert!(matches!(outcome(&world, apart), Outcome::NotSent(NotSent::NoPaths(_))));
+
+    let now = world.now;
+    world.host(ALICE).set_peer_policy(0, bob, None, now);
+    let free = world.send(ALICE, BOB, 100);
+    world.run(SECOND);
+    assert_eq!(outcome(&world, free), Outcome::Acknowledged);
+}
+
+#[test]
+fn a_peers_new_policy_binds_messages_that_are_under_way() {
+    let mut world = diamond();
+    for round in 0..10 {
+        let (forbidden, link) = [(NEAR, 1), (FAR, 3)][round % 2];
+        world.link(link).faults[0].loss = 0.2;
+        stream(&mut world, 3000, ms(5), ms(20));
+        let (now, bob) = (world.now, World::address(BOB));
+        world.host(ALICE).set_peer_policy(0, bob, stated(&without(forbidden)), now);
+        world.link(link).faults[0].loss = 0.0;
+        stream(&mut world, 3000, ms(5), ms(300));
+        assert!(world.messages.iter().all(|it| it.last_use(link).is_none_or(|at| at <= now.mono)));
+    }
+    world.run(2 * SECOND);
+    assert_all_delivered(&world, SECOND);
 }
 
 #[test]

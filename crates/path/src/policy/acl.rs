@@ -1,6 +1,7 @@
 //! The access list: for each interface on a path, the first entry that matches decides.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::str::FromStr;
 
 use serde::Deserialize;
@@ -9,11 +10,11 @@ use tessa_wire::{IfId, IsdAs};
 use super::PolicyError;
 use super::predicate::{Predicate, Scope, scope};
 
-const MAX_ENTRIES: usize = 4096;
+pub(super) const MAX_ENTRIES: usize = 4096;
 /// So many entries are read through as fast as eight scopes are looked up.
 const FEW_ENTRIES: usize = 32;
 
-/// Entries of which the last, and only the last, matches everything. No denial is in vain.
+/// Entries of which the last, and only the last, matches everything.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 #[serde(try_from = "Vec<Entry>")]
 pub(super) struct Acl {
@@ -53,6 +54,23 @@ impl Acl {
             }
         }
         Acl { entries, by_scope, by_network }
+    }
+
+    /// A peer's list, for the paths towards it. Whether a denial is in vain is that peer's concern,
+    /// and takes long to find out.
+    pub fn reversed(entries: Vec<Entry>) -> Result<Acl, PolicyError> {
+        check_shape(&entries)?;
+        let reverse =
+            |it: Entry| Entry { text: it.to_string(), predicate: it.predicate.reversed(), ..it };
+        Ok(Acl::indexed(entries.into_iter().map(reverse).collect()))
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    pub fn has_denials(&self) -> bool {
+        denials(&self.entries).next().is_some()
     }
 
     pub fn denial(&self, isd_as: IsdAs, id: IfId, direction: Direction) -> Option<&str> {
@@ -127,13 +145,7 @@ impl Entry {
 impl TryFrom<Vec<Entry>> for Acl {
     type Error = PolicyError;
     fn try_from(entries: Vec<Entry>) -> Result<Acl, PolicyError> {
-        if entries.len() > MAX_ENTRIES {
-            return Err(PolicyError::TooLarge { what: "the acl's length", limit: MAX_ENTRIES });
-        }
-        let default = entries.iter().position(|entry| entry.predicate.network == IsdAs(0));
-        if let Some(extra) = entries.get(default.ok_or(PolicyError::NoDefault)? + 1) {
-            return Err(PolicyError::AfterDefault(extra.text.clone()));
-        }
+        check_shape(&entries)?;
         for (earlier, denial) in denials(&entries) {
             let later = &entries[earlier.len() + 1..];
             if let Some(permission) = denial.undone_by(earlier, later) {
@@ -142,6 +154,23 @@ impl TryFrom<Vec<Entry>> for Acl {
             }
         }
         Ok(Acl::indexed(entries))
+    }
+}
+
+fn check_shape(entries: &[Entry]) -> Result<(), PolicyError> {
+    if entries.len() > MAX_ENTRIES {
+        return Err(PolicyError::TooLarge { what: "the acl's length", limit: MAX_ENTRIES });
+    }
+    let default = entries.iter().position(|entry| entry.predicate.network == IsdAs(0));
+    if let Some(extra) = entries.get(default.ok_or(PolicyError::NoDefault)? + 1) {
+        return Err(PolicyError::AfterDefault(extra.text.clone()));
+    }
+    Ok(())
+}
+
+impl fmt::Display for Entry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", if self.allows { '+' } else { '-' }, self.predicate)
     }
 }
 

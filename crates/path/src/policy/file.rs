@@ -78,7 +78,11 @@ impl File {
         let name = match name {
             Some(name) => Ok(name.to_owned()),
             None if self.named.is_empty() => {
-                return Ok(Policy { acl: self.unnamed.acl, sequence: self.unnamed.sequence });
+                return Ok(Policy {
+                    acl: self.unnamed.acl,
+                    sequence: self.unnamed.sequence,
+                    peer: None,
+                });
             }
             None => self.outermost(),
         };
@@ -91,6 +95,7 @@ impl File {
         Ok(Policy {
             acl: acl.map(|it| it.rule.clone()),
             sequence: sequence.map(|it| it.rule.clone()),
+            peer: None,
         })
     }
 

@@ -5,6 +5,7 @@
 mod acl;
 mod file;
 mod inclusion;
+mod peer;
 mod predicate;
 mod sequence;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use tessa_wire::{IfId, IsdAs};
 use self::acl::Acl;
 pub(crate) use self::acl::Direction;
 use self::file::File;
+pub use self::peer::PeerPolicy;
 use self::sequence::{Sequence, States};
 pub use self::trap::YamlTrap;
 use crate::PathHop;
@@ -36,6 +38,8 @@ const MAX_TEXT_BYTES: usize = 1 << 20;
 pub struct Policy {
     acl: Option<Arc<Acl>>,
     sequence: Option<Arc<Sequence>>,
+    /// The destination's own rules, reversed, which a path must satisfy too.
+    peer: Option<Arc<Policy>>,
 }
 
 /// Why a policy forbids a path.
@@ -62,6 +66,9 @@ pub enum Rejection {
     /// Its hops do not match the sequence.
     #[error("the hops do not match the sequence \"{0}\"")]
     Sequence(String),
+    /// The policy that the peer has stated forbids it.
+    #[error("in the peer's policy, {0}")]
+    ByPeer(Box<Rejection>),
 }
 
 /// Why a policy was refused.
@@ -177,7 +184,7 @@ impl Policy {
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
         let acl = (!entries.is_empty()).then(|| Acl::try_from(entries)).transpose()?;
         let sequence = sequence.map(str::parse).transpose()?;
-        Ok(Policy { acl: acl.map(Arc::new), sequence: sequence.map(Arc::new) })
+        Ok(Policy { acl: acl.map(Arc::new), sequence: sequence.map(Arc::new), peer: None })
     }
 
     /// Reads a policy file's text, in YAML or JSON. Of named policies, it takes the only one that
@@ -201,11 +208,15 @@ impl Policy {
 
     /// Whether a path with these hops is allowed, and if not, why.
     pub fn check(&self, hops: &[PathHop]) -> Result<(), Rejection> {
+        self.check_both(|policy| policy.check_own(hops))
+    }
+
+    fn check_own(&self, hops: &[PathHop]) -> Result<(), Rejection> {
         for hop in hops {
             for (interface, direction) in
                 [(hop.ingress, Direction::In), (hop.egress, Direction::Out)]
             {
-                if let Some(entry) = self.denial(hop.isd_as, interface, direction) {
+                if let Some(entry) = self.own_denial(hop.isd_as, interface, direction) {
                     let entry = entry.to_owned();
                     return Err(Rejection::Denied { entry, isd_as: hop.isd_as, interface });
                 }
@@ -219,32 +230,53 @@ impl Policy {
         }
     }
 
-    /// Fails if the access list rules out every path between two networks, whatever lies between.
+    /// Fails if an access list rules out every path between two networks, whatever lies between.
     pub fn check_ends(&self, src: IsdAs, dst: IsdAs) -> Result<(), Rejection> {
-        let Some(acl) = self.acl.as_ref().filter(|_| src != dst) else { return Ok(()) };
-        [src, dst].into_iter().try_for_each(|isd_as| match acl.denial_of_network(isd_as) {
-            Some(entry) => Err(Rejection::EndDenied { entry: entry.to_owned(), isd_as }),
-            None => Ok(()),
+        self.check_both(|policy| {
+            let Some(acl) = policy.acl.as_ref().filter(|_| src != dst) else { return Ok(()) };
+            [src, dst].into_iter().try_for_each(|isd_as| match acl.denial_of_network(isd_as) {
+                Some(entry) => Err(Rejection::EndDenied { entry: entry.to_owned(), isd_as }),
+                None => Ok(()),
+            })
         })
     }
 
-    /// Whether the access list forbids all of a network's interfaces.
+    /// Whether an access list forbids all of a network's interfaces.
     pub fn forbids(&self, network: IsdAs) -> bool {
-        self.acl.as_ref().is_some_and(|acl| acl.denial_of_network(network).is_some())
+        self.both().flat_map(|it| &it.acl).any(|acl| acl.denial_of_network(network).is_some())
     }
 
     /// The access list entry that forbids crossing this interface in this direction.
     pub(crate) fn denial(&self, isd_as: IsdAs, id: IfId, direction: Direction) -> Option<&str> {
+        self.both().find_map(|policy| policy.own_denial(isd_as, id, direction))
+    }
+
+    fn own_denial(&self, isd_as: IsdAs, id: IfId, direction: Direction) -> Option<&str> {
         self.acl.as_ref().filter(|_| id != 0)?.denial(isd_as, id, direction)
     }
 
-    /// How far the start of a path has come in the sequence, unless no further hop can match.
-    pub(crate) fn progress(&self, hops: &[PathHop]) -> Option<States> {
-        Some(self.sequence.as_ref().map_or(1, |it| it.follow(hops).0)).filter(|&it| it != 0)
+    /// How far the start of a path has come in each sequence, unless no further hop can match.
+    pub(crate) fn progress(&self, hops: &[PathHop]) -> Option<[States; 2]> {
+        let sequences = [Some(self), self.peer.as_deref()].map(|it| it?.sequence.as_ref());
+        let states = sequences.map(|it| it.map_or(1, |it| it.follow(hops).0));
+        Some(states).filter(|it| !it.contains(&0))
     }
 
     /// The part of [`Policy::check`] that needs the whole path.
     pub(crate) fn sequence_matches(&self, hops: &[PathHop]) -> bool {
-        self.sequence.as_ref().is_none_or(|sequence| sequence.matches(hops))
+        self.both().flat_map(|it| &it.sequence).all(|sequence| sequence.matches(hops))
+    }
+
+    /// Its own rules, and the peer's.
+    fn both(&self) -> impl Iterator<Item = &Policy> {
+        std::iter::once(self).chain(self.peer.as_deref())
+    }
+
+    fn check_both(
+        &self,
+        check: impl Fn(&Policy) -> Result<(), Rejection>,
+    ) -> Result<(), Rejection> {
+        check(self)?;
+        self.peer.as_deref().map_or(Ok(()), check).map_err(|why| Rejection::ByPeer(why.into()))
     }
 }

@@ -48,6 +48,11 @@ impl Predicate {
         })
     }
 
+    /// What matches the same hops of a path that runs the other way.
+    pub fn reversed(self) -> Predicate {
+        self.egress.map_or(self, |first| Predicate { first, egress: Some(self.first), ..self })
+    }
+
     pub fn names_interface(&self) -> bool {
         self.first != 0 || self.egress.is_some_and(|egress| egress != 0)
     }

@@ -68,6 +68,16 @@ impl Sequence {
         (next, matched & self.whole.last != 0)
     }
 
+    /// What matches the same paths, read from their other end. Its text stays.
+    pub fn reversed(self) -> Sequence {
+        let mut states = Vec::from_iter(self.predicates().map(|it| (it.reversed(), 0)));
+        for (from, (_, followers)) in self.states.iter().enumerate() {
+            each(*followers).for_each(|to| states[to].1 |= 1 << from);
+        }
+        let whole = Part { first: self.whole.last, last: self.whole.first, ..self.whole };
+        Sequence { text: self.text, states, whole }
+    }
+
     pub fn predicates(&self) -> impl Iterator<Item = Predicate> {
         self.states.iter().map(|(predicate, _)| *predicate)
     }

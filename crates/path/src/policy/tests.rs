@@ -352,7 +352,67 @@ fn a_merged_rule_is_not_replaced() {
     assert_eq!(YamlTrap::refuse("a: &a {bytes: 1, acl: ['+']}\nb: {<<: *a, bytes: 2}"), Ok(()));
 }
 
+fn stated(policy: &Policy) -> PeerPolicy {
+    PeerPolicy::parse(policy.statement().unwrap().as_bytes()).unwrap()
+}
+
+#[test]
+fn a_path_must_satisfy_both_ends_and_a_refusal_says_whose_rule_it_breaks() {
+    let both = acl(&["- 3", "+"]).and(&stated(&acl(&["-  4", "+"])));
+    assert_eq!(both.check(&through("1-1 5-1 2-1")), Ok(()));
+    let why = |path| both.check(&through(path)).unwrap_err().to_string();
+    assert_eq!(why("1-1 3-1 2-1"), "acl entry \"- 3\" denies 3-1#1");
+    assert_eq!(why("1-1 4-1 2-1"), "in the peer's policy, acl entry \"- 4\" denies 4-1#1");
+    assert!(both.check_ends("4-1".parse().unwrap(), "2-1".parse().unwrap()).is_err());
+}
+
+#[test]
+fn a_policy_that_forbids_nothing_states_nothing() {
+    for text in ["acl: ['+']", "sequence: 0*", "{acl: ['+ 1', '+'], sequence: 0 0*}"] {
+        let policy = Policy::parse(text).unwrap();
+        assert_eq!(policy.statement().unwrap(), "", "{text}");
+        assert_eq!(Policy::default().and(&stated(&policy)), Policy::default());
+    }
+}
+
+#[test]
+fn the_longest_policy_can_be_stated_and_no_longer_statement_is_read() {
+    let entry = |n| format!("- 65535-ffff:ffff:ffff#65535,{}", 65535 - n);
+    let entries = Vec::from_iter((0..4095).map(entry).chain(["+".into()]));
+    let hops = "(65535-ffff:ffff:ffff#65535,65535)* ".repeat(128);
+    let statement = Policy::new(&entries, Some(&hops)).unwrap().statement().unwrap();
+    assert!(PeerPolicy::parse(statement.as_bytes()).is_ok());
+    for text in
+        ["\n- 1".repeat(4096) + "\n+", format!("0{}", "*".repeat(9000)), " ".repeat(1 << 20)]
+    {
+        assert!(matches!(PeerPolicy::parse(text.as_bytes()), Err(PolicyError::TooLarge { .. })));
+    }
+    assert_eq!(PeerPolicy::parse(b"\n- 1"), Err(PolicyError::NoDefault));
+}
+
 proptest! {
+    #[test]
+    fn a_peers_policy_allows_the_way_back_of_exactly_the_paths_that_it_allows(
+        entries in prop::collection::vec("[+-] [0-2]-[1-2](#[0-2](,[0-2])?)?", 0..3),
+        text in "(\\(?(0|0|1|0-1|1-1#1|0-0#1,0|0-0#0,2|1\\|0-1)[?*+]?\\)?\n){1,4}",
+    ) {
+        let entries = [&entries[..], &["+".into()]].concat();
+        if let Ok(theirs) = Policy::new(&entries, Some(&*text).filter(|it| sequence(it).is_ok())) {
+            let ours = Policy::default().and(&stated(&theirs));
+            let hop = |n: u16| PathHop {
+                isd_as: IsdAs::new(1 + n % 2, (1 + n / 2 % 2).into()),
+                ingress: 1 + n / 4 % 2,
+                egress: 1 + n / 8 % 2,
+            };
+            for n in 0..4096u16 {
+                let there = [hop(n), hop(n >> 4), hop(n >> 8)];
+                let mut back = there.map(|it| PathHop { ingress: it.egress, egress: it.ingress, ..it });
+                back.reverse();
+                prop_assert_eq!(ours.check(&back).is_ok(), theirs.check(&there).is_ok());
+            }
+        }
+    }
+
     #[test]
     fn any_sequence_is_refused_or_unchanged_by_parentheses(text in "[0-2 ()|?+*#,é-]{1,24}") {
         let path = through("1-1 1-2 2-1");

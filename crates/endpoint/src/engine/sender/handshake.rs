@@ -113,7 +113,7 @@ impl Sender {
     fn join(&mut self, key: SessionKey) {
         let cx = &mut self.cx;
         let session = &mut cx.sessions[key];
-        let (host, policy) = (session.to.host, &cx.endpoints[&session.from].policy);
+        let (host, policy) = (session.to.host, &cx.endpoints[&session.from].policy_to(session.to));
         let route = cx.routes.find_or_want(session.to.isd_as, policy);
         let salt = self.random.u32(..);
         let new = || self.peers.insert_with_key(|key| Peer::new(key, route, host, salt));
