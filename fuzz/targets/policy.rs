@@ -2,7 +2,7 @@
 #![no_main]
 
 use tessa_fuzz::*;
-use tessa_path::{PathHop, Policy};
+use tessa_path::{PathHop, PeerPolicy, Policy};
 
 const SEEDS: [&str; 3] = [
     "a: &a {acl: [&no '- 3', '+']}\nb: {<<: *a, sequence: 0* 2}\nc: {acl: [*no, '-']}\nd: {extends: [a, b, c]}\n",
@@ -15,5 +15,9 @@ libfuzzer_sys::fuzz_target!(init: seed("policy", SEEDS), |text: &str| {
     let hops = hops.map(|(isd_as, ingress, egress)| PathHop { isd_as, ingress, egress });
     if let Ok(policy) = Policy::parse(text) {
         assert!(policy.check(&hops).is_err() || policy.check_ends(CORE, LEAF).is_ok());
+        assert!(policy.statement().ok().is_none_or(|it| PeerPolicy::parse(it.as_bytes()).is_ok()));
+    }
+    if let Ok(peer) = PeerPolicy::parse(text.as_bytes()) {
+        _ = Policy::default().and(&peer).check(&hops);
     }
 });

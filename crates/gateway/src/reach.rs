@@ -47,6 +47,7 @@ fn socket_for(address: SocketAddr) -> io::Result<Socket> {
 /// Tokio's `connect` takes a reset for a failure, and drops what the server wrote before it.
 async fn connect_from(socket: Socket, address: SocketAddr) -> io::Result<TcpStream> {
     socket.set_linger(Some(Duration::ZERO))?;
+    socket.set_out_of_band_inline(true)?;
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
         _ => {}

@@ -7,15 +7,18 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::net::tcp::WriteHalf;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use super::frame::{FAILING, Kind};
+use super::peer::PATIENCE;
 use super::reader;
 use super::stream::{Broken, DONE, Stream};
 use super::window::{FRAME_COST, cost};
@@ -23,6 +26,11 @@ use crate::tcp;
 
 /// The most frames under way in one direction. Beyond it, small writes gather in the socket.
 const FRAMES_UNDER_WAY: usize = 32;
+/// A program's own keepalives end at the tunnel, which must therefore ask the other program itself.
+/// It does so after this much silence: half of the minute after which load balancers commonly forget a connection.
+const IDLE: Duration = Duration::from_secs(30);
+/// How many probes then go unanswered, over as long as a silent far end is waited for.
+const PROBES: u32 = 4;
 
 /// Carries `socket` until each side has written all that the other read, or the stream is broken.
 ///
@@ -86,6 +94,7 @@ async fn copy(
         biased;
         both = async { tokio::try_join!(download, upload.all(socket)) } => both.map(drop).map_err(Broken::Socket),
         failed = failure => failed.map_err(Broken::Socket),
+        Err(error) = probe(socket) => Err(Broken::Socket(error)),
         why = stream.broken() => Err(why),
         () = &mut stalled => Err(Broken::Stalled),
         never = stream.keep_alive() => match never {},
@@ -111,6 +120,17 @@ async fn copy(
         _ => {}
     }
     copied
+}
+
+/// Has the kernel probe a silent program, until that has sent its end. One that has closed is soon
+/// forgotten by its own kernel, and a probe would then reset what is still on its way to the reader.
+async fn probe(socket: &TcpStream) -> io::Result<()> {
+    let probes = TcpKeepalive::new().with_interval(PATIENCE / PROBES).with_retries(PROBES);
+    SockRef::from(socket).set_tcp_keepalive(&probes.with_time(IDLE))?;
+    while !tcp::has_ended(socket)? {
+        sleep(IDLE / 3).await;
+    }
+    SockRef::from(socket).set_keepalive(false)
 }
 
 /// Writes the other side's data, up to its end.

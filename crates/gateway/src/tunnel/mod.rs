@@ -4,9 +4,12 @@ mod carry;
 mod frame;
 mod pace;
 mod peer;
+mod policies;
 mod reader;
+mod stated;
 mod stream;
 mod switch;
+mod tellers;
 mod window;
 
 use std::io;
@@ -17,11 +20,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use socket2::SockRef;
-use tessa_endpoint::{Address, HostError, SendError};
+use tessa_clock::Deadline;
+use tessa_endpoint::{
+    Address, EndpointOptions, Host, HostError, Policy, PolicyError, Reply, SendError, Terms,
+};
 use tessa_ops::Snapshot;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep_until};
 
+use self::policies::Policies;
 use self::switch::Switch;
 use crate::meter::Outcome;
 use crate::{ACCEPT_PAUSE, Station};
@@ -29,7 +36,19 @@ use crate::{ACCEPT_PAUSE, Station};
 /// One end of a tunnel.
 pub struct Tunnel {
     station: Station,
+    policies: Policies,
     counts: Counts,
+}
+
+/// Why a tunnel's end cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Its host has failed.
+    #[error(transparent)]
+    Host(#[from] HostError),
+    /// Its policy cannot be stated to a far end.
+    #[error(transparent)]
+    Policy(#[from] PolicyError),
 }
 
 #[derive(Default)]
@@ -48,7 +67,8 @@ impl Listener {
     /// Listens at `address`, a `HOST:PORT`.
     pub async fn bind(address: &str) -> io::Result<Listener> {
         let listener = TcpListener::bind(address).await?;
-        // Connections inherit it, so there is no moment at which one lacks it.
+        // Connections inherit these, so there is no moment at which one lacks them.
+        SockRef::from(&listener).set_out_of_band_inline(true)?;
         SockRef::from(&listener).set_linger(Some(Duration::ZERO))?;
         Ok(Listener(listener))
     }
@@ -75,9 +95,33 @@ impl Listener {
 }
 
 impl Tunnel {
-    /// A tunnel's end at `station`, whose `allow` list says who may use it.
-    pub fn new(station: Station) -> Arc<Tunnel> {
-        Arc::new(Tunnel { station, counts: Counts::default() })
+    /// A tunnel's end on `host`. The `allow` list of `options` says who may use it.
+    ///
+    /// A far end on release 0.3 cannot obey this end's policy. If that forbids anything, such an end
+    /// is refused, unless this one `allows_unbound`.
+    pub async fn open(
+        host: Host,
+        options: EndpointOptions,
+        allows_unbound: bool,
+    ) -> Result<Arc<Tunnel>, OpenError> {
+        let answering = EndpointOptions { answers_calls: true, ..options.clone() };
+        let station = Station::open(host.clone(), answering).await?;
+        let herald = host.endpoint(EndpointOptions { number: None, ..options.clone() }).await?;
+        herald.stop_receiving().await;
+        let policies = Policies::new(station.address(), &options.policy, herald, allows_unbound)?;
+        Ok(Arc::new(Tunnel { station, policies, counts: Counts::default() }))
+    }
+
+    /// Takes a policy that has been read again, and tells the far ends. If that failed, the old one
+    /// stays, with an alarm.
+    pub fn reload(&self, policy: Result<Policy, String>) {
+        let stated = policy.and_then(|policy| {
+            Ok((policy.statement().map_err(|error| error.to_string())?, policy))
+        });
+        self.station.reload(stated.clone().map(|(_, policy)| policy));
+        if let Ok((text, policy)) = stated {
+            self.policies.replace(policy, text.into());
+        }
     }
 
     /// Its place in the network.
@@ -142,5 +186,12 @@ impl Tunnel {
         let result = self.station.endpoint.send_within(to, frame, timeout).await;
         self.station.sent.record(Outcome::of(&result), began.elapsed());
         result.map(drop)
+    }
+
+    async fn call(&self, to: Address, frame: Bytes, timeout: Duration) -> Result<Reply, SendError> {
+        let (began, terms) = (Instant::now(), Terms::by(Deadline::after(timeout)));
+        let result = self.station.endpoint.call(to, frame, terms).await.result;
+        self.station.sent.record(Outcome::of(&result), began.elapsed());
+        result
     }
 }

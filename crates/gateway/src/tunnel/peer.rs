@@ -4,12 +4,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessa_endpoint::{Address, SendError};
+use tessa_endpoint::{Address, NotSent, Reply, SendError};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Tunnel;
+use super::frame::{Frame, Kind, Mark, OTHER_POLICIES};
 use super::pace::Pace;
+use super::policies::TELLING;
 
 /// How long a peer may acknowledge nothing: the 5 s between pings, the 30 s of an outage that a
 /// connection outlasts, and 5 s for lookups to offer the way again. The manual's 45 s have slack.
@@ -17,17 +19,19 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(40);
 
 pub(super) struct Peer {
     pub tunnel: Arc<Tunnel>,
-    address: Address,
+    pub address: Address,
     state: Mutex<State>,
     /// Held by the connection whose turn is next. Others wait for it in order.
     next: tokio::sync::Mutex<()>,
     freed: Notify,
+    /// Held while the two ends state their policies.
+    introducing: tokio::sync::Mutex<()>,
 }
 
 struct State {
     acknowledged: Option<Instant>,
     /// Why the last send since then failed.
-    failure: Option<SendError>,
+    failure: Option<String>,
     pace: Pace,
 }
 
@@ -38,7 +42,7 @@ struct State {
     PATIENCE.as_secs(),
     .0.as_ref().map_or_else(String::new, |error| format!(": {error}"))
 )]
-pub(super) struct Gone(Option<SendError>);
+pub(super) struct Gone(Option<String>);
 
 /// A data frame's part of what may be under way, until it is dropped.
 pub(super) struct Charge {
@@ -51,7 +55,14 @@ pub(super) struct Charge {
 impl Peer {
     pub fn new(tunnel: Arc<Tunnel>, address: Address) -> Arc<Peer> {
         let state = State { acknowledged: None, failure: None, pace: Pace::new() }.into();
-        Arc::new(Peer { tunnel, address, state, next: Default::default(), freed: Notify::new() })
+        Arc::new(Peer {
+            tunnel,
+            address,
+            state,
+            next: Default::default(),
+            freed: Notify::new(),
+            introducing: Default::default(),
+        })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -61,12 +72,52 @@ impl Peer {
     /// Sends one frame, once.
     pub async fn send(&self, frame: Bytes, timeout: Duration) -> Result<(), SendError> {
         let result = self.tunnel.send(self.address, frame, timeout).await;
+        self.note(result.as_ref().err());
+        result
+    }
+
+    /// Asks it once to open a connection. Returns whether it has, or else holds other policies.
+    pub async fn open(&self, number: u64, timeout: Duration) -> Result<bool, SendError> {
+        let (policies, plain) = (&self.tunnel.policies, Frame::signal(Kind::Open, number));
+        let Some(marks) = policies.marks(self.address) else { return Ok(false) };
+        let frame = Frame { data: Mark::to_bytes(marks), ..plain.clone() }.to_bytes();
+        let result = match self.tunnel.call(self.address, frame, timeout).await {
+            Err(SendError::NotSent(NotSent::NoCalls)) if !policies.must_bind() => {
+                self.tunnel.unbind(self.address);
+                let sent = self.tunnel.send(self.address, plain.to_bytes(), timeout).await;
+                sent.map(|()| Reply::default())
+            }
+            result => result,
+        };
+        if result.as_deref() == Ok(OTHER_POLICIES) {
+            self.state().failure = Some("the two ends have not taken each other's policies".into());
+            return Ok(false);
+        }
+        self.note(result.as_ref().err());
+        result.map(|_| true)
+    }
+
+    /// Has the two ends state their policies to each other, once for all connections that wait.
+    pub async fn introduce(&self) {
+        let Ok(_introducing) = self.introducing.try_lock() else {
+            return drop(self.introducing.lock().await);
+        };
+        let heard = self.tunnel.policies.heard.notified();
+        if self.tunnel.tell(self.address, true).await.is_ok() {
+            _ = timeout(2 * TELLING, heard).await;
+        }
+    }
+
+    fn note(&self, failure: Option<&SendError>) {
+        let failure = failure.map(|error| match self.tunnel.policies.apart(self.address, error) {
+            Some(apart) => apart.to_string(),
+            None => error.to_string(),
+        });
         let mut state = self.state();
-        state.failure = result.as_ref().err().cloned();
-        if result.is_ok() {
+        if failure.is_none() {
             state.acknowledged = Some(Instant::now());
         }
-        result
+        state.failure = failure;
     }
 
     /// Returns once the peer has acknowledged no frame of any connection for [`PATIENCE`], counted

@@ -19,7 +19,7 @@ use super::window::{MIN_WINDOW, Overrun, Window};
 /// How often a side asks whether the other still has the connection.
 const PING_GAP: Duration = Duration::from_secs(5);
 /// The wait after a send that failed: a quarter of the bound on a failover.
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// The limit that stands for [`Kind::Done`].
 pub(super) const DONE: u64 = u64::MAX;
 
@@ -40,6 +40,11 @@ pub(super) enum Broken {
     Overrun,
     #[error("the tunnel is full, and this member held the most connections")]
     Displaced,
+    #[error(
+        "the far end runs release 0.3, so what it sends would not obey this end's policy; upgrade it, \
+         or accept that with --allow-unbound"
+    )]
+    Unbound,
     #[error("the tunnel is stopping")]
     Stopping,
 }
@@ -95,7 +100,7 @@ impl Stream {
             Kind::Done => raise(DONE),
             Kind::Reset => return Err(Broken::Reset),
             Kind::Ping if frame.sequence == FAILING => drop(self.is_failing.send_replace(true)),
-            Kind::Open | Kind::Ping => {}
+            Kind::Open | Kind::Ping | Kind::Policy => {}
         }
         Ok(())
     }
@@ -177,10 +182,15 @@ impl Stream {
     /// Asks the serving side to connect, again and again while it is full or out of reach.
     pub async fn open(&self) -> Result<Opening, Broken> {
         use Refusal::*;
-        let (frame, mut pause) = (Frame::signal(Kind::Open, self.number).to_bytes(), RETRY_PAUSE);
+        let (peer, mut pause) = (&self.peer, Duration::ZERO);
         loop {
-            match self.peer.send(frame.clone(), 2 * DEFAULT_TIMEOUT).await {
-                Ok(()) => return Ok(Opening::Taken),
+            match peer.open(self.number, 2 * DEFAULT_TIMEOUT).await {
+                Ok(true) => return Ok(Opening::Taken),
+                Ok(false) => {
+                    sleep(pause).await;
+                    peer.introduce().await;
+                }
+                Err(SendError::NotSent(NotSent::NoCalls)) => return Err(Broken::Unbound),
                 Err(SendError::Unknown(_)) => {
                     sleep(RETRY_PAUSE).await;
                     return Ok(Opening::InDoubt);
@@ -189,9 +199,16 @@ impl Stream {
                     why @ (NotSent::Unverified(_)
                     | NotSent::Declined(NotAllowed | Untrusted | OtherVersion(_))),
                 )) => return Err(Broken::Refused(why)),
-                Err(SendError::NotSent(_)) => sleep(pause).await,
+                Err(SendError::NotSent(why)) => {
+                    pause = pause.max(RETRY_PAUSE);
+                    // The policy that is held for it may be what is in the way, and may have been replaced.
+                    if !why.was_seen() && peer.tunnel.policies.is_bound_by(peer.address) {
+                        peer.introduce().await;
+                    }
+                    sleep(pause).await;
+                }
             }
-            pause = (2 * pause).min(PING_GAP / 2);
+            pause = (2 * pause).clamp(RETRY_PAUSE, PING_GAP / 2);
         }
     }
 

@@ -6,16 +6,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit};
-use tessa_endpoint::{Address, HostError, IsdAs, Pending};
+use tessa_endpoint::{Address, HostError, IsdAs, Pending, Reply};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::Tunnel;
 use super::carry::carry;
-use super::frame::{Frame, Kind};
+use super::frame::{BadFrame, Frame, Kind, Mark, OTHER_POLICIES, Statement};
 use super::peer::Peer;
 use super::stream::{Broken, Opening, Stream};
+use super::tellers::{Tellers, Told};
 use crate::reach::reach;
 
 /// The most connections at once. Past it, local ones wait to be accepted. One from another member
@@ -42,6 +43,7 @@ pub(super) struct Switch {
     lines: HashMap<Name, Arc<Stream>>,
     carriers: JoinSet<(Name, Arc<Stream>, Result<End, Broken>)>,
     resets: JoinSet<()>,
+    tellers: Tellers,
 }
 
 /// How a connection's task ends, unless the connection is broken.
@@ -56,7 +58,8 @@ impl Switch {
         let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
         let capacity = files.saturating_sub(OTHER_FILES).clamp(1, MAX_STREAMS as u64) as usize;
         let (carriers, resets) = (JoinSet::new(), JoinSet::new());
-        Switch { tunnel, target, capacity, lines: HashMap::new(), carriers, resets }
+        let tellers = Tellers::new(Arc::clone(&tunnel));
+        Switch { tunnel, target, capacity, lines: HashMap::new(), carriers, resets, tellers }
     }
 
     pub fn has_room(&self) -> bool {
@@ -73,6 +76,7 @@ impl Switch {
                 }
             }
             Some(_) = self.resets.join_next() => {}
+            told = self.tellers.next() => self.follow(told),
         }
         self.tunnel.counts.open.store(self.lines.len(), Relaxed);
         Ok(())
@@ -93,14 +97,62 @@ impl Switch {
     /// path, so the other side hears it even when this side can send nothing.
     fn dispatch(&mut self, pending: Pending) {
         let peer = pending.message.from;
-        let is_taken = match Frame::parse(pending.message.body.clone()) {
-            Ok(frame) => self.take((peer, frame.stream), frame),
-            Err(error) => {
-                tracing::warn!(%peer, %error, "a peer is not understood");
-                false
+        let answer =
+            Frame::parse(pending.message.body.clone()).and_then(|frame| match frame.kind {
+                Kind::Policy => self.hear(peer, frame).map(Some),
+                Kind::Open => Ok(self.open(peer, frame, pending.is_call())),
+                _ => Ok(self.take((peer, frame.stream), frame).then(Reply::default)),
+            });
+        match answer.inspect_err(|error| tracing::warn!(%peer, %error, "a peer is not understood"))
+        {
+            Ok(Some(reply)) => drop(pending.reply(reply)),
+            _ => pending.decline(),
+        }
+    }
+
+    /// Takes a statement. A connecting end hears only the end that it connects to.
+    fn hear(&mut self, from: Address, frame: Frame) -> Result<Reply, BadFrame> {
+        let statement = Statement::parse(frame)?;
+        let peer = Address { endpoint: statement.endpoint, ..from };
+        if (self.target.is_some() || self.is_connected(peer))
+            && self.tunnel.hear(peer, &statement, |it| self.is_connected(it))
+            && statement.asks
+        {
+            self.tellers.tell(peer);
+        }
+        Ok(Reply::default())
+    }
+
+    /// Takes a request to open, if both ends hold the same policies. One that is no call is from release 0.3.
+    fn open(&mut self, peer: Address, frame: Frame, is_call: bool) -> Option<Reply> {
+        let (policies, name) = (&self.tunnel.policies, (peer, frame.stream));
+        let marks = policies.marks(peer).map(|[own, theirs]| Mark::to_bytes([theirs, own]));
+        if is_call && marks.as_ref() != Some(&frame.data) {
+            return Reply::new(OTHER_POLICIES).ok();
+        } else if !is_call && policies.must_bind() {
+            tracing::warn!(%peer, error = %Broken::Unbound, "a connection was refused");
+            return None;
+        } else if !is_call {
+            self.tunnel.unbind(peer);
+        }
+        self.take(name, frame).then(Reply::default)
+    }
+
+    fn is_connected(&self, peer: Address) -> bool {
+        self.lines.keys().any(|name| name.0 == peer)
+    }
+
+    /// Sees to it that every end with a connection has this end's policy.
+    fn follow(&mut self, told: Told) {
+        match told {
+            Told::Reloaded => self.lines.keys().for_each(|name| self.tellers.tell(name.0)),
+            Told::Failed(peer) if self.is_connected(peer) => self.tellers.tell(peer),
+            Told::CannotObey(peer) if self.tunnel.policies.must_bind() => {
+                let names = Vec::from_iter(self.lines.keys().copied().filter(|it| it.0 == peer));
+                names.into_iter().for_each(|name| self.cut(name, Broken::Unbound));
             }
-        };
-        if is_taken { drop(pending.acknowledge()) } else { pending.decline() }
+            Told::Failed(_) | Told::CannotObey(_) => {}
+        }
     }
 
     fn take(&mut self, name: Name, frame: Frame) -> bool {
@@ -187,6 +239,7 @@ impl Switch {
         if self.lines.get(&name).is_some_and(|line| Arc::ptr_eq(line, stream)) {
             self.lines.remove(&name);
         }
+        self.tunnel.policies.stated().touch(name.0, Instant::now());
         if !matches!(end, Ok(End::Completed) | Err(Broken::Reset | Broken::Refused(_)))
             && self.resets.len() < MAX_RESETS
         {

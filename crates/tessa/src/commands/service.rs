@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tessa_endpoint::{EndpointOptions, IsdAs};
+use tessa_endpoint::{EndpointOptions, Host, IsdAs, Policy};
 use tessa_gateway::Station;
 use tessa_ops::Snapshot;
 use tokio::runtime::Handle;
@@ -29,12 +29,18 @@ pub struct ServiceArgs {
 impl ServiceArgs {
     /// Opens an endpoint that admits the members in `allow`.
     pub async fn open(&self, allow: Vec<IsdAs>) -> Result<Station> {
+        let (host, options) = self.host(allow)?;
+        Ok(Station::open(host, options).await?)
+    }
+
+    /// The host, and the options of such an endpoint.
+    pub fn host(&self, allow: Vec<IsdAs>) -> Result<(Host, EndpointOptions)> {
         let options = EndpointOptions {
             policy: read_policy(self.policy.as_deref())?,
             allow,
             ..Default::default()
         };
-        Ok(Station::open(self.host.host()?, options).await?)
+        Ok((self.host.host()?, options))
     }
 
     /// Starts the operator's pages, and then prints `addresses` and theirs, one a line.
@@ -56,8 +62,14 @@ impl ServiceArgs {
 
     /// What reads the policy again, and gives it to a station.
     pub fn policy_reloader(&self) -> impl Fn(&Station) + Send + use<> {
+        let read = self.policy_reader();
+        move |station| station.reload(read())
+    }
+
+    /// What reads the policy again.
+    pub fn policy_reader(&self) -> impl Fn() -> Result<Policy, String> + Send + use<> {
         let file = self.policy.clone();
-        move |station| station.reload(read_policy(file.as_deref()).map_err(|it| format!("{it:#}")))
+        move || read_policy(file.as_deref()).map_err(|it| format!("{it:#}"))
     }
 }
 

@@ -15,6 +15,9 @@ use super::service::{ServiceArgs, Signals};
 pub struct Args {
     #[command(subcommand)]
     side: Side,
+    /// Deal with far ends on release 0.3 too, although what they send does not obey --policy.
+    #[arg(long, global = true)]
+    allow_unbound: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -52,12 +55,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Side::Serve { allow, .. } => allow.clone(),
             Side::Connect { address, .. } => vec![address.isd_as],
         };
-        let station = common.open(allow).await?;
-        let tunnel = Tunnel::new(station);
+        let (host, options) = common.host(allow)?;
+        let tunnel = Tunnel::open(host, options, args.allow_unbound).await?;
         let watched = Arc::clone(&tunnel);
         let snapshot = async move || watched.snapshot().await;
-        let (reloaded, reload_policy) = (Arc::clone(&tunnel), common.policy_reloader());
-        let stop = signals.until_stop(move || reload_policy(reloaded.station()));
+        let (reloaded, read_policy) = (Arc::clone(&tunnel), common.policy_reader());
+        let stop = signals.until_stop(move || reloaded.reload(read_policy()));
         match &args.side {
             Side::Serve { to, .. } => {
                 let _ =

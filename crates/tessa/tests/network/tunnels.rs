@@ -54,6 +54,21 @@ fn the_far_end_of_a_killed_tunnel_resets_within_45_s() {
     assert_eq!(served.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
 }
 
+#[test]
+fn an_urgent_byte_is_carried_in_its_place() {
+    let lab = Lab::up(SMALL);
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (_ends, listening) = tunnel(&lab, server.local_addr().unwrap(), ALICE, &[]);
+    let sockets = connection(&listening, &server);
+    for (mut writer, mut reader) in [(&sockets[0], &sockets[1]), (&sockets[1], &sockets[0])] {
+        writer.write_all(b"one ").unwrap();
+        socket2::SockRef::from(writer).send_out_of_band(b"two!").unwrap();
+        writer.write_all(b" three").unwrap();
+        writer.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(io::read_to_string(&mut reader).unwrap(), "one two! three");
+    }
+}
+
 fn abort(socket: TcpStream) {
     socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO)).unwrap();
 }

@@ -1,0 +1,8 @@
+# CLI-91: A download through a tunnel crossed networks that its fetcher forbids
+
+- **Found by** an independent model tester.
+- **Showed as** 20 of 20 answers coming through the core that `tunnel connect --policy` denied.
+- **Cause.** Each end's policy bound only what that end sent.
+- **Fix.** [Both ends' policies bind both directions](../both-ends-policies.md).
+- **Test.** `repro/run CLI-91`, whose two scripts fail on 0.3; the second has reloads of either end, policies that share no path, and a restart.
+  CLI-2's script kept its two directions apart by two such policies, and now drops receipts by their kind.
