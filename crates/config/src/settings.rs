@@ -12,6 +12,8 @@ use crate::Topology;
 use crate::unique::unique;
 
 const VERSION: u32 = 1;
+/// What carriers' shapers commonly buffer, and the lab's lines.
+const USUAL_QUEUE_MS: f64 = 50.0;
 
 /// A member's settings. Every key is optional.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +42,13 @@ pub struct Settings {
     /// Each link's one-way delay, which beacons announce.
     #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "unique")]
     pub latency_ms: BTreeMap<IfId, f64>,
+    /// The rate at which each line carries what we send, counting whole IP packets. A router reports
+    /// the queue only of a link that is listed here.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "unique")]
+    pub bandwidth_mbit: BTreeMap<IfId, f64>,
+    /// The longest that such a line lets a packet wait before it drops it. 50 unless set.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "unique")]
+    pub queue_ms: BTreeMap<IfId, f64>,
     /// Interfaces to announce as down while they still forward.
     pub drained: BTreeSet<IfId>,
     /// The address that hosts bind. By default, the one that leads to the first router.
@@ -76,6 +85,8 @@ impl Default for Settings {
             batch_wait_grows: false,
             segment_lifetime_s: 21_600.0,
             latency_ms: BTreeMap::new(),
+            bandwidth_mbit: BTreeMap::new(),
+            queue_ms: BTreeMap::new(),
             drained: BTreeSet::new(),
             host_ip: None,
             nodes: BTreeMap::new(),
@@ -99,6 +110,12 @@ impl Settings {
         Duration::from_secs_f64(self.latency_ms.get(&interface).map_or(0.0, |ms| ms / 1e3))
     }
 
+    /// The rate in Mbit/s of the line at `interface`, and the depth of its queue, if the rate is set.
+    pub fn line(&self, interface: IfId) -> Option<(f64, Duration)> {
+        let depth_ms = self.queue_ms.get(&interface).unwrap_or(&USUAL_QUEUE_MS);
+        Some((*self.bandwidth_mbit.get(&interface)?, Duration::from_secs_f64(depth_ms / 1e3)))
+    }
+
     pub(crate) fn check(&self, topology: &Topology) -> Result<(), String> {
         if self.version != VERSION {
             return Err(format!("has version {}; this release reads {VERSION}", self.version));
@@ -112,10 +129,25 @@ impl Settings {
         if !(10.0..=86_400.0).contains(&self.segment_lifetime_s) {
             return Err("segment_lifetime_s must be from 10 to 86400".to_owned());
         }
-        if let Some((id, _)) = self.latency_ms.iter().find(|(_, ms)| !(0.0..=6e4).contains(*ms)) {
-            return Err(format!("latency_ms of interface {id} must be from 0 to 60000"));
+        let ranges = [
+            ("latency_ms", &self.latency_ms, 0.0, 6e4),
+            ("bandwidth_mbit", &self.bandwidth_mbit, 0.001, 1e7),
+            ("queue_ms", &self.queue_ms, 0.0, 6e4),
+        ];
+        for (key, values, least, most) in ranges {
+            if let Some((id, _)) = values.iter().find(|(_, it)| !(least..=most).contains(*it)) {
+                return Err(format!("{key} of interface {id} must be from {least} to {most}"));
+            }
         }
-        for (key, ids) in [("drained", &self.drained), ("wide_lines", &self.wide_lines)] {
+        if let Some(id) = self.queue_ms.keys().find(|id| !self.bandwidth_mbit.contains_key(id)) {
+            return Err(format!("queue_ms of interface {id} needs its bandwidth_mbit"));
+        }
+        let named = [
+            ("drained", &self.drained),
+            ("wide_lines", &self.wide_lines),
+            ("bandwidth_mbit", &self.bandwidth_mbit.keys().copied().collect()),
+        ];
+        for (key, ids) in named {
             if let Some(id) = ids.iter().find(|id| topology.interface(**id).is_none()) {
                 return Err(format!("{key} names interface {id}, which topology.json lacks"));
             }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use tessa_wire::{END_HOST_PORT, IfId, IsdAs, LinkTo};
 
@@ -49,6 +50,16 @@ pub struct Router {
     pub internal_addr: SocketAddr,
     /// Its links, in the order of their numbers.
     pub interfaces: Vec<Interface>,
+}
+
+impl Router {
+    /// What segments and busy notices call it; never 0. It follows from the name, so that it outlasts
+    /// changes to links and other routers. Two routers that happen to share one are merely taken to fail
+    /// together.
+    pub fn tag(&self) -> u16 {
+        let hash = digest(&SHA256, self.name.as_bytes());
+        u16::from_be_bytes([hash.as_ref()[0], hash.as_ref()[1]]).max(1)
+    }
 }
 
 /// This network's end of a link.

@@ -84,6 +84,9 @@ fn mistakes_are_named() {
     for (settings, expected) in [
         (r#"{"version": 2}"#, "has version 2"),
         (r#"{"drained": [7]}"#, "interface 7"),
+        (r#"{"bandwidth_mbit": {"7": 100}}"#, "bandwidth_mbit names interface 7"),
+        (r#"{"bandwidth_mbit": {"41": 0}}"#, "bandwidth_mbit of interface 41 must be from 0.001"),
+        (r#"{"queue_ms": {"41": 20}}"#, "queue_ms of interface 41 needs its bandwidth_mbit"),
         (r#"{"nodes": {"router-B": {}}}"#, "router-B"),
         (r#"{"bundle": false}"#, "unknown field `bundle`"),
         (r#"{"latency_ms": {"41": 1, "41": 2}}"#, r#""41" is listed a second time"#),

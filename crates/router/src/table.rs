@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use tessa_config::{Bfd, Interface, PortRange, Topology};
-use tessa_underlay::SocketPair;
+use tessa_config::{Bfd, Interface, PortRange, Settings, Topology};
+use tessa_underlay::{LineQueue, SocketPair};
 use tessa_wire::status::StatusKey;
 use tessa_wire::{HopField, HopKey, IfId, InfoField, IsdAs, LinkTo};
 
@@ -16,6 +16,8 @@ pub(crate) const INTERNAL: usize = 0;
 pub struct Table {
     pub(crate) isd_as: IsdAs,
     pub(crate) addr: SocketAddr,
+    /// What segments call this router.
+    pub(crate) tag: u16,
     pub(crate) keys: Keys,
     pub(crate) ports: PortRange,
     pub(crate) replicas: Vec<SocketAddr>,
@@ -50,6 +52,8 @@ impl Keys {
 pub(crate) struct Link {
     pub route: SocketPair,
     pub far: Far,
+    /// Its queue while it is empty, if its rate is known.
+    pub queue: Option<LineQueue>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -124,17 +128,21 @@ impl Table {
         for (index, interface) in us.interfaces.iter().enumerate() {
             let route = SocketPair { socket: index + 1, remote: interface.remote };
             add(
-                Link { route, far: Far::Neighbour(interface.clone()) },
+                Link { route, far: Far::Neighbour(interface.clone()), queue: None },
                 std::slice::from_ref(interface),
             );
         }
         for sibling in topology.routers.iter().filter(|router| router.name != name) {
             let route = SocketPair { socket: INTERNAL, remote: sibling.internal_addr };
-            add(Link { route, far: Far::Sibling(sibling.name.clone()) }, &sibling.interfaces);
+            add(
+                Link { route, far: Far::Sibling(sibling.name.clone()), queue: None },
+                &sibling.interfaces,
+            );
         }
         Some(Table {
             isd_as: topology.isd_as,
             addr: us.internal_addr,
+            tag: us.tag(),
             keys,
             ports: topology.dispatched_ports,
             replicas: topology.replicas.iter().map(|replica| replica.addr).collect(),
@@ -142,6 +150,20 @@ impl Table {
             own_links: us.interfaces.len(),
             exits,
         })
+    }
+
+    /// The same, with the rates that `settings` give its links.
+    pub fn with_lines(mut self, settings: &Settings) -> Table {
+        for link in &mut self.links {
+            let line = link.interface().and_then(|interface| settings.line(interface.id));
+            link.queue = line.map(|(mbit, depth)| LineQueue::new(mbit, depth));
+        }
+        self
+    }
+
+    /// Whether the rate of any link is known.
+    pub(crate) fn has_rates(&self) -> bool {
+        self.links.iter().any(|link| link.queue.is_some())
     }
 
     pub(crate) fn warm(&self) {

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::{Agreements, Batch, Bundling, Socket, SocketPair, Traffic, Underlay};
 
@@ -56,7 +57,15 @@ impl HostSocket {
         &mut self,
         mut each: impl FnMut(SocketAddr, &mut [&mut [u8]]),
     ) -> io::Result<Batch> {
-        self.underlay.receive(0, |route, packets, _| each(route.remote, packets))
+        self.underlay.receive(0, |arrival, packets, _| each(arrival.route.remote, packets))
+    }
+
+    /// The same, and tells for how long the train has waited since the kernel got it.
+    pub fn receive_timed(
+        &mut self,
+        mut each: impl FnMut(SocketAddr, Duration, &mut [&mut [u8]]),
+    ) -> io::Result<Batch> {
+        self.underlay.receive(0, |it, packets, _| each(it.route.remote, it.at.elapsed(), packets))
     }
 
     /// Running totals.
@@ -162,6 +171,21 @@ mod tests {
         exchange(&mut a, &mut b);
         assert!(exchange(&mut a, &mut b) >= 100);
         assert_eq!(exchange(&mut b, &mut a), 100);
+    }
+
+    #[test]
+    fn the_time_that_a_datagram_lay_in_the_socket_is_told() {
+        const LAY: Duration = Duration::from_millis(30);
+        let (mut a, mut b) = (socket("127.0.0.1", true, 1500), socket("127.0.0.1", true, 1500));
+        // The kernel starts to note times a moment after the first socket has asked for it.
+        exchange(&mut a, &mut b);
+        let (sent, mut waits) = (std::time::Instant::now(), Vec::new());
+        a.queue(b.local_addr(), |out| out.push(7));
+        a.flush();
+        poll(&mut [PollFd::new(b.as_fd(), PollFlags::POLLIN)], 5000u16).unwrap();
+        std::thread::sleep(LAY);
+        b.receive_timed(|_, waited, packets| waits.extend(packets.iter().map(|_| waited))).unwrap();
+        assert!(matches!(waits[..], [waited] if waited > LAY / 2 && waited < sent.elapsed() + LAY));
     }
 
     #[test]

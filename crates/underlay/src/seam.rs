@@ -38,8 +38,9 @@ pub trait Seam: Send {
     fn passes(&mut self, local: SocketAddr, remote: SocketAddr) -> bool;
 
     /// Sees received datagrams. Returns true to let all through now, or false having dropped each
-    /// or kept a copy for [`release`](Self::release).
-    fn admit(&mut self, arrival: Arrival, train: &Train<'_>) -> bool;
+    /// or kept a copy for [`release`](Self::release). If they have spent their time on the line in
+    /// the socket, it moves their `arrival` to when that ended.
+    fn admit(&mut self, arrival: &mut Arrival, train: &Train<'_>) -> bool;
 
     /// Sees the packets of datagrams that have come through. It may alter them, and take out those
     /// that it drops or keeps a copy of.

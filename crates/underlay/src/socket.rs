@@ -54,6 +54,8 @@ impl Socket {
         // Both offloads only save work, and some kernels and sandboxes lack them.
         _ = setsockopt(&socket, sockopt::UdpGroSegment, &true);
         let segments = setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok();
+        // Without the kernel's times of arrival, no backlog is ever seen.
+        setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
         let (unbound, connected, refusals) = Default::default();
         Ok(Socket { udp: socket.into(), local, peer, unbound, connected, refusals, segments })
     }
@@ -127,11 +129,6 @@ impl Socket {
     /// How much of its send buffer is taken, from 0 to 1.
     pub fn send_buffer_share(&self) -> io::Result<f64> {
         sys::send_buffer_share(self.as_fd())
-    }
-
-    /// Has the kernel note when each datagram arrives.
-    pub(crate) fn stamp_arrivals(&self) -> io::Result<()> {
-        Ok(setsockopt(&self.udp, sockopt::ReceiveTimestampns, &true)?)
     }
 
     /// Whether `error` is the network's verdict on an *earlier* datagram, which a connected

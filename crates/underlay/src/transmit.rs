@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::bundle::{self, HEADER_LEN, Header};
 use crate::sys::{self, Transmit};
-use crate::{Socket, Traffic, regroup};
+use crate::{Socket, Traffic, overhead, regroup};
 
 /// The kernel's bounds on one buffer that it splits.
 const MAX_SEGMENTS: usize = 64;
@@ -63,6 +63,11 @@ impl<'a> Datagrams<'a> {
     pub fn add_empty(&mut self, header: Header, len: u16) {
         let body = &PADDING[HEADER_LEN..len.into()];
         self.each.push(Datagram { header: Some(header.to_bytes()), body, packets: 0 });
+    }
+
+    /// Their bytes on a line to `remote`.
+    pub fn ip_bytes(&self, remote: SocketAddr) -> u64 {
+        self.each.iter().map(|it| it.len() as u64 + u64::from(overhead(remote))).sum()
     }
 
     /// Sends them all, as trains if `segment` allows. What the kernel has no room for is dropped

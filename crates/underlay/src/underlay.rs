@@ -46,6 +46,8 @@ struct PacketLayer {
     traffic: Traffic,
     /// By socket, since they were last taken.
     losses: BTreeMap<usize, Losses>,
+    /// Sockets and IP bytes, since they were last taken, if anyone asks.
+    offered: Option<Vec<(usize, u64)>>,
 }
 
 /// What one round of receiving brought.
@@ -106,6 +108,7 @@ impl Underlay {
         let packets = PacketLayer {
             traffic: Traffic::default(),
             losses: BTreeMap::new(),
+            offered: None,
             sockets,
             agreements,
             may_ask: Box::new(may_ask),
@@ -118,9 +121,8 @@ impl Underlay {
     }
 
     /// Puts `seam` under the sockets.
-    pub fn insert_seam(&mut self, seam: Box<dyn Seam>) -> io::Result<()> {
+    pub fn insert_seam(&mut self, seam: Box<dyn Seam>) {
         self.seam = Some(seam);
-        self.packets.sockets.iter().try_for_each(|socket| socket.stamp_arrivals())
     }
 
     /// Takes the seam out again, with the datagrams that it holds.
@@ -157,12 +159,22 @@ impl Underlay {
         std::mem::take(&mut self.packets.losses)
     }
 
+    /// From now on, notes what it sends, for [`take_offered`](Self::take_offered).
+    pub fn note_offered(&mut self) {
+        self.packets.offered.get_or_insert_default();
+    }
+
+    /// The bytes, with IP and UDP headers, that it has tried to send since the last call, by socket.
+    pub fn take_offered(&mut self) -> impl Iterator<Item = (usize, u64)> {
+        self.packets.offered.iter_mut().flat_map(|offered| offered.drain(..))
+    }
+
     /// Hands `each` a bounded share of the packets that wait at one socket, a train's at a
     /// time. Never blocks.
     pub fn receive(
         &mut self,
         socket: usize,
-        mut each: impl FnMut(SocketPair, &mut [&mut [u8]], &mut Outbox),
+        mut each: impl FnMut(Arrival, &mut [&mut [u8]], &mut Outbox),
     ) -> io::Result<Batch> {
         let source = self.packets.sockets[socket].clone();
         let local = source.local_addr();
@@ -182,10 +194,10 @@ impl Underlay {
                 });
                 let age = received.arrived.map(|at| unix.saturating_sub(at)).unwrap_or_default();
                 let route = SocketPair { socket, remote: received.from };
-                let arrival = Arrival { route, local, at: now.checked_sub(age).unwrap_or(now) };
+                let mut arrival = Arrival { route, local, at: now.checked_sub(age).unwrap_or(now) };
                 let step = received.segment_len.unwrap_or(received.bytes.len()).max(1);
                 let train = Train { bytes: received.bytes, step };
-                if seam.as_mut().is_none_or(|seam| seam.admit(arrival, &train)) {
+                if seam.as_mut().is_none_or(|seam| seam.admit(&mut arrival, &train)) {
                     let seam = seam.as_mut().map(|seam| &mut **seam as &mut dyn Seam);
                     batch += packets.unpack(arrival, train, seam, now, &mut each);
                 }
@@ -208,7 +220,7 @@ impl Underlay {
     /// Hands `each` the packets that the seam has held until now.
     pub fn receive_held(
         &mut self,
-        mut each: impl FnMut(SocketPair, &mut [&mut [u8]], &mut Outbox),
+        mut each: impl FnMut(Arrival, &mut [&mut [u8]], &mut Outbox),
     ) -> Batch {
         let mut batch = Batch::default();
         if let Some(seam) = &mut self.seam {
@@ -222,14 +234,14 @@ impl Underlay {
                 };
                 let Some(socket) = socket else { return };
                 let (route, local) = (SocketPair { socket, ..route }, sockets[socket].local_addr());
+                let arrival = Arrival { route, local, at };
                 batch += match held {
                     Held::Datagrams(train) => {
-                        let arrival = Arrival { route, local, at };
                         self.packets.unpack(arrival, train, Some(seam), now, &mut each)
                     }
                     Held::Packet(packet) => {
                         let bytes = packet.len();
-                        each(route, &mut [packet], &mut self.packets.outbox);
+                        each(arrival, &mut [packet], &mut self.packets.outbox);
                         Batch { packets: 1, bytes, more: false }
                     }
                 };
@@ -266,7 +278,16 @@ impl Underlay {
     /// Sends what is queued. What the kernel has no room for is dropped and counted.
     pub fn flush(&mut self) {
         let PacketLayer {
-            sockets, agreements, may_ask, outbox, talk, number, traffic, losses, ..
+            sockets,
+            agreements,
+            may_ask,
+            outbox,
+            talk,
+            number,
+            traffic,
+            losses,
+            offered,
+            ..
         } = &mut self.packets;
         if outbox.bytes() == 0 && talk.is_empty() {
             return;
@@ -274,6 +295,9 @@ impl Underlay {
         let now = Instant::now();
         let mut send = |SocketPair { socket: at, remote }, datagrams: &Datagrams<'_>, segment| {
             let socket = &sockets[at];
+            if let Some(offered) = offered {
+                offered.push((at, datagrams.ip_bytes(remote)));
+            }
             if socket.why_unbound().is_some()
                 || self.seam.as_mut().is_some_and(|seam| !seam.passes(socket.local_addr(), remote))
             {
@@ -323,7 +347,7 @@ impl PacketLayer {
         train: Train<'_>,
         seam: Option<&mut dyn Seam>,
         now: Instant,
-        each: &mut impl FnMut(SocketPair, &mut [&mut [u8]], &mut Outbox),
+        each: &mut impl FnMut(Arrival, &mut [&mut [u8]], &mut Outbox),
     ) -> Batch {
         let (route, bytes) = (arrival.route, train.bytes.len());
         self.traffic.datagrams_received += train.datagrams().len() as u64;
@@ -344,7 +368,7 @@ impl PacketLayer {
         if let Some(seam) = seam {
             seam.sift(arrival, &mut packets);
         }
-        each(route, &mut packets, &mut self.outbox);
+        each(arrival, &mut packets, &mut self.outbox);
         let batch = Batch { packets: packets.len(), bytes, more: false };
         drop(packets);
         let broken = std::mem::take(&mut self.joiner.broken) + u64::from(is_other_version);

@@ -17,7 +17,7 @@ use aws_lc_rs::hmac;
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use tessa_clock::Wall;
 
-use crate::{IfId, IsdAs, Packet, RawPath, ScionPath, array};
+use crate::{IfId, IsdAs, Packet, RawPath, ScionPath, array, protocol};
 
 /// The traffic class of packets whose sender wants notices: ECT(1) of RFC 3168. Others draw none.
 pub const WANTS_NOTICES: u8 = 0b01;
@@ -31,6 +31,12 @@ const NANOS_PER_MS: u64 = 1_000_000;
 #[inline]
 pub const fn wants_notices(traffic_class: u8) -> bool {
     traffic_class & ECN_BITS == WANTS_NOTICES
+}
+
+/// Whether `packet` is UDP from port 0, which no program can have.
+#[inline]
+pub fn is_from_router(packet: &Packet<&[u8]>) -> bool {
+    packet.next_header() == protocol::UDP && packet.payload().starts_with(&[0, 0])
 }
 
 /// Tells one sender of a [`Report`].
@@ -90,6 +96,8 @@ pub struct Share(pub u8);
 impl Share {
     /// The queue neither grows nor drains.
     pub const ONE: Share = Share(64);
+    /// Above this a queue drains by itself, as after a stall. The margin is for a share's noise.
+    pub const DRAINS: Share = Share(80);
     /// The most that the wire can say.
     pub const MAX: Share = Share(u8::MAX);
 
@@ -192,7 +200,7 @@ impl fmt::Debug for NoticeSigner {
 impl Notice {
     /// The notice that `packet` is, if it is one. Bytes after the signature are skipped.
     pub fn parse(packet: &Packet<&[u8]>) -> Option<Notice> {
-        let udp = packet.udp().ok().filter(|udp| udp.src.port == 0)?;
+        let udp = is_from_router(packet).then(|| packet.udp())?.ok()?;
         let ([MARK, quote @ ..], rest) = udp.payload.split_first_chunk::<13>()? else {
             return None;
         };

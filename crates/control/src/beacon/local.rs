@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use aws_lc_rs::digest::{SHA256, digest};
 use tessa_clock::{Mono, Now, Wall};
-use tessa_config::{Interface, Member};
+use tessa_config::{Interface, Member, Router};
 use tessa_path::{Extender, Port, Segment};
 use tessa_store::Shelf;
 use tessa_trust::Validity;
@@ -86,7 +85,7 @@ impl Local {
 /// One of a member's links, as its entries describe it.
 pub fn port(member: &Member, link: &Interface) -> Port {
     let latency_us = member.settings.latency(link.id).as_micros().try_into().unwrap_or(u32::MAX);
-    let router = member.topology.router_of(link.id).map_or(0, |router| tag(&router.name));
+    let router = member.topology.router_of(link.id).map_or(0, Router::tag);
     Port {
         id: link.id,
         router,
@@ -95,13 +94,6 @@ pub fn port(member: &Member, link: &Interface) -> Port {
         mtu: link.mtu,
         latency_us,
     }
-}
-
-/// A router's tag follows from its name, so that it outlasts changes to links and other routers.
-/// Two routers that happen to share one are merely taken to fail together.
-fn tag(name: &str) -> u16 {
-    let hash = digest(&SHA256, name.as_bytes());
-    u16::from_be_bytes([hash.as_ref()[0], hash.as_ref()[1]]).max(1)
 }
 
 /// Whether others would accept what this replica signs now.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tessa_endpoint::Prefix;
-use tessa_wire::{CONTROL_CLASS, Host, Packet, PathType, ScionPath, protocol};
+use tessa_wire::{CONTROL_CLASS, Host, Packet, PathType, ScionPath, notice, protocol};
 
 use crate::scenario::Degradation;
 
@@ -25,7 +25,7 @@ pub struct Fate {
     pub corrupt: bool,
 }
 
-/// Whether a packet is an endpoint's, rather than BFD, SCMP, control traffic or a flood.
+/// Whether a packet is an endpoint's, rather than BFD, SCMP, a busy notice, control traffic or a flood.
 #[inline]
 pub fn is_endpoint_traffic(packet: &Packet<&[u8]>) -> bool {
     ![CONTROL_CLASS, crate::events::flood::CLASS].contains(&packet.traffic_class())
@@ -33,6 +33,7 @@ pub fn is_endpoint_traffic(packet: &Packet<&[u8]>) -> bool {
         && !matches!(packet.src_host(), Ok(Host::Service(_)))
         && !matches!(packet.dst_host(), Ok(Host::Service(_)))
         && !matches!(packet.next_header(), protocol::BFD | protocol::SCMP)
+        && !notice::is_from_router(packet)
 }
 
 /// Whether an endpoint's UDP payload says that its receiver chose the path.

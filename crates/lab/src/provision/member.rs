@@ -23,6 +23,12 @@ pub(crate) fn all(dir: &LabDir, layout: &Layout) -> Vec<Member> {
         match node.role {
             Role::Router => {
                 settings.latency_ms.extend(spec.ends.iter().map(|end| (end.id, end.latency_ms)));
+                for end in &spec.ends {
+                    if let Some(mbit) = end.capacity.bandwidth_mbit {
+                        settings.bandwidth_mbit.insert(end.id, mbit);
+                        settings.queue_ms.extend(end.capacity.queue_ms.map(|ms| (end.id, ms)));
+                    }
+                }
                 let mut interfaces: Vec<_> =
                     spec.ends.iter().map(|end| interface(layout, end)).collect();
                 interfaces.sort_by_key(|interface| interface.id);

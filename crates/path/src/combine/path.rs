@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use tessa_clock::Wall;
+use tessa_wire::notice::NoticeKey;
 use tessa_wire::{IfId, IsdAs, RawPath};
 
 use super::assemble::Legs;
@@ -93,6 +94,14 @@ impl Path {
     /// The signed segments that it was built from, in the order of travel.
     pub fn segments(&self) -> impl Iterator<Item = &Verified<Segment>> {
         self.segments.iter().flatten()
+    }
+
+    /// The keys of `member`'s own entries in those, for its busy notices. Where two segments meet there
+    /// are two, which differ while it replaces its forwarding key.
+    pub fn notice_keys(&self, member: IsdAs) -> impl Iterator<Item = NoticeKey> {
+        self.segments().filter_map(move |segment| {
+            segment.notice_key(segment.hops().iter().position(|hop| hop.isd_as == member)?)
+        })
     }
 }
 

@@ -102,6 +102,9 @@ fn assert_authenticators_hold(net: &Net, path: &Path) {
             let key = net.hop_key(path.hops()[place].isd_as);
             let mac = key.mac(info.seg_id, info.timestamp, hop.exp_time, hop.ingress, hop.egress);
             assert_eq!(mac, hop.mac, "hop field {index} of {path}");
+            let announced =
+                BTreeSet::from_iter(path.notice_keys(path.hops()[place].isd_as).map(|it| it.0));
+            assert_eq!(announced, [key.notices().key().0].into());
             if info.cons_dir && !peering {
                 info.seg_id ^= chained;
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_clock::Wall;
 use tessa_proto::fields::{FieldError, Fields, Record, Value, repeated};
+use tessa_wire::notice::NoticeKey;
 use tessa_wire::{IfId, IsdAs, hop_expiry};
 
 use super::{Hop, Inner, PeerHop, Segment, SegmentId, Span, Version, nonce};
@@ -229,7 +230,14 @@ pub(super) fn link_latency_us(body: &[u8], interface: IfId) -> u32 {
     latency.and_then(|latency| look_up(latency, INTER, interface)).unwrap_or(0)
 }
 
+/// The key that a body announces for busy notices.
+pub(super) fn notice_key(body: &[u8]) -> Option<NoticeKey> {
+    let key = repeated(Record::<6>::read(body).ok()?.bytes(6), NOTICE_KEY).last()?.ok()?;
+    key.try_into().ok().map(NoticeKey)
+}
+
 const ROUTERS: u64 = 1000;
+const NOTICE_KEY: u64 = 1001;
 const INTRA: u64 = 1;
 const INTER: u64 = 2;
 

@@ -196,6 +196,7 @@ impl Extender<'_> {
                 routers: Some(routers(ingress, egress).map(u32::from))
                     .filter(|tags| *tags != [0; 2])
                     .map(|[ingress, egress]| pb::RouterExtension { ingress, egress }),
+                notice_key: Bytes::copy_from_slice(&self.hop_key.notices().key().0),
             }),
         })
     }

@@ -16,6 +16,7 @@ use std::time::Duration;
 use aws_lc_rs::digest::{Context, SHA256};
 use bytes::Bytes;
 use tessa_clock::{MAX_SKEW, Wall};
+use tessa_wire::notice::NoticeKey;
 use tessa_wire::{IfId, IsdAs};
 
 pub(crate) use decode::exactly;
@@ -205,6 +206,11 @@ impl Segment {
     /// The declared latency of the peering link behind interface `ingress` of hop `index`.
     pub fn peer_latency_us(&self, index: usize, ingress: IfId) -> u32 {
         decode::link_latency_us(self.body(index), ingress)
+    }
+
+    /// What checks the busy notices that hop `index` draws. A member without it reports no queues.
+    pub fn notice_key(&self, index: usize) -> Option<NoticeKey> {
+        decode::notice_key(self.body(index))
     }
 
     /// The subject key ID that hop `index` was signed with.

@@ -5,6 +5,7 @@ mod reloader;
 mod report;
 mod setup;
 mod unresolved;
+mod waits;
 mod worker;
 
 use std::io;

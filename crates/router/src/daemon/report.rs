@@ -6,9 +6,10 @@ use std::sync::Arc;
 use serde_json::{Value, json};
 use tessa_clock::Mono;
 use tessa_config::Interface;
-use tessa_ops::Snapshot;
+use tessa_ops::{Histogram, Snapshot};
 use tessa_underlay::{Agreement, Agreements, Socket, Traffic, overhead};
 use tessa_wire::IsdAs;
+use tessa_wire::notice::{Load, Share};
 use tessa_wire::status::InterfaceState;
 
 use crate::forward::{Counters, DropReason};
@@ -20,6 +21,7 @@ pub struct Board {
     pub watch: Watch,
     /// By worker, since the last reload.
     pub workers: Vec<Totals>,
+    pub backlogs: Backlogs,
     pub reloads: u64,
     pub reload_error: Option<String>,
     /// From before the last reload.
@@ -36,6 +38,32 @@ pub struct Totals {
     pub rounds: u64,
 }
 
+/// What the oldest datagram of each round has met in the sockets.
+#[derive(Debug, Default)]
+pub struct Backlogs {
+    waits: Histogram,
+    /// The rounds in which that was worth a notice, by whether the backlog drained by itself.
+    stalled: u64,
+    overloaded: u64,
+}
+
+impl Backlogs {
+    pub fn record(&mut self, load: Load) {
+        self.waits.record(load.wait);
+        if load.is_busy() {
+            *(if load.share > Share::DRAINS { &mut self.stalled } else { &mut self.overloaded }) +=
+                1;
+        }
+    }
+
+    fn describe(&self, snapshot: &mut Snapshot) {
+        snapshot.histogram("tessa_backlog_wait_seconds", &self.waits);
+        for (cause, rounds) in [("stall", self.stalled), ("overload", self.overloaded)] {
+            snapshot.counter("tessa_backlog_busy_rounds_total", &[("cause", cause)], rounds);
+        }
+    }
+}
+
 /// A counter's name and, for a drop, its reason.
 type Series = (&'static str, Option<&'static str>);
 
@@ -44,6 +72,7 @@ impl Board {
         Board {
             watch,
             workers: Vec::new(),
+            backlogs: Backlogs::default(),
             reloads: 0,
             reload_error: None,
             earlier: BTreeMap::new(),
@@ -76,6 +105,7 @@ impl Board {
             snapshot.counter(name, reason.map(|reason| ("reason", reason)).as_slice(), count);
         }
         snapshot.counter("tessa_reloads_total", &[], self.reloads);
+        self.backlogs.describe(&mut snapshot);
         let up = self.watch.interfaces().filter(|(_, state)| *state == InterfaceState::Up);
         snapshot.gauge("tessa_interfaces_up", &[], up.count() as f64);
         snapshot.gauge("tessa_interfaces", &[], self.watch.interfaces().count() as f64);
@@ -86,7 +116,7 @@ impl Board {
         let (mut interfaces, mut siblings) = (Vec::new(), Vec::new());
         for (link, watched) in self.watch.links() {
             let list = if link.interface().is_some() { &mut interfaces } else { &mut siblings };
-            list.push(self.describe(link, watched, &mut snapshot));
+            list.push(self.describe(now, link, watched, &mut snapshot));
         }
         snapshot.status("isd_as", self.watch.table().isd_as.to_string());
         snapshot.status("node_address", self.watch.table().addr.to_string());
@@ -105,7 +135,13 @@ impl Board {
     }
 
     /// Adds one link's metrics and alarm, and returns its status.
-    fn describe(&self, link: &Link, watched: &Watched, snapshot: &mut Snapshot) -> Value {
+    fn describe(
+        &self,
+        now: Mono,
+        link: &Link,
+        watched: &Watched,
+        snapshot: &mut Snapshot,
+    ) -> Value {
         let (name, subject) = match &link.far {
             Far::Neighbour(to) => {
                 (to.id.to_string(), format!("interface {} to {}", to.id, to.isd_as))
@@ -125,6 +161,10 @@ impl Board {
 
         snapshot.counter("tessa_link_bytes_in_total", &label, watched.bytes_in);
         snapshot.counter("tessa_link_bytes_out_total", &label, watched.bytes_out);
+        if let Some(Load { wait, share }) = watched.queue.map(|queue| queue.load(now)) {
+            snapshot.gauge("tessa_link_wait_seconds", &label, wait.as_secs_f64());
+            snapshot.gauge("tessa_link_share", &label, share.ratio());
+        }
         let socket = link.interface().and(self.sockets.get(link.route.socket));
         let overflows = socket.and_then(|socket| socket.overflows().ok());
         let drops = watched.dropped.iter().map(|(reason, count)| (*reason, *count));
@@ -209,6 +249,8 @@ impl Board {
                 ("tessa_packets_delivered_total", forwarding.delivered),
                 ("tessa_scmp_sent_total", forwarding.scmp_sent),
                 ("tessa_scmp_limited_total", forwarding.scmp_limited),
+                ("tessa_busy_notices_sent_total", forwarding.notices_sent),
+                ("tessa_busy_notices_limited_total", forwarding.notices_limited),
                 ("tessa_datagrams_received_total", traffic.datagrams_received),
                 ("tessa_datagrams_sent_total", traffic.datagrams_sent),
                 ("tessa_trains_sent_total", traffic.trains_sent),

@@ -91,7 +91,7 @@ impl Setup {
         Ok(Setup {
             limits: table.links.iter().filter_map(|link| link.interface()).map(limit).collect(),
             batch_wait_grows: settings.batch_wait_grows,
-            table: Arc::new(table),
+            table: Arc::new(table.with_lines(settings)),
             batch_wait: settings.batch_wait(),
             bundling: Bundling { enabled: settings.bundles, mtu: settings.underlay_mtu },
             threads: settings.nodes.get(name).and_then(|node| node.threads).map_or(1, usize::from),

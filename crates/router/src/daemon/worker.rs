@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 
 use tessa_clock::{Clock, Mono};
 use tessa_ops::Trimmer;
-use tessa_underlay::{Agreements, Batch, Outbox, Pacer, Seam, Socket, SocketPair, Underlay};
+use tessa_underlay::{Agreements, Arrival, Batch, Outbox, Pacer, Seam, Socket, Underlay};
 
 use super::listener::Listener;
 use super::report::{Board, Totals};
 use super::unresolved::Unresolved;
+use super::waits::Waits;
 use super::{MEND_EVERY, lock};
 use crate::forward::Forwarder;
 use crate::table::{INTERNAL, Table};
@@ -53,8 +54,10 @@ impl Worker<'_> {
         let table = self.table.clone();
         let is_router = move |route| table.sender(route).link().is_some();
         let mut underlay = Underlay::new(self.sockets.clone(), self.agreements.clone(), is_router);
-        let inserted = seam.take().map_or(Ok(()), |seam| underlay.insert_seam(seam));
-        let result = inserted.and_then(|()| self.work(&mut underlay));
+        if let Some(seam) = seam.take() {
+            underlay.insert_seam(seam);
+        }
+        let result = self.work(&mut underlay);
         *seam = underlay.take_seam();
         result.inspect_err(|_| _ = self.stop.shutdown(Shutdown::Read))
     }
@@ -86,12 +89,19 @@ impl Worker<'_> {
         forwarder.take_over(&lock(self.board).watch);
         let mut trimmer = Trimmer::new(planned);
         let (mut mend_at, mut unresolved) = (planned, Unresolved::default());
+        let (mut waits, has_rates) = (Waits::new(planned), self.table.has_rates());
+        if has_rates {
+            underlay.note_offered();
+        }
         loop {
             // Read before the sockets: whatever had arrived by `now` is seen before it is judged.
             let now = self.clock.now();
+            waits.begin_round(now.mono);
             unresolved.update(&mut forwarder.unresolved, &self.sockets[INTERNAL], now.mono);
             let (mut batch, mut last_sent) = (Batch::default(), now.mono);
-            let mut handle = |route: SocketPair, packets: &mut [&mut [u8]], out: &mut Outbox| {
+            let mut handle = |arrival: Arrival, packets: &mut [&mut [u8]], out: &mut Outbox| {
+                let Arrival { route, at, .. } = arrival;
+                forwarder.set_backlog(waits.meet(at));
                 packets.iter_mut().for_each(|packet| forwarder.handle(now, route, packet, out));
             };
             batch += underlay.receive_held(&mut handle);
@@ -127,8 +137,15 @@ impl Worker<'_> {
             }
             board.workers[self.index] =
                 Totals { forwarding: forwarder.counters(), traffic: underlay.traffic(), rounds };
+            if let Some(load) = waits.end_round() {
+                board.backlogs.record(load);
+            }
             drop(board);
             underlay.flush();
+            if has_rates {
+                let watch = &mut lock(self.board).watch;
+                forwarder.sent(self.clock.mono(), watch, underlay.take_offered());
+            }
             if is_stopped {
                 return Ok(());
             }
@@ -140,6 +157,7 @@ impl Worker<'_> {
                 _ if batch.more => planned = self.clock.mono().min(now.mono + LONGEST_ROUND),
                 Some(next) => {
                     planned = next;
+                    waits.gauge.rest(next);
                     pacer.nap(next, self.clock);
                     forwarder.warm();
                     underlay.warm();

@@ -1,5 +1,6 @@
 //! Checking packets and sending them on.
 
+mod busy;
 mod deliver;
 mod one_hop;
 mod recent;
@@ -11,13 +12,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use tessa_clock::{Budget, Now};
+use tessa_clock::{Budget, Mono, Now};
 use tessa_underlay::{Outbox, SocketPair, prefetch};
+use tessa_wire::notice::{Load, wants_notices};
 use tessa_wire::scmp::ScmpError;
 use tessa_wire::status::{Status, is_status};
 use tessa_wire::{CONTROL_CLASS, IfId, OneHopPath, Packet, PathType, Scmp, bfd, protocol};
 pub use verdict::DropReason;
 
+use self::busy::Reporter;
 use self::recent::Recent;
 use self::reply::{Original, Replier};
 use self::verdict::{Onward, Refusal, Rewrite, Verdict};
@@ -49,6 +52,7 @@ pub struct Forwarder {
     /// How many of those are questions.
     questions: u8,
     replier: Replier,
+    reporter: Reporter,
     /// The hosts that get nothing for now.
     pub(crate) unresolved: BTreeSet<IpAddr>,
     counters: Counters,
@@ -61,6 +65,8 @@ pub struct Counters {
     pub delivered: u64,
     pub scmp_sent: u64,
     pub scmp_limited: u64,
+    pub notices_sent: u64,
+    pub notices_limited: u64,
     pub dropped: [u64; DropReason::ALL.len()],
 }
 
@@ -69,6 +75,7 @@ impl Forwarder {
     pub fn new(table: Arc<Table>) -> Forwarder {
         let links = table.links.len();
         Forwarder {
+            reporter: Reporter::new(&table),
             table,
             conditions: vec![(Condition::Up, false); links],
             activity: vec![Activity::default(); links],
@@ -95,6 +102,24 @@ impl Forwarder {
         prefetch(&self.conditions[..]);
         prefetch(&self.activity[..]);
         self.table.warm();
+    }
+
+    /// The packets that it is given from now on have met this in the router's sockets.
+    #[inline]
+    pub fn set_backlog(&mut self, load: Load) {
+        self.reporter.backlog = load;
+    }
+
+    /// After each flush: tells the watch how many IP bytes were `offered` to which socket, and learns
+    /// what other threads have put into the links' queues.
+    pub fn sent(
+        &mut self,
+        now: Mono,
+        watch: &mut Watch,
+        offered: impl IntoIterator<Item = (usize, u64)>,
+    ) {
+        offered.into_iter().for_each(|(socket, bytes)| watch.count_offered(now, socket, bytes));
+        self.reporter.copy_queues(watch);
     }
 
     /// Handles one packet that came by `route`.
@@ -153,6 +178,8 @@ impl Forwarder {
         Counters {
             scmp_sent: self.replier.sent,
             scmp_limited: self.replier.limited,
+            notices_sent: self.reporter.sent,
+            notices_limited: self.reporter.limited,
             ..self.counters
         }
     }
@@ -212,6 +239,9 @@ impl Forwarder {
             Verdict::Traceroute(interface) => return self.answer(now, original, interface, out),
             Verdict::Echo => return self.answer(now, original, 0, out),
         };
+        if wants_notices(packet.traffic_class()) && self.reporter.is_busy(now.mono, next) {
+            self.reporter.report(&self.table, now, original, next, rewrite, out);
+        }
         let path = packet.path_offset()..bytes.len() - packet.payload().len();
         Rewrite::apply(rewrite, &mut bytes[path])?;
         if demote {

@@ -62,7 +62,7 @@ pub fn sender_key(packet: &Packet<&[u8]>) -> u64 {
 
 /// A packet's network, host and UDP port, as numbers.
 #[inline]
-fn source(packet: &Packet<&[u8]>) -> (u64, u128, u16) {
+pub fn source(packet: &Packet<&[u8]>) -> (u64, u128, u16) {
     let port =
         packet.payload().first_chunk::<2>().filter(|_| packet.next_header() == protocol::UDP);
     let host = match packet.src_host() {
@@ -173,7 +173,7 @@ impl Replier {
 
 /// The path as it arrived holds what the previous router needs, so it is only turned round and
 /// pointed at that router's hop.
-fn way_back(table: &Table, from: Original<'_>) -> Option<RawPath> {
+pub fn way_back(table: &Table, from: Original<'_>) -> Option<RawPath> {
     let mut back = from.packet.path().ok()?;
     let mut path = back.fields_mut()?;
     let mut hop = path.hop();

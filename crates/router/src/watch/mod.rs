@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tessa_clock::{Mono, Now};
-use tessa_underlay::{Losses, Outbox, SocketPair};
+use tessa_underlay::{LineQueue, Losses, Outbox, SocketPair};
 use tessa_wire::status::{InterfaceState, LAGGING, Status};
 use tessa_wire::{Header, IfId, IsdAs, RawPath, ScionAddr, bfd, protocol};
 
@@ -64,6 +64,8 @@ pub(crate) struct Watched {
     pub condition: Condition,
     /// What the latest keepalive said of its two ends, even if it was refused.
     pub claim: Option<Claim>,
+    /// What all threads have sent, if the link's rate is known.
+    pub queue: Option<LineQueue>,
     pub packets_in: u64,
     pub packets_out: u64,
     pub bytes_in: u64,
@@ -150,6 +152,7 @@ impl Watch {
                 |at| self.links[at].clone(),
             );
             watched.session.reconfigure(link.bfd());
+            watched.queue = link.queue;
             watched
         };
         self.links = table.links.iter().map(carry_over).collect();
@@ -200,7 +203,7 @@ impl Watch {
     }
 
     /// This process has been slow by `stall`, so its neighbours may be too.
-    pub(crate) fn be_patient(&mut self, now: Mono, stall: Duration) {
+    pub fn be_patient(&mut self, now: Mono, stall: Duration) {
         if stall >= self.stall.0 || now >= self.stall.1 {
             self.stall = (stall, now + STALL_COUNTS_FOR);
         }
@@ -261,6 +264,14 @@ impl Watch {
         if let Some(link) = socket.checked_sub(INTERNAL + 1) {
             self.count_drops(link, BAD_BUNDLE, losses.bundles_broken);
             self.count_drops(link, NOT_SENT, losses.packets_unsent);
+        }
+    }
+
+    /// Notes the bytes that were sent at one socket, if that is a link's whose rate is known.
+    pub(crate) fn count_offered(&mut self, now: Mono, socket: usize, bytes: u64) {
+        let link = socket.checked_sub(INTERNAL + 1);
+        if let Some(queue) = link.and_then(|link| self.links[link].queue.as_mut()) {
+            queue.send(now, bytes);
         }
     }
 
@@ -366,6 +377,7 @@ impl Watched {
             overdue: false,
             condition: Condition::Up,
             claim: None,
+            queue: link.queue,
             packets_in: 0,
             packets_out: 0,
             bytes_in: 0,

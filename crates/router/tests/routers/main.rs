@@ -6,6 +6,7 @@
 mod forwarding;
 mod keepalives;
 mod net;
+mod notices;
 mod refusals;
 mod vouching;
 

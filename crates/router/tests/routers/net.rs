@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now, Wall};
-use tessa_config::{Bfd, Interface, Router, Service, Topology};
+use tessa_config::{Bfd, Interface, Router, Service, Settings, Topology};
 use tessa_router::{DropReason, Forwarder, Keys, Table, Watch};
 use tessa_underlay::{Outbox, SocketPair};
 use tessa_wire::LinkTo::{Child, Core, Peer};
@@ -127,13 +127,17 @@ pub fn topology(network: u16, routers: Routers) -> Topology {
 
 impl Node {
     pub fn start(topology: &Topology, name: &str, now: Now) -> Node {
+        Node::start_with(topology, &Settings::default(), name, now)
+    }
+
+    pub fn start_with(topology: &Topology, settings: &Settings, name: &str, now: Now) -> Node {
         let network = topology.isd_as.asn() as u16;
         let keys = Keys {
             current: key(network),
             other: Some(old_key(network)),
             status: Some(status_key()),
         };
-        let table = Arc::new(Table::new(topology, name, keys).unwrap());
+        let table = Arc::new(Table::new(topology, name, keys).unwrap().with_lines(settings));
         Node {
             network,
             config: topology.router(name).unwrap().clone(),
@@ -240,7 +244,10 @@ impl Net {
             }
             node.forwarder.consult(now, &mut node.watch, |_| true, &mut out);
             let (network, sockets) = (node.network, node.sockets().collect::<Vec<_>>());
-            for (route, packet) in out.take_packets() {
+            let packets = out.take_packets();
+            let offered = packets.iter().map(|(route, packet)| (route.socket, packet.len() as u64));
+            node.forwarder.sent(now.mono, &mut node.watch, offered);
+            for (route, packet) in packets {
                 self.carry(network, sockets[route.socket], route.remote, packet);
             }
         }

@@ -142,7 +142,7 @@ impl Seam for Links {
                 && !self.ends.get(&local).is_some_and(|end| self.table.is_cut(end.slot))
     }
 
-    fn admit(&mut self, arrival: Arrival, train: &Train<'_>) -> bool {
+    fn admit(&mut self, arrival: &mut Arrival, train: &Train<'_>) -> bool {
         let has_fault = self.has_fault();
         if has_fault && self.isolates(arrival.local, arrival.route.remote) {
             return false;
@@ -159,14 +159,16 @@ impl Seam for Links {
             // Delaying an unchanging series only shifts its phase, and would cost a wake-up for each.
             // One that spent its delay in the socket overtakes none that is held.
             let passes = is_repeat || end.latency.is_zero() || Some(due) <= self.held.released;
-            if !passes {
+            if passes {
+                arrival.at = due;
+            } else {
                 self.held.hold(due, Flying::new(arrival.route, sender, step, train.bytes));
             }
             return passes;
         }
         let fates: Vec<_> = train
             .datagrams()
-            .map(|it| end.carry(how.as_ref(), arrival, it, &mut self.rng))
+            .map(|it| end.carry(how.as_ref(), *arrival, it, &mut self.rng))
             .collect();
         let (mut rest, period) =
             (&*train.bytes, |queued: Duration| queued.div_duration_f64(COALESCED) as u64);

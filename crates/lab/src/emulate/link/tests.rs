@@ -62,8 +62,9 @@ fn carry_in(size: u16, links: &mut Links, packets: &[Vec<u8>], after: Duration) 
         bytes.extend(cut.body);
     }
     let (at, mut out, mut joiner) = (Instant::now(), Vec::new(), Joiner::default());
-    let arrival = Arrival { route: SocketPair { socket: 1, remote: addr(2) }, local: addr(1), at };
-    assert!(!links.admit(arrival, &Train { bytes: &mut bytes, step: size.into() }));
+    let mut arrival =
+        Arrival { route: SocketPair { socket: 1, remote: addr(2) }, local: addr(1), at };
+    assert!(!links.admit(&mut arrival, &Train { bytes: &mut bytes, step: size.into() }));
     links.release(at + after, &mut |links, route, at, held| match held {
         Held::Packet(packet) => out.push(packet.to_vec()),
         Held::Datagrams(train) => {
@@ -96,13 +97,19 @@ fn a_link_delays_by_its_latency_and_a_cut_takes_what_is_in_flight() {
 #[test]
 fn a_datagram_that_spent_its_delay_in_the_socket_is_not_held_again() {
     let (mut links, at) = (links(), Instant::now());
-    let arrival = Arrival { route: SocketPair { socket: 1, remote: addr(2) }, local: addr(1), at };
+    let mut arrival =
+        Arrival { route: SocketPair { socket: 1, remote: addr(2) }, local: addr(1), at };
     links.release(at + LATENCY - Duration::from_micros(1), &mut |_, _, _, _| {});
-    assert!(!links.admit(arrival, &Train::of(&mut packet(0, 1, 9))));
+    assert!(!links.admit(&mut arrival, &Train::of(&mut packet(0, 1, 9))));
     let mut released = 0;
     links.release(at + LATENCY, &mut |_, _, _, _| released += 1);
-    assert!(links.admit(arrival, &Train::of(&mut packet(0, 2, 9))));
+    assert!(links.admit(&mut arrival, &Train::of(&mut packet(0, 2, 9))));
     assert_eq!((released, links.next_due()), (1, None));
+    assert_eq!(
+        arrival.at,
+        at + LATENCY,
+        "or the router would take the link's delay for its backlog"
+    );
 }
 
 #[test]
