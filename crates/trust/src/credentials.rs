@@ -7,7 +7,7 @@ use tessa_clock::Wall;
 use tessa_wire::Isd;
 
 use crate::{
-    Chain, Decision, FormatError, Grant, PrivateKey, PublicKey, Signer, Subject, Trc, TrcId,
+    ActId, Chain, Decision, FormatError, Grant, PrivateKey, PublicKey, Signer, Subject, Trc, TrcId,
     TrustError, TrustStore, Validity,
 };
 
@@ -18,6 +18,8 @@ pub struct Credentials {
     pub trcs: Vec<Trc>,
     /// The bans, revocations and admissions in `certs/`.
     pub decisions: Vec<Decision>,
+    /// The last administrative act that the folder has.
+    pub last_act: Option<ActId>,
     pub(crate) keys: Keys,
     /// Its installed chains and, for a CA, those that its operator issued.
     pub(crate) chains: Vec<Chain>,

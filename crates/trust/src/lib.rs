@@ -6,6 +6,7 @@
 //!
 //! Only [`folder`] touches the disk, and nothing reads a clock.
 
+mod acts;
 mod asn1;
 mod authority;
 mod cert;
@@ -27,6 +28,7 @@ mod store;
 mod trc;
 mod validity;
 
+pub use acts::{Act, ActId, Acts, BrokenChain, Change, SecretKind, Topic};
 pub use authority::{Authority, BACKDATE, CannotIssue, LONGEST_LIFE};
 pub use cert::{Certificate, Identity, Kind};
 pub use chain::Chain;

@@ -24,7 +24,7 @@ use super::edge::Edge;
 use super::fixed::Fixed;
 use super::listen::{Front, bind};
 use super::silence::Silence;
-use super::{Error, IsIsolated, Logic, interfaces, load};
+use super::{Error, IsIsolated, Logic, acts, interfaces, load};
 use crate::context::{Action, Sender};
 use crate::handle::{Handle, Input, Outbox};
 use crate::replica::Replica;
@@ -38,6 +38,8 @@ struct Driver<L> {
     memo: Memo,
     certs: Certs,
     data_dir: PathBuf,
+    /// The administrative acts that it runs with.
+    acts: tessa_trust::Acts,
     streams: BTreeMap<Peer, Outbox>,
     front: Rc<Front>,
     clock: Clock,
@@ -117,6 +119,8 @@ impl<L: Logic> Driver<L> {
         let (data_dir, for_disk) = (member.data_dir(name), handle.clone());
         let (disk, log) =
             Disk::open(&data_dir, move |result| for_disk.send_blocking(Input::Written(result)))?;
+        let acts = acts::follow(&acts::recall(&data_dir), &member, &data_dir)?;
+        acts::save(&acts, &data_dir);
         if let Some(addr) = member.metrics_addr(name) {
             let handle = handle.clone();
             let snapshot = move || handle.snapshot();
@@ -146,6 +150,7 @@ impl<L: Logic> Driver<L> {
             memo,
             certs: Certs::default(),
             data_dir,
+            acts,
             streams: BTreeMap::new(),
             front,
             clock,
@@ -174,9 +179,12 @@ impl<L: Logic> Driver<L> {
         if (old.isd_as, &old.replicas) != (new.isd_as, &new.replicas) {
             return Err(Error::NeedsRestart);
         }
+        let acts = acts::follow(&self.acts, &setup.member, &self.data_dir)?;
         setup.credentials.check(self.replica.trust(), self.clock.now().wall)?;
         self.front.tls.replace(SiblingTls::new(setup.internal_key.as_bytes())?);
         self.replica.on_reload(setup, self.clock.now());
+        acts::save_later(&acts, &self.data_dir);
+        self.acts = acts;
         interfaces::note_later(
             &self.data_dir,
             &self.replica.member().topology,

@@ -5,6 +5,7 @@
 //! the disk thread, the operator's thread ────────────┴─ Input ─▶ Driver ◀─ UDP: members, routers
 //! ```
 
+mod acts;
 mod alarm;
 mod certs;
 mod complaints;
@@ -21,7 +22,7 @@ mod stream;
 use std::io;
 use std::net::SocketAddr;
 use std::ops::DerefMut;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tessa_clock::Clock;
 use tessa_config::Member;
@@ -64,6 +65,18 @@ pub enum Error {
     /// A reload would change who this replica is, or who its siblings are.
     #[error("isd_as and control_service cannot change while a replica runs; restart it")]
     NeedsRestart,
+    /// The folder would undo an administrative act.
+    #[error(
+        "the folder is from before an act that this replica has run with: {act}. In the member's \
+         own folder, run `tessa pki catch-up` with a copy of {}, and export again",
+        data_dir.join(tessa_trust::folder::ACTS_FILE).display()
+    )]
+    Behind {
+        /// The last such act.
+        act: String,
+        /// Where the replica keeps its acts.
+        data_dir: PathBuf,
+    },
     /// A file in the member's folder is wrong.
     #[error(transparent)]
     Config(#[from] tessa_config::Error),

@@ -178,6 +178,10 @@ impl Trust {
             Some(Kind::Batch(batch)) => self.receive(cx, from, &batch),
             Some(Kind::Subscribe(held)) if from_host => self.subscribe(cx, from.peer, &held),
             Some(Kind::Save(ids)) if from_host => self.saving.on_save(cx, from.peer, ids),
+            Some(Kind::WantLastAct(_)) if from_host => {
+                let id = self.own.last_act.as_ref().map(ToString::to_string);
+                send(cx, from.peer, Kind::LastAct(id.unwrap_or_default()))
+            }
             Some(Kind::Have(ids)) if !from_host => self.flood.on_have(cx, from, &ids),
             Some(Kind::Want(ids)) if !from_host => self.flood.on_want(cx, from, &ids),
             Some(Kind::Digest(digest)) if !from_host => self.flood.on_digest(cx, from, &digest),

@@ -10,11 +10,11 @@ use tempfile::TempDir;
 use crate::harness::{Run, folder_from, tessa};
 
 /// A folder in which commands run.
-struct Desk(TempDir);
+pub struct Desk(pub TempDir);
 
 impl Desk {
     /// Domain 7 with the voters `a` (also the CA) and `b`, and the request of a member `m`.
-    fn founded() -> Desk {
+    pub fn founded() -> Desk {
         let desk = Desk(tempfile::tempdir().unwrap());
         desk.all(
             "cert 7-1 sensitive regular root --net a --out a.crt
@@ -42,7 +42,7 @@ impl Desk {
         program
     }
 
-    fn pki(&self, line: &str) -> Command {
+    pub fn pki(&self, line: &str) -> Command {
         self.within(tessa(&["pki"]), line)
     }
 
@@ -51,12 +51,12 @@ impl Desk {
     }
 
     #[track_caller]
-    fn all(&self, lines: &str) {
+    pub fn all(&self, lines: &str) {
         lines.lines().for_each(|line| drop(self.pki(line).succeeds()));
     }
 
     #[track_caller]
-    fn refuses(&self, line: &str, cause: &str) {
+    pub fn refuses(&self, line: &str, cause: &str) {
         let said = self.pki(line).fails(2);
         assert!(said.contains(cause), "{line}: {said}");
     }
@@ -128,12 +128,14 @@ fn a_ca_does_not_hand_a_members_name_to_other_keys() {
 fn a_mistyped_name_is_not_banned_revoked_or_withdrawn() {
     let desk = Desk::founded();
     desk.all("approve m.csr --net a --out m.pem");
+    let files = || fs::read_dir(desk.0.path().join("a/certs")).unwrap().count();
+    let before = files();
     desk.refuses("ban 7-21 --net a", "7-21 is not enrolled");
     desk.refuses("ban 7-20 --lift --net a", "7-20 is not banned");
     desk.refuses("revoke 7-20 00ff --net a", "no key of 7-20 has the digest 00ff");
     desk.refuses("withdraw 8 --net a", "domain 8 is not trusted");
     desk.refuses("admit 1.trc --net a", "only another domain");
-    assert_eq!(fs::read_dir(desk.0.path().join("a/certs")).unwrap().count(), 1);
+    assert_eq!(files(), before);
     desk.refuses("ban 7-21 --force --net a", "no replica took it");
 }
 
@@ -155,11 +157,7 @@ fn retiring_after_a_revocation_replaces_the_key_in_use() {
     desk.all("approve m.csr --net a --out m.pem");
     let digests = desk.pki("digests --net m").succeeds();
     let first = digests.split_whitespace().next().unwrap();
-    // As at a CA other than the one that revokes, the register still lists the key.
-    let register = desk.0.path().join("a/crypto/ca/register.json");
-    let before = fs::read(&register).unwrap();
     desk.refuses(&format!("revoke 7-20 {first} --net a"), "no replica took it");
-    fs::write(register, before).unwrap();
     desk.all("retire 7-20 --net a\n approve m.csr --net a --out next.pem");
     let chain = tessa_trust::folder::read_chain(&desk.0.path().join("next.pem")).unwrap();
     assert!(digests.lines().nth(2).unwrap().starts_with(&chain.key().digest()), "{digests}");
@@ -170,10 +168,11 @@ fn retiring_after_a_restore_replaces_the_key_in_use() {
     let desk = Desk::founded();
     desk.all("approve m.csr --net a --out m.pem");
     let digests = desk.pki("digests --net m").succeeds();
-    let register = desk.0.path().join("a/crypto/ca/register.json");
-    let backup = fs::read(&register).unwrap();
+    // No later act is left anywhere, but the next key's chain is known.
+    let files = ["a/crypto/ca/register.json", "a/certs/acts.txt"].map(|it| desk.0.path().join(it));
+    let backup = files.map(|path| (fs::read(&path).unwrap(), path));
     desk.all("retire 7-20 --net a\n approve m.csr --net a --out next.pem");
-    fs::write(register, backup).unwrap();
+    backup.iter().for_each(|(text, path)| fs::write(path, text).unwrap());
     desk.all("retire 7-20 --net a\n approve m.csr --net a --out last.pem");
     let chain = tessa_trust::folder::read_chain(&desk.0.path().join("last.pem")).unwrap();
     assert!(digests.lines().nth(2).unwrap().starts_with(&chain.key().digest()), "{digests}");

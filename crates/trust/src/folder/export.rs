@@ -61,6 +61,7 @@ impl Folder {
         let wanted = wanted.iter().map(|path| Ok((self.name_of(path), read_text(path)?)));
         let wanted = wanted.collect::<Result<BTreeMap<_, _>, FolderError>>()?;
 
+        let acts = self.begin_export(out, now)?;
         if let Some(ca) = &authority {
             self.check_ca_key(ca, out)?;
         }
@@ -81,6 +82,9 @@ impl Folder {
         }
         self.check_apart(out, &surplus)?;
 
+        // The chain goes first, so that it guards whatever else gets there.
+        out.save_acts(&acts)?;
+        self.note_export(out);
         for path in [dir.topology(), dir.settings()] {
             let name = self.name_of(&path);
             if at(&path, path.try_exists())? {
@@ -120,7 +124,7 @@ impl Folder {
     }
 
     /// Refuses if `out` has a certified CA key that `ca` is no successor to, as when this folder is
-    /// from a backup. Each export leaves a certificate here for the key that it hands out.
+    /// from a backup, and release 0.3 has written `out` with no chain. Each export leaves a certificate here for the key that it hands out.
     fn check_ca_key(&self, ca: &Authority, out: &Folder) -> Result<(), FolderError> {
         let path = out.ca_key_path();
         // An export mends a damaged one.
@@ -132,7 +136,8 @@ impl Folder {
             return Ok(());
         }
         let from = self.root.display();
-        let advice = "if that is from a backup, copy this key and the *.crt beside it there, or else move it away";
+        let step = format!("tessa pki catch-up {} --net {from}", out.root.display());
+        let advice = format!("if that is from a backup, run `{step}`, or else move it away");
         at(&path, Err(format!("is a CA key that {from} knows nothing of; {advice}")))
     }
 
@@ -157,7 +162,9 @@ impl Folder {
                 && !kept.iter().any(|it| it.starts_with(&text))
             {
                 let from = self.root.display();
-                return at(path, Err(format!("is a key that {from} lacks; move it there or away")));
+                let step = format!("tessa pki catch-up {} --net {from}", out.root.display());
+                let advice = format!("move it there or away, or after a restore run `{step}`");
+                return at(path, Err(format!("is a key that {from} lacks; {advice}")));
             }
         }
         surplus.retain(|path| !wanted.contains_key(&out.name_of(path)));

@@ -4,6 +4,8 @@
 //! certs/ISD1-B1-S1.trc              trusted TRCs, DER or PEM
 //! certs/ISD1-AS….ban                the domain's bans
 //! certs/*.decision                  the same for revocations and admissions
+//! certs/acts.txt                    the chain of administrative acts
+//! crypto/exports.json               where the folder has been exported to
 //! crypto/as/cp-as.key, next-N.key   the signing key, and those that will replace it
 //! crypto/as/ISD1-AS….pem            the chain that it joined with
 //! crypto/host/host.key, grants.pem  in a host's folder, in place of the member's keys
@@ -16,6 +18,9 @@
 //!
 //! A file is written beside its place and then renamed, so an error leaves the old one whole.
 
+mod acts;
+mod ca;
+mod catch_up;
 mod export;
 mod files;
 mod stamp;
@@ -26,13 +31,15 @@ use std::io;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tessa_clock::Wall;
 pub use tessa_config::Error as FolderError;
-use tessa_config::{Member, read_json};
+use tessa_config::Member;
 use tessa_disk::{PRIVATE, PUBLIC};
 use tessa_wire::{Isd, IsdAs};
 
+pub use self::acts::{ACTS_FILE, Standing, read_acts};
+pub use self::catch_up::CaughtUp;
 pub use self::export::Roles;
 use self::files::read_key;
 pub use self::files::{
@@ -40,10 +47,7 @@ pub use self::files::{
 };
 pub use self::stamp::Stamp;
 use crate::credentials::Keys;
-use crate::{
-    Authority, Chain, Credentials, Decision, FormatError, Grant, Identity, Kind, PrivateKey,
-    PublicKey, Register, Subject, Trc, TrustStore,
-};
+use crate::{Chain, Credentials, Decision, Grant, PrivateKey, PublicKey, Subject, Trc, TrustStore};
 
 const CERTS: &str = "certs";
 const MEMBER: &str = "crypto/as";
@@ -59,20 +63,10 @@ const CA: &str = "crypto/ca";
 const ISSUED: &str = "crypto/ca/issued";
 const CA_KEY: &str = "crypto/ca/cp-ca.key";
 const REGISTER: &str = "crypto/ca/register.json";
-const UNENROLLED: &str = "crypto/ca/unenrolled.json";
-const REGISTER_VERSION: u32 = 1;
 
 fn at<T>(path: &Path, result: Result<T, impl ToString>) -> Result<T, FolderError> {
     let invalid = |problem| FolderError::Invalid { path: path.to_owned(), problem };
     result.map_err(|problem| invalid(problem.to_string()))
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RegisterFile {
-    version: u32,
-    isd_as: IsdAs,
-    members: Register,
 }
 
 impl Credentials {
@@ -103,7 +97,10 @@ impl Credentials {
         let installed = trc.and_then(|trc| keys.signer(chain, trc)).ok_or(lacks);
         let (_, installed) = at(&netdir.join(CERTS), installed)?;
         chains.extend(folder.issued()?);
-        Ok(Credentials { trcs, decisions: folder.decisions()?, keys, chains, installed })
+        // Payments do not need the chain. A replica refuses a damaged one by itself.
+        let acts = matches!(keys, Keys::Member(_)).then(|| folder.acts().ok()).flatten();
+        let last_act = acts.and_then(|acts| Some(acts.last()?.id.clone()));
+        Ok(Credentials { trcs, decisions: folder.decisions()?, last_act, keys, chains, installed })
     }
 }
 
@@ -209,70 +206,6 @@ impl Folder {
     /// Where a host's grants are.
     pub fn grants_path(&self) -> PathBuf {
         self.root.join(GRANTS)
-    }
-
-    /// The voting, root and CA certificates whose keys are here: from the folder, its TRCs and
-    /// `other`.
-    pub fn identities(&self, other: Option<&Trc>) -> Result<Vec<Identity>, FolderError> {
-        let (mut keys, mut certs) = (Vec::new(), Vec::new());
-        for place in [VOTING, CA] {
-            keys.extend(self.each(place, "key", read_key)?);
-            certs.extend(self.each(place, "crt", read_certificate)?);
-        }
-        certs.extend(
-            self.trcs()?.iter().chain(other).flat_map(|trc| trc.payload().certificates.clone()),
-        );
-        let mut identities: Vec<Identity> = Vec::new();
-        for cert in certs {
-            let key = keys.iter().find(|key| key.public() == cert.key()).cloned();
-            if identities.iter().all(|known| known.cert != cert) {
-                identities.extend(key.map(|key| Identity { cert, key }));
-            }
-        }
-        Ok(identities)
-    }
-
-    /// Reads the keys of the CA, the roots and the voters, and looks for those that are missing.
-    pub fn check_governing_keys(&self) -> Result<(), FolderError> {
-        if self.authority()?.is_none() && self.ca_key_path().exists() {
-            return at(&self.root.join(REGISTER), Err("is missing, though the CA's key is there"));
-        }
-        let (held, trcs) = (self.identities(None)?, self.trcs()?);
-        for path in [self.list(VOTING, "crt")?, self.list(CA, "crt")?].concat() {
-            let cert = read_certificate(&path)?;
-            let own = trcs.iter().filter(|trc| Some(trc.id().isd) == cert.isd_as().map(IsdAs::isd));
-            let newest = own.max_by_key(|trc| trc.id());
-            if newest.is_some_and(|trc| trc.payload().certificates.contains(&cert))
-                && held.iter().all(|identity| identity.cert != cert)
-            {
-                return at(&path, Err("is in the newest TRC, and its key is missing"));
-            }
-        }
-        Ok(())
-    }
-
-    /// The member's CA, if it has a register.
-    pub fn authority(&self) -> Result<Option<Authority>, FolderError> {
-        let path = self.root.join(REGISTER);
-        if !at(&path, path.try_exists())? {
-            return Ok(None);
-        }
-        let file: RegisterFile = read_json(&path)?;
-        if file.version != REGISTER_VERSION {
-            return at(&path, Err(FormatError::Rule("the register's version is not known")));
-        }
-        let key = read_key(&self.root.join(CA_KEY))?;
-        let mut root_keys = self.each(CA, "key", read_key)?;
-        root_keys.retain(|other| other.public() != key.public());
-        let mut certs = self.each(CA, "crt", read_certificate)?;
-        certs.extend(self.issued()?.iter().map(|chain| chain.ca().clone()));
-        certs.retain(|cert| cert.kind() == Kind::Ca);
-        certs.dedup();
-        let path = self.root.join(UNENROLLED);
-        let unenrolled = at(&path, path.try_exists())?.then(|| read_json(&path)).transpose()?;
-        let (isd_as, register, unenrolled) =
-            (file.isd_as, file.members, unenrolled.unwrap_or_default());
-        Ok(Some(Authority { isd_as, key, certs, root_keys, register, unenrolled }))
     }
 
     /// Installs a TRC.
@@ -385,34 +318,6 @@ impl Folder {
         self.write_key(&name, key)
     }
 
-    /// Adds a voting, root or CA certificate with its key. Returns the certificate's path.
-    pub fn add_identity(&self, identity: &Identity) -> Result<PathBuf, FolderError> {
-        let stem = identity_stem(identity.cert.kind(), &identity.key);
-        self.write_key(&format!("{stem}.key"), &identity.key)?;
-        self.write(&format!("{stem}.crt"), &to_pem("CERTIFICATE", [identity.cert.raw()]))
-    }
-
-    /// Writes a CA's keys and register.
-    pub fn save_authority(&self, authority: &Authority) -> Result<(), FolderError> {
-        let saved = self.each(CA, "key", read_key)?;
-        for key in &authority.root_keys {
-            if saved.iter().all(|other| other.public() != key.public()) {
-                self.write_key(&format!("{}.key", identity_stem(Kind::Root, key)), key)?;
-            }
-        }
-        self.write_key(CA_KEY, &authority.key)?;
-        self.save_register(authority)
-    }
-
-    fn save_register(&self, authority: &Authority) -> Result<(), FolderError> {
-        let (isd_as, members) = (authority.isd_as, authority.register.clone());
-        let file = RegisterFile { version: REGISTER_VERSION, isd_as, members };
-        if !authority.unenrolled.is_empty() || self.root.join(UNENROLLED).exists() {
-            self.write_json(UNENROLLED, &authority.unenrolled)?;
-        }
-        self.write_json(REGISTER, &file)
-    }
-
     fn write_json(&self, name: &str, value: &impl Serialize) -> Result<(), FolderError> {
         let json = at(&self.root.join(name), serde_json::to_string_pretty(value))?;
         self.write(name, &(json + "\n")).map(drop)
@@ -480,10 +385,6 @@ fn decision_name(subject: &Subject) -> (String, &'static str) {
 
 fn trc_name(trc: &Trc) -> String {
     format!("{CERTS}/{}.trc", trc.id())
-}
-
-fn identity_stem(kind: Kind, key: &PrivateKey) -> String {
-    format!("{}/{kind}-{}", if kind.votes() { VOTING } else { CA }, label(key))
 }
 
 /// Tells the files of keys apart.

@@ -113,6 +113,10 @@ fn a_cas_key_gives_way_to_its_successor_but_not_to_one_from_a_backup() {
 
     files().filter(|it| !backed_up.contains(it)).for_each(|it| fs::remove_file(it).unwrap());
     own.save_authority(&backup).unwrap();
+    // As release 0.3 leaves them.
+    for folder in [&folders.own, &folders.out] {
+        fs::remove_file(folder.join("certs/acts.txt")).unwrap();
+    }
     let refusal = folders.export(CA).unwrap_err().to_string();
     assert!(refusal.contains("cp-ca.key"), "{refusal}");
     assert_eq!(out.authority().unwrap().unwrap().key.public(), key.public());

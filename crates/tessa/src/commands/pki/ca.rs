@@ -107,7 +107,8 @@ pub fn retire(args: RetireArgs, now: Wall) -> Result<()> {
         if args.all { authority.register.keys().copied().collect() } else { args.members };
     members.sort();
     members.dedup();
-    let (me, mut moved) = (authority.isd_as, 0);
+    ensure!(!members.is_empty(), "the register lists no member");
+    let (me, mut moved) = (authority.isd_as, Vec::new());
     let trc = trust.latest(me.isd(), now);
     let mut roots = trc.into_iter().flat_map(|trc| trc.payload().of_kind(Kind::Root));
     let is_only_ca = roots.all(|root| root.isd_as() == Some(me));
@@ -125,10 +126,11 @@ pub fn retire(args: RetireArgs, now: Wall) -> Result<()> {
             continue;
         }
         ensure!(entry.retire_key(), "{member} has no next key enrolled; nothing was changed");
-        moved += 1;
+        moved.push((member, entry.keys[0].digest()));
     }
     args.net.folder().save_authority(&authority)?;
-    say!("moved {moved} members on to their next keys; {RELOAD}");
+    moved.iter().for_each(|(member, key)| say!("{member} is to use key {key}"));
+    say!("moved {} members on to their next keys; {RELOAD}", moved.len());
     Ok(())
 }
 

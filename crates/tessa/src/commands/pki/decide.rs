@@ -77,12 +77,9 @@ pub fn revoke(args: RevokeArgs, now: Wall) -> Result<()> {
         "that is the CA's present key; first give its replicas another, with `tessa pki keys --replace ca`"
     );
     let revocation = root.decide(&Subject::Key(member, key.clone()), false)?;
-    if let Some(entry) = root.ca.register.get_mut(&member) {
-        entry.catch_up(&[], |enrolled| enrolled == key);
-        if entry.keys.is_empty() {
-            say!("{member} has no other key enrolled here; see `tessa pki approve --replace`");
-        }
-        args.net.folder().save_authority(&root.ca)?;
+    let is_revoked = |key| root.trust.is_revoked(member.isd(), key);
+    if root.ca.register.get(&member).is_some_and(|entry| entry.keys.iter().all(is_revoked)) {
+        say!("{member} has no other key enrolled here; see `tessa pki approve --replace`");
     }
     hand_over(&args.net, Vec::new(), revocation)?;
     say!("key {} of {member} is revoked", key.digest());

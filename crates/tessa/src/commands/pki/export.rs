@@ -8,7 +8,7 @@ use tessa_config::Member;
 use tessa_trust::Credentials;
 use tessa_trust::folder::{Folder, Roles};
 
-use super::{Net, decide};
+use super::{Net, acts, decide};
 use crate::commands::print;
 
 #[derive(clap::Args)]
@@ -45,10 +45,12 @@ pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
     let member = Member::load(&args.net.dir)?;
     member.dir.master0().and(member.dir.master1()).and(member.dir.internal_key())?;
     let own = roles.replica.then(|| Credentials::of(&member)).transpose()?;
+    let out = Folder::new(&args.out);
+    acts::check_not_behind(&args.net, &args.net.folder().begin_export(&out, now)?)?;
     let mut trust = args.net.current(now)?;
     decide::carry_over(&args.net, &mut trust, now)?;
     own.inspect(|own| own.revoke_hosts_again(&mut trust, now));
-    let secrets = args.net.folder().export(roles, &Folder::new(&args.out), &trust, now)?;
+    let secrets = args.net.folder().export(roles, &out, &trust, now)?;
     say!("{} has these secrets: {}", args.out.display(), secrets.join(", "));
     Ok(())
 }

@@ -6,10 +6,10 @@ use anyhow::{Context, Result, ensure};
 use tessa_clock::Wall;
 use tessa_config::{NetDir, Secret};
 use tessa_trust::folder::{read_chain, to_pem};
-use tessa_trust::{Authority, Credentials, PrivateKey, PublicKey};
+use tessa_trust::{Authority, Credentials, PrivateKey, PublicKey, TrustStore};
 use tessa_wire::IsdAs;
 
-use super::{Net, digest, out, parse_member, replicas};
+use super::{Net, acts, digest, out, parse_member, replicas};
 
 pub const REQUEST_LABEL: &str = "CERTIFICATE REQUEST";
 
@@ -38,6 +38,9 @@ enum Replace {
 pub fn keys(args: KeysArgs) -> Result<()> {
     let (folder, dir) = (args.net.folder(), NetDir::new(&args.net.dir));
     let (replaces, mut made) = (|key| args.replace.contains(&key), Vec::new());
+    if !args.replace.is_empty() {
+        acts::check_not_behind(&args.net, &folder.acts()?)?;
+    }
     if replaces(Replace::Internal) {
         let path = dir.internal_key_path();
         ensure!(path.try_exists()?, "there is no {} to replace", path.display());
@@ -48,12 +51,15 @@ pub fn keys(args: KeysArgs) -> Result<()> {
         made.push(folder.ca_key_path());
     }
     if replaces(Replace::Forwarding) {
-        dir.master0()?.write(&dir.master1_path())?;
+        let present = dir.master0()?;
+        if folder.forwarding_key_is_in_use()? {
+            present.write(&dir.master1_path())?;
+        }
     }
     for _ in folder.member_keys()?.len()..=args.next.into() {
         made.push(folder.add_member_key(&PrivateKey::generate())?);
     }
-    // The forwarding key comes last: to repeat a run that had replaced it would drop the one in use.
+    // The forwarding key comes last, so that a folder that was never exported can repeat a failed run too.
     let secrets = [
         (dir.internal_key_path(), replaces(Replace::Internal)),
         (dir.master1_path(), false),
@@ -127,20 +133,30 @@ pub fn accept(args: AcceptArgs, now: Wall) -> Result<()> {
 }
 
 pub fn pull(net: Net, now: Wall) -> Result<()> {
-    let (folder, own) = (net.folder(), Credentials::load(&net.dir)?);
+    let own = Credentials::load(&net.dir)?;
     let mut trust = own.trust_store(now)?;
     let (answered, is_complete) = replicas::learn(&net, &mut trust, now)?;
     ensure!(answered > 0, "no replica of {} answers", net.dir.display());
+    save_learned(&net, &own, &trust, now)?;
+    if let Err(behind) = acts::check_not_behind(&net, &net.folder().acts()?) {
+        say!("{behind}");
+    }
+    ensure!(is_complete, "no majority of the replicas answered in full, so some may be missing");
+    Ok(())
+}
+
+/// Saves the TRCs, the decisions and the member's best chain in `trust`.
+pub fn save_learned(net: &Net, own: &Credentials, trust: &TrustStore, now: Wall) -> Result<()> {
+    let folder = net.folder();
     trust.domains().try_for_each(|isd| folder.keep_trcs(trust.trcs(isd), trust.is_settled(isd)))?;
     let learned = trust.domains().flat_map(|isd| trust.trcs(isd));
     for trc in learned.filter(|trc| !own.trcs.contains(trc)) {
         say!("saved {}, digest {}", trc.id(), digest(trc.raw_payload()));
     }
-    let signer = own.signer(&trust, now);
-    for path in folder.keep_decisions(&trust, signer.isd_as())? {
+    let signer = own.signer(trust, now);
+    for path in folder.keep_decisions(trust, signer.isd_as())? {
         say!("saved {}", path.display());
     }
     say!("saved {}, valid {}", folder.save_chain(signer.chain())?.display(), signer.validity());
-    ensure!(is_complete, "no majority of the replicas answered in full, so some may be missing");
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! `tessa pki`: joining and governing a domain. No private key ever leaves its member.
 
+mod acts;
 mod ca;
 mod decide;
 mod export;
@@ -55,6 +56,8 @@ enum Command {
     Trc(trc::Command),
     /// Save the TRCs, the decisions and the chain that the member's replicas have now into its folder.
     Pull(Net),
+    /// After a restore: take up what was done since the backup, from the machines' folders.
+    CatchUp(acts::CatchUpArgs),
     /// As a CA: move members on to their next keys.
     Retire(ca::RetireArgs),
     /// As a CA: stop renewing a member's certificate.
@@ -84,6 +87,7 @@ impl Command {
             Command::Accept(args) => (&args.net.dir, false),
             Command::Export(args) => (&args.net.dir, false),
             Command::Pull(net) => (&net.dir, false),
+            Command::CatchUp(args) => (&args.net.dir, false),
             Command::Retire(args) => (&args.net.dir, false),
             Command::Unenrol(args) => (&args.net.dir, false),
             Command::Ban(args) => (&args.net.dir, false),
@@ -114,16 +118,21 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let _turn = args.command.lock_folder()?;
     let now = Clock::system().now().wall;
     match args.command {
-        Command::Keys(args) => member::keys(args),
+        Command::Keys(args) => acts::record(&args.net.clone(), now, || member::keys(args)),
         Command::Request(args) => member::request(args),
-        Command::Approve(args) => ca::approve(args, now),
+        Command::Approve(args) => {
+            acts::record_next(&args.net.clone(), now, || ca::approve(args, now))
+        }
         Command::Accept(args) => member::accept(args, now),
         Command::Host(command) => host::run(command, now),
-        Command::Cert(args) => trc::cert(args, now),
+        Command::Cert(args) => acts::record_next(&args.net.clone(), now, || trc::cert(args, now)),
         Command::Trc(command) => trc::run(command, now),
         Command::Pull(net) => member::pull(net, now),
-        Command::Retire(args) => ca::retire(args, now),
-        Command::Unenrol(args) => ca::unenrol(args),
+        Command::Retire(args) => {
+            acts::record_next(&args.net.clone(), now, || ca::retire(args, now))
+        }
+        Command::Unenrol(args) => acts::record_next(&args.net.clone(), now, || ca::unenrol(args)),
+        Command::CatchUp(args) => acts::catch_up(args, now),
         Command::Ban(args) => decide::ban(args, now),
         Command::Revoke(args) => decide::revoke(args, now),
         Command::Admit(args) => decide::admit(args, now),
@@ -134,7 +143,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 struct Net {
     /// The member's folder.
     #[arg(long = "net", value_name = "NETDIR")]

@@ -16,7 +16,7 @@ use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::HostLink;
 use tessa_trust::feed::End;
-use tessa_trust::{Material, MaterialId, TrustStore, feed};
+use tessa_trust::{ActId, Material, MaterialId, TrustStore, feed};
 
 use super::Net;
 
@@ -55,6 +55,28 @@ pub fn learn(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<(usize, boo
         feed::receive(trust, message, now);
     }
     Ok(counts)
+}
+
+/// The last administrative act of each replica that has one. Any of them may be the only one that has
+/// been reloaded, so all are waited for.
+pub fn last_acts(net: &Net) -> Result<Vec<(SocketAddr, ActId)>> {
+    // A replica of release 0.3 answers only the second.
+    let want = TrustMessage { kind: Some(Kind::WantLastAct(true)) };
+    let questions = [want, feed::subscribe(&TrustStore::new())];
+    let answers = ask_all(net, |replica, _| {
+        let (mut link, until) = (open(replica, &questions).ok()?, Instant::now() + TIMEOUT);
+        while Instant::now() < until {
+            match next(&mut link).ok()?.map(|message| message.kind) {
+                Some(Some(Kind::LastAct(id))) if !id.is_empty() => {
+                    return Some((replica, id.into()));
+                }
+                Some(_) => break,
+                None => {}
+            }
+        }
+        None
+    })?;
+    Ok(answers.into_iter().flatten().collect())
 }
 
 /// Sends `pieces` to the replicas, and has them saved.

@@ -13,7 +13,7 @@ use tessa_trust::{
 use tessa_wire::IsdAs;
 
 use super::replicas::Taken;
-use super::{Net, check_digest, decide, digest, out, parse_member, replicas};
+use super::{Net, acts, check_digest, decide, digest, out, parse_member, replicas};
 use crate::commands::print;
 
 const PAYLOAD_LABEL: &str = "TRC PAYLOAD";
@@ -108,6 +108,9 @@ pub fn run(command: Command, now: Wall) -> Result<()> {
         Command::Sign(args) => sign(args, now),
         Command::Combine { parts, out } => combine(&parts, &out),
         Command::Verify { trcs, chain } => verify(&trcs, chain.as_deref(), now),
+        Command::Publish(args) if args.reset => {
+            acts::record(&args.net.clone(), now, || publish(args, now))
+        }
         Command::Publish(args) => publish(args, now),
     }
 }

@@ -1,0 +1,107 @@
+//! Has each change to a folder join its chain of acts, and brings a restored folder up to date.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail, ensure};
+use tessa_clock::Wall;
+use tessa_trust::folder::{CaughtUp, Folder};
+use tessa_trust::{Acts, Credentials, Material, TrustStore};
+
+use super::{Net, member, replicas};
+
+/// Runs a command, and records what it has changed, even if it then failed.
+pub fn record(net: &Net, now: Wall, command: impl FnOnce() -> Result<()>) -> Result<()> {
+    let before = net.folder().begin_act(now)?;
+    let done = command();
+    let recorded = net.folder().end_act(&before, now);
+    done.and(Ok(recorded?))
+}
+
+/// The same for a command that must start from all that has been done.
+pub fn record_next(net: &Net, now: Wall, command: impl FnOnce() -> Result<()>) -> Result<()> {
+    record(net, now, || {
+        check_not_behind(net, &net.folder().acts()?)?;
+        net.folder().check_own_acts()?;
+        command()
+    })
+}
+
+/// Refuses if an earlier export, or a running replica, has an act that the folder's `own` lack.
+pub fn check_not_behind(net: &Net, own: &Acts) -> Result<()> {
+    let (folder, dir) = (net.folder(), net.dir.display());
+    folder.exports().iter().try_for_each(|export| folder.check_not_behind(own, export))?;
+    let mut last_acts = replicas::last_acts(net)?.into_iter();
+    if let Some((replica, _)) = last_acts.find(|(_, act)| !own.has(act)) {
+        bail!(
+            "{dir} is behind the replica at {replica}, as after a restore; fetch that machine's \
+             folder, and run `tessa pki catch-up FOLDER --net {dir}`"
+        );
+    }
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct CatchUpArgs {
+    /// Folders as the member's machines have them. Those that it was exported to are read anyway.
+    #[arg(value_name = "DIR")]
+    machines: Vec<PathBuf>,
+    #[command(flatten)]
+    pub(super) net: Net,
+}
+
+pub fn catch_up(args: CatchUpArgs, now: Wall) -> Result<()> {
+    let (net, folder) = (&args.net, args.net.folder());
+    for dir in &args.machines {
+        ensure!(dir.is_dir(), "{} is no folder", dir.display());
+    }
+    let mut machines = Vec::from_iter(args.machines.iter().map(|dir| Folder::new(dir)));
+    machines.extend(folder.exports());
+    let CaughtUp { changes, void } = folder.catch_up(&machines, now)?;
+    changes.iter().for_each(|change| say!("{change}"));
+    for act in void {
+        say!("this folder's own act changes nothing, so do it again if you still mean it: {act}");
+    }
+    let mut trust = net.installed(now)?;
+    for machine in &machines {
+        learn(machine, &mut trust, now)?;
+    }
+    take_signing_keys(net, &machines, &trust)?;
+    if !folder.member_keys()?.is_empty() {
+        member::save_learned(net, &Credentials::load(&net.dir)?, &trust, now)?;
+    }
+    folder.check_own_acts()?;
+    check_not_behind(net, &folder.acts()?)?;
+    match machines.is_empty() {
+        true => {
+            say!("no machine's folder is at hand, so what was done since a backup is not known")
+        }
+        false => say!("{} has every act of those folders", net.dir.display()),
+    }
+    Ok(())
+}
+
+/// Adds a machine's TRCs, chains and decisions, as far as they verify.
+fn learn(machine: &Folder, trust: &mut TrustStore, now: Wall) -> Result<()> {
+    let (mut trcs, chains, decisions) = (machine.trcs()?, machine.chains()?, machine.decisions()?);
+    trcs.sort_by_key(|trc| trc.id());
+    // An admission may need an update, and another domain's TRC that admission.
+    for _ in 0..2 {
+        trcs.iter().for_each(|trc| drop(trust.learn(Material::Trc(trc.clone()), now)));
+        trust.add_saved(&chains, &decisions, now)?;
+    }
+    Ok(())
+}
+
+/// Copies the signing keys that were made after the backup.
+fn take_signing_keys(net: &Net, machines: &[Folder], trust: &TrustStore) -> Result<()> {
+    let folder = net.folder();
+    for machine in machines {
+        for key in machine.member_keys()? {
+            let is_revoked = trust.home().is_some_and(|isd| trust.is_revoked(isd, key.public()));
+            if !is_revoked && folder.member_keys()?.iter().all(|it| it.public() != key.public()) {
+                say!("saved {}", folder.add_member_key(&key)?.display());
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,239 @@
+//! A member's folder from a backup, against folders that were exported later. Nothing runs.
+
+use std::fs;
+use std::process::Command;
+
+use crate::ceremony::Desk;
+use crate::harness::{Run, own_address};
+
+const WRITTEN_BY_0_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/written-by-0.3");
+const CATCH_UP: &str = "pki catch-up";
+
+impl Desk {
+    /// The CA `a` as a member too, with `m` enrolled, the exports `router` and `ca`, and a `backup`.
+    fn exported() -> Desk {
+        let desk = Desk::founded();
+        desk.all(
+            "keys --net a
+             request 7-1 --net a --out a.csr
+             approve a.csr --net a --out a.pem
+             accept a.pem --net a
+             approve m.csr --net a --out m.pem",
+        );
+        desk.shell(&format!("cp {WRITTEN_BY_0_3}/a/topology.json a"));
+        desk.use_own_address();
+        desk.export();
+        desk.shell("cp -r a backup");
+        desk
+    }
+
+    fn shell(&self, line: &str) {
+        Command::new("sh").args(["-ec", line]).current_dir(&self.0).succeeds();
+    }
+
+    /// No replica listens there.
+    fn use_own_address(&self) {
+        self.shell(&format!("sed -i s/127.0.0.1/{}/ */topology.json", own_address(91)));
+    }
+
+    fn export(&self) {
+        self.all("export router --net a --out router\n export ca --net a --out ca");
+    }
+
+    /// The exports move too, so only the commands that name them see them.
+    fn restore_elsewhere(&self) {
+        self.shell("rm -r a; cp -r backup a; mv router router-1; mv ca ca-1");
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.0.path().join(name)).unwrap_or_default()
+    }
+}
+
+#[test]
+fn no_export_undoes_an_act_and_catching_up_takes_up_each() {
+    let acts = [
+        ("keys --replace forwarding --net a", "keys/master0.key"),
+        ("keys --replace internal --net a", "keys/internal.key"),
+        ("keys --replace ca --net a", "crypto/ca/cp-ca.key"),
+        ("unenrol 7-20 --net a", "crypto/ca/register.json"),
+        ("retire 7-20 --net a", "crypto/ca/register.json"),
+        (
+            "trc build a.crt --cores 7-1 --base 2 --out 2.pld
+             trc sign 2.pld --net a --out 2.trc
+             trc publish 2.trc --reset --net a",
+            "certs/ISD7-B2-S2.trc",
+        ),
+    ];
+    for (act, file) in acts {
+        let desk = Desk::exported();
+        desk.all(act);
+        desk.export();
+        let since = desk.read(&format!("ca/{file}"));
+        desk.restore_elsewhere();
+        assert_ne!(desk.read(&format!("a/{file}")), since, "{act}");
+        desk.refuses("export ca --net a --out ca-1", "pki catch-up ca-1 --net a");
+        desk.refuses("export router --net a --out router-1", "pki catch-up router-1 --net a");
+        desk.all("catch-up ca-1 router-1 --net a\n export ca --net a --out ca-1");
+        for folder in ["a", "ca-1"] {
+            assert_eq!(desk.read(&format!("{folder}/{file}")), since, "{act}");
+        }
+    }
+}
+
+#[test]
+fn a_forwarding_key_that_was_dropped_stays_dropped() {
+    let desk = Desk::exported();
+    desk.shell("rm a/keys/master1.key");
+    desk.export();
+    desk.shell("rm -r a; cp -r backup a");
+    desk.refuses("export router --net a --out router", CATCH_UP);
+    desk.all("catch-up --net a");
+    desk.export();
+    assert_eq!(desk.read("router/keys/master1.key"), "");
+}
+
+#[test]
+fn a_secret_that_no_machine_has_any_more_is_made_anew_and_the_stolen_one_is_not_kept() {
+    let desk = Desk::exported();
+    let stolen = desk.read("a/keys/master0.key");
+    desk.all("keys --replace forwarding --net a");
+    desk.shell("rm a/keys/master1.key");
+    desk.export();
+    desk.shell("mkdir saved; cp ca/certs/acts.txt saved; rm -r a ca router; cp -r backup a");
+    desk.refuses("catch-up saved --net a", "keys --replace forwarding");
+    desk.refuses("export router --net a --out router", "keys --replace forwarding");
+    desk.all("keys --replace forwarding --net a");
+    desk.export();
+    assert!(["0", "1"].iter().all(|n| desk.read(&format!("router/keys/master{n}.key")) != stolen));
+}
+
+#[test]
+fn retire_is_refused_in_a_folder_that_is_behind_its_exports_or_else_called_void() {
+    let desk = Desk::exported();
+    let digests = desk.pki("digests --net m").succeeds();
+    let last_key = &digests.lines().nth(2).unwrap()[..64];
+    desk.all("retire 7-20 --net a");
+    desk.export();
+    desk.shell("rm -r a; cp -r backup a");
+    desk.refuses("retire 7-20 --net a", CATCH_UP);
+
+    desk.restore_elsewhere();
+    desk.all("retire 7-20 --net a");
+    desk.refuses("export ca --net a --out ca-1", CATCH_UP);
+    let said = desk.pki("catch-up ca-1 --net a").succeeds();
+    assert!(said.contains("this folder's own act changes nothing"), "{said}");
+    assert!(desk.pki("retire 7-20 --net a").succeeds().contains(last_key));
+}
+
+#[test]
+fn what_a_restored_folder_does_before_it_is_noticed_undoes_no_act_and_is_kept_if_it_can_be() {
+    let desk = Desk::exported();
+    desk.all("unenrol 7-20 --net a\n keys --replace forwarding --net a");
+    desk.export();
+    let in_use = desk.read("router/keys/master0.key");
+    desk.restore_elsewhere();
+    desk.all(
+        "retire 7-20 --net a
+         keys --replace forwarding --net a
+         keys --net n
+         request 7-30 --net n --out n.csr
+         approve n.csr --net a --out n.pem",
+    );
+    let newest = desk.read("a/keys/master0.key");
+    desk.all(
+        "catch-up router-1 --net a
+         export ca --net a --out ca-1
+         export router --net a --out router-1",
+    );
+    let register = desk.read("ca-1/crypto/ca/register.json");
+    assert!(register.contains("\"7-30\"") && !register.contains("\"7-20\""), "{register}");
+    let keys = ["0", "1"].map(|n| desk.read(&format!("router-1/keys/master{n}.key")));
+    assert_eq!(keys, [newest, in_use]);
+}
+
+#[test]
+fn a_backup_that_is_unpacked_over_the_folder_is_noticed() {
+    let desk = Desk::exported();
+    desk.all("unenrol 7-20 --net a");
+    desk.shell("rm backup/certs/acts.txt; cp -r backup/. a");
+    desk.refuses("export ca --net a --out new", "7-20 is unenrolled");
+    desk.all("catch-up --net a\n export ca --net a --out new");
+    assert!(!desk.read("new/crypto/ca/register.json").contains("\"7-20\""));
+}
+
+#[test]
+fn a_replacement_that_looked_failed_can_be_repeated_and_routers_keep_the_key_in_use() {
+    let desk = Desk::exported();
+    let in_use = desk.read("router/keys/master0.key");
+    desk.all("keys --replace forwarding --net a\n keys --replace forwarding --net a");
+    desk.export();
+    assert_eq!(desk.read("router/keys/master1.key"), in_use);
+    let in_use = desk.read("router/keys/master0.key");
+    desk.all("keys --replace forwarding --net a");
+    assert_eq!(desk.read("a/keys/master1.key"), in_use);
+}
+
+#[test]
+fn a_chain_that_was_edited_is_refused_and_one_with_other_line_ends_is_not() {
+    let desk = Desk::exported();
+    let whole = desk.read("a/certs/acts.txt");
+    let write = |text: &str| fs::write(desk.0.path().join("a/certs/acts.txt"), text).unwrap();
+    write(&whole.replacen("7-20", "7-21", 1));
+    desk.refuses("export ca --net a --out ca", "does not match its hash");
+    write(whole.split_once('\n').unwrap().1);
+    desk.refuses("unenrol 7-20 --net a", "line 1 follows an act that is missing");
+    write(&format!("\u{feff}{}\r\n", whole.replace('\n', "\r\n")));
+    desk.export();
+}
+
+#[test]
+fn no_command_touches_or_copies_what_processes_keep_in_data() {
+    let desk = Desk::exported();
+    desk.shell("for it in a ca router; do mkdir -p $it/data/payments/0; echo $it > $it/data/payments/0/log; done");
+    desk.all("keys --replace internal --net a");
+    desk.export();
+    desk.all(
+        "catch-up --net a
+         export ca --net a --out new
+         host key --net router --out h.pub
+         host grant h.pub --ip 127.0.0.1 --net a --out router",
+    );
+    let logs = ["a", "ca", "router"].map(|it| desk.read(&format!("{it}/data/payments/0/log")));
+    assert_eq!(logs, ["a\n", "ca\n", "router\n"]);
+    assert!(!desk.0.path().join("new/data").exists());
+}
+
+/// Release 0.3 wrote `backup`, then replaced the secrets and unenrolled `7-20` in `a`, and exported that.
+fn written_by_0_3() -> Desk {
+    let desk = Desk(tempfile::tempdir().unwrap());
+    desk.shell(&format!("cp -r {WRITTEN_BY_0_3}/. ."));
+    desk.use_own_address();
+    desk
+}
+
+#[test]
+fn folders_of_release_0_3_open_unchanged_and_their_first_export_guards_against_its_backups() {
+    let desk = written_by_0_3();
+    let files = ["router/keys/master0.key", "ca/crypto/ca/cp-ca.key", "ca/crypto/ca/register.json"];
+    let before = files.map(|it| desk.read(it));
+    desk.export();
+    assert_eq!(files.map(|it| desk.read(it)), before);
+    desk.shell("rm -r a; cp -r backup a");
+    desk.refuses("export router --net a --out router", CATCH_UP);
+    desk.all("catch-up router ca --net a");
+    desk.export();
+    assert_eq!(files.map(|it| desk.read(it)), before);
+}
+
+#[test]
+fn a_backup_of_release_0_3_catches_up_with_machines_that_it_exported() {
+    let desk = written_by_0_3();
+    let files = ["router/keys/master0.key", "ca/crypto/ca/cp-ca.key", "ca/crypto/ca/register.json"];
+    let before = files.map(|it| desk.read(it));
+    desk.shell("rm -r a; cp -r backup a");
+    desk.refuses("export ca --net a --out ca", CATCH_UP);
+    desk.all("catch-up router ca --net a");
+    desk.export();
+    assert_eq!(files.map(|it| desk.read(it)), before);
+}

@@ -1,0 +1,174 @@
+//! The chain of a member's administrative acts.
+//!
+//! Decisions merge by themselves. What an export overwrites does not: the shared secrets, the CA's key
+//! and register, and the base TRC. Each change to one of those is an act, which names the act before it
+//! by its hash. Machines get the chain with every export, so a folder that lacks their last act is behind
+//! them. The chain holds nothing secret. `journal/chained-acts.md` has the reasons.
+
+mod change;
+mod merge;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tessa_clock::Wall;
+
+pub use self::change::{Change, SecretKind, Topic};
+use crate::Hash;
+
+/// The first 16 bytes of SHA-256 over an act's text, in hex.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ActId(String);
+
+impl ActId {
+    fn of(text: &str) -> ActId {
+        ActId(hex::encode(&Hash::Sha256.of([text.as_bytes()]).as_ref()[..16]))
+    }
+}
+
+impl From<String> for ActId {
+    fn from(hex: String) -> ActId {
+        ActId(hex)
+    }
+}
+
+impl fmt::Display for ActId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// One line of the chain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Act {
+    /// Its id.
+    pub id: ActId,
+    /// When it was done. `None` if the chain found things so.
+    pub at: Option<Wall>,
+    /// What it changed. `None` if it only joins two chains, or is of a kind that a later release adds.
+    pub change: Option<Change>,
+    text: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Text {
+    after: Vec<ActId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    at_ns: Option<u64>,
+    #[serde(default, skip_serializing_if = "serde_json::Value::is_null")]
+    change: serde_json::Value,
+}
+
+impl fmt::Display for Act {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.change {
+            Some(change) => write!(f, "{change}")?,
+            None => write!(f, "two folders' acts are joined")?,
+        }
+        self.at.map_or(Ok(()), |at| write!(f, " ({at})"))
+    }
+}
+
+/// A line of the chain that cannot be right.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "line {0} {1}; copy the file from a folder that was exported from this one, or from a backup"
+)]
+pub struct BrokenChain(usize, &'static str);
+
+/// Acts, each after those that it names. The last one follows from all the others.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Acts {
+    list: Vec<Act>,
+    ids: BTreeSet<ActId>,
+    /// The places of the acts on each topic.
+    by_topic: BTreeMap<Topic, Vec<usize>>,
+}
+
+impl Acts {
+    /// Reads and checks what [`Acts::encode`] wrote.
+    pub fn parse(file: &str) -> Result<Acts, BrokenChain> {
+        let mut acts = Acts::default();
+        for (line, number) in file.lines().map(str::trim).zip(1..).filter(|it| !it.0.is_empty()) {
+            let (id, text) = line.split_once(' ').unwrap_or_default();
+            let read = serde_json::from_str(text).ok().filter(|_| ActId::of(text).0 == id);
+            let read: Text = read.ok_or(BrokenChain(number, "does not match its hash"))?;
+            if !read.after.iter().all(|before| acts.has(before)) {
+                return Err(BrokenChain(number, "follows an act that is missing"));
+            }
+            let change = serde_json::from_value(read.change).ok();
+            let (id, text) = (ActId::of(text), text.to_owned());
+            acts.push(Act { id, at: read.at_ns.map(Wall), change, text });
+        }
+        Ok(acts)
+    }
+
+    /// One line for each act: its id, and its text in JSON.
+    pub fn encode(&self) -> String {
+        self.list.iter().map(|act| format!("{} {}\n", act.id, act.text)).collect()
+    }
+
+    /// The last act.
+    pub fn last(&self) -> Option<&Act> {
+        self.list.last()
+    }
+
+    /// Whether this act is among them.
+    pub fn has(&self, id: &ActId) -> bool {
+        self.ids.contains(id)
+    }
+
+    /// Those of `other` that are not among them.
+    pub fn lacks<'a>(&self, other: &'a Acts) -> impl Iterator<Item = &'a Act> {
+        other.list.iter().filter(|act| !self.has(&act.id))
+    }
+
+    /// How each topic stands after all of them.
+    pub fn state(&self) -> impl Iterator<Item = &Change> {
+        self.by_topic.keys().filter_map(|topic| self.latest(topic))
+    }
+
+    /// How this one does.
+    pub fn latest(&self, topic: &Topic) -> Option<&Change> {
+        self.on(topic).next_back()?.change.as_ref()
+    }
+
+    /// Whether things once stood like this, and an act has changed that.
+    pub fn has_outdated(&self, found: &Change) -> bool {
+        let topic = found.topic();
+        self.latest(&topic).is_some_and(|latest| {
+            let was_so = self.on(&topic).any(|act| act.change.as_ref() == Some(found));
+            latest != found && (was_so && !found.is_removal() || found.precedes(latest))
+        })
+    }
+
+    /// Adds an act, unless its topic stands so already.
+    pub fn record(&mut self, change: &Change, at: Option<Wall>) {
+        if self.latest(&change.topic()) != Some(change) {
+            self.append(Vec::from_iter(self.last().map(|it| it.id.clone())), Some(change), at);
+        }
+    }
+
+    fn on(&self, topic: &Topic) -> impl DoubleEndedIterator<Item = &Act> + use<'_> {
+        self.by_topic.get(topic).into_iter().flatten().map(|&at| &self.list[at])
+    }
+
+    fn append(&mut self, after: Vec<ActId>, change: Option<&Change>, at: Option<Wall>) {
+        let text = serde_json::to_value(change)
+            .map(|change| Text { after, at_ns: at.map(|at| at.0), change })
+            .and_then(|text| serde_json::to_string(&text))
+            .expect("an act has only strings, numbers and lists");
+        self.push(Act { id: ActId::of(&text), at, change: change.cloned(), text });
+    }
+
+    fn push(&mut self, act: Act) {
+        if self.ids.insert(act.id.clone()) {
+            if let Some(change) = &act.change {
+                self.by_topic.entry(change.topic()).or_default().push(self.list.len());
+            }
+            self.list.push(act);
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Keeps a folder's chain of acts in step with its files, and tells when it is behind another's.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use tessa_clock::Wall;
+use tessa_config::{NetDir, Secret, Topology, read_json, read_text};
+use tessa_wire::IsdAs;
+
+use super::{CA_KEY, CERTS, Folder, FolderError, at, read_key};
+use crate::{Acts, Change, Hash, SecretKind, Topic, Trc};
+
+/// The chain's file: in `certs/`, and beside the store of each replica that has run with it.
+pub const ACTS_FILE: &str = "acts.txt";
+/// The folders that this one has been exported to.
+const EXPORTS: &str = "crypto/exports.json";
+
+pub(super) const SECRETS: [SecretKind; 4] =
+    [SecretKind::Forwarding, SecretKind::FormerForwarding, SecretKind::Internal, SecretKind::Ca];
+
+/// How each topic stands in a folder's files.
+#[derive(Debug)]
+pub struct Standing(pub(super) BTreeMap<Topic, Change>);
+
+/// Reads a chain. A missing file holds no acts.
+pub fn read_acts(path: &Path) -> Result<Acts, FolderError> {
+    match path.metadata() {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(Acts::default())
+        }
+        _ => at(path, Acts::parse(&read_text(path)?)),
+    }
+}
+
+impl Folder {
+    /// The acts that its files rest on.
+    pub fn acts(&self) -> Result<Acts, FolderError> {
+        read_acts(&self.root.join(CERTS).join(ACTS_FILE))
+    }
+
+    pub(super) fn save_acts(&self, acts: &Acts) -> Result<(), FolderError> {
+        self.write(&format!("{CERTS}/{ACTS_FILE}"), &acts.encode()).map(drop)
+    }
+
+    /// Its own chain, and those that replicas have kept in it. It may also be one replica's data folder.
+    pub(super) fn all_acts(&self) -> Result<Vec<Acts>, FolderError> {
+        let places = [self.root.join(CERTS), self.root.clone()].into_iter();
+        let data = self.entries("data").unwrap_or_default();
+        places.chain(data).map(|place| read_acts(&place.join(ACTS_FILE))).collect()
+    }
+
+    /// Records what has changed by other means than a command, or before there was a chain. What is
+    /// older than the chain is left to [`Folder::check_own_acts`].
+    pub fn begin_act(&self, now: Wall) -> Result<Standing, FolderError> {
+        let standing = self.standing()?;
+        self.update_acts(|acts| note(acts, &standing, now))?;
+        Ok(standing)
+    }
+
+    /// Records what has changed since [`Folder::begin_act`].
+    pub fn end_act(&self, before: &Standing, now: Wall) -> Result<(), FolderError> {
+        let Standing(after) = self.standing()?;
+        let changes = after.iter().filter(|&(topic, it)| before.0.get(topic) != Some(it));
+        self.update_acts(|acts| changes.for_each(|(_, it)| acts.record(it, Some(now))))
+    }
+
+    fn update_acts(&self, update: impl FnOnce(&mut Acts)) -> Result<(), FolderError> {
+        let mut acts = self.acts()?;
+        let last = acts.last().cloned();
+        update(&mut acts);
+        if acts.last() == last.as_ref() { Ok(()) } else { self.save_acts(&acts) }
+    }
+
+    /// The chain that an export to `out` hands out, unless that would undo an act. A folder that lacks
+    /// the former forwarding key has dropped it.
+    pub fn begin_export(&self, out: &Folder, now: Wall) -> Result<Acts, FolderError> {
+        let (mut standing, former) = (self.standing()?, SecretKind::FormerForwarding);
+        standing.0.entry(Topic::Secret(former)).or_insert(Change::Secret(former, None));
+        let mut acts = self.acts()?;
+        let last = acts.last().cloned();
+        note(&mut acts, &standing, now);
+        if acts.last() != last.as_ref() {
+            // The same files always give the same first acts, so a folder that has none may be read-only.
+            self.save_acts(&acts).or_else(|error| last.map_or(Ok(()), |_| Err(error)))?;
+        }
+        self.check_not_behind(&acts, out)?;
+        self.check_own_acts().map(|()| acts)
+    }
+
+    /// The changes in its chain that its files are from before.
+    pub fn undone_acts(&self) -> Result<Vec<Change>, FolderError> {
+        let (acts, Standing(standing)) = (self.acts()?, self.standing()?);
+        let is_ca = standing.contains_key(&Topic::Secret(SecretKind::Ca));
+        let is_undone = |change: &&Change| match standing.get(&change.topic()) {
+            Some(found) => acts.has_outdated(found),
+            None => is_ca && matches!(change.topic(), Topic::Member(_)),
+        };
+        Ok(acts.state().filter(is_undone).cloned().collect())
+    }
+
+    /// Refuses if some of its files are older than its chain.
+    pub fn check_own_acts(&self) -> Result<(), FolderError> {
+        let Some(change) = self.undone_acts()?.into_iter().next() else { return Ok(()) };
+        let step = format!("`tessa pki catch-up --net {}`", self.root.display());
+        let step = match change.topic() {
+            Topic::Secret(kind) => {
+                let instead = match kind {
+                    SecretKind::Forwarding => "`tessa pki keys --replace forwarding`",
+                    SecretKind::FormerForwarding => "remove keys/master1.key",
+                    SecretKind::Internal => "`tessa pki keys --replace internal`",
+                    SecretKind::Ca => "`tessa pki keys --replace ca`",
+                };
+                format!("{step} with a machine's folder that has that key, or else {instead}")
+            }
+            Topic::Member(_) => step,
+            Topic::Base => {
+                format!("{step} with a replica's folder, or else `tessa pki trc publish --reset`")
+            }
+        };
+        at(&self.root, Err(format!("has files from before this act: {change}; run {step}")))
+    }
+
+    /// Refuses if `other` is a folder of the same member, and has an act that this one's `own` lack.
+    pub fn check_not_behind(&self, own: &Acts, other: &Folder) -> Result<(), FolderError> {
+        if self.is_of_another_member(other) {
+            return Ok(());
+        }
+        let theirs = other.all_acts()?;
+        let lacking = theirs.iter().flat_map(|theirs| own.lacks(theirs));
+        let Some(act) = lacking.max_by_key(|act| (act.change.is_some(), act.at)) else {
+            return Ok(());
+        };
+        let (root, other) = (self.root.display(), other.root.display());
+        let step = format!("tessa pki catch-up {other} --net {root}");
+        let problem = format!("is behind {other}, as after a restore, and lacks this act: {act}");
+        at(&self.root, Err(format!("{problem}; run `{step}`")))
+    }
+
+    pub(super) fn is_of_another_member(&self, other: &Folder) -> bool {
+        self.member().zip(other.member()).is_some_and(|(own, other)| own != other)
+    }
+
+    fn member(&self) -> Option<IsdAs> {
+        read_json::<Topology>(&NetDir::new(&self.root).topology()).ok().map(|it| it.isd_as)
+    }
+
+    /// The folders that it has been exported to, as far as they are still at hand and still its member's.
+    pub fn exports(&self) -> Vec<Folder> {
+        let (own, folders) = (self.member(), self.export_paths().into_iter());
+        let folders = folders.map(|root| Folder { root, durable: self.durable });
+        folders.filter(|it| own.is_some() && it.member() == own).collect()
+    }
+
+    /// The list only lets a command notice sooner what an export would, so it may be lost.
+    fn export_paths(&self) -> Vec<PathBuf> {
+        read_json(&self.root.join(EXPORTS)).unwrap_or_default()
+    }
+
+    pub(super) fn note_export(&self, out: &Folder) {
+        let mut paths = self.export_paths();
+        if let Some(path) = out.root.canonicalize().ok().filter(|path| !paths.contains(path)) {
+            paths.retain(|path| path.exists());
+            paths.push(path);
+            self.write_json(EXPORTS, &paths).ok();
+        }
+    }
+
+    /// Whether the forwarding key is the one that routers must go on accepting when it is replaced.
+    /// It is not if an act has replaced it already, nor if the machines are still to be given it.
+    pub fn forwarding_key_is_in_use(&self) -> Result<bool, FolderError> {
+        let topic = Topic::Secret(SecretKind::Forwarding);
+        let as_forwarding = |kind| Change::Secret(SecretKind::Forwarding, self.fingerprint(kind));
+        let [own, former] =
+            [SecretKind::Forwarding, SecretKind::FormerForwarding].map(as_forwarding);
+        let mut chains = self.all_acts()?.split_off(1);
+        chains.extend(self.exports().iter().flat_map(|it| it.all_acts().unwrap_or_default()));
+        let is_used = |key| chains.iter().any(|acts| acts.latest(&topic) == Some(key));
+        Ok(!self.acts()?.has_outdated(&own) && (is_used(&own) || !is_used(&former)))
+    }
+
+    /// A damaged secret is passed over, since replacing it is the cure.
+    pub(super) fn standing(&self) -> Result<Standing, FolderError> {
+        let secret = |kind| Some(Change::Secret(kind, Some(self.fingerprint(kind)?)));
+        let mut changes = Vec::from_iter(SECRETS.into_iter().filter_map(secret));
+        if let Some((_, register, unenrolled)) = self.register()? {
+            changes.extend(unenrolled.into_iter().map(|(it, keys)| Change::Unenrolled(it, keys)));
+            changes.extend(register.into_iter().map(|(it, entry)| Change::Enrolled(it, entry)));
+        }
+        changes.extend(self.own_line()?.first().map(base_of));
+        Ok(Standing(changes.into_iter().map(|it| (it.topic(), it)).collect()))
+    }
+
+    /// The own domain's TRCs of the newest base, oldest first.
+    pub(super) fn own_line(&self) -> Result<Vec<Trc>, FolderError> {
+        let Some(me) = self.member() else { return Ok(Vec::new()) };
+        // An export mends a machine's damaged TRC.
+        let trcs = self.list(CERTS, "trc")?.into_iter().flat_map(|it| super::read_trc(&it));
+        let mut line = Vec::from_iter(trcs.filter(|trc| trc.id().isd == me.isd()));
+        line.sort_by_key(Trc::id);
+        let base = line.last().map(|trc| trc.id().base);
+        line.retain(|trc| Some(trc.id().base) == base);
+        Ok(line)
+    }
+
+    pub(super) fn secret_path(&self, kind: SecretKind) -> PathBuf {
+        let dir = NetDir::new(&self.root);
+        match kind {
+            SecretKind::Forwarding => dir.master0_path(),
+            SecretKind::FormerForwarding => dir.master1_path(),
+            SecretKind::Internal => dir.internal_key_path(),
+            SecretKind::Ca => self.root.join(CA_KEY),
+        }
+    }
+
+    /// Tells secrets apart, and gives nothing away: each has at least 128 random bits.
+    pub(super) fn fingerprint(&self, kind: SecretKind) -> Option<String> {
+        let path = self.secret_path(kind);
+        if kind == SecretKind::Ca {
+            return Some(read_key(&path).ok()?.public().digest());
+        }
+        let secret = Secret::read(&path).ok()?;
+        Some(hex::encode(Hash::Sha256.of([&b"tessa secret 1"[..], secret.as_bytes()])))
+    }
+}
+
+pub(super) fn base_of(oldest: &Trc) -> Change {
+    Change::Base(oldest.id().base, hex::encode(Hash::Sha256.of([oldest.raw_payload()])))
+}
+
+/// Adds how things stand, where that is news. The first word on a topic has no time.
+pub(super) fn note(acts: &mut Acts, standing: &Standing, now: Wall) {
+    for (topic, found) in &standing.0 {
+        if !acts.has_outdated(found) {
+            acts.record(found, acts.latest(topic).map(|_| now));
+        }
+    }
+}
