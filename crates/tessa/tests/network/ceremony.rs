@@ -152,6 +152,16 @@ fn a_revoked_key_is_not_enrolled_again() {
 }
 
 #[test]
+fn a_retired_key_is_not_enrolled_again() {
+    let desk = Desk::founded();
+    desk.all("approve m.csr --net a --out m.pem\n retire 7-20 --net a\n unenrol 7-20 --net a");
+    desk.all("approve m.csr --net a --out next.pem");
+    let digests = desk.pki("digests --net m").succeeds();
+    let chain = tessa_trust::folder::read_chain(&desk.0.path().join("next.pem")).unwrap();
+    assert!(digests.lines().nth(1).unwrap().starts_with(&chain.key().digest()), "{digests}");
+}
+
+#[test]
 fn retiring_after_a_revocation_replaces_the_key_in_use() {
     let desk = Desk::founded();
     desk.all("approve m.csr --net a --out m.pem");

@@ -59,6 +59,10 @@ pub fn approve(args: ApproveArgs, now: Wall) -> Result<()> {
             "{member} is enrolled with other keys; confirm digest {digest} with it, and add --replace"
         );
         former_keys.extend(enrolled.former_keys.iter().chain(&enrolled.keys).cloned());
+    } else if let Some(last) = authority.unenrolled.get(&member) {
+        // So are those ahead of the ones that it left with.
+        let first_kept = keys.iter().position(|key| last.contains(key));
+        former_keys.extend(keys.drain(..first_kept.unwrap_or(0)));
     }
     former_keys.retain(|key| !keys.contains(key));
     former_keys.sort();

@@ -242,6 +242,26 @@ impl World {
         true
     }
 
+    /// Lets everybody back in, since a member that is out hides what its hosts could do.
+    fn heal(&mut self) {
+        self.desk.story.push("healing".to_owned());
+        for who in [Who::Bank, Who::Shop] {
+            let lift = format!("ban {} --lift --force", who.isd_as());
+            self.ledger.banned.remove(&who);
+            // A restore may have lost the root's key.
+            if self.desk.ask(Who::House, &lift).is_err() {
+                self.reset_trust();
+                self.desk.ask(Who::House, &lift).unwrap();
+            }
+            assert!(self.take(Step::Enrol, Who::House, who, false));
+        }
+        for who in ALL {
+            let (_, honest) = self.new_host(who).unwrap();
+            let counts_at = |&at| view(&self.desk, at).is_some_and(|trust| counts(&honest, &trust));
+            eventually(SPREAD.as_secs(), "an honest host counts", || ALL.iter().all(counts_at));
+        }
+    }
+
     fn check(&self) {
         let until = Instant::now() + SPREAD;
         while let Some(fault) = self.ledger.fault(&self.desk) {
@@ -251,12 +271,11 @@ impl World {
     }
 }
 
-/// Plays one order. Returns how many steps were confirmed, and after how many an honest host counted.
-fn play(seed: u64) -> [usize; 2] {
+/// Plays one order, and returns how many of its steps were confirmed.
+fn play(seed: u64) -> usize {
     use {Loss::*, Step::*};
     let (mut rng, mut world) = (fastrand::Rng::with_seed(seed), World::new(90));
-    let (_, honest) = world.new_host(Who::Bank).unwrap();
-    let (mut confirmed, mut honest_counted) = (0, 0);
+    let mut confirmed = 0;
     world.check();
     for _ in 0..STEPS {
         let loss = rng.choice([Nothing, Exports, ExportsInAnOutage, Machines]).unwrap();
@@ -271,10 +290,10 @@ fn play(seed: u64) -> [usize; 2] {
             .push(format!("seed {seed}: {step:?} by {who:?} on {other:?}, at {}", now()));
         confirmed += usize::from(world.take(step, who, other, gives_next));
         world.check();
-        honest_counted +=
-            usize::from(view(&world.desk, Who::Shop).is_some_and(|it| counts(&honest, &it)));
     }
-    [confirmed, honest_counted]
+    world.heal();
+    world.check();
+    confirmed
 }
 
 /// `TESSA_SEEDS=FIRST..END` plays others.
@@ -284,11 +303,7 @@ fn nothing_that_was_revoked_works_again_in_any_order_of_acts_and_restores() {
     let (first, end) = seeds.split_once("..").expect("seeds are given as FIRST..END");
     let _turn = turn();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let [confirmed, honest_counted] = play(seed);
-        eprintln!(
-            "seed {seed}: {confirmed} steps confirmed; an honest host counted after {honest_counted}"
-        );
-        assert!(confirmed > STEPS / 4, "seed {seed} has tried little");
+        assert!(play(seed) > STEPS / 4, "seed {seed} has tried little");
     }
 }
 
