@@ -12,3 +12,15 @@
   Only refusing it its last up segment, and so every destination, would prevent that.
 - **Tests.** `a_question_that_was_given_up_does_not_use_up_the_time_for_a_takeover`, `answers_on_either_side_of_a_signers_return_do_not_meet_at_a_dead_link`.
   `sto_78_answers_that_are_far_apart_do_not_meet_at_a_dead_link` is expected to fail.
+
+## The second fix: withhold the segment
+
+Each rule above narrowed the time in which two answers could meet, and STO-82 was a hole between two of them. Only never serving the link in an up segment closes it.
+
+- **Fix.** An up segment without its copy is withheld, even the last. The client is then told busy, since it sees no partial mark and would believe an empty answer.
+- **Deleted.** The 4 s for a takeover and their accounting of breaks, the memory of served links, and the down segments' wait for the up segments' copies. Down segments are left out only where both ends of a link are silent.
+  That ends STO-55's and STO-82's special cases. STO-76 ends with them: 0.2 is no peer of this release, so the simulator's fault for it is gone.
+- **Cost.** While a member on a stock client's only up segment has no running replica, and a peering link that it or one above it lists is dead, the client gets no path anywhere. Hosts are not affected.
+- **Left.** A client that kept an up segment from before the link was signed down can still join it, as it can use any link that was cut after its lookup.
+- **Tests.** `a_segment_that_cannot_be_signed_again_is_withheld_even_if_it_is_the_last` and `no_replica_serves_a_dead_link_in_an_up_segment_while_its_signer_is_away_or_after`, which failed without the fix.
+  They replace seven that described the old rules, three of them expected failures.

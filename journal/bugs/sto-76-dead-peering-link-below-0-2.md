@@ -1,4 +1,4 @@
-# STO-76: Below a parent of 0.2, a dead peering link costs a stock client every path to that parent's peer (open)
+# STO-76: Below a parent of 0.2, a dead peering link costs a stock client every path to that parent's peer
 
 - **Found by** an independent model tester.
 - **Shows as** a partial gRPC answer with no down segment, although the path through the core is sound. With both members on one release it is served.
@@ -6,3 +6,4 @@
 - **Why it stays.** Only the two ends of the link can sign it away. To serve both segments as they are gives a path over the dead link, which is worse. To ask the far end
   takes a new exchange between members that are no neighbours, and was not tried. The changelog says to upgrade parents first.
 - **Test.** `below_a_parent_of_0_2_a_dead_peering_link_leaves_a_way_to_that_peer` is expected to fail.
+- **Replaced** by the second fix of [STO-78](sto-75-78-answers-around-a-signers-pause.md): such a segment is now withheld.

@@ -6,3 +6,4 @@
 - **Fix.** They count only while no other segment is left.
 - **Cost.** A stock client is told busy for 4 s after that cut.
 - **Test.** `the_last_segment_waits_although_it_was_long_left_out_beside_a_clean_one`, which failed without the fix.
+- **Replaced** by the second fix of [STO-78](sto-75-78-answers-around-a-signers-pause.md): such a segment is now withheld.

@@ -170,7 +170,7 @@ impl Beaconing {
     pub fn trim(&mut self, cx: &mut Cx, kind: SetKind, segments: &[Segment]) -> Option<Trimmed> {
         match kind {
             SetKind::Up => self.trimmer.ups(cx, &self.local, segments),
-            _ => self.trimmer.downs(cx, &self.local, segments),
+            _ => Some(trim::downs(cx, segments)),
         }
     }
 

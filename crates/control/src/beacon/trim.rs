@@ -3,7 +3,7 @@
 //! Entries list every peering link, and link states say which are usable. A stock client gets none,
 //! so it is given a copy that is signed again from the entry that lists the link downwards. A path
 //! needs the link in two segments, so the client's own up segments are enough. No copy is stored.
-//! Where a link cannot be signed away, the down segments that list it are left out instead.
+//! An up segment whose copy does not come is withheld, even if it is the client's last.
 //!
 //! Nobody remembers who has asked: whoever still lacks a copy asks again.
 
@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::Mono;
-use tessa_path::set::Standing;
 use tessa_path::{Extender, Segment, SegmentId};
 use tessa_proto::tessa::beacon::beacon_message::Kind;
 use tessa_rpc::Peer;
@@ -27,13 +26,10 @@ use crate::lookup::up_segments;
 pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// Clients wait this long for the members above.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(800);
-/// The same if no segment would be left. By then a sibling has taken over from any speaker on the way.
+/// By then a sibling has taken over from any speaker on the way, and a copy is asked for less often.
 const TAKEOVER: Duration = Duration::from_secs(4);
-/// After a break this long in the asking, nobody is at work on a copy. So [`PATIENCE`] starts again,
-/// and the break does not count towards [`TAKEOVER`].
+/// After a break this long in the asking, nobody is at work on a copy. So [`PATIENCE`] starts again.
 const BREAK: Duration = Duration::from_millis(1_500);
-/// A client may join two answers that it gets this far apart.
-const JOINED_WITHIN: Duration = Duration::from_secs(4);
 const KEPT_FOR: Duration = Duration::from_secs(10);
 const MAX_COPIES: usize = 4_096;
 
@@ -43,8 +39,6 @@ type End = (IsdAs, IfId);
 pub(super) struct Trimmer {
     /// By the route and the timestamp, which a copy shares with its original.
     copies: BTreeMap<(SegmentId, u32), Copy>,
-    /// The dead links that up segments have been served with, and when last.
-    served: BTreeMap<[End; 2], Mono>,
     sweep_at: Mono,
 }
 
@@ -52,8 +46,7 @@ struct Copy {
     /// The links that it leaves out.
     dead: Vec<End>,
     segment: Option<Segment>,
-    /// Since when no other segment has been left, had there been no breaks, and when the last of those ended.
-    first: Mono,
+    /// Since when it has been asked for without a break.
     since: Mono,
     /// When it was last found missing.
     missed_at: Mono,
@@ -64,12 +57,12 @@ struct Copy {
 pub struct Trimmed {
     /// The segments, or copies of them.
     pub segments: Vec<Segment>,
-    /// Some are left out or lack their copy, since a member does not sign.
+    /// Some are left out, since a member does not sign or a link is in doubt.
     pub is_partial: bool,
 }
 
 impl Trimmer {
-    /// `None` means that copies are on their way.
+    /// `None` means that copies are on their way, or that no segment is left without one.
     pub fn ups(&mut self, cx: &mut Cx, local: &Local, ups: &[Segment]) -> Option<Trimmed> {
         let (mut segments, mut missing) = (Vec::new(), Vec::new());
         for up in ups {
@@ -81,55 +74,12 @@ impl Trimmer {
                 None => missing.push(key(up)),
             }
         }
-        let (now, is_partial) = (cx.now.mono, !missing.is_empty());
-        for key in missing.iter().filter(|_| !segments.is_empty()) {
-            // Down segments that meet it are being served, so its last wait has yet to begin.
-            self.copies.entry(*key).and_modify(|copy| copy.first = now);
-        }
-        let is_awaited = missing.iter().filter_map(|key| self.copies.get(key)).any(|copy| {
-            now < copy.since + PATIENCE || segments.is_empty() && now < copy.first + TAKEOVER
-        });
-        if is_awaited {
-            return None;
-        }
-        if segments.is_empty() {
-            let dead = ups.iter().flat_map(peerings).filter(|ends| is_dead(cx, ends));
-            self.served.extend(dead.map(|ends| (ends, now)));
-            segments = ups.to_vec();
-        }
-        Some(Trimmed { segments, is_partial })
-    }
-
-    /// Leaves out those that meet an up segment, as it is served now or just was, at a link that is not known to be up.
-    pub fn downs(&mut self, cx: &mut Cx, local: &Local, downs: &[Segment]) -> Option<Trimmed> {
-        let states = cx.store.link_states();
-        let mut doubtful = BTreeSet::from_iter(downs.iter().flat_map(peerings));
-        doubtful.retain(|&[a, b]| cx.links.verdict(states, a, b, cx.now.mono) != Verdict::Up);
-        let was_just_served = |&[far, near]: &[End; 2]| {
-            self.served.get(&[near, far]).is_some_and(|&at| cx.now.mono < at + JOINED_WITHIN)
-        };
-        let just_met = Vec::from_iter(doubtful.iter().copied().filter(was_just_served));
-        let keep_those_met = |links: &mut BTreeSet<[End; 2]>, ups: &[Segment]| {
-            let listed = BTreeSet::from_iter(ups.iter().flat_map(peerings));
-            links.retain(|&[far, near]| listed.contains(&[near, far]));
-        };
-        if !doubtful.is_empty() {
-            let ups = up_segments(cx).filter(|up| {
-                up.hops().len() > 1
-                    && up.servable(cx.now.wall)
-                    && cx.links.segment_verdict(states, up, cx.now) == Verdict::Up
-                    && Standing::of(up, &cx.trust, cx.now.wall) <= Standing::Superseded
-            });
-            let ups = Vec::from_iter(ups.map(|up| Segment::clone(up)));
-            keep_those_met(&mut doubtful, &ups);
-            if !doubtful.is_empty() {
-                keep_those_met(&mut doubtful, &self.ups(cx, local, &ups)?.segments);
-            }
-        }
-        doubtful.extend(just_met);
-        let is_clear = |down: &&Segment| peerings(down).all(|link| !doubtful.contains(&link));
-        let segments = downs.iter().filter(is_clear).cloned().collect();
-        Some(Trimmed { segments, is_partial: !doubtful.is_empty() })
+        let mut awaited = missing.iter().filter_map(|key| self.copies.get(key));
+        let is_partial = !missing.is_empty();
+        // A stock client sees no mark, and would take an empty answer for the truth.
+        let must_wait = is_partial && segments.is_empty()
+            || awaited.any(|copy| cx.now.mono < copy.since + PATIENCE);
+        (!must_wait).then_some(Trimmed { segments, is_partial })
     }
 
     /// A child or a sibling wants a copy of a segment that ends with this member's entry.
@@ -212,21 +162,14 @@ impl Trimmer {
             self.copies.remove(&key(of));
             if self.copies.len() < MAX_COPIES {
                 let dead = dead.to_vec();
-                let copy = Copy {
-                    dead,
-                    segment: None,
-                    first: now,
-                    since: now,
-                    missed_at: now,
-                    ask_at: now,
-                };
+                let copy = Copy { dead, segment: None, since: now, missed_at: now, ask_at: now };
                 self.copies.insert(key(of), copy);
             }
         }
         let copy = self.copies.get_mut(&key(of))?;
         if copy.segment.is_none() {
             if now >= copy.missed_at + BREAK {
-                (copy.first, copy.since) = (copy.first + (now - copy.missed_at), now);
+                copy.since = now;
             }
             copy.missed_at = now;
         }
@@ -242,9 +185,26 @@ impl Trimmer {
         if self.sweep_at <= now {
             self.sweep_at = now + KEPT_FOR;
             self.copies.retain(|_, copy| now < copy.missed_at + KEPT_FOR);
-            self.served.retain(|_, at| now < *at + JOINED_WITHIN);
         }
     }
+}
+
+/// Leaves out the down segments that meet an up segment at a link whose ends are both silent. Nobody
+/// could sign that away.
+pub(super) fn downs(cx: &Cx, downs: &[Segment]) -> Trimmed {
+    let (states, now) = (cx.store.link_states(), cx.now);
+    let mut doubtful = BTreeSet::from_iter(downs.iter().flat_map(peerings));
+    doubtful.retain(|link @ &[a, b]| {
+        !is_dead(cx, link) && cx.links.verdict(states, a, b, now.mono) != Verdict::Up
+    });
+    if !doubtful.is_empty() {
+        let ups = up_segments(cx).filter(|up| up.hops().len() > 1 && up.servable(now.wall));
+        let listed = BTreeSet::from_iter(ups.flat_map(|up| peerings(up)));
+        doubtful.retain(|&[far, near]| listed.contains(&[near, far]));
+    }
+    let is_clear = |down: &&Segment| peerings(down).all(|link| !doubtful.contains(&link));
+    let segments = downs.iter().filter(is_clear).cloned().collect();
+    Trimmed { segments, is_partial: !doubtful.is_empty() }
 }
 
 fn key(segment: &Segment) -> (SegmentId, u32) {

@@ -26,8 +26,6 @@ pub enum Fault {
     KeepToOwn(NodeId),
     /// It takes in no link state, and so serves and reports as if nobody had one.
     HideLinkStates(NodeId),
-    /// It skips requests to sign a segment again without its dead peering links, as release 0.2 does.
-    SkipTrims(NodeId),
     /// Every write fails.
     FullDisk(NodeId),
     /// Every write takes this much longer.
@@ -105,7 +103,6 @@ impl World {
             Fault::Withhold(node) => self.nodes[node].withholds = on,
             Fault::KeepToOwn(node) => self.nodes[node].keeps_to_own = on,
             Fault::HideLinkStates(node) => self.nodes[node].hides_link_states = on,
-            Fault::SkipTrims(node) => self.nodes[node].skips_trims = on,
             Fault::Block(from, to) if on => drop(self.transport.blocked.insert((from, to))),
             Fault::Block(from, to) => drop(self.transport.blocked.remove(&(from, to))),
             Fault::Skew(node, millis) => {

@@ -9,7 +9,6 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_control::Sender;
 use tessa_path::Segment;
-use tessa_proto::tessa::beacon::beacon_message;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message::Kind};
 use tessa_proto::tessa::lookup::answer::Outcome;
@@ -225,11 +224,6 @@ impl World {
             && far.is_some_and(|far| self.nodes[far].hides_link_states)
         {
             report.number = 0;
-        }
-        if let Body::Beacon(message) = &mut body
-            && far.is_some_and(|far| self.nodes[far].skips_trims)
-        {
-            message.kind.take_if(|kind| matches!(kind, beacon_message::Kind::Trim(_)));
         }
         let mut bytes = Vec::new();
         body.encode(&mut bytes);

@@ -82,7 +82,6 @@ pub(super) struct Node {
     pub withholds: bool,
     pub hides_link_states: bool,
     pub keeps_to_own: bool,
-    pub skips_trims: bool,
     /// What has arrived during a pause. `None` while it runs.
     pub backlog: Option<Vec<Input>>,
     pub wake_at: Duration,
@@ -250,7 +249,6 @@ impl World {
             withholds: false,
             hides_link_states: false,
             keeps_to_own: false,
-            skips_trims: false,
             backlog: None,
             wake_at: Duration::MAX,
             disk: Disk::default(),

@@ -1,6 +1,5 @@
 //! A stock client's segments make no path over a dead peering link.
 
-use tessa_clock::Now;
 use tessa_control::Trimmed;
 use tessa_path::set::SetKind;
 use tessa_path::{Segment, Verifier};
@@ -97,25 +96,26 @@ fn with_its_signer_away() -> Script {
     script
 }
 
-/// A known cost of STO-55's fix: a replica cannot tell a sibling that is taking over from a signer that is gone.
-#[test]
-#[should_panic(expected = "an answer in time")]
-fn the_last_segment_is_served_within_a_second_while_its_signer_is_away() {
-    let mut script = with_its_signer_away();
-    let node = script.replica("1-3", 1);
-    trimmed(&mut script, node);
+/// Whether a client that keeps asking for so many seconds gets none of these up segments.
+fn are_withheld(script: &mut Script, node: NodeId, ups: &[Segment], seconds: u32) -> bool {
+    (0..10 * seconds).all(|_| {
+        let now = script.world.now(node);
+        let answer = script.world.replica_mut(node).unwrap().trim(SetKind::Up, ups, now);
+        script.world.wake(node, now.mono);
+        script.run_ms(100);
+        answer.is_none()
+    })
 }
 
 #[test]
-fn a_segment_that_cannot_be_signed_again_is_left_out_unless_it_is_the_last() {
+fn a_segment_that_cannot_be_signed_again_is_withheld_even_if_it_is_the_last() {
     let mut script = with_its_signer_away();
-    let [spared, last] = ["1-4", "1-3"].map(|member| script.replica(member, 1));
-    let spared = trimmed(&mut script, spared);
-    assert!(
-        spared.is_partial && spared.segments.len() == 1 && listing(&spared.segments).is_empty()
-    );
-    let last = served(&mut script, last, SetKind::Up, 5);
-    assert!(last.is_partial && last.segments.len() == 1);
+    let node = script.replica("1-4", 1);
+    let Trimmed { segments, is_partial } = trimmed(&mut script, node);
+    assert!(is_partial && segments.len() == 1 && listing(&segments).is_empty());
+    let mut last = stored(&script, node);
+    last.retain(|it| it.first() == ia("1-1"));
+    assert!(are_withheld(&mut script, node, &last, 20));
 }
 
 /// The down segments of 1-9 that a standby of `member` serves, once lookups have brought it reports.
@@ -125,73 +125,28 @@ fn downs_at(script: &mut Script, member: &str) -> Trimmed {
     served(script, script.replica(member, 1), SetKind::Down(ia("1-9")), 1)
 }
 
+/// So whichever answers a client joins, from any replicas and however far apart, they do not meet there.
 #[test]
-fn a_down_segment_is_left_out_only_while_it_meets_a_link_that_cannot_be_signed_away() {
+fn no_replica_serves_a_dead_link_in_an_up_segment_while_its_signer_is_away_or_after() {
     let mut script = peered();
     script.world.begin(Fault::Cut(script.slot("1-2", 5)));
     script.run_ms(4_000);
     let pauses = script.each_replica("1-2", Fault::Pause);
-    for member in ["1-4", "1-3"] {
-        let node = script.replica(member, 1);
-        served(&mut script, node, SetKind::Up, 5);
+    let nodes = [0, 1, 2].map(|at| script.replica("1-3", at));
+    for node in nodes {
+        let ups = stored(&script, node);
+        assert!(are_withheld(&mut script, node, &ups, 10));
     }
-    let counted = |it: Trimmed| (it.segments.len(), it.is_partial);
-    let found = ["1-4", "1-3"].map(|member| counted(downs_at(&mut script, member)));
-    assert_eq!(found, [(1, false), (0, true)]);
+    let downs = downs_at(&mut script, "1-3");
+    assert_eq!((downs.segments.len(), downs.is_partial), (1, false));
     pauses.into_iter().for_each(|pause| script.world.end(pause));
-    script.run_ms(2_000);
-    let found = (0..5).map(|_| counted(downs_at(&mut script, "1-3"))).last();
-    assert_eq!(found, Some((1, false)));
-}
-
-#[test]
-fn answers_on_either_side_of_a_signers_return_do_not_meet_at_a_dead_link() {
-    let mut script = peered();
-    script.world.begin(Fault::Cut(script.slot("1-2", 5)));
-    script.run_ms(4_000);
-    let node = script.replica("1-3", 1);
-    let lists_it = |ups: Trimmed| listing(&ups.segments).contains(&"1-2".into());
-    let pauses = script.each_replica("1-2", Fault::Pause);
-    assert!(lists_it(served(&mut script, node, SetKind::Up, 5)));
-    let given = script.world.elapsed();
-    pauses.into_iter().for_each(|pause| script.world.end(pause));
-    while downs_at(&mut script, "1-3").segments.is_empty() {
-        assert!(script.world.elapsed() - given < Duration::from_secs(10));
+    for node in nodes {
+        let ups = served(&mut script, node, SetKind::Up, 5);
+        assert_eq!(
+            (listing(&ups.segments), ups.is_partial),
+            (vec!["1-1".into(), "1-3".into()], false)
+        );
     }
-    let apart = script.world.elapsed() - given;
-    assert!(apart >= Duration::from_secs(4), "the halves were given {apart:?} apart");
-}
-
-/// STO-82.
-#[test]
-fn the_last_segment_waits_although_it_was_long_left_out_beside_a_clean_one() {
-    let mut script = with_its_signer_away();
-    let node = script.replica("1-4", 1);
-    (0..100).for_each(|_| assert!(listing(&trimmed(&mut script, node).segments).is_empty()));
-    assert_eq!(downs_at(&mut script, "1-4").segments.len(), 1);
-    let (mut left, now) = (stored(&script, node), script.world.now(node));
-    left.retain(|it| it.first() == ia("1-1"));
-    let mut is_served_in = |ms| {
-        let now = Now { mono: now.mono + Duration::from_millis(ms), ..now };
-        script.world.replica_mut(node).unwrap().trim(SetKind::Up, &left, now).is_some()
-    };
-    let served = [0, 1_000, 2_000, 3_000, 3_900, 4_000].map(&mut is_served_in);
-    assert_eq!(served, [false, false, false, false, false, true]);
-}
-
-#[test]
-#[should_panic = "both halves list the link"]
-fn sto_78_answers_that_are_far_apart_do_not_meet_at_a_dead_link() {
-    let mut script = peered();
-    script.world.begin(Fault::Cut(script.slot("1-2", 5)));
-    script.run_ms(4_000);
-    let (node, pauses) = (script.replica("1-3", 1), script.each_replica("1-2", Fault::Pause));
-    let ups = served(&mut script, node, SetKind::Up, 5).segments;
-    pauses.into_iter().for_each(|pause| script.world.end(pause));
-    script.run_ms(10_000);
-    let downs = downs_at(&mut script, "1-3").segments;
-    let is_joined = listing(&ups).contains(&"1-2".into()) && !downs.is_empty();
-    assert!(!is_joined, "both halves list the link");
 }
 
 #[test]
@@ -250,17 +205,4 @@ fn a_question_that_was_given_up_uses_up_no_replicas_patience() {
         let Trimmed { segments, is_partial } = trimmed(&mut script, second);
         assert!(!is_partial && listing(&segments) == ["1-2", "1-3"], "{member} {asked}");
     }
-}
-
-/// STO-76.
-#[test]
-#[should_panic(expected = "no segment is left")]
-fn below_a_parent_of_0_2_a_dead_peering_link_leaves_a_way_to_that_peer() {
-    let mut script = peered();
-    script.each_replica("1-2", Fault::SkipTrims);
-    script.world.begin(Fault::Cut(script.slot("1-2", 5)));
-    script.run_ms(4_000);
-    let node = script.replica("1-3", 1);
-    served(&mut script, node, SetKind::Up, 5);
-    assert!(!downs_at(&mut script, "1-3").segments.is_empty(), "no segment is left");
 }
