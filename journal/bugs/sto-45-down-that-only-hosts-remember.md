@@ -13,4 +13,7 @@
   would give every member a record, which all others must verify again at each rollover.
 - **Test.** Four tests named `..._is_taken_back` in the simulator's `restarts.rs`; each failed without the fix.
 - **Cost.** One digest to each connected replica for each incident. Earlier replicas ignore it.
-- **Left.** A record under a replaced key stays with another member's host if every replica forgot it, and that host was away during the rollover.
+- **A record under a replaced key** stayed with another member's host if every replica forgot it, and that host was away during the rollover. Nobody can verify it, so it cannot reach its signer.
+  The host now compares again when a record's key loses trust, and forgets one that its replica lacks. If the link is still down, its signer says so under the new key, and servers leave it out meanwhile.
+  Forgetting every record whose key ends would put all dead links back in use at each rollover, until their new records had come.
+  Test: `a_forgotten_down_under_a_replaced_key_ends_at_another_members_host`, which failed without the fix.

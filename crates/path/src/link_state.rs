@@ -130,13 +130,18 @@ impl LinkStates {
         let newer = self.get(state.isd_as()).is_none_or(|held| state.supersedes(held));
         if newer {
             let isd_as = state.isd_as();
-            for &id in self.records.get(&isd_as).into_iter().flat_map(|old| old.down()) {
-                self.down.remove(&(isd_as, id));
-            }
+            self.remove(isd_as);
             self.down.extend(state.down().iter().map(|&id| (isd_as, id)));
             self.records.insert(isd_as, state);
         }
         newer
+    }
+
+    /// Forgets a member's record, so that all its links count as up.
+    pub fn remove(&mut self, isd_as: IsdAs) {
+        for &id in self.records.remove(&isd_as).iter().flat_map(|old| old.down()) {
+            self.down.remove(&(isd_as, id));
+        }
     }
 
     /// A member's record.

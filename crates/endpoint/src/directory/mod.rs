@@ -375,7 +375,11 @@ impl Directory {
                 states.for_each(|state| self.on_link_state(state, now));
             }
             Body::Links(LinksMessage { kind: Some(links_message::Kind::Have(have)) }) => {
-                for body in reminders::lacking(&self.host, &have, now) {
+                for isd_as in reminders::to_forget(&self.host, &have, now) {
+                    self.announce_links(isd_as, &[], now);
+                    self.host.link_states.remove(isd_as);
+                }
+                for body in reminders::lacking(&self.host, &have) {
                     self.fetcher.replicas.send(replica, body, &self.host.trust);
                 }
             }
@@ -464,22 +468,26 @@ impl Directory {
     fn on_link_state(&mut self, bytes: &Bytes, now: Now) {
         let Ok(state) = LinkState::decode(bytes) else { return };
         let isd_as = state.isd_as();
-        let old = self.host.link_states.get(isd_as).cloned();
-        if old.as_ref().is_some_and(|old| !state.supersedes(old)) {
+        if self.host.link_states.get(isd_as).is_some_and(|old| !state.supersedes(old)) {
             return;
         }
         let Ok(state) = self.verifier.verify(&self.host.trust, state, now.wall) else { return };
-        let was_down = old.as_ref().map_or(&[][..], |old| old.down());
-        let downs = state.down().iter().filter(|id| was_down.binary_search(id).is_err());
-        let ups = was_down.iter().filter(|&&id| !state.is_down(id));
+        self.announce_links(isd_as, state.down(), now);
+        self.host.link_states.insert(state);
+        self.reminders.on_news(now.mono);
+    }
+
+    /// Tells senders and routes how a member's links that are `now_down` differ from the held record.
+    fn announce_links(&mut self, isd_as: IsdAs, now_down: &[IfId], now: Now) {
+        let was_down = self.host.link_states.get(isd_as).map_or(&[][..], |old| old.down());
+        let downs = now_down.iter().filter(|id| was_down.binary_search(id).is_err());
+        let ups = was_down.iter().filter(|id| now_down.binary_search(id).is_err());
         for (&ifid, down) in downs.map(|id| (id, true)).chain(ups.map(|id| (id, false))) {
             self.events.push_back(Event::Link { isd_as, ifid, down });
             let due = now.mono + LINKS_DELAY * u32::from(down);
             let news = self.links_news.get_or_insert((due, false, false));
             (news.1, news.2) = (news.1 || down, news.2 || !down);
         }
-        self.host.link_states.insert(state);
-        self.reminders.on_news(now.mono);
     }
 
     /// Whether the wall clock has been set, so that it must be polled before its deadline.
@@ -555,6 +563,7 @@ impl Directory {
                     self.routes.update(id, &mut self.events, now, look);
                 }
             }
+            self.reminders.on_trust(&self.host, now);
         }
         let is_overdue = now.mono - self.doubts.next_due() >= OVERDUE;
         for _ in 0..if is_overdue { usize::MAX } else { 4 * ROUTES_PER_POLL } {

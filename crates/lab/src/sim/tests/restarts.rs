@@ -174,3 +174,21 @@ fn a_forgotten_down_under_a_replaced_key_is_taken_back() {
     script.run_ms(3_000);
     assert!(!script.world.directory(script.host(D)).0.is_down(ia(D), 1));
 }
+
+/// No replica can verify the record any more, so it never reaches its signer.
+#[test]
+fn a_forgotten_down_under_a_replaced_key_ends_at_another_members_host() {
+    let mut script = Script::new();
+    script.checker.rolled_over = true;
+    let others = [A, B, C, E, X, Y].map(|it| Fault::Pause(script.host(it)));
+    others.into_iter().for_each(|pause| script.world.begin(pause));
+    forget_a_cut(&mut script, (Y, 2), &[A, B, C, D, E, X, Y], D);
+    let host = Fault::Pause(script.host(D));
+    script.world.begin(host);
+    [1, 2].into_iter().for_each(|isd| _ = script.world.roll_over(isd, true));
+    script.run_ms(20_000);
+    script.world.end(host);
+    script.run_ms(10_000);
+    let (directory, _) = script.world.directory(script.host(D));
+    assert!(!directory.is_down(ia(Y), 2) && !directory.is_down(ia(E), 3));
+}
