@@ -21,3 +21,5 @@
   another of its domain has routers but no replica. A report grows by 8 bytes a child.
 - **Test.** `one_cores_useless_segments_do_not_make_a_refusal_final`, and the tests `no_refusal_is_final_while_…` in `stuck_beacons.rs`.
   `a_member_without_replicas_delays_no_refusal_that_it_has_no_part_in` shows that refusals still come.
+- **Since the second fix of [STO-79](sto-79-way-that-no-core-keeps.md),** such a refusal says only that no allowed path is known. A beacon that these rules miss
+  makes it early, and no longer false. The rules stay, since they decide whether a sender waits.

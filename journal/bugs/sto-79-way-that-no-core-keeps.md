@@ -1,4 +1,4 @@
-# STO-79: A policy is refused for good although it allows a way (partly fixed)
+# STO-79: A policy is refused for good although it allows a way
 
 - **Found by** an independent model tester, as a lead. The simulator shows it.
 - **Showed as** "the policy forbids every path" between two cores with 125 ways, for a policy that allows one of them.
@@ -12,3 +12,14 @@
 - **Cost.** Such a message waits out its timeout. So does one whose way the links show but no beacon can take, as across two domains that have not admitted each other.
 - **Tests.** `no_refusal_is_final_while_the_links_of_kept_segments_show_a_way`, which failed without the fix, and `where_every_segment_is_kept_the_links_allow_a_way_only_if_there_is_a_path`.
   `sto_79_no_refusal_is_final_while_the_policy_allows_a_way_that_no_core_keeps` is still expected to fail.
+
+## The second fix: claim only what is known
+
+On a network of mostly parents and cores, with half the carriers denied, 8 of 100 pairs were still refused finally and falsely. No search of held links can mend that,
+since the host cannot know of links that it was never shown. The fault was the claim, not the refusal.
+
+- **Fix.** A refusal that rests on segments says "no allowed path is known" (`NoneAllowed`), and is as prompt as before. "Forbids every path" is left to what the policy alone proves.
+- **Deleted.** The search (`combine/unkept.rs`), `NotKept`, and their two tests in `combine`. Such a message no longer waits out its timeout for a segment that nobody will keep.
+- **Measured.** In the simulator a host's first such refusal takes 1.1 s, for four lookups and 448 signatures, and later ones under 0.2 s.
+- **Left.** The message is still not delivered. That needs beacons on request.
+- **Tests.** The two above are now `a_way_over_known_links_that_is_not_kept_is_promptly_called_unknown` and `a_way_that_no_core_keeps_is_promptly_called_unknown_and_not_forbidden`. The second was the expected failure.

@@ -26,7 +26,7 @@ time.sleep(8)
 def look():
     whole = bank.replicas[0].ask_patiently("1-0", shop, fresh=True).whole
     error = bank.paths(shop, f"--policy {policy} --timeout 2").error
-    return "whole" if whole else "partial", "final" if "the policy forbids every path" in error else error
+    return "whole" if whole else "partial", "final" if "no allowed path is known;" in error else error
 
 
 need(("whole", "final") in sample(look, 2), "no whole answer and final refusal before the ban")

@@ -11,9 +11,7 @@ pub mod testing;
 mod verify;
 mod withdrawal;
 
-pub use combine::{
-    Approaches, Link, Path, PathHop, Query, Risk, Risks, all_fall_to, combine, links_allow_a_way,
-};
+pub use combine::{Approaches, Link, Path, PathHop, Query, Risk, Risks, all_fall_to, combine};
 pub use link_state::{LinkState, LinkStates};
 pub use policy::{PeerPolicy, Policy, PolicyError, Rejection, YamlTrap};
 pub use segment::{

@@ -35,6 +35,9 @@ const PARK_GAPS: [Duration; 3] = [Duration::from_millis(100), Duration::from_mil
 pub(super) const LONGEST_RETRY: Duration = Duration::from_secs(300);
 pub(super) const LONGEST_REST: Duration = Duration::from_secs(3_600);
 
+/// For so long a fresh lookup asks again after a partial answer: two of a server's deadlines.
+const FRESH_WAIT: Duration = Duration::from_secs(2);
+
 /// What the sets of a route's lookup say.
 struct Reading {
     stock: Stock,
@@ -63,6 +66,18 @@ struct Reading {
 impl RouteState {
     /// The sets of its lookup are in.
     pub fn on_answer(&mut self, sets: &Sets, host: &mut Host, now: Now) {
+        self.follow_answer(sets, host, now);
+        // A server whose source is late gives what it has cached, marked partial. That is no answer to
+        // a fresh lookup while the source may still come.
+        let Some(began) = self.fresh_since.filter(|&it| now.mono < it + FRESH_WAIT) else { return };
+        if self.settled && !self.paths.is_empty() && self.is_partial {
+            let (due, need) = (now.mono + PARK_GAPS[0], Need::NoPath);
+            self.plan = Plan { due, need, max_age: due - began, park: false, ..self.plan };
+            self.settled = false;
+        }
+    }
+
+    fn follow_answer(&mut self, sets: &Sets, host: &mut Host, now: Now) {
         let stamp = sets.stamp(&self.names);
         let has_news = std::mem::replace(&mut self.stamp, stamp) != stamp;
         let mut reading = self.read(sets, host, now.wall);
@@ -77,6 +92,7 @@ impl RouteState {
             reading.gaps.detouring |= reading.is_held_up;
         }
         let Reading { gaps, rejected, .. } = reading;
+        self.is_partial = gaps.partial || rejected;
         let in_flux = gaps.partial || gaps.detouring || gaps.refilling;
         let mut excused = self.unavoidable.clone();
         if !in_flux {
@@ -123,14 +139,7 @@ impl RouteState {
 
         let is_first = !std::mem::replace(&mut self.settled, next.is_none());
         let why = self.paths.is_empty().then(|| self.why_none(gaps, rejected, forbidden));
-        let why = why.filter(|_| next.is_none()).map(|why| match why {
-            NoPaths::Policy(why)
-                if host.sees_a_way(&reading.stock, (self.dst, &self.policy), now) =>
-            {
-                NoPaths::NotKept(why)
-            }
-            why => why,
-        });
+        let why = why.filter(|_| next.is_none());
         let is_watched = self.failures == 0 || self.refusal == Refusal::Doubted;
         self.refusal = match &why {
             Some(why) if why.is_transient() => Refusal::None,
@@ -164,8 +173,7 @@ impl RouteState {
         } else if is_owed || need == Need::NoPath {
             // A server that sends what does not verify would send it again at once.
             self.shortfalls = if rejected { self.shortfalls.saturating_add(1) } else { 0 };
-            let can_wait = need > Need::NoPath
-                || matches!(self.why, Some(NoPaths::Policy(_) | NoPaths::NotKept(_)));
+            let can_wait = need > Need::NoPath || matches!(self.why, Some(NoPaths::NoneAllowed(_)));
             let gap = backoff(
                 PARK_GAPS[usize::from(self.doubted.0 > 0).max(2 * usize::from(can_wait))],
                 4,
@@ -369,7 +377,7 @@ impl RouteState {
             _ if rejected => NoPaths::Unverified(self.dst),
             _ if gaps.partial => NoPaths::Partial(self.dst),
             Some(why) if gaps.detouring => NoPaths::PolicyForNow(why),
-            Some(why) => NoPaths::Policy(why),
+            Some(why) => NoPaths::NoneAllowed(why),
             None if gaps.detouring => NoPaths::NoneForNow(self.dst),
             None => NoPaths::NoneExists(self.dst),
         }

@@ -4,14 +4,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use nix::time::ClockId;
 use tessa_clock::{Clock, Mono, Now};
 use tessa_config::{Service, Topology};
-use tessa_path::{Path, Policy};
+use tessa_path::Policy;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::LinksMessage;
 use tessa_proto::tessa::links::links_message::Kind;
@@ -20,7 +19,7 @@ use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
 use super::skew::Skew;
-use super::{Directory, Event, NoPaths, Options, Output};
+use super::{Directory, Event, Found, NoPaths, Options, Output};
 
 /// Messages read from one replica in one call of [`Client::drive`].
 const MESSAGES_PER_DRIVE: usize = 16;
@@ -143,7 +142,7 @@ impl Client {
         policy: &Policy,
         clock: &Clock,
         timeout: Duration,
-    ) -> Result<Arc<[Path]>, NoPaths> {
+    ) -> Result<Found, NoPaths> {
         let (wanted, mut until) = (self.want(dst, policy, clock.now()), clock.mono() + timeout);
         let (mut best, mut done) = (Err(NoPaths::NoReply), false);
         while !done && let Some(event) = self.wait_for_event(clock, until) {
@@ -158,8 +157,9 @@ impl Client {
                 until = until.min(clock.mono() + WIDER_WAIT);
             }
         }
+        let is_partial = self.is_partial(wanted);
         self.release(wanted);
-        best
+        best.map(|paths| Found { paths, is_partial })
     }
 
     /// Drives the directory until it has an event, or until `until`. For programs that have

@@ -6,7 +6,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use tessa_clock::{Budget, Now, Wall};
 use tessa_path::set::{Breadth, SetKind, SetName, Work};
-use tessa_path::{LinkStates, Path, Policy, Query, Segment, Verified, combine, links_allow_a_way};
+use tessa_path::{LinkStates, Path, Policy, Query, Segment, Verified, combine};
 use tessa_trust::TrustStore;
 use tessa_wire::{IfId, IsdAs};
 
@@ -109,25 +109,8 @@ impl Host {
         limit: usize,
         now: Now,
     ) -> Vec<Path> {
-        let paths = self.query(stock, wanted, avoid, now, |it| combine(&Query { limit, ..*it }));
-        self.work.spend(1 + paths.len() / PATHS_PER_CHECK, now.mono);
-        paths
-    }
-
-    /// Whether the segments' links make a way that the policy allows, be it a path or not.
-    pub fn sees_a_way(&self, stock: &Stock, wanted: (IsdAs, &Policy), now: Now) -> bool {
-        self.query(stock, wanted, &[], now, links_allow_a_way)
-    }
-
-    fn query<T>(
-        &self,
-        Stock([ups, cores, downs]): &Stock,
-        (dst, policy): (IsdAs, &Policy),
-        avoid: &[(IsdAs, IfId)],
-        now: Now,
-        answer: impl FnOnce(&Query<'_>) -> T,
-    ) -> T {
-        answer(&Query {
+        let ([ups, cores, downs], (dst, policy)) = (&stock.0, wanted);
+        let paths = combine(&Query {
             src: self.me,
             dst,
             ups,
@@ -141,8 +124,10 @@ impl Host {
             },
             router_of: &|id| self.routers.get(&id).copied().unwrap_or(0),
             now: now.wall,
-            limit: 1,
-        })
+            limit,
+        });
+        self.work.spend(1 + paths.len() / PATHS_PER_CHECK, now.mono);
+        paths
     }
 }
 

@@ -46,7 +46,9 @@ pub use self::client::Client;
 use self::doubts::Doubts;
 use self::fetch::{Fetcher, Owner};
 use self::host::Host;
-pub use self::news::{Attempt, Event, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats};
+pub use self::news::{
+    Attempt, Event, Found, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats,
+};
 use self::reminders::Reminders;
 use self::replicas::Replicas;
 use self::route::{RECENT, RouteState, Step};
@@ -307,6 +309,12 @@ impl Directory {
     /// The route's present paths, fastest first.
     pub fn paths(&self, route: RouteId) -> Arc<[Path]> {
         self.routes.get(route).map(|route| Arc::clone(&route.paths)).unwrap_or_default()
+    }
+
+    /// Whether the route may lack paths that the servers have: a source was out of reach, or a
+    /// lookup has yet to end.
+    pub fn is_partial(&self, route: RouteId) -> bool {
+        self.routes.get(route).is_none_or(|it| it.is_partial || !it.settled)
     }
 
     /// Asks a replica, and again as it tells, for 30 s at most. Each try ends in [`Event::Lookup`].

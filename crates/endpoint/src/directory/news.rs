@@ -26,7 +26,7 @@ pub enum Event {
         route: RouteId,
         /// Never empty; fastest first. Some may cross a link that is down for now.
         paths: Arc<[Path]>,
-        /// False if a wider lookup follows at once.
+        /// False if another lookup follows at once.
         settled: bool,
     },
     /// A route has no path. The directory keeps trying until the route is released.
@@ -51,6 +51,15 @@ pub enum Event {
     Lookup(Attempt),
 }
 
+/// What [`Client::find`](super::Client::find) has found.
+#[derive(Clone, Debug, Default)]
+pub struct Found {
+    /// Fastest first.
+    pub paths: Arc<[Path]>,
+    /// Some may be missing, or come from a cache that was to be bypassed.
+    pub is_partial: bool,
+}
+
 /// Why a route has no path.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NoPaths {
@@ -60,18 +69,16 @@ pub enum NoPaths {
     /// The same, but links or keys have just changed, and a detour may yet come.
     #[error("no path to {0} is known yet, but a detour may still come; try again")]
     NoneForNow(IsdAs),
-    /// There may be paths, but the policy allows none.
+    /// The policy alone rules out every path, as by denying one of the two ends.
     #[error("the policy forbids every path: {0}")]
     Policy(Rejection),
+    /// The policy allows none of the paths that the servers have. It may allow another way, since
+    /// members keep only their best segments, and choose them without any sender's policy.
+    #[error("no allowed path is known; the policy rejects all that members keep: {0}")]
+    NoneAllowed(Rejection),
     /// The same, but links or keys have just changed, and a path that it allows may yet come.
-    #[error("for now the policy forbids all paths that are left, but a detour may still come: {0}")]
+    #[error("no allowed path is known yet, but a detour may still come: {0}")]
     PolicyForNow(Rejection),
-    /// The policy allows no path, but it does allow a way over links that are up. Members keep only
-    /// their best segments, and none that they keep at present goes that way.
-    #[error(
-        "the policy allows a way, but none over the segments that members keep at present; allow more networks: {0}"
-    )]
-    NotKept(Rejection),
     /// No path follows from an answer that may lack segments.
     #[error(
         "no path to {0} is known yet, but the path servers may lack some; check the ISD-AS, or try again"
@@ -96,12 +103,18 @@ pub enum NoPaths {
 impl NoPaths {
     /// Whether the servers gave all that they have, and only beaconing could still add to it.
     pub fn awaits_detour(&self) -> bool {
-        matches!(self, NoPaths::NoneForNow(_) | NoPaths::PolicyForNow(_) | NoPaths::NotKept(_))
+        matches!(self, NoPaths::NoneForNow(_) | NoPaths::PolicyForNow(_))
     }
 
     /// Whether the next try may well end differently, so that a sender should wait for it.
     pub fn is_transient(&self) -> bool {
-        !matches!(self, NoPaths::NoneExists(_) | NoPaths::Policy(_) | NoPaths::Refused(_))
+        !matches!(
+            self,
+            NoPaths::NoneExists(_)
+                | NoPaths::Policy(_)
+                | NoPaths::NoneAllowed(_)
+                | NoPaths::Refused(_)
+        )
     }
 }
 

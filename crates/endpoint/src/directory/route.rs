@@ -74,6 +74,10 @@ pub(super) struct RouteState {
     /// Why `paths` is empty, once that is known.
     pub why: Option<NoPaths>,
     pub refusal: Refusal,
+    /// Its last answer may lack segments that the servers have, or be older than it asked for.
+    pub is_partial: bool,
+    /// When it was first wanted, if its lookups are to bypass the caches.
+    pub fresh_since: Option<Mono>,
     pub plan: Plan,
     /// The least step that has left it lacking nothing. It goes back to that after a fault, and never
     /// to whole sets, which have no bound.
@@ -127,6 +131,8 @@ impl RouteState {
             is_inherited: false,
             why: None,
             refusal: Refusal::None,
+            is_partial: false,
+            fresh_since: host.options.fresh.then_some(now),
             plan: Plan { due: now, need: Need::NoPath, step, max_age, park: false },
             enough_step: Step::Wide,
             lookups: 0,

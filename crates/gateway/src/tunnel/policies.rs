@@ -84,9 +84,10 @@ impl Policies {
 
     /// Whether a send to `peer` has failed because of the two policies.
     pub fn apart(&self, peer: Address, error: &SendError) -> Option<Apart> {
-        use NoPaths::{NotKept, Policy, PolicyForNow};
-        let SendError::NotSent(NotSent::NoPaths(Policy(why) | PolicyForNow(why) | NotKept(why))) =
-            error
+        use NoPaths::{NoneAllowed, Policy, PolicyForNow};
+        let SendError::NotSent(NotSent::NoPaths(
+            Policy(why) | PolicyForNow(why) | NoneAllowed(why),
+        )) = error
         else {
             return None;
         };

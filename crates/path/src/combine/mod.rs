@@ -17,7 +17,6 @@ mod sharing;
 mod subset;
 #[cfg(test)]
 mod tests;
-mod unkept;
 mod weakness;
 
 use tessa_clock::Wall;
@@ -29,7 +28,6 @@ pub use self::path::{Link, Path, PathHop};
 pub use self::risk::{Risk, Risks};
 pub use self::subset::Approaches;
 pub(crate) use self::subset::{Quota, pick_cores, pick_downs};
-pub use self::unkept::links_allow_a_way;
 pub use self::weakness::all_fall_to;
 use crate::{Policy, Segment, Verified};
 

@@ -135,47 +135,6 @@ fn paths_between_all_pairs_match_a_walk_over_the_links() {
 }
 
 #[test]
-fn where_every_segment_is_kept_the_links_allow_a_way_only_if_there_is_a_path() {
-    let mut net = net(TANGLE);
-    let (shelves, members) = (Shelves::of(&mut net), net.members());
-    let pairs = || members.iter().flat_map(|a| members.iter().map(move |b| (*a, *b)));
-    let mut verdicts = BTreeSet::new();
-    for (a, b) in pairs() {
-        let without = Policy::new(&[format!("- {a}"), format!("- {b}"), "+".into()], None);
-        let through = Policy::new(&["+"], Some(&format!("0* {a} {b} 0*")));
-        let dead = (a, net.ports(a)[0].0.id);
-        let is_down = |isd_as, id| (isd_as, id) == dead && a < b;
-        for (kind, policy) in [without.unwrap(), through.unwrap()].iter().enumerate() {
-            for (src, dst) in pairs().filter(|(src, dst)| src != dst) {
-                let query = shelves.query(&src.to_string(), &dst.to_string(), policy);
-                let query = Query { is_down: &is_down, limit: 1, ..query };
-                let has_path = !combine(&query).is_empty();
-                let sees_a_way = links_allow_a_way(&query);
-                // A sequence can demand a way so roundabout that it is missed.
-                let is_right = sees_a_way == has_path || has_path && kind == 1;
-                assert!(is_right, "{src} to {dst}: {policy:?}");
-                verdicts.insert((kind, sees_a_way));
-            }
-        }
-    }
-    assert_eq!(verdicts.len(), 4);
-}
-
-#[test]
-fn a_way_that_is_not_kept_shows_in_the_links_of_those_that_are() {
-    let mut net = net("1-1=1-2 1-1=1-3 1-2=1-4 1-3=1-4 1-4=1-5 1-4=1-6 1-5=1-7 1-6=1-7");
-    let mut shelves = Shelves::of(&mut net);
-    let crosses = |it: &Segment, network| it.hops().iter().any(|hop| hop.isd_as == ia(network));
-    shelves.cores.retain(|it| crosses(it, "1-2") == crosses(it, "1-5"));
-    let by_acl = Policy::new(&["- 1-3", "- 1-5", "+"], None);
-    let by_sequence = Policy::new(&["+"], Some("1-1 1-2 0 1-6 1-7"));
-    for policy in [by_acl.unwrap(), by_sequence.unwrap()] {
-        let query = shelves.query("1-1", "1-7", &policy);
-        assert!(combine(&query).is_empty() && links_allow_a_way(&query));
-    }
-}
-
-#[test]
 fn the_way_back_along_a_segment_passes_every_router_on_it() {
     let mut net = net("1-1>1-2/3 1-2>1-3/4");
     let path = Path::back_along(&net.segments(ia("1-3"))[0]).unwrap();

@@ -20,7 +20,7 @@ use self::acl::Acl;
 pub(crate) use self::acl::Direction;
 use self::file::File;
 pub use self::peer::PeerPolicy;
-use self::sequence::{Sequence, States};
+use self::sequence::Sequence;
 pub use self::trap::YamlTrap;
 use crate::PathHop;
 
@@ -253,13 +253,6 @@ impl Policy {
 
     fn own_denial(&self, isd_as: IsdAs, id: IfId, direction: Direction) -> Option<&str> {
         self.acl.as_ref().filter(|_| id != 0)?.denial(isd_as, id, direction)
-    }
-
-    /// How far the start of a path has come in each sequence, unless no further hop can match.
-    pub(crate) fn progress(&self, hops: &[PathHop]) -> Option<[States; 2]> {
-        let sequences = [Some(self), self.peer.as_deref()].map(|it| it?.sequence.as_ref());
-        let states = sequences.map(|it| it.map_or(1, |it| it.follow(hops).0));
-        Some(states).filter(|it| !it.contains(&0))
     }
 
     /// The part of [`Policy::check`] that needs the whole path.

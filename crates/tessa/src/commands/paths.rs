@@ -29,7 +29,7 @@ pub struct Args {
     /// The most paths to list.
     #[arg(long, default_value_t = USUAL_PATHS, value_parser = clap::value_parser!(u16).range(1..=2_000))]
     max: u16,
-    /// Bypass the path servers' caches.
+    /// Bypass the path servers' caches. A listing that still rests on them is marked partial.
     #[arg(long)]
     fresh: bool,
     /// Seconds to wait for path servers that are busy or silent.
@@ -50,16 +50,19 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         && !found.as_ref().is_err_and(|e| e.is_transient() && !e.awaits_detour());
     let unfiltered =
         worth_asking.then(|| client.find(args.dst, &Policy::default(), &clock, timeout));
-    let unfiltered = unfiltered.and_then(Result::ok).unwrap_or_default();
+    let unfiltered = unfiltered.and_then(Result::ok).unwrap_or_default().paths;
     let rejected =
         unfiltered.iter().filter_map(|path| Some((path, policy.check(path.hops()).err()?)));
     let rejected: Vec<_> = rejected.collect();
 
-    let paths = found.as_deref().unwrap_or_default();
+    let (paths, is_partial) = match &found {
+        Ok(found) => (&found.paths[..], found.is_partial),
+        Err(why) => (&[][..], why.is_transient()),
+    };
     let output = if args.json {
-        format!("{:#}\n", to_json(paths, &rejected, &member.topology))
+        format!("{:#}\n", to_json(paths, is_partial, &rejected, &member.topology))
     } else {
-        to_text(paths, &rejected)
+        to_text(paths, is_partial, &rejected)
     };
     super::print(&output)?;
     if let Err(why) = found {
@@ -69,7 +72,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn to_text(paths: &[Path], rejected: &[(&Path, Rejection)]) -> String {
+fn to_text(paths: &[Path], is_partial: bool, rejected: &[(&Path, Rejection)]) -> String {
     let mut lines = Vec::new();
     if !paths.is_empty() {
         lines.push(format!("{:>3}  {:>9}  {:>5}  {:20}  hops", "#", "latency", "mtu", "expiry"));
@@ -79,6 +82,9 @@ fn to_text(paths: &[Path], rejected: &[(&Path, Rejection)]) -> String {
         let expiry = if path.hops().len() == 1 { "never".to_owned() } else { expiry.to_string() };
         lines.push(format!("{number:>3}  {latency:>6.1} ms  {mtu:>5}  {expiry:20}  {path}"));
     }
+    if is_partial && !paths.is_empty() {
+        lines.push("Partial: not every source has answered, so paths may be missing.".to_owned());
+    }
     if !rejected.is_empty() {
         lines.push("Rejected by the policy:".to_owned());
     }
@@ -86,7 +92,12 @@ fn to_text(paths: &[Path], rejected: &[(&Path, Rejection)]) -> String {
     lines.iter().map(|line| format!("{line}\n")).collect()
 }
 
-fn to_json(paths: &[Path], rejected: &[(&Path, Rejection)], topology: &Topology) -> Value {
+fn to_json(
+    paths: &[Path],
+    is_partial: bool,
+    rejected: &[(&Path, Rejection)],
+    topology: &Topology,
+) -> Value {
     let hops = |path: &Path| -> Vec<Value> {
         let hops = path.hops().iter();
         hops.map(|h| json!({"isd_as": h.isd_as, "ingress": h.ingress, "egress": h.egress}))
@@ -104,7 +115,8 @@ fn to_json(paths: &[Path], rejected: &[(&Path, Rejection)], topology: &Topology)
     });
     let rejected =
         rejected.iter().map(|(path, why)| json!({"hops": hops(path), "reason": why.to_string()}));
-    json!({"paths": allowed.collect::<Vec<_>>(), "rejected": rejected.collect::<Vec<_>>()})
+    let (allowed, rejected) = (allowed.collect::<Vec<_>>(), rejected.collect::<Vec<_>>());
+    json!({"paths": allowed, "partial": is_partial, "rejected": rejected})
 }
 
 fn latency_ms(path: &Path) -> f64 {

@@ -84,7 +84,7 @@ impl Target {
         let mut client = lookup::client(&member, USUAL_PATHS, false, &clock)?;
         let timeout = Duration::from_secs(USUAL_TIMEOUT_S.into());
         let paths = match client.find(dst, &policy, &clock, timeout) {
-            Ok(paths) => paths,
+            Ok(found) => found.paths,
             Err(why) => {
                 tessa_ops::note!("tessa: {why}");
                 return Ok(None);

@@ -31,6 +31,8 @@ fn paths_obeys_a_policy_and_names_each_cause_of_having_none() {
     assert!(with(around, &[]).succeeds().contains("acl entry \"- 1-ff00:0:110\" denies"));
 
     assert!(with("acl: ['- 2', '+']", &[]).fails(1).contains("the policy forbids every path"));
+    let no_cores = with("acl: ['- 1-ff00:0:110', '- 1-ff00:0:120', '+']", &[]).fails(1);
+    assert!(no_cores.contains("no allowed path is known"), "{no_cores}");
     assert!(with("acl: ['- 2']", &[]).fails(2).contains("no default"));
     let mistyped = with("acl: ['+']\nsequenze: '0*'", &[]).fails(2);
     assert!(mistyped.contains("policy.yaml") && mistyped.contains("line 2"), "{mistyped}");
@@ -75,6 +77,9 @@ fn lookups_pass_lying_frozen_and_dead_servers() {
     lab.fault("{do: kill, nodes: ['2-ff00:0:210/control-*']}");
     let fresh = lab.at(ALICE, &["paths", BOB, "--fresh"]).succeeds();
     assert!(fresh.contains("2-ff00:0:220 3>2 2-ff00:0:211"), "{fresh}");
+    assert!(fresh.contains("Partial:"), "{fresh}");
+    let fresh = lab.at(ALICE, &["paths", BOB, "--fresh", "--json"]).succeeds();
+    assert_eq!(serde_json::from_str::<Value>(&fresh).unwrap()["partial"], true, "{fresh}");
 }
 
 #[test]

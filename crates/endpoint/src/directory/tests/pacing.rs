@@ -168,7 +168,7 @@ fn a_refusal_by_policy_ends_soon_after_a_permitted_path_has_come() {
         let policy = Policy::new(&["- 2-1", "+"], None).unwrap();
         let route = bench.directory.want(ia(BOB), &policy, bench.now);
         bench.run(SECOND * 200);
-        assert!(matches!(bench.last_refusal(), Some(NoPaths::Policy(_))));
+        assert!(matches!(bench.last_refusal(), Some(NoPaths::NoneAllowed(_))));
         if is_ban {
             bench.decide(ia("2-2"), true);
         }

@@ -141,7 +141,7 @@ fn busy_silence_lies_and_no_path_are_told_apart_and_none_is_final() {
 }
 
 #[test]
-fn a_policy_that_forbids_every_path_says_which_entry_does() {
+fn a_policy_that_allows_no_known_path_says_which_entry_denies_one() {
     let mut bench = Bench::new(1);
     let policy = Policy::new(&["- 2-1", "- 2-2", "+"], None).unwrap();
     bench.directory.want(ia(BOB), &policy, bench.now);
@@ -346,5 +346,38 @@ fn paths_are_renewed_by_the_wall_clock_when_that_is_set_forward() {
         let paths = bench.directory.paths(route);
         assert!(!paths.is_empty() && paths.iter().all(|path| path.expiry() > end + SECOND * 120));
         assert!(!matches!(bench.last_refusal(), Some(NoPaths::Unverified(_))));
+    }
+}
+
+impl Bench {
+    /// The number of paths each time that a route has settled.
+    fn settlements(&self) -> Vec<usize> {
+        let count = |event: &Event| match event {
+            Event::Paths { paths, settled: true, .. } => Some(paths.len()),
+            _ => None,
+        };
+        self.events.iter().filter_map(count).collect()
+    }
+}
+
+#[test]
+fn a_fresh_lookup_waits_a_little_for_more_than_a_cache_and_else_is_marked_partial() {
+    for recovers in [true, false] {
+        let mut bench = Bench::new(1);
+        bench.directory.host.options.fresh = true;
+        bench.manners = [Manner::CutOff; 3];
+        bench.shelf.retain(|it| it.hops().iter().all(|hop| hop.isd_as != ia("2-2")));
+        let route = bench.want();
+        bench.run(SECOND);
+        assert!(bench.settlements().is_empty());
+        if recovers {
+            bench.manners = [Manner::Honest; 3];
+            bench.beacon();
+        }
+        bench.run(SECOND * 2);
+        assert_eq!(bench.settlements()[0] > 2, recovers);
+        assert_eq!(bench.directory.is_partial(route), !recovers);
+        // What was read since the lookup began serves each retry, and nothing older does.
+        assert!(bench.asked.iter().all(|it| it.park || it.max_age_ms <= 2_500));
     }
 }

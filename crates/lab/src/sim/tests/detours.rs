@@ -96,7 +96,7 @@ fn no_refusal_is_final_while_new_keys_are_being_beaconed() {
     let route = directory.want(ia(X), &policy, now);
     let mut told_in = |seconds| script.refusals_in(Duration::from_secs(seconds)).remove(&route);
     assert!(matches!(told_in(1), Some(NoPaths::PolicyForNow(_))));
-    assert!(matches!(told_in(9), Some(NoPaths::Policy(_))));
+    assert!(matches!(told_in(9), Some(NoPaths::NoneAllowed(_))));
 }
 
 #[test]
@@ -116,7 +116,7 @@ fn a_refusal_becomes_final_once_no_detour_has_come() {
         }
     }
     assert_eq!(told[0], [NoPaths::NoneForNow(ia(D)), NoPaths::NoneExists(ia(D))]);
-    assert!(matches!(told[1][..], [NoPaths::PolicyForNow(_), NoPaths::Policy(_)]), "{told:?}");
+    assert!(matches!(told[1][..], [NoPaths::PolicyForNow(_), NoPaths::NoneAllowed(_)]), "{told:?}");
 }
 
 #[test]

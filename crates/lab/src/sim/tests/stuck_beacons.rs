@@ -67,7 +67,7 @@ impl Script {
 
     fn assert_policy_refuses(&mut self, route: RouteId) {
         let told = self.refusals_in(Duration::from_secs(3)).remove(&route);
-        assert!(matches!(told, Some(NoPaths::Policy(_))), "{told:?}");
+        assert!(matches!(told, Some(NoPaths::NoneAllowed(_))), "{told:?}");
     }
 }
 
@@ -93,9 +93,9 @@ fn no_refusal_is_final_while_a_beacon_is_on_a_long_way() {
     assert!(script.paths("1-13", route) > 0);
 }
 
-/// STO-79. Eight links lead into the middle core and eight out. That makes 64 ways, of which a core keeps 50.
+/// Eight links lead into the middle core and eight out. That makes 64 ways, of which a core keeps 50.
 #[test]
-fn no_refusal_is_final_while_the_links_of_kept_segments_show_a_way() {
+fn a_way_over_known_links_that_is_not_kept_is_promptly_called_unknown() {
     let cores @ [first, middle, last] = ["1-1", "1-2", "1-3"];
     let links = (1..=8)
         .flat_map(|id| [(first, id, middle, id, "CORE"), (middle, id + 8, last, id, "CORE")]);
@@ -112,7 +112,7 @@ fn no_refusal_is_final_while_the_links_of_kept_segments_show_a_way() {
         let route = want(&mut script, ids);
         let told = script.refusals_in(Duration::from_secs(1)).remove(&route);
         if script.paths(first, route) == 0 {
-            assert!(matches!(told, Some(NoPaths::NotKept(_))), "{ids:?}: {told:?}");
+            assert!(matches!(told, Some(NoPaths::NoneAllowed(_))), "{ids:?}: {told:?}");
             not_kept += 1;
         }
     }
@@ -124,8 +124,7 @@ fn no_refusal_is_final_while_the_links_of_kept_segments_show_a_way() {
 /// Three stages of five cores lie between the ends, and each is linked to all of the next. That makes
 /// 125 ways, of which a core keeps 50. Each policy allows just one, over a link that is on none of those.
 #[test]
-#[should_panic = "Policy(Denied"]
-fn sto_79_no_refusal_is_final_while_the_policy_allows_a_way_that_no_core_keeps() {
+fn a_way_that_no_core_keeps_is_promptly_called_unknown_and_not_forbidden() {
     let names = Vec::from_iter((1..=17).map(|it| format!("1-{it}")));
     let cores = Vec::from_iter(names.iter().map(String::as_str));
     let stages = [0..1, 1..6, 6..11, 11..16, 16..17];
@@ -135,14 +134,22 @@ fn sto_79_no_refusal_is_final_while_the_policy_allows_a_way_that_no_core_keeps()
     let links = pairs.map(|(a, b)| (cores[a], b as IfId + 1, cores[b], a as IfId + 1, "CORE"));
     let mut script = Script::small(&cores, &Vec::from_iter(links));
     script.run_ms(65_000);
+    let mut not_kept = 0;
     for last in 11..16 {
         let mut rules = Vec::from_iter([0, 5, 10, last, 16].map(|at| format!("+ {}", cores[at])));
         rules.push("-".into());
         let policy = Policy::new(&Vec::from_iter(rules.iter().map(String::as_str)), None).unwrap();
         let (directory, now) = script.world.directory(script.host(cores[0]));
         let route = directory.want(ia(cores[16]), &policy, now);
-        script.assert_nothing_is_final(route, 100);
+        let told = script.refusals_in(Duration::from_secs(3)).remove(&route);
+        if script.paths(cores[0], route) == 0 {
+            assert!(told.as_ref().is_some_and(|it| !it.is_transient()), "{told:?}");
+            let told = told.unwrap().to_string();
+            assert!(told.starts_with("no allowed path is known;"), "{told}");
+            not_kept += 1;
+        }
     }
+    assert!(not_kept > 0);
 }
 
 /// The member stalls at the network's start, or once that has settled.
