@@ -6,6 +6,8 @@ pub mod cutoff;
 mod http;
 mod meter;
 mod reach;
+#[allow(dead_code, unused_imports)]
+mod settle;
 mod station;
 #[allow(unsafe_code)]
 mod tcp;

@@ -14,10 +14,12 @@ pub(crate) enum Outcome {
     Acknowledged,
     NotSent,
     Unknown,
+    Rejected,
 }
 
 impl Outcome {
-    const ALL: [Outcome; 3] = [Outcome::Acknowledged, Outcome::NotSent, Outcome::Unknown];
+    const ALL: [Outcome; 4] =
+        [Outcome::Acknowledged, Outcome::NotSent, Outcome::Unknown, Outcome::Rejected];
 
     pub fn of<T>(result: &Result<T, SendError>) -> Outcome {
         match result {
@@ -27,8 +29,8 @@ impl Outcome {
         }
     }
 
-    fn word(self) -> &'static str {
-        ["acknowledged", "not_sent", "unknown"][self as usize]
+    pub fn word(self) -> &'static str {
+        ["acknowledged", "not_sent", "unknown", "rejected"][self as usize]
     }
 }
 
@@ -41,7 +43,7 @@ impl Serialize for Outcome {
 /// Counts messages by outcome, and how long they took.
 #[derive(Default)]
 pub(crate) struct Meter {
-    outcomes: [AtomicU64; 3],
+    outcomes: [AtomicU64; 4],
     delays: Histogram,
 }
 

@@ -127,7 +127,7 @@ fn tell(gateway: &Gateway, pending: Pending, verdict: Verdict) {
     match verdict.outcome {
         Outcome::Acknowledged => drop(pending.acknowledge()),
         Outcome::NotSent => pending.decline(),
-        Outcome::Unknown => drop(pending),
+        Outcome::Unknown | Outcome::Rejected => drop(pending),
     }
 }
 

@@ -163,6 +163,7 @@ async fn post(
         Outcome::Acknowledged => StatusCode::OK,
         Outcome::NotSent => StatusCode::SERVICE_UNAVAILABLE,
         Outcome::Unknown => StatusCode::GATEWAY_TIMEOUT,
+        Outcome::Rejected => StatusCode::FAILED_DEPENDENCY,
     };
     Ok(json(status, &verdict))
 }

@@ -1,0 +1,43 @@
+//! What clients and the operator ask, and why they may get no outcome.
+
+use bytes::Bytes;
+use tessa_clock::Wall;
+use tessa_endpoint::Address;
+
+use super::{Content, Key};
+
+/// A message to send.
+#[derive(Clone, Debug)]
+pub(crate) struct Order {
+    pub key: Key,
+    /// The receiver's instances, in the order to try them. Never empty.
+    pub to: Vec<Address>,
+    /// The client's `deadline` as it gave it, even if the timeout ends sooner: it names the try, so it
+    /// must be the same in a repeat.
+    pub deadline: Option<Wall>,
+    pub protected: bool,
+    /// The `Content-Type`, or empty.
+    pub kind: String,
+    pub content: Content,
+    pub body: Bytes,
+}
+
+/// Why a request gets no outcome.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum NoOutcome {
+    #[error("the log has no record of this key")]
+    NoRecord,
+    #[error("the log has no record of this key, and has forgotten keys with deadlines as early")]
+    Forgotten,
+    #[error("the key was used for another receiving member, type or body")]
+    Conflict,
+    /// The log is full or failing, or has not synced in time.
+    #[error("{0}")]
+    NoRoom(String),
+    /// A DELETE for another log, whose receiver has no ledger that could be asked.
+    #[error("{0}")]
+    NoLedger(String),
+    /// The operator cannot settle the key.
+    #[error("{0}")]
+    NotOpen(String),
+}

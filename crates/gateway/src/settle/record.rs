@@ -1,0 +1,194 @@
+//! What the log holds about a key.
+//!
+//! Each record is its key's whole state, so the last one counts and nothing is folded.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use aws_lc_rs::digest::{Context, SHA256, digest};
+use tessa_clock::Wall;
+use tessa_endpoint::{Address, IsdAs};
+
+use crate::meter::Outcome;
+
+/// A void up to this deadline covers every try.
+pub(crate) const EVERY_TRY: Wall = Wall::NEVER;
+
+/// A payment's name, within the scope in which it is unique.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Key {
+    /// The member that sent it here, or `None` if this gateway sends it.
+    pub member: Option<IsdAs>,
+    /// The `Idempotency-Key`. A plain message is a payment of its own whatever its key, so it gets a
+    /// blank, with which no header's value starts, a unique word, a blank, and then its key if it has one.
+    pub name: Arc<str>,
+}
+
+impl Key {
+    pub fn sent(name: &str) -> Key {
+        Key { member: None, name: name.into() }
+    }
+
+    pub fn received(member: IsdAs, name: &str) -> Key {
+        Key { member: Some(member), name: name.into() }
+    }
+
+    /// The name of a message that came with no call, and that nobody can ask about.
+    pub fn plain(member: IsdAs, unique: &str, given: &str) -> Key {
+        Key::received(member, &format!(" {unique} {given}"))
+    }
+
+    pub fn is_plain(&self) -> bool {
+        self.name.starts_with(' ')
+    }
+
+    /// The `Idempotency-Key` that its sender gave.
+    pub fn given(&self) -> Option<&str> {
+        let given = if self.is_plain() { self.name.splitn(3, ' ').nth(2)? } else { &self.name };
+        Some(given).filter(|it| !it.is_empty())
+    }
+}
+
+/// The name of a log or of a ledger.
+pub(crate) type Id = [u8; 16];
+
+/// Whose record decides a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Arbiter {
+    /// The receiving gateway's log.
+    Log(Id),
+    /// The receiving application's ledger.
+    Ledger(Id),
+    /// The receiver takes no calls, so nobody can be asked.
+    Nobody,
+}
+
+/// SHA-256 of a message's type and of its body's digest.
+pub(crate) type Fingerprint = [u8; 32];
+
+/// What is kept of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Content {
+    pub fingerprint: Fingerprint,
+    /// SHA-256 of the body.
+    pub digest: [u8; 32],
+    pub bytes: u32,
+}
+
+impl Content {
+    /// `kind` is the `Content-Type`, or empty.
+    pub fn of(kind: &str, body: &[u8]) -> Content {
+        let digest = sha256(digest(&SHA256, body));
+        let mut both = Context::new(&SHA256);
+        both.update(&digest);
+        both.update(kind.as_bytes());
+        Content { fingerprint: sha256(both.finish()), digest, bytes: body.len() as u32 }
+    }
+}
+
+pub(super) fn sha256(digest: aws_lc_rs::digest::Digest) -> [u8; 32] {
+    digest.as_ref().try_into().expect("SHA-256 has 32 bytes")
+}
+
+/// Where a key stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum State {
+    /// Sender: the try is open. If the record names an arbiter, an offer may have gone to it.
+    Bound,
+    /// Receiver: the application may have it.
+    Handed,
+    /// Receiver: the application did not take it. It may be offered again.
+    Returned,
+    /// No try up to the deadline was acted on, or will be.
+    Void,
+    Acknowledged,
+    /// The application refused it, with this status.
+    Rejected(u16),
+    /// The arbiter has decided another message under this key, and will never take this one.
+    Conflict,
+}
+
+impl State {
+    /// Whether no later try can change it.
+    pub fn is_verdict(self) -> bool {
+        matches!(self, State::Acknowledged | State::Rejected(_) | State::Conflict)
+    }
+
+    pub fn outcome(self) -> Outcome {
+        match self {
+            State::Bound | State::Handed => Outcome::Unknown,
+            State::Returned | State::Void => Outcome::NotSent,
+            State::Acknowledged => Outcome::Acknowledged,
+            State::Rejected(_) | State::Conflict => Outcome::Rejected,
+        }
+    }
+
+    /// The HTTP status that goes with "rejected".
+    pub fn status(self) -> Option<u16> {
+        match self {
+            State::Rejected(status) => Some(status),
+            State::Conflict => Some(422),
+            _ => None,
+        }
+    }
+}
+
+/// Where a message went.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Route {
+    /// Only the sender knows these.
+    pub paths: Vec<String>,
+    pub networks: Vec<IsdAs>,
+}
+
+/// A key's state after one step. The key and the deadline together name a try.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Record {
+    pub key: Key,
+    pub state: State,
+    /// When the gateway took this try.
+    pub time: Wall,
+    /// When its sender did, by that one's clock. The receiver's horizon is made of these, since a client
+    /// may name any deadline.
+    pub opened: Wall,
+    /// The try's deadline, by its sender's clock. [`EVERY_TRY`] for a void that names no try.
+    pub deadline: Wall,
+    /// No try up to this deadline is taken. It never falls. Zero if none was voided, and at the sender
+    /// [`EVERY_TRY`] from a DELETE on.
+    pub voided: Wall,
+    pub from: Address,
+    /// The instances that the client named, or this gateway. Empty if only a DELETE has named the key.
+    pub to: Vec<Address>,
+    /// The instance that has it or may have it, and whose record decides.
+    pub bound: Option<(Address, Arbiter)>,
+    /// `None` if only a void has named the key.
+    pub content: Option<Content>,
+    pub reason: Option<String>,
+    /// `None` while the try is open, and if a restart has lost it.
+    pub route: Option<Route>,
+}
+
+impl Record {
+    /// The deadline that goes with its outcome: for "not sent", how far that holds.
+    pub fn covers(&self) -> Wall {
+        if self.state == State::Void { self.voided } else { self.deadline }
+    }
+}
+
+/// In RFC 3339, always of 24 characters, so that deadlines compare as text.
+pub(crate) fn deadline_text(deadline: Wall) -> String {
+    match deadline {
+        EVERY_TRY => "9999-12-31T23:59:59.999Z".to_owned(),
+        _ => humantime::format_rfc3339_millis(system_time(deadline)).to_string(),
+    }
+}
+
+pub(crate) fn system_time(wall: Wall) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_nanos(wall.0)
+}
+
+/// Cut to milliseconds. `None` past the year 2554, where the nanoseconds run out.
+pub(crate) fn deadline_at(time: SystemTime) -> Option<Wall> {
+    let millis = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
+    u64::try_from(millis * 1_000_000).ok().map(Wall)
+}

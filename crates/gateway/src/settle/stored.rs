@@ -1,0 +1,193 @@
+//! A record's bytes in the log, which stores the key beside them. Every later release must read these.
+//!
+//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to bound content reason route`,
+//! big-endian. A list starts with its length in two bytes, and so does text. An optional part starts
+//! with 0 or 1.
+
+use std::net::{IpAddr, SocketAddr};
+
+use bytes::{Buf, BufMut, Bytes};
+use tessa_clock::Wall;
+use tessa_endpoint::{Address, IsdAs};
+
+use super::{Arbiter, Content, Key, Record, Route, State};
+
+const VERSION: u8 = 1;
+/// A record may have 60 KiB. Reasons can quote what a peer says, and a message that is resent for a
+/// minute can take very many paths; its networks are all kept even then.
+const MAX_REASON_BYTES: usize = 2 << 10;
+const MAX_PATHS_BYTES: usize = 32 << 10;
+
+impl Record {
+    pub fn encode(&self) -> Bytes {
+        let mut out = Vec::with_capacity(384);
+        out.put_u8(VERSION);
+        put_state(&mut out, self.state);
+        for time in [self.time, self.opened, self.deadline, self.voided] {
+            out.put_u64(time.0);
+        }
+        put_address(&mut out, &self.from);
+        put_list(&mut out, &self.to, put_address);
+        put_option(&mut out, &self.bound, |out, (to, arbiter)| {
+            put_address(out, to);
+            put_arbiter(out, *arbiter);
+        });
+        put_option(&mut out, &self.content, |out, content| {
+            out.put_slice(&content.fingerprint);
+            out.put_slice(&content.digest);
+            out.put_u32(content.bytes);
+        });
+        put_option(&mut out, &self.reason, |out, reason| {
+            let fits =
+                (0..=MAX_REASON_BYTES).rev().find_map(|len| reason.get(..len.min(reason.len())));
+            put_text(out, fits.unwrap_or_default());
+        });
+        put_option(&mut out, &self.route, |out, route| {
+            let mut bytes = 0;
+            let fitting = route.paths.iter().take_while(|path| {
+                bytes += path.len() + 2;
+                bytes <= MAX_PATHS_BYTES
+            });
+            put_list(out, &route.paths[..fitting.count()], |out, path| put_text(out, path));
+            put_list(out, &route.networks, |out, network| out.put_u64(network.0));
+        });
+        out.into()
+    }
+
+    /// `None` if the bytes are not a record of this or an earlier release.
+    pub fn decode(key: Key, mut bytes: &[u8]) -> Option<Record> {
+        let bytes = &mut bytes;
+        (bytes.try_get_u8().ok()? == VERSION).then_some(())?;
+        let record = Record {
+            key,
+            state: state(bytes)?,
+            time: wall(bytes)?,
+            opened: wall(bytes)?,
+            deadline: wall(bytes)?,
+            voided: wall(bytes)?,
+            from: address(bytes)?,
+            to: list(bytes, address)?,
+            bound: option(bytes, |bytes| Some((address(bytes)?, arbiter(bytes)?)))?,
+            content: option(bytes, |bytes| {
+                let (fingerprint, digest) = (array(bytes)?, array(bytes)?);
+                Some(Content { fingerprint, digest, bytes: bytes.try_get_u32().ok()? })
+            })?,
+            reason: option(bytes, |bytes| text(bytes).map(str::to_owned))?,
+            route: option(bytes, |bytes| {
+                let paths = list(bytes, |bytes| text(bytes).map(str::to_owned))?;
+                let networks = list(bytes, |bytes| bytes.try_get_u64().ok().map(IsdAs))?;
+                Some(Route { paths, networks })
+            })?,
+        };
+        bytes.is_empty().then_some(record)
+    }
+}
+
+fn put_state(out: &mut Vec<u8>, state: State) {
+    out.put_u8(match state {
+        State::Bound => 1,
+        State::Handed => 2,
+        State::Returned => 3,
+        State::Void => 4,
+        State::Acknowledged => 5,
+        State::Rejected(_) => 6,
+        State::Conflict => 7,
+    });
+    out.put_u16(state.status().unwrap_or(0));
+}
+
+fn state(bytes: &mut &[u8]) -> Option<State> {
+    Some(match (bytes.try_get_u8().ok()?, bytes.try_get_u16().ok()?) {
+        (1, _) => State::Bound,
+        (2, _) => State::Handed,
+        (3, _) => State::Returned,
+        (4, _) => State::Void,
+        (5, _) => State::Acknowledged,
+        (6, status) => State::Rejected(status),
+        (7, _) => State::Conflict,
+        _ => return None,
+    })
+}
+
+pub(super) fn put_arbiter(out: &mut Vec<u8>, arbiter: Arbiter) {
+    let (kind, id) = match arbiter {
+        Arbiter::Nobody => (0, [0; 16]),
+        Arbiter::Log(id) => (1, id),
+        Arbiter::Ledger(id) => (2, id),
+    };
+    out.put_u8(kind);
+    out.put_slice(&id);
+}
+
+pub(super) fn arbiter(bytes: &mut &[u8]) -> Option<Arbiter> {
+    match (bytes.try_get_u8().ok()?, array(bytes)?) {
+        (0, _) => Some(Arbiter::Nobody),
+        (1, id) => Some(Arbiter::Log(id)),
+        (2, id) => Some(Arbiter::Ledger(id)),
+        _ => None,
+    }
+}
+
+fn put_address(out: &mut Vec<u8>, address: &Address) {
+    out.put_u64(address.isd_as.0);
+    match address.host.ip() {
+        IpAddr::V4(ip) => out.extend([4].into_iter().chain(ip.octets())),
+        IpAddr::V6(ip) => out.extend([6].into_iter().chain(ip.octets())),
+    }
+    out.put_u16(address.host.port());
+    out.put_u16(address.endpoint);
+}
+
+fn address(bytes: &mut &[u8]) -> Option<Address> {
+    let isd_as = IsdAs(bytes.try_get_u64().ok()?);
+    let ip = match bytes.try_get_u8().ok()? {
+        4 => IpAddr::from(array::<4>(bytes)?),
+        6 => IpAddr::from(array::<16>(bytes)?),
+        _ => return None,
+    };
+    let host = SocketAddr::new(ip, bytes.try_get_u16().ok()?);
+    Some(Address { isd_as, host, endpoint: bytes.try_get_u16().ok()? })
+}
+
+pub(super) fn put_text(out: &mut Vec<u8>, text: &str) {
+    out.put_u16(text.len().try_into().expect("texts are cut or checked before"));
+    out.put_slice(text.as_bytes());
+}
+
+pub(super) fn text<'a>(bytes: &mut &'a [u8]) -> Option<&'a str> {
+    let len = usize::from(bytes.try_get_u16().ok()?);
+    str::from_utf8(bytes.split_off(..len)?).ok()
+}
+
+pub(super) fn wall(bytes: &mut &[u8]) -> Option<Wall> {
+    bytes.try_get_u64().ok().map(Wall)
+}
+
+pub(super) fn array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
+}
+
+fn put_list<T>(out: &mut Vec<u8>, items: &[T], put: impl Fn(&mut Vec<u8>, &T)) {
+    out.put_u16(items.len().try_into().expect("there are fewer instances, paths and networks"));
+    items.iter().for_each(|item| put(out, item));
+}
+
+fn list<T>(bytes: &mut &[u8], get: impl Fn(&mut &[u8]) -> Option<T>) -> Option<Vec<T>> {
+    (0..bytes.try_get_u16().ok()?).map(|_| get(bytes)).collect()
+}
+
+pub(super) fn put_option<T>(out: &mut Vec<u8>, item: &Option<T>, put: impl Fn(&mut Vec<u8>, &T)) {
+    out.put_u8(item.is_some().into());
+    item.iter().for_each(|item| put(out, item));
+}
+
+pub(super) fn option<T>(
+    bytes: &mut &[u8],
+    get: impl Fn(&mut &[u8]) -> Option<T>,
+) -> Option<Option<T>> {
+    match bytes.try_get_u8().ok()? {
+        0 => Some(None),
+        1 => get(bytes).map(Some),
+        _ => None,
+    }
+}
