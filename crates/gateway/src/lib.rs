@@ -4,6 +4,7 @@
 #[allow(unsafe_code)]
 pub mod cutoff;
 mod http;
+pub mod log;
 mod meter;
 mod reach;
 #[allow(dead_code, unused_imports)]

@@ -1,0 +1,188 @@
+//! The system calls behind a log, so that trials can fail each of them.
+
+use std::fs::{self, File, Metadata, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use super::LogError;
+
+/// Payments' keys and parties are for the gateway's user, and for auditors in its group.
+pub(crate) const FILE_MODE: u32 = 0o640;
+
+/// What a copy of a file does not share with it: its inode, and its birth in nanoseconds (0 where the file
+/// system keeps none). Devices are numbered anew at each boot, so they are left out.
+pub type Stamp = [u64; 2];
+
+/// How a file is opened.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Write,
+    /// It must not exist.
+    Create,
+}
+
+/// The folder of one log.
+pub trait Disk: Send + Sync + 'static {
+    /// What error messages call it.
+    fn path(&self) -> &Path;
+    fn stamp(&self) -> io::Result<Stamp>;
+    fn list(&self) -> io::Result<Vec<String>>;
+    fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn DiskFile>>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Waits until the folder's names would survive a power cut.
+    fn sync_names(&self) -> io::Result<()>;
+    /// Lets another process have the folder.
+    fn unlock(&self) {}
+}
+
+/// An open file.
+pub trait DiskFile: Send {
+    fn stamp(&self) -> io::Result<Stamp>;
+    fn size(&self) -> io::Result<u64>;
+    /// Reads `len` bytes, or as many as there are.
+    fn read(&self, at: u64, len: usize) -> io::Result<Vec<u8>>;
+    fn write(&self, at: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Has the file system set room aside from `from` to `to`. What is new of it reads as zeros.
+    fn reserve(&self, from: u64, to: u64) -> io::Result<()>;
+    fn cut(&self, len: u64) -> io::Result<()>;
+    /// After an error, Linux counts what it could not write as written, and a second try succeeds.
+    fn sync(&self) -> io::Result<()>;
+}
+
+impl dyn Disk {
+    pub(super) fn read_whole(&self, name: &str) -> io::Result<Vec<u8>> {
+        let file = self.open(name, Access::Read)?;
+        file.read(0, file.size()? as usize)
+    }
+
+    /// An empty file, in place of any that had the name.
+    pub(super) fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        if_found(self.remove(name))?;
+        self.open(name, Access::Create)
+    }
+
+    /// Names the file in an error.
+    pub(super) fn failed(&self, name: &str) -> impl FnOnce(io::Error) -> LogError {
+        move |cause| LogError::Io { file: self.path().join(name), cause }
+    }
+}
+
+pub(crate) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// A folder of the machine's.
+pub struct Folder {
+    path: PathBuf,
+    handle: File,
+}
+
+impl Folder {
+    /// Makes the folder if need be, and takes it for this process.
+    pub fn lock(path: &Path) -> Result<Folder, LogError> {
+        let failed = |cause| LogError::Io { file: path.to_owned(), cause };
+        tessa_disk::create_folder(path).map_err(failed)?;
+        let folder = Folder::unlocked(path)?;
+        match tessa_disk::try_lock(&folder.handle).map_err(failed)? {
+            true => Ok(folder),
+            false => Err(LogError::InUse(path.to_owned())),
+        }
+    }
+
+    /// For reading, whether or not a gateway has it.
+    pub fn unlocked(path: &Path) -> Result<Folder, LogError> {
+        let handle = File::open(path);
+        let handle = handle.map_err(|cause| LogError::Io { file: path.to_owned(), cause })?;
+        Ok(Folder { path: path.to_owned(), handle })
+    }
+}
+
+impl Disk for Folder {
+    fn path(&self) -> &Path {
+        &self.path
+    }
+
+    fn stamp(&self) -> io::Result<Stamp> {
+        self.handle.metadata().map(stamp)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let name = |it: io::Result<fs::DirEntry>| Ok(it?.file_name().to_string_lossy().into());
+        fs::read_dir(&self.path)?.map(name).collect()
+    }
+
+    fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn DiskFile>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(access != Access::Read).create_new(access == Access::Create);
+        Ok(Box::new(options.mode(FILE_MODE).open(self.path.join(name))?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+
+    fn unlock(&self) {
+        // Failing that, the lock ends with the process.
+        let _ = self.handle.unlock();
+    }
+}
+
+impl DiskFile for File {
+    fn stamp(&self) -> io::Result<Stamp> {
+        self.metadata().map(stamp)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read(&self, at: u64, len: usize) -> io::Result<Vec<u8>> {
+        let (mut bytes, mut have) = (vec![0; len], 0);
+        while have < len {
+            match self.read_at(&mut bytes[have..], at + have as u64) {
+                Ok(0) => break,
+                Ok(more) => have += more,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        bytes.truncate(have);
+        Ok(bytes)
+    }
+
+    fn write(&self, at: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, at)
+    }
+
+    fn reserve(&self, from: u64, to: u64) -> io::Result<()> {
+        Ok(nix::fcntl::posix_fallocate(self, from.cast_signed(), (to - from).cast_signed())?)
+    }
+
+    fn cut(&self, len: u64) -> io::Result<()> {
+        self.set_len(len)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
+
+pub(crate) fn stamp(metadata: Metadata) -> Stamp {
+    let birth = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    [metadata.ino(), birth.map_or(0, |birth| birth.as_nanos() as u64)]
+}

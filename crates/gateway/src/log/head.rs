@@ -1,0 +1,105 @@
+//! The file `head`: which log this is, and which of its segments must be there.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use tessa_endpoint::IsdAs;
+
+use super::disk::{Access, Disk, Stamp, if_found};
+use super::{LogError, Seq};
+
+/// Of the folder's layout and of every file in it.
+pub(super) const VERSION: u32 = 1;
+pub(super) const NAME: &str = "head";
+const DRAFT: &str = "head.new";
+
+/// The name of a log, which no other has, and no copy of it keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogId(#[serde(with = "hex")] pub [u8; 16]);
+
+impl fmt::Display for LogId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl FromStr for LogId {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<LogId, Self::Err> {
+        hex::FromHex::from_hex(text).map(LogId)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Head {
+    pub version: u32,
+    pub id: LogId,
+    /// Keeps the hashes of keys and the checksums of frames from those who choose keys.
+    #[serde(with = "hex")]
+    pub secret: [u8; 16],
+    /// Of the folder, and of this file.
+    pub stamps: [Stamp; 2],
+    /// The keys of the records before it are forgotten.
+    pub remembered_from: Seq,
+    /// Of those keys.
+    pub horizons: Vec<(Option<IsdAs>, u64)>,
+    /// The log has at least the records up to this one.
+    pub durable: Seq,
+    /// The records up to this one were written under another id.
+    pub inherited: Seq,
+}
+
+#[derive(Deserialize)]
+struct Versioned {
+    version: u32,
+}
+
+impl Head {
+    pub fn new(id: LogId, secret: [u8; 16]) -> Head {
+        let (version, stamps) = (VERSION, Default::default());
+        let (remembered_from, horizons, durable, inherited) = (1, Vec::new(), 0, 0);
+        Head { version, id, secret, stamps, remembered_from, horizons, durable, inherited }
+    }
+
+    pub fn read(disk: &dyn Disk) -> Result<Option<Head>, LogError> {
+        let Some(text) = if_found(disk.read_whole(NAME)).map_err(disk.failed(NAME))? else {
+            return Ok(None);
+        };
+        let file = disk.path().join(NAME);
+        let line = text.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
+        if let Ok(Versioned { version }) = serde_json::from_slice(line)
+            && version > VERSION
+        {
+            return Err(LogError::Newer { file, version });
+        }
+        let head = serde_json::from_slice(line).ok().filter(|_| text == with_checksum(line));
+        head.map(Some).ok_or(LogError::Damaged { file, at: 0 })
+    }
+
+    /// Whether this is the very file that was written, in the very folder. Each write makes a new
+    /// file, so an old head that is copied over it is noticed too.
+    pub fn is_original(&self, disk: &dyn Disk) -> Result<bool, LogError> {
+        let stamps = || Ok([disk.stamp()?, disk.open(NAME, Access::Read)?.stamp()?]);
+        Ok(stamps().map_err(disk.failed(NAME))? == self.stamps)
+    }
+
+    pub fn write(&self, disk: &dyn Disk) -> Result<(), LogError> {
+        let write = || {
+            let draft = disk.create(DRAFT)?;
+            let head = Head { stamps: [disk.stamp()?, draft.stamp()?], ..self.clone() };
+            let mut line = serde_json::to_vec(&head)?;
+            line.push(b'\n');
+            draft.write(0, &with_checksum(&line))?;
+            draft.sync()?;
+            disk.rename(DRAFT, NAME)?;
+            disk.sync_names()
+        };
+        write().map_err(disk.failed(NAME))
+    }
+}
+
+fn with_checksum(line: &[u8]) -> Vec<u8> {
+    [line, format!("{:08x}\n", crc32fast::hash(line)).as_bytes()].concat()
+}

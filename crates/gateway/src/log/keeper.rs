@@ -1,0 +1,154 @@
+//! The work that no payment waits for: summaries, forgetting, the head, and notes for the audit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::disk::{Disk, if_found};
+use super::entry::{LONGEST_TRY, raise};
+use super::head::Head;
+use super::index::MAX_SEGMENTS;
+use super::segment::{self, Header, Scan};
+use super::summary::{self, Summary};
+use super::{LogError, Now, Shared};
+
+/// How often the head of a log in use is written. A backup that is older is noticed even if it is
+/// restored into the same files.
+const HEAD_PERIOD: Duration = Duration::from_secs(5);
+/// How often the counts of refused requests are recorded, at most: 100 KB a day.
+const REFUSALS_PERIOD: Duration = Duration::from_secs(60);
+/// A request waits 2 s past its deadline, and is then told `unknown`.
+const OVERDUE_AFTER: Duration = Duration::from_secs(2);
+/// Keys that are forgotten at one go, which holds payments up for about 0.1 ms.
+const CHUNK: usize = 1024;
+
+pub(super) struct Keeper {
+    shared: Arc<Shared>,
+    head: Head,
+    head_at: Duration,
+    refusals_at: Duration,
+    /// Segments before this one have a summary.
+    summarised_before: u64,
+}
+
+impl Keeper {
+    pub fn new(shared: Arc<Shared>, head: Head) -> Keeper {
+        let summarised_before = shared.table().segments.back().map_or(0, |last| last.number);
+        let (head_at, refusals_at) = Default::default();
+        Keeper { shared, head, head_at, refusals_at, summarised_before }
+    }
+
+    pub fn step(&mut self, now: Now) -> Result<(), LogError> {
+        self.shared.change(|table| table.note_overdue(now.wall, now.wall - OVERDUE_AFTER));
+        if now.running >= self.refusals_at && self.shared.table().disk_trouble().is_none() {
+            self.refusals_at = now.running + REFUSALS_PERIOD;
+            self.note_refusals();
+        }
+        // Neither holds the other up.
+        let head = if now.running >= self.head_at { self.write_head(now) } else { Ok(()) };
+        head.and(self.summarise()).and(self.forget(now))
+    }
+
+    /// Gives the audit what it lacks, before a stop.
+    pub fn note_all(&self, now: Now) {
+        self.shared.change(|table| table.note_overdue(now.wall, now.wall + LONGEST_TRY));
+        self.note_refusals();
+    }
+
+    fn note_refusals(&self) {
+        self.shared.change(|table| {
+            let counts = std::mem::take(&mut table.refusals);
+            if !counts.is_empty() {
+                table.enqueue_refusals(counts.into_iter().collect());
+            }
+        });
+    }
+
+    pub fn write_head(&mut self, now: Now) -> Result<(), LogError> {
+        let durable = self.shared.table().durable;
+        if durable > self.head.durable {
+            let head = Head { durable, ..self.head.clone() };
+            head.write(&*self.shared.disk)?;
+            (self.head, self.head_at) = (head, now.running + HEAD_PERIOD);
+        }
+        Ok(())
+    }
+
+    /// The first segment from `number` on that has ended, and the one after it.
+    fn ended_from(&self, number: u64) -> Option<[Header; 2]> {
+        let segments = &self.shared.table().segments;
+        let at = segments.partition_point(|it| it.number < number);
+        Some([*segments.get(at)?, *segments.get(at + 1)?])
+    }
+
+    fn summary(&self, [segment, next]: [Header; 2]) -> Result<Summary, LogError> {
+        let disk = &*self.shared.disk;
+        Summary::of(disk, Scan::of(disk, segment.number)?, next.first, &self.shared.secret)
+    }
+
+    fn summarise(&mut self) -> Result<(), LogError> {
+        while let Some(pair) = self.ended_from(self.summarised_before) {
+            self.summary(pair)?;
+            self.summarised_before = pair[1].number;
+        }
+        Ok(())
+    }
+
+    fn forget(&mut self, now: Now) -> Result<(), LogError> {
+        while let Some([oldest, next]) = self.ended_from(0) {
+            let (limits, table) = (&self.shared.limits, self.shared.table());
+            let is_crowded =
+                table.kept.total > limits.kept || table.segments.len() as u64 > MAX_SEGMENTS / 2;
+            let keep = if is_crowded { limits.keep_at_least } else { limits.keep };
+            drop(table);
+            if self.shared.age + now.running < next.began + LONGEST_TRY + keep {
+                break;
+            }
+            let summary = self.summary([oldest, next])?;
+            if !self.carry_forward(&summary) {
+                break;
+            }
+            let mut raised = summary.horizons.clone();
+            self.head.horizons.iter().for_each(|&(from, millis)| raise(&mut raised, from, millis));
+            let horizons = raised.clone().into_iter().collect();
+            let head = Head { remembered_from: next.first, horizons, ..self.head.clone() };
+            head.write(&*self.shared.disk)?;
+            self.head = head;
+            // First, so that whoever misses a key then sees a horizon that covers it.
+            self.shared.table().horizons = raised;
+            for places in summary.places.chunks(CHUNK) {
+                let index = &mut self.shared.table().index;
+                places.iter().for_each(|&(id, place)| index.remove(id, place));
+            }
+            let mut table = self.shared.table();
+            summary.finals.iter().for_each(|(&member, &count)| table.kept.remove(member, count));
+            table.segments.pop_front();
+            drop(table);
+            retire(&*self.shared.disk, oldest.number)?;
+        }
+        Ok(())
+    }
+
+    /// Whether no open key needs the segment. Those that do are written again.
+    fn carry_forward(&self, summary: &Summary) -> bool {
+        let open: Vec<_> = summary.places.iter().filter(|(_, place)| place.is_open()).collect();
+        let mut is_free = true;
+        for open in open.chunks(CHUNK) {
+            self.shared.change(|table| {
+                for &&(id, place) in open {
+                    if table.index.get(id) == Some(place) {
+                        table.carry_forward(id);
+                        is_free = false;
+                    }
+                }
+            });
+        }
+        is_free
+    }
+}
+
+/// Gives a segment whose keys are forgotten the name that lets its operator move it away.
+pub(super) fn retire(disk: &dyn Disk, number: u64) -> Result<(), LogError> {
+    let (name, summary) = (segment::name(number), summary::name(number));
+    if_found(disk.remove(&summary)).map_err(disk.failed(&summary))?;
+    disk.rename(&name, &segment::retired_name(number)).map_err(disk.failed(&name))
+}

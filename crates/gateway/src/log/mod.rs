@@ -1,0 +1,327 @@
+//! A gateway's log: its memory of keys, and its audit record.
+//!
+//! It is a durable map from each key to its last [`Entry`], which keeps the earlier ones too.
+//! `docs/protocol/gateway-log.md` has the files.
+//!
+//! ```text
+//! put ─▶ table ─▶ writer ─▶ segments ─▶ history
+//! get ◀─ table, or index and one read ─┘   └─ keeper: summaries, forgetting, head
+//! ```
+//!
+//! A [`put`](Log::put) never fails. It is durable some time later, or a crash loses it together with
+//! all later ones. So nothing may be done or told on the strength of an entry before it is
+//! [`synced`](Log::synced).
+
+pub(crate) mod disk;
+mod entry;
+mod head;
+mod history;
+mod index;
+mod keeper;
+mod limits;
+mod recover;
+mod segment;
+#[cfg(any(test, feature = "testing"))]
+pub mod sim;
+mod summary;
+mod table;
+#[cfg(test)]
+mod tests;
+mod threads;
+mod waiters;
+mod writer;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
+
+use tessa_endpoint::IsdAs;
+use tessa_ops::Snapshot;
+
+pub use self::disk::{Disk, Folder};
+pub use self::entry::{
+    Entry, Item, Key, MAX_KEY_BYTES, MAX_RECORD_BYTES, Overdue, Seq, Stage, Stored,
+};
+pub use self::head::LogId;
+pub use self::history::History;
+use self::index::KeyId;
+use self::keeper::Keeper;
+pub use self::limits::{Limits, NoRoom};
+use self::recover::{Recovered, recover};
+use self::segment::Scan;
+use self::table::{Known, Table};
+use self::waiters::Waiters;
+use self::writer::Committer;
+
+/// An open log. Clones share it.
+#[derive(Clone)]
+pub struct Log(Arc<Shared>);
+
+/// What puts a log's records on its disk, once it is [started](Self::start).
+pub struct Writer {
+    shared: Arc<Shared>,
+    committer: Committer,
+    keeper: Keeper,
+}
+
+/// How a log is opened.
+pub struct Setup {
+    pub limits: Limits,
+    /// Gives the log a new id, which lets a copy be opened.
+    pub new_id: bool,
+    /// The id and the secret, if new ones are needed.
+    pub random: [[u8; 16]; 2],
+}
+
+/// A reading of the clocks.
+#[derive(Clone, Copy)]
+pub struct Now {
+    /// Since the log was opened.
+    pub running: Duration,
+    pub wall: SystemTime,
+}
+
+/// Why a log cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum LogError {
+    #[error("{}: {cause}", file.display())]
+    Io { file: PathBuf, cause: io::Error },
+    #[error("{} is the log of a gateway that is running; give each a --state of its own", .0.display())]
+    InUse(PathBuf),
+    #[error("{} holds no gateway's log", .0.display())]
+    NoLog(PathBuf),
+    #[error(
+        "the log in {} was copied or restored, so it may lack payments that were made since; start \
+         once with --new-id, which tells clients and peers so",
+        .0.display()
+    )]
+    Copied(PathBuf),
+    #[error("{} has format {version}, from a later release; run that one", file.display())]
+    Newer { file: PathBuf, version: u32 },
+    #[error(
+        "{} is damaged at byte {at}; keep the folder for its audit record, and start with an empty \
+         one, or with a backup and --new-id",
+        file.display()
+    )]
+    Damaged { file: PathBuf, at: u64 },
+    #[error(
+        "the log in {} lacks records from number {from} on; put back the files that were removed",
+        folder.display()
+    )]
+    Missing { folder: PathBuf, from: Seq },
+    #[error(
+        "the log in {} lacks its last {records} records, since {why}; nothing was done on the \
+         strength of them, and the next start settles their keys",
+        folder.display()
+    )]
+    Unsaved { folder: PathBuf, records: u64, why: String },
+}
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    id: LogId,
+    secret: [u8; 16],
+    inherited: Seq,
+    limits: Limits,
+    /// For how long gateways had run on it before.
+    age: Duration,
+    table: Mutex<Table>,
+    /// Wakes the writer.
+    work: Condvar,
+    waiters: Waiters,
+    keeper_trouble: Mutex<Option<String>>,
+    /// Why a key could not be read, which stays until a restart.
+    unreadable: Mutex<Option<String>>,
+    running: Mutex<Option<threads::Running>>,
+}
+
+impl Setup {
+    /// With the system's randomness.
+    pub fn new(limits: Limits, new_id: bool) -> Setup {
+        let mut random = [[0; 16]; 2];
+        aws_lc_rs::rand::fill(random.as_flattened_mut()).expect("the system has randomness");
+        Setup { limits, new_id, random }
+    }
+
+    /// With tiny limits, and the same id for the same seed.
+    #[cfg(any(test, feature = "testing"))]
+    pub fn seeded(seed: u64) -> Setup {
+        let mut random = [[0; 16]; 2];
+        fastrand::Rng::with_seed(seed).fill(random.as_flattened_mut());
+        Setup { limits: Limits::tiny(), new_id: false, random }
+    }
+}
+
+impl Log {
+    /// Opens the log on `disk`, or makes one.
+    pub fn open(disk: impl Disk, setup: Setup) -> Result<(Log, Writer), LogError> {
+        let Recovered { head, table, age, end } = recover(&disk, &setup)?;
+        let shared = Arc::new(Shared {
+            disk: Arc::new(disk),
+            id: head.id,
+            secret: head.secret,
+            inherited: head.inherited,
+            limits: setup.limits,
+            age,
+            waiters: Waiters::new(table.durable),
+            table: Mutex::new(table),
+            work: Condvar::new(),
+            keeper_trouble: Mutex::default(),
+            unreadable: Mutex::default(),
+            running: Mutex::default(),
+        });
+        let committer = Committer::new(Arc::clone(&shared), end);
+        let keeper = Keeper::new(Arc::clone(&shared), head);
+        Ok((Log(Arc::clone(&shared)), Writer { shared, committer, keeper }))
+    }
+
+    pub fn id(&self) -> LogId {
+        self.0.id
+    }
+
+    /// The records up to this one came with a copy, and may be outdated. 0 if there are none.
+    pub fn inherited(&self) -> Seq {
+        self.0.inherited
+    }
+
+    /// A key's last entry, synced or not. Only one that is final and synced is read from the disk.
+    pub fn get(&self, key: &Key) -> Result<Option<(Entry, Seq)>, LogError> {
+        let known = self.look_up(key);
+        self.complete(key, known)
+    }
+
+    /// The same, but another thread waits for the disk.
+    pub async fn fetch(&self, key: &Key) -> Result<Option<(Entry, Seq)>, LogError> {
+        match self.look_up(key) {
+            known @ Known::At { .. } => {
+                let (log, key) = (self.clone(), key.clone());
+                let read = tokio::task::spawn_blocking(move || log.complete(&key, known)).await;
+                read.map_err(|error| self.0.disk.failed("")(error.into()))?
+            }
+            known => self.complete(key, known),
+        }
+    }
+
+    fn look_up(&self, key: &Key) -> Known {
+        let id = KeyId::of(key, &self.0.secret);
+        self.0.table().look_up(id)
+    }
+
+    fn complete(&self, key: &Key, known: Known) -> Result<Option<(Entry, Seq)>, LogError> {
+        let (segment, offset) = match known {
+            Known::Nothing => return Ok(None),
+            Known::Entry(entry, seq) => return Ok(Some((entry, seq))),
+            Known::At { segment, offset } => (segment, offset),
+        };
+        let read =
+            Scan::of(&*self.0.disk, segment).and_then(|mut scan| match scan.record_at(offset)? {
+                Stored { seq, item: Item::Entry(it, _), .. } if it.key == *key => {
+                    Ok(Some((it, seq)))
+                }
+                _ => Err(scan.damaged_at(offset)),
+            });
+        if let Err(error @ LogError::Damaged { .. }) = &read {
+            *self.0.unreadable.lock().expect("nothing panics here") = Some(error.to_string());
+        }
+        read
+    }
+
+    /// Whether a new key or try with `member` may begin. What has begun can always be put.
+    pub fn admit(&self, member: IsdAs) -> Result<(), NoRoom> {
+        self.0.table().admit(member, &self.0.limits)
+    }
+
+    /// Makes `entry` its key's last.
+    pub fn put(&self, entry: Entry) -> Seq {
+        assert!(entry.key.text.len() <= MAX_KEY_BYTES && entry.record.len() <= MAX_RECORD_BYTES);
+        let id = KeyId::of(&entry.key, &self.0.secret);
+        self.0.change(|table| table.put(id, entry))
+    }
+
+    /// Counts a request that was refused with an HTTP `status`, and has no entry.
+    pub fn count_refusal(&self, status: u16) {
+        *self.0.table().refusals.entry(status).or_default() += 1;
+    }
+
+    /// The records up to this one would survive a power cut.
+    pub fn durable(&self) -> Seq {
+        self.0.waiters.durable()
+    }
+
+    /// Waits until record `seq` would. On a broken disk, that is for ever.
+    pub async fn synced(&self, seq: Seq) {
+        self.0.waiters.wait_for(seq).await;
+    }
+
+    /// The entries of the open keys, oldest first.
+    pub fn open_entries(&self) -> Vec<(Entry, Seq)> {
+        self.0.table().open_entries()
+    }
+
+    /// The latest deadline of any key with this [`Key::from`] that has been forgotten.
+    pub fn horizon(&self, from: Option<IsdAs>) -> SystemTime {
+        entry::time(self.0.table().horizons.get(&from).copied().unwrap_or(0))
+    }
+
+    /// What its operator must know.
+    pub fn trouble(&self) -> Option<String> {
+        let (table, limits) = (self.0.table(), &self.0.limits);
+        let refusal = (table.disk_trouble())
+            .or_else(|| table.open.refused(limits.max_open).map(NoRoom::Open))
+            .or_else(|| table.kept.refused(limits.max_kept).map(NoRoom::Kept));
+        let noted = |it: &Mutex<Option<String>>| it.lock().expect("nothing panics here").clone();
+        (refusal.map(|why| format!("new payments are refused, since {why}")))
+            .or_else(|| noted(&self.0.unreadable))
+            .or_else(|| noted(&self.0.keeper_trouble))
+    }
+
+    /// Adds its metrics and its alarm.
+    pub fn report(&self, snapshot: &mut Snapshot) {
+        let horizon = humantime::format_rfc3339_millis(self.horizon(None)).to_string();
+        let table = self.0.table();
+        snapshot.status("log", self.id().to_string());
+        snapshot.status("log_folder", self.0.disk.path().display().to_string());
+        snapshot.status("horizon", horizon);
+        snapshot.counter("tessa_gateway_log_records_total", &[], table.durable);
+        snapshot.gauge("tessa_gateway_log_keys", &[], table.index.len() as f64);
+        snapshot.gauge("tessa_gateway_log_waiting", &[], (table.last - table.durable) as f64);
+        drop(table);
+        self.trouble().into_iter().for_each(|text| snapshot.alarm(text));
+    }
+
+    /// Lets another gateway have a log that is [closed](Self::close).
+    pub fn unlock(&self) {
+        let table = self.0.table();
+        if table.is_closed && table.last == table.durable {
+            self.0.disk.unlock();
+        }
+    }
+}
+
+impl Writer {
+    /// Commits one group and does the upkeep, for a caller that has the clock. What fails is tried
+    /// again at the next step.
+    pub fn step(&mut self, now: Now) {
+        let _ = self.committer.step(now);
+        let trouble = self.keeper.step(now).err().map(|error| error.to_string());
+        *self.shared.keeper_trouble.lock().expect("nothing panics here") = trouble;
+    }
+}
+
+impl Shared {
+    fn table(&self) -> MutexGuard<'_, Table> {
+        self.table.lock().expect("nothing panics while it holds the table")
+    }
+
+    /// Changes the table, and wakes the writer if that has given it work.
+    fn change<T>(&self, change: impl FnOnce(&mut Table) -> T) -> T {
+        let mut table = self.table();
+        let result = change(&mut table);
+        if !table.queue.is_empty() && std::mem::take(&mut table.is_idle) {
+            drop(table);
+            self.work.notify_one();
+        }
+        result
+    }
+}

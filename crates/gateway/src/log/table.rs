@@ -1,0 +1,207 @@
+//! What a log has in memory.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::SystemTime;
+
+use foldhash::HashMap;
+use tessa_endpoint::IsdAs;
+
+use super::entry::{Horizons, Item, Overdue};
+use super::index::{Index, KeyId, Place};
+use super::limits::Shares;
+use super::segment::Header;
+use super::{Entry, Limits, NoRoom, Seq, Stage};
+
+/// Room on the disk for the rest of an open key's records, which take 300 to 600 bytes with two paths.
+const ROOM_FOR_A_KEY: u64 = 2 << 10;
+/// The most room that is set aside for them: that for a key on each client's connection.
+const MAX_ROOM: u64 = 32 << 20;
+/// With so many records waiting for the disk, new keys are refused: half a second's at 100,000
+/// payments a second.
+const MAX_WAITING: u64 = 100_000;
+
+/// A record that waits for the disk.
+pub(super) struct Queued {
+    pub seq: Seq,
+    pub id: Option<KeyId>,
+    pub item: Item,
+}
+
+/// The last record of a key that is open, or is not on the disk yet.
+struct Live {
+    entry: Entry,
+    seq: Seq,
+    /// When the try was first seen to be open.
+    since: Option<SystemTime>,
+}
+
+/// What is known of a key without the disk.
+pub(super) enum Known {
+    Nothing,
+    Entry(Entry, Seq),
+    At { segment: u64, offset: u64 },
+}
+
+pub(super) struct Table {
+    /// Keys that are not overdue. These are looked through every second.
+    recent: HashMap<KeyId, Live>,
+    overdue: HashMap<KeyId, Live>,
+    pub queue: VecDeque<Queued>,
+    pub last: Seq,
+    pub durable: Seq,
+    /// Of records on the disk.
+    pub index: Index,
+    /// Those whose keys are remembered, oldest first.
+    pub segments: VecDeque<Header>,
+    pub horizons: Horizons,
+    pub open: Shares,
+    pub kept: Shares,
+    /// What the disk has set aside, if it has refused more.
+    pub scarce_room: Option<u64>,
+    pub failure: Option<String>,
+    pub is_stalled: bool,
+    pub is_closed: bool,
+    /// The writer waits for work, and has not been woken.
+    pub is_idle: bool,
+    /// By HTTP status, since they were last recorded.
+    pub refusals: BTreeMap<u16, u64>,
+}
+
+impl Table {
+    pub fn new(index: Index, horizons: Horizons) -> Table {
+        Table {
+            recent: HashMap::default(),
+            overdue: HashMap::default(),
+            queue: VecDeque::new(),
+            last: 0,
+            durable: 0,
+            index,
+            segments: VecDeque::new(),
+            horizons,
+            open: Shares::default(),
+            kept: Shares::default(),
+            scarce_room: None,
+            failure: None,
+            is_stalled: false,
+            is_closed: false,
+            is_idle: false,
+            refusals: BTreeMap::new(),
+        }
+    }
+
+    pub fn look_up(&self, id: KeyId) -> Known {
+        if let Some(live) = self.recent.get(&id).or_else(|| self.overdue.get(&id)) {
+            return Known::Entry(live.entry.clone(), live.seq);
+        }
+        self.index.get(id).map_or(Known::Nothing, |place| Known::At {
+            segment: place.segment(self.segments[0].number),
+            offset: place.offset(),
+        })
+    }
+
+    pub fn open_entries(&self) -> Vec<(Entry, Seq)> {
+        let open = self.recent.values().chain(self.overdue.values());
+        let open = open.filter(|live| live.entry.stage == Stage::Open);
+        let mut open: Vec<_> = open.map(|live| (live.entry.clone(), live.seq)).collect();
+        open.sort_unstable_by_key(|(_, seq)| *seq);
+        open
+    }
+
+    /// Why no new key is taken, if that is so.
+    pub fn disk_trouble(&self) -> Option<NoRoom> {
+        let is_full = self.scarce_room.is_some_and(|it| it < self.room_needed() + ROOM_FOR_A_KEY);
+        match &self.failure {
+            _ if self.is_closed => Some(NoRoom::Closed),
+            _ if self.is_stalled => Some(NoRoom::Stalled),
+            Some(why) => Some(NoRoom::Failing(why.clone())),
+            None if is_full => Some(NoRoom::Full),
+            None => (self.last - self.durable >= MAX_WAITING).then_some(NoRoom::Behind),
+        }
+    }
+
+    pub fn admit(&self, member: IsdAs, limits: &Limits) -> Result<(), NoRoom> {
+        if !self.open.has_room_for(member, limits.max_open) {
+            return Err(NoRoom::Open(member));
+        }
+        if !self.kept.has_room_for(member, limits.max_kept) {
+            return Err(NoRoom::Kept(member));
+        }
+        self.disk_trouble().map_or(Ok(()), Err)
+    }
+
+    /// What must be set aside on the disk so that all that is under way can finish.
+    pub fn room_needed(&self) -> u64 {
+        ((self.recent.len() + self.overdue.len()) as u64 * ROOM_FOR_A_KEY).min(MAX_ROOM)
+    }
+
+    pub fn put(&mut self, id: KeyId, entry: Entry) -> Seq {
+        let was_overdue = entry.stage == Stage::Open && self.overdue.contains_key(&id);
+        self.enqueue(id, entry, if was_overdue { Overdue::Earlier } else { Overdue::No })
+    }
+
+    pub fn enqueue(&mut self, id: KeyId, entry: Entry, overdue: Overdue) -> Seq {
+        self.last += 1;
+        self.hold(id, entry.clone(), self.last, overdue);
+        let item = Item::Entry(entry, overdue);
+        self.queue.push_back(Queued { seq: self.last, id: Some(id), item });
+        self.last
+    }
+
+    pub fn enqueue_refusals(&mut self, counts: Vec<(u16, u64)>) {
+        self.last += 1;
+        self.queue.push_back(Queued { seq: self.last, id: None, item: Item::Refusals(counts) });
+    }
+
+    /// Keeps a key's last record in memory.
+    pub fn hold(&mut self, id: KeyId, entry: Entry, seq: Seq, overdue: Overdue) {
+        let old = self.recent.remove(&id).or_else(|| self.overdue.remove(&id));
+        let old = old.filter(|old| old.entry.stage == Stage::Open);
+        if let Some(old) = &old {
+            self.open.remove(old.entry.member, 1);
+        }
+        if entry.stage == Stage::Open {
+            self.open.add(entry.member, 1);
+        }
+        let since = old.and_then(|old| old.since);
+        let keys = if overdue == Overdue::No { &mut self.recent } else { &mut self.overdue };
+        keys.insert(id, Live { entry, seq, since });
+    }
+
+    /// The next record has reached the disk, at `offset` of the last segment.
+    pub fn written(&mut self, Queued { seq, id, item }: &Queued, offset: u64) {
+        assert_eq!(*seq, self.durable + 1, "records reach the disk in order");
+        self.durable = *seq;
+        let (Some(id), Item::Entry(entry, _)) = (id, item) else { return };
+        let segment = self.segments.back().expect("it was written to one").number;
+        self.index.insert(*id, Place::new(segment, offset, entry.stage == Stage::Open));
+        if entry.stage != Stage::Open {
+            self.kept.add(entry.member, 1);
+            if self.recent.get(id).is_some_and(|live| live.seq == *seq) {
+                self.recent.remove(id);
+            }
+        }
+    }
+
+    /// Writes an open key's record again, unless a later one waits, so that its segment can go.
+    pub fn carry_forward(&mut self, id: KeyId) {
+        let live = self.recent.get(&id).or_else(|| self.overdue.get(&id));
+        if let Some(live) = live.filter(|live| live.seq <= self.durable) {
+            self.put(id, live.entry.clone());
+        }
+    }
+
+    /// Records, once for each, the open tries that were over by `before`.
+    pub fn note_overdue(&mut self, now: SystemTime, before: SystemTime) {
+        let open = self.recent.iter_mut().filter(|(_, live)| live.entry.stage == Stage::Open);
+        let mut due: Vec<_> = open
+            .filter_map(|(id, live)| {
+                let is_due = live.entry.over_by(*live.since.get_or_insert(now)) <= before;
+                is_due.then(|| (live.seq, *id, live.entry.clone()))
+            })
+            .collect();
+        due.sort_unstable_by_key(|(seq, ..)| *seq);
+        for (_, id, entry) in due {
+            self.enqueue(id, entry, Overdue::Now);
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! Group commit: takes all the records that wait, writes them, and syncs once.
+//!
+//! A write or a sync that fails ends its segment. The same records then begin the next, so a caller
+//! only ever sees them late.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use aws_lc_rs::digest::{SHA256, digest};
+
+use super::disk::{Access, DiskFile};
+use super::index::MAX_OFFSET;
+use super::segment::{self, HEADER_BYTES, Header};
+use super::table::Queued;
+use super::{Now, Shared};
+
+const DRAFT: &str = "segment.new";
+/// The most records in a group. The longest then take 32 MiB, and the usual ones 150 KB.
+const MAX_GROUP: usize = 512;
+/// A segment with records ends after so long at the latest, since only whole ones are forgotten, and
+/// since its successor records how long the gateway has run.
+const LONGEST_SEGMENT: Duration = Duration::from_secs(3600);
+/// The least room that is asked for: a block.
+const LEAST_ROOM: u64 = 4 << 10;
+/// How long after a failure the next segment is begun, or more room is asked for.
+pub(super) const RETRY: Duration = Duration::from_millis(100);
+
+pub(super) struct Committer {
+    shared: Arc<Shared>,
+    /// `None` at a start, and after a failure.
+    active: Option<Active>,
+    /// The last segment, and the length to cut it to, while it is not the active one.
+    ended: Option<(u64, u64)>,
+    /// The records that are being written.
+    group: Vec<Queued>,
+    /// On a full disk, nothing is asked of it before.
+    ask_at: Duration,
+}
+
+struct Active {
+    header: Header,
+    file: Box<dyn DiskFile>,
+    len: u64,
+    reserved: u64,
+    /// The last group has no frame after it to say that it was synced.
+    is_unmarked: bool,
+}
+
+impl Committer {
+    pub fn new(shared: Arc<Shared>, end: Option<u64>) -> Committer {
+        let ended = shared.table().segments.back().map(|it| it.number).zip(end);
+        Committer { shared, active: None, ended, group: Vec::new(), ask_at: Duration::ZERO }
+    }
+
+    /// Commits one group, or else does what an idle log needs.
+    pub fn step(&mut self, now: Now) -> io::Result<()> {
+        let mut table = self.shared.table();
+        let more = table.queue.len().min(MAX_GROUP - self.group.len());
+        self.group.extend(table.queue.drain(..more));
+        let (next, needed) = (table.durable + 1, table.room_needed());
+        drop(table);
+
+        let result = self.write(next, needed, now);
+        if result.is_err()
+            && let Some(active) = self.active.take()
+        {
+            self.ended = Some((active.header.number, active.len));
+        }
+        let shared = Arc::clone(&self.shared);
+        let mut table = shared.table();
+        table.failure = result.as_ref().err().map(io::Error::to_string);
+        let offsets = result?;
+        let active = self.active.as_mut().expect("it has just been written to");
+        if table.segments.back() != Some(&active.header) {
+            table.segments.pop_back_if(|last| last.number == active.header.number);
+            table.segments.push_back(active.header);
+        }
+        self.group.iter().zip(offsets).for_each(|(queued, at)| table.written(queued, at));
+        if table.scarce_room.is_some() {
+            table.scarce_room = Some(active.room());
+        }
+        let (durable, needed) = (table.durable, table.room_needed());
+        drop(table);
+        shared.waiters.reached(durable);
+        self.group.clear();
+
+        let slack = shared.limits.slack_bytes;
+        if active.room() < needed + slack / 2 && now.running >= self.ask_at {
+            let has_all = active.reserve(needed + slack);
+            self.ask_at = if has_all { Duration::ZERO } else { now.running + RETRY };
+            shared.table().scarce_room = (!has_all).then(|| active.room());
+        } else if active.room() >= needed + slack / 2 && !self.ask_at.is_zero() {
+            (self.ask_at, shared.table().scarce_room) = (Duration::ZERO, None);
+        }
+        Ok(())
+    }
+
+    /// Whether a step has work although no record waits.
+    pub fn has_chores(&self) -> bool {
+        self.active.as_ref().is_none_or(|active| active.is_unmarked) || !self.ask_at.is_zero()
+    }
+
+    /// Puts the group on the disk, and returns where each record starts.
+    fn write(&mut self, next: u64, needed: u64, now: Now) -> io::Result<Vec<u64>> {
+        let (limits, age) = (&self.shared.limits, self.shared.age + now.running);
+        let is_due = self.active.as_ref().is_none_or(|it| {
+            let is_old = age >= it.header.began + LONGEST_SEGMENT.min(limits.keep / 10);
+            let is_done = it.len >= limits.segment_bytes || is_old && next > it.header.first;
+            is_done && now.running >= self.ask_at || it.len > MAX_OFFSET - (33 << 20)
+        });
+        if is_due {
+            match self.draft(next, needed, now) {
+                Ok((draft, offsets)) => return self.install(draft).map(|()| offsets),
+                Err(error) => {
+                    let _ = self.shared.disk.remove(DRAFT);
+                    // The present one may still have room, which a new one cannot get.
+                    if self.active.as_ref().is_none_or(|it| it.len > MAX_OFFSET - (33 << 20)) {
+                        return Err(error);
+                    }
+                    self.ask_at = now.running + RETRY;
+                }
+            }
+        }
+        let active = self.active.as_mut().expect("there is one, or one was due");
+        if !self.group.is_empty() {
+            return active.append(&self.group, now);
+        }
+        if std::mem::take(&mut active.is_unmarked) {
+            let mut mark = Vec::new();
+            active.header.frame(next, None, &mut mark);
+            active.file.write(active.len, &mark)?;
+            active.len += mark.len() as u64;
+        }
+        Ok(Vec::new())
+    }
+
+    /// Writes the next segment with the group in it, under a name that does not count.
+    fn draft(&mut self, first: u64, needed: u64, now: Now) -> io::Result<(Active, Vec<u64>)> {
+        let shared = Arc::clone(&self.shared);
+        self.give_room_back();
+        // One that has no record is replaced.
+        let last = shared.table().segments.back().copied();
+        let number = last.map_or(1, |last| last.number + u64::from(last.first < first));
+        let salt = digest(&SHA256, &[&shared.secret[..], &number.to_be_bytes()].concat());
+        let salt = u32::from_be_bytes(*salt.as_ref().first_chunk().expect("SHA-256 has 32 bytes"));
+        let began = Duration::from_millis((shared.age + now.running).as_millis() as u64);
+        let header = Header { id: shared.id, salt, number, first, began };
+        let file = shared.disk.create(DRAFT)?;
+        file.write(0, &header.encode())?;
+        let mut draft = Active { header, file, len: HEADER_BYTES, reserved: 0, is_unmarked: false };
+        if self.active.is_some() {
+            draft.reserved = draft.len + needed + shared.limits.slack_bytes;
+            draft.file.reserve(0, draft.reserved)?;
+        }
+        let offsets = draft.append(&self.group, now)?;
+        Ok((draft, offsets))
+    }
+
+    /// Once this has begun, the draft may count, so the old segment is over whatever comes of it.
+    fn install(&mut self, draft: Active) -> io::Result<()> {
+        if let Some(old) = self.active.take() {
+            self.ended = Some((old.header.number, old.len));
+            self.give_room_back();
+        }
+        self.shared.disk.rename(DRAFT, &segment::name(draft.header.number))?;
+        self.shared.disk.sync_names()?;
+        (self.active, self.ask_at) = (Some(draft), Duration::ZERO);
+        self.shared.table().scarce_room = None;
+        Ok(())
+    }
+
+    /// Cuts off what follows the records of a segment that has ended. Readers skip it anyway.
+    fn give_room_back(&mut self) {
+        if let Some((number, len)) = self.ended.take() {
+            let file = self.shared.disk.open(&segment::name(number), Access::Write);
+            let _ = file.and_then(|file| file.cut(len));
+        }
+    }
+}
+
+impl Active {
+    fn append(&mut self, group: &[Queued], now: Now) -> io::Result<Vec<u64>> {
+        let mut bytes = Vec::with_capacity(512 * group.len());
+        let frame = |Queued { seq, item, .. }: &Queued| {
+            let at = self.len + bytes.len() as u64;
+            self.header.frame(*seq, Some((item, now.wall)), &mut bytes);
+            at
+        };
+        let offsets = group.iter().map(frame).collect();
+        self.file.write(self.len, &bytes)?;
+        self.file.sync()?;
+        (self.len, self.is_unmarked) = (self.len + bytes.len() as u64, !group.is_empty());
+        Ok(offsets)
+    }
+
+    fn room(&self) -> u64 {
+        self.reserved.saturating_sub(self.len)
+    }
+
+    /// Makes that `wanted`, or else takes most of what the disk has left.
+    fn reserve(&mut self, wanted: u64) -> bool {
+        let mut more = wanted.saturating_sub(self.room()).next_multiple_of(LEAST_ROOM);
+        while self.room() < wanted && more >= LEAST_ROOM {
+            let from = self.reserved.max(self.len);
+            match self.file.reserve(from, from + more) {
+                Ok(()) => self.reserved = from + more,
+                Err(_) => more /= 2,
+            }
+        }
+        self.room() >= wanted
+    }
+}
