@@ -1,11 +1,31 @@
-//! Keys that settle.
+//! Keys that settle: the two ends of a payment, as state machines with no socket and no clock.
+//!
+//! An outcome is a record in one place, its **arbiter**, and never an inference from time. Each try of a key
+//! can be *offered* and *voided* there any number of times, and whichever is recorded first wins.
+//! `docs/protocol/payments.md` has the rules, and `journal/keys-that-settle.md` the reasons.
 
+mod agenda;
+mod book;
 mod order;
+pub(crate) mod receiver;
 mod record;
+pub(crate) mod sender;
 mod stored;
+pub(crate) mod wire;
 
+use std::time::Duration;
+
+pub(crate) use self::agenda::Machine;
+pub(crate) use self::book::Book;
 pub(crate) use self::order::{NoOutcome, Order};
 pub(crate) use self::record::{
     Arbiter, Content, EVERY_TRY, Fingerprint, Id, Key, Record, Route, State, deadline_at,
-    deadline_text, system_time,
+    deadline_text, ledger_id, system_time,
 };
+pub(crate) use self::sender::Told;
+
+/// How long the operator's word may take to reach the disk.
+pub(crate) const SETTLE_WAIT: Duration = Duration::from_secs(5);
+
+const BY_OPERATOR: &str = "the operator has settled it";
+const BY_DELETE: &str = "a DELETE has voided it";

@@ -9,6 +9,7 @@ use aws_lc_rs::digest::{Context, SHA256, digest};
 use tessa_clock::Wall;
 use tessa_endpoint::{Address, IsdAs};
 
+use super::NoOutcome;
 use crate::meter::Outcome;
 
 /// A void up to this deadline covers every try.
@@ -52,6 +53,11 @@ impl Key {
 /// The name of a log or of a ledger.
 pub(crate) type Id = [u8; 16];
 
+/// The id of the ledger with this name.
+pub(crate) fn ledger_id(name: &str) -> Id {
+    *sha256(digest(&SHA256, name.as_bytes())).first_chunk().expect("SHA-256 has 32 bytes")
+}
+
 /// Whose record decides a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Arbiter {
@@ -86,7 +92,7 @@ impl Content {
     }
 }
 
-pub(super) fn sha256(digest: aws_lc_rs::digest::Digest) -> [u8; 32] {
+fn sha256(digest: aws_lc_rs::digest::Digest) -> [u8; 32] {
     digest.as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 
@@ -123,6 +129,15 @@ impl State {
         }
     }
 
+    /// What to say of a verdict that needs explaining.
+    pub fn reason(self) -> Option<String> {
+        match self {
+            State::Rejected(status) => Some(format!("the application refused it with {status}")),
+            State::Conflict => Some("the receiver has another message under this key".to_owned()),
+            _ => None,
+        }
+    }
+
     /// The HTTP status that goes with "rejected".
     pub fn status(self) -> Option<u16> {
         match self {
@@ -139,6 +154,20 @@ pub(crate) struct Route {
     /// Only the sender knows these.
     pub paths: Vec<String>,
     pub networks: Vec<IsdAs>,
+}
+
+impl Route {
+    /// Adds what it does not have yet.
+    pub fn add(&mut self, other: Route) {
+        other.paths.into_iter().for_each(|path| add_new(&mut self.paths, path));
+        other.networks.into_iter().for_each(|network| add_new(&mut self.networks, network));
+    }
+}
+
+fn add_new<T: PartialEq>(list: &mut Vec<T>, item: T) {
+    if !list.contains(&item) {
+        list.push(item);
+    }
 }
 
 /// A key's state after one step. The key and the deadline together name a try.
@@ -169,6 +198,41 @@ pub(crate) struct Record {
 }
 
 impl Record {
+    /// That of a key that a DELETE at the gateway `here` is the first to name.
+    pub fn deleted(key: Key, here: Address, now: Wall) -> Record {
+        Record {
+            key,
+            state: State::Void,
+            time: now,
+            opened: now,
+            deadline: EVERY_TRY,
+            voided: EVERY_TRY,
+            from: here,
+            to: Vec::new(),
+            bound: None,
+            content: None,
+            reason: Some(super::BY_DELETE.to_owned()),
+            route: Some(Route::default()),
+        }
+    }
+
+    /// Checks that the operator's word for a key that is not open is what it has already.
+    pub(super) fn repeats(&self, word: State) -> Result<(), NoOutcome> {
+        let outcome = self.state.outcome();
+        let differs = || NoOutcome::NotOpen(format!("it is {} already", outcome.word()));
+        (outcome == word.outcome()).then_some(()).ok_or_else(differs)
+    }
+
+    /// Whether a request is for the same payment. Any is, if only a DELETE has named the key.
+    pub fn matches(&self, to: &[Address], content: &Content) -> bool {
+        let within = |these: &[Address], those: &[Address]| {
+            these.iter().all(|this| those.iter().any(|that| that.isd_as == this.isd_as))
+        };
+        self.content.is_none_or(|own| {
+            own.fingerprint == content.fingerprint && within(to, &self.to) && within(&self.to, to)
+        })
+    }
+
     /// The deadline that goes with its outcome: for "not sent", how far that holds.
     pub fn covers(&self) -> Wall {
         if self.state == State::Void { self.voided } else { self.deadline }

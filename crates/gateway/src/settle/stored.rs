@@ -83,7 +83,7 @@ impl Record {
     }
 }
 
-fn put_state(out: &mut Vec<u8>, state: State) {
+pub(super) fn put_state(out: &mut Vec<u8>, state: State) {
     out.put_u8(match state {
         State::Bound => 1,
         State::Handed => 2,
@@ -96,7 +96,7 @@ fn put_state(out: &mut Vec<u8>, state: State) {
     out.put_u16(state.status().unwrap_or(0));
 }
 
-fn state(bytes: &mut &[u8]) -> Option<State> {
+pub(super) fn state(bytes: &mut &[u8]) -> Option<State> {
     Some(match (bytes.try_get_u8().ok()?, bytes.try_get_u16().ok()?) {
         (1, _) => State::Bound,
         (2, _) => State::Handed,

@@ -1,0 +1,90 @@
+//! The log, in the terms of records.
+
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use tessa_clock::Wall;
+use tessa_endpoint::IsdAs;
+
+use super::{Id, Key, Record, system_time};
+use crate::log::{self, Entry, Log, Seq, Stage};
+
+/// A key's last record, and its place in the log.
+pub(super) type Last = (Record, Seq);
+
+/// Only [`get`](Self::get) may read the disk, and only for a final key that is known.
+#[derive(Clone)]
+pub(crate) struct Book(pub Log);
+
+impl Book {
+    pub(super) fn id(&self) -> Id {
+        self.0.id().0
+    }
+
+    /// It need not be durable yet.
+    pub(super) fn get(&self, key: &Key) -> Result<Option<Last>, String> {
+        let found = self.0.get(&stored(key)).map_err(|error| error.to_string())?;
+        found.map(|(entry, seq)| Ok((read(key.clone(), &entry)?, seq))).transpose()
+    }
+
+    /// Has the key's record read on another thread, so that [`get`](Self::get) need not wait for the disk.
+    pub async fn warm(&self, key: &Key) {
+        let _ = self.0.fetch(&stored(key)).await;
+    }
+
+    /// Records become durable in order, and a crash loses only the last ones.
+    pub(super) fn put(&self, record: &Record, stage: Stage) -> Seq {
+        let peer = record.key.member.or(record.to.first().map(|to| to.isd_as));
+        // Forgetting a void makes no later answer wrong, and neither does a key that nobody can name.
+        let horizon = match record.key.member {
+            _ if !record.state.is_verdict() || record.key.is_plain() => SystemTime::UNIX_EPOCH,
+            Some(_) => system_time(record.opened),
+            None => system_time(record.deadline),
+        };
+        self.0.put(Entry {
+            key: stored(&record.key),
+            member: peer.unwrap_or(record.from.isd_as),
+            deadline: horizon,
+            stage,
+            record: record.encode(),
+        })
+    }
+
+    pub(super) fn durable(&self) -> Seq {
+        self.0.durable()
+    }
+
+    /// Whether there is room for a new try to or from `member`.
+    pub(super) fn admit(&self, member: IsdAs) -> Result<(), String> {
+        self.0.admit(member).map_err(|why| why.to_string())
+    }
+
+    /// Whether a verdict may have been forgotten: one of a received try that was opened at `time`, or of a
+    /// sent one with that deadline.
+    pub(super) fn may_have_forgotten(&self, key: &Key, time: Wall) -> bool {
+        let horizon = self.0.horizon(key.member);
+        horizon > SystemTime::UNIX_EPOCH && system_time(time) <= horizon
+    }
+
+    /// The open keys that were received, or those that were sent.
+    pub(super) fn open(&self, is_received: bool) -> Result<Vec<Last>, String> {
+        let entries = self.0.open_entries().into_iter();
+        let ours = entries.filter(|(entry, _)| entry.key.from.is_some() == is_received);
+        let last = |(entry, seq): (Entry, Seq)| {
+            let name = String::from_utf8_lossy(&entry.key.text).into();
+            Ok((read(Key { member: entry.key.from, name }, &entry)?, seq))
+        };
+        let mut open = ours.map(last).collect::<Result<Vec<_>, String>>()?;
+        open.sort_by_key(|(_, seq)| *seq);
+        Ok(open)
+    }
+}
+
+fn stored(key: &Key) -> log::Key {
+    log::Key { from: key.member, text: Bytes::copy_from_slice(key.name.as_bytes()) }
+}
+
+fn read(key: Key, entry: &Entry) -> Result<Record, String> {
+    let unreadable = || "the log has a record of a later release".to_owned();
+    Record::decode(key, &entry.record).ok_or_else(unreadable)
+}

@@ -1,0 +1,128 @@
+//! What a key's record says to a call, and what record follows from an answer.
+
+use bytes::Bytes;
+use tessa_clock::{Mono, Wall};
+use tessa_endpoint::{Address, IsdAs};
+
+use crate::log::Stage;
+use crate::settle::wire::{Why, Word};
+use crate::settle::{Arbiter, Content, Fingerprint, Key, Record, Route, State};
+
+/// An offer or a void that has arrived.
+#[derive(Clone, Debug)]
+pub(crate) struct Request {
+    pub from: Address,
+    pub key: Key,
+    /// The one that it names. A plain message names nobody.
+    pub arbiter: Arbiter,
+    pub opened: Wall,
+    pub deadline: Wall,
+    /// An answer that is given by then reaches the caller.
+    pub answer_by: Mono,
+    pub fingerprint: Option<Fingerprint>,
+    /// `None` for a void.
+    pub message: Option<Offered>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Offered {
+    pub kind: String,
+    pub body: Bytes,
+    pub content: Content,
+    pub networks: Vec<IsdAs>,
+}
+
+/// What came of a request to the application.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Answer {
+    /// A verdict, or a ledger's void.
+    Decided(State),
+    /// It did not see the request, or has said that it did not take it.
+    NotTaken(Why, String),
+    /// It may have acted.
+    Unanswered(String),
+}
+
+impl Request {
+    pub(super) fn member(&self) -> IsdAs {
+        self.from.isd_as
+    }
+
+    pub(super) fn is_for_ledger(&self) -> bool {
+        matches!(self.arbiter, Arbiter::Ledger(_))
+    }
+
+    /// The answer that the key's `last` record gives for good, if any.
+    pub(super) fn decided_by(&self, last: &Record) -> Option<State> {
+        let recorded = last.content.map(|content| content.fingerprint);
+        match last.state.is_verdict() {
+            true if recorded.is_some() && recorded == self.fingerprint => Some(last.state),
+            // A ledger's verdicts are only copied here, and it knows which message it decided.
+            true if self.is_for_ledger() => None,
+            true if self.fingerprint.is_none() => Some(last.state),
+            true => Some(State::Conflict),
+            false => (self.deadline <= last.voided).then_some(State::Void),
+        }
+    }
+
+    /// The record that puts this try into `state`, at the gateway `here`.
+    pub(super) fn record(
+        &self,
+        last: Option<&Record>,
+        state: State,
+        here: Address,
+        now: Wall,
+    ) -> Record {
+        // A void says little about its try, so what an offer said is kept.
+        let is_same = |last: &&Record| {
+            let recorded = last.content.map(|content| content.fingerprint);
+            let is_same_message = self.fingerprint.is_none() || recorded == self.fingerprint;
+            last.deadline == self.deadline && is_same_message
+        };
+        let (voided, same) = (last.map(|it| it.voided).unwrap_or_default(), last.filter(is_same));
+        let route = |it: &Offered| Route { paths: Vec::new(), networks: it.networks.clone() };
+        Record {
+            key: self.key.clone(),
+            state,
+            time: same.map_or(now, |it| it.time),
+            opened: self.opened,
+            deadline: self.deadline,
+            voided: if state == State::Void { voided.max(self.deadline) } else { voided },
+            from: self.from,
+            to: vec![here],
+            bound: Some((here, self.arbiter)),
+            content: self.message.as_ref().map(|it| it.content).or(same.and_then(|it| it.content)),
+            reason: state.reason(),
+            route: self.message.as_ref().map(route).or(same.and_then(|it| it.route.clone())),
+        }
+    }
+}
+
+impl Answer {
+    /// The state that follows from it, and the reply.
+    pub(super) fn meaning(&self) -> (State, Word) {
+        match *self {
+            Answer::Decided(state) => (state, Word::Decided(state)),
+            Answer::NotTaken(why, _) => (State::Returned, Word::Declined(why)),
+            Answer::Unanswered(_) => (State::Handed, Word::Open),
+        }
+    }
+
+    pub(super) fn reason(&self) -> Option<String> {
+        match self {
+            Answer::Decided(state) => state.reason(),
+            Answer::NotTaken(_, why) | Answer::Unanswered(why) => Some(why.clone()),
+        }
+    }
+}
+
+/// The stage of a record that is written once the application is no longer being asked. Only where the log
+/// decides does a message without an answer wait here, for the operator.
+pub(super) fn stage_at_rest(record: &Record) -> Stage {
+    match (record.state, record.bound) {
+        (State::Handed, Some((_, Arbiter::Log(_)))) => Stage::Open,
+        // It may be offered again within the same try.
+        (State::Returned, _) if !record.key.is_plain() => Stage::Noted,
+        _ => Stage::Ended,
+    }
+}

@@ -1,0 +1,253 @@
+//! One open try: whom to call, and what each answer means.
+//!
+//! **Doubt** begins with an offer that is not proven to have done nothing, or with a restart. Only the
+//! arbiter's record ends it. Without doubt the try may move to another arbiter, or be voided here.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessa_clock::Mono;
+use tessa_endpoint::Address;
+
+use super::instances::{Arbiters, Doubt, Instances};
+use super::{Call, Heard, Sent};
+use crate::settle::wire::{About, Question, Word};
+use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State};
+
+/// The pause from one void to the next doubles within these. The longest lets a key settle within 5 s of
+/// its arbiter's return.
+const VOID_PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(3200));
+
+pub(super) struct Attempt {
+    /// `None` once offering has stopped.
+    message: Option<Message>,
+    /// When it stops at the latest.
+    ends: Mono,
+    instances: Instances,
+    is_in_doubt: bool,
+    /// A describe or an offer that is under way.
+    offering: Option<UnderWay>,
+    voiding: Option<UnderWay>,
+    void_at: Mono,
+    void_pause: Duration,
+    /// Of the offers that have ended. `None` if a restart has lost it.
+    route: Option<Route>,
+}
+
+struct Message {
+    kind: String,
+    body: Bytes,
+    protected: bool,
+}
+
+#[derive(Clone, Copy)]
+struct UnderWay {
+    id: u64,
+    to: Address,
+    began: Mono,
+    is_describe: bool,
+}
+
+/// What a try needs next.
+pub(super) enum Step {
+    /// Nothing before an answer, a sync, or this time.
+    Wait(Option<Mono>),
+    /// A record that names this arbiter.
+    Bind(Address, Arbiter),
+    /// A record of where its offers went, since it may stay open for long.
+    KeepRoute,
+    Call(Call),
+    /// A turn to send a void to this instance.
+    Void(Address),
+    /// Nobody has it or can get it.
+    End,
+}
+
+impl Attempt {
+    pub fn new(order: Order, ends: Mono, known: &Arbiters) -> Attempt {
+        let Order { to, kind, body, protected, .. } = order;
+        let mut instances = Instances::default();
+        instances.add(&to, known);
+        Attempt {
+            message: Some(Message { kind, body, protected }),
+            ends,
+            route: Some(Route::default()),
+            ..Attempt::idle(instances)
+        }
+    }
+
+    /// After a restart nothing more is offered. So no offer leaves over a minute after its try's first,
+    /// whatever the clock has done, and the receiver remembers for longer than that.
+    pub fn resume(record: &Record) -> Attempt {
+        let (mut instances, known) = (Instances::default(), Arbiters::default());
+        instances.add(record.bound.map(|(to, _)| to).as_slice(), &known);
+        instances.add(&record.to, &known);
+        let is_in_doubt = record.bound.is_some();
+        let route = if is_in_doubt { record.route.clone() } else { Some(Route::default()) };
+        Attempt { is_in_doubt, route, ..Attempt::idle(instances) }
+    }
+
+    fn idle(instances: Instances) -> Attempt {
+        Attempt {
+            message: None,
+            ends: Mono::default(),
+            instances,
+            is_in_doubt: false,
+            offering: None,
+            voiding: None,
+            void_at: Mono::default(),
+            void_pause: VOID_PAUSES.0,
+            route: None,
+        }
+    }
+
+    /// A repeat may name an instance's new address. Returns all instances if it did.
+    pub fn widen(&mut self, to: &[Address], known: &Arbiters) -> Option<Vec<Address>> {
+        self.instances.add(to, known).then(|| self.instances.addresses().collect())
+    }
+
+    /// The arbiter for the try's first record, if it is known, which saves a sync.
+    pub fn first_choice(&self, now: Mono) -> Doubt {
+        let (instance, _) = self.instances.for_offer(None, now, self.ends)?;
+        Some((instance.address, instance.arbiter?))
+    }
+
+    /// Whether the message could still leave.
+    pub fn is_offering(&self) -> bool {
+        self.message.is_some() || self.offering.is_some()
+    }
+
+    /// Where its offers went, unless one is under way or a restart has lost that.
+    pub fn route(&self) -> Option<Route> {
+        self.route.clone().filter(|_| self.offering.is_none_or(|call| call.is_describe))
+    }
+
+    pub fn failures(&self, record: &Record) -> String {
+        match record.bound.filter(|_| self.is_in_doubt || self.offering.is_some()) {
+            Some((to, _)) if self.instances.has_failed(to) => self.instances.failures(&[to]),
+            Some((to, _)) => format!("{to}: it has not answered yet"),
+            None => self.instances.failures(&record.to),
+        }
+    }
+
+    /// `record` is the try's last, and `id` is for a call that may begin.
+    pub fn step(&mut self, record: &Record, is_durable: bool, id: u64, now: Mono) -> Step {
+        if now >= self.ends || record.voided == EVERY_TRY {
+            self.message = None;
+        }
+        if self.message.is_some() {
+            if self.offering.is_some() {
+                return Step::Wait(Some(self.ends));
+            }
+            match self.offer(record, is_durable, id, now) {
+                Some(step) => return step,
+                None => self.message = None,
+            }
+        }
+        // A DELETE's void does not wait for the offer that is under way, but the end of the try does. At the
+        // deadline that offer is about to end by itself.
+        self.offering.take_if(|call| call.is_describe);
+        match (self.offering, record.bound) {
+            (None, _) if !self.is_in_doubt => Step::End,
+            (None, _) if record.route.is_none() && self.route.is_some() => Step::KeepRoute,
+            (Some(_), _) if record.voided != EVERY_TRY => Step::Wait(None),
+            (_, Some((_, Arbiter::Nobody))) => Step::Wait(None),
+            _ if self.voiding.is_some() => Step::Wait(None),
+            _ if now < self.void_at => Step::Wait(Some(self.void_at)),
+            (_, bound) => Step::Void(self.instances.for_void(bound).address),
+        }
+    }
+
+    /// `None` if no instance is left to offer it to.
+    fn offer(&mut self, record: &Record, is_durable: bool, id: u64, now: Mono) -> Option<Step> {
+        let doubt = record.bound.filter(|_| self.is_in_doubt);
+        let (instance, leave_by) = self.instances.for_offer(doubt, now, self.ends)?;
+        let (to, message) = (instance.address, self.message.as_ref()?);
+        if now < instance.not_before {
+            return Some(Step::Wait(Some(instance.not_before)));
+        }
+        let arbiter = doubt.map(|(_, arbiter)| arbiter).or(instance.arbiter);
+        let (deadline, sent) = match arbiter {
+            None => (leave_by, Sent::Call(Question::Describe, Bytes::new())),
+            Some(arbiter) if doubt.is_none() && record.bound != Some((to, arbiter)) => {
+                return Some(Step::Bind(to, arbiter));
+            }
+            Some(_) if !is_durable => return Some(Step::Wait(Some(self.ends))),
+            Some(arbiter) => {
+                let (kind, body) = (message.kind.clone(), message.body.clone());
+                let about = about(record, arbiter);
+                match arbiter {
+                    Arbiter::Nobody => (self.ends, Sent::Plain { key: about.key, kind, body }),
+                    _ => (self.ends, Sent::Call(Question::Offer { about, kind }, body)),
+                }
+            }
+        };
+        self.offering = Some(UnderWay { id, to, began: now, is_describe: arbiter.is_none() });
+        let (key, protected) = (record.key.clone(), message.protected);
+        Some(Step::Call(Call { id, key, to, sent, deadline, leave_by, protected }))
+    }
+
+    /// The call that [`Step::Void`] asked for.
+    pub fn void(&mut self, record: &Record, id: u64, now: Mono) -> Call {
+        let (_, arbiter) = record.bound.expect("only a bound try is voided at its arbiter");
+        let instance = self.instances.for_void(record.bound);
+        let (to, deadline) = (instance.address, now + instance.patience);
+        self.voiding = Some(UnderWay { id, to, began: now, is_describe: false });
+        self.void_at = now + self.void_pause;
+        self.void_pause = (2 * self.void_pause).min(VOID_PAUSES.1);
+        let fingerprint = record.content.map(|content| content.fingerprint);
+        let question = Question::Void { about: about(record, arbiter), fingerprint };
+        let (key, sent) = (record.key.clone(), Sent::Call(question, Bytes::new()));
+        Call { id, key, to, sent, deadline, leave_by: deadline, protected: false }
+    }
+
+    /// Takes the end of a call. Returns the arbiter's record, and who gave it, if that has come.
+    pub fn hear(
+        &mut self,
+        record: &Record,
+        id: u64,
+        heard: Heard,
+        route: Route,
+    ) -> Option<(State, Address)> {
+        let offer = self.offering.take_if(|call| call.id == id);
+        let UnderWay { to, began, is_describe, .. } =
+            offer.or_else(|| self.voiding.take_if(|call| call.id == id))?;
+        let is_offer = offer.is_some() && !is_describe;
+        if is_offer && let Some(used) = &mut self.route {
+            used.add(route);
+        }
+        let (why, may_pass, may_have_acted) = match heard {
+            Heard::Word(Word::Decided(state)) if !is_describe => return Some((state, to)),
+            Heard::Word(Word::Arbiter(arbiter)) => {
+                self.instances.learn(to, arbiter);
+                if is_describe {
+                    return None;
+                }
+                ("it has another log or ledger now".to_owned(), true, false)
+            }
+            Heard::Word(Word::Declined(why)) => (why.to_string(), why.may_pass(), false),
+            Heard::Unsent { why, may_pass } => (why, may_pass, false),
+            Heard::Word(Word::Forgotten) => ("its log has forgotten so far back".into(), false, true),
+            Heard::Word(Word::Open | Word::Decided(_)) => {
+                // A log never hands a message over twice.
+                let is_ledger = matches!(record.bound, Some((_, Arbiter::Ledger(_))));
+                ("its application has given no final answer".to_owned(), is_ledger, true)
+            }
+            Heard::Lost(why) => (why, true, true),
+        };
+        self.instances.fail(to, why, may_pass, began);
+        if is_offer && may_have_acted {
+            self.is_in_doubt = true;
+            // A peer without calls would take a second offer for a second message.
+            if matches!(record.bound, Some((_, Arbiter::Nobody))) {
+                self.message = None;
+            }
+        }
+        None
+    }
+}
+
+fn about(record: &Record, arbiter: Arbiter) -> About {
+    let (opened, deadline) = (record.opened, record.deadline);
+    About { arbiter, opened, deadline, key: record.key.name.to_string() }
+}

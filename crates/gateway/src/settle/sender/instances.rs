@@ -1,0 +1,142 @@
+//! Whose turn it is among a receiver's instances.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_endpoint::Address;
+
+use crate::settle::Arbiter;
+
+/// How long an instance has to answer before the next is tried: the bound on a failover. It doubles each
+/// time round. One that fails sooner is called again an eighth of it after its last call began.
+const FIRST_PATIENCE: Duration = Duration::from_secs(1);
+/// An offer that cannot leave comes back within this, which is within a DELETE's usual wait.
+const MOST_PATIENCE: Duration = Duration::from_secs(4);
+/// No instance is offered a message again with less time left: it would hardly be answered in time.
+const LAST_OFFER: Duration = Duration::from_millis(500);
+/// As many as a host has sessions. Past it, all are asked for anew.
+const MAX_ARBITERS: usize = 100_000;
+/// The most instances of one try, when repeats name further ones: twice what a request may name.
+const MAX_INSTANCES: usize = 16;
+
+/// Who decides at each address, as last heard. It may be out of date, since each call names its arbiter.
+#[derive(Default)]
+pub(super) struct Arbiters(HashMap<Address, Arbiter>);
+
+impl Arbiters {
+    /// That a peer takes no calls is not kept: the host knows it, and learns first of an upgrade.
+    pub fn learn(&mut self, address: Address, arbiter: Arbiter) {
+        if self.0.len() >= MAX_ARBITERS {
+            self.0.clear();
+        }
+        match arbiter {
+            Arbiter::Nobody => self.0.remove(&address),
+            _ => self.0.insert(address, arbiter),
+        };
+    }
+}
+
+pub(super) struct Instance {
+    pub address: Address,
+    pub arbiter: Option<Arbiter>,
+    pub patience: Duration,
+    pub not_before: Mono,
+    /// Why its last call failed.
+    failure: Option<String>,
+    /// Whether another offer would be in vain.
+    is_out: bool,
+}
+
+/// In the order in which to call them.
+#[derive(Default)]
+pub(super) struct Instances(Vec<Instance>);
+
+/// The instance and arbiter that may have the message, if any may.
+pub(super) type Doubt = Option<(Address, Arbiter)>;
+
+impl Instance {
+    /// A ledger's name is its member's to give, so another member's is another ledger.
+    fn may_serve(&self, doubt: Doubt) -> bool {
+        doubt.is_none_or(|(bound, arbiter)| {
+            let may_share = self.arbiter.is_none_or(|own| own == arbiter);
+            self.address == bound || self.address.isd_as == bound.isd_as && may_share
+        })
+    }
+
+    fn has_time(&self, from: Mono, ends: Mono) -> bool {
+        !self.is_out && (self.failure.is_none() || self.not_before.max(from) + LAST_OFFER < ends)
+    }
+}
+
+impl Instances {
+    /// Returns whether any was new.
+    pub fn add(&mut self, addresses: &[Address], known: &Arbiters) -> bool {
+        let before = self.0.len();
+        for &address in addresses {
+            if self.0.len() < MAX_INSTANCES && self.0.iter().all(|it| it.address != address) {
+                self.0.push(Instance {
+                    address,
+                    arbiter: known.0.get(&address).copied(),
+                    patience: FIRST_PATIENCE,
+                    not_before: Mono::default(),
+                    failure: None,
+                    is_out: false,
+                });
+            }
+        }
+        self.0.len() > before
+    }
+
+    pub fn addresses(&self) -> impl Iterator<Item = Address> {
+        self.0.iter().map(|it| it.address)
+    }
+
+    /// The next to get an offer, and when to give it up if nothing has left for it. A silent instance must
+    /// not use up the time of those after it.
+    pub fn for_offer(&self, doubt: Doubt, now: Mono, ends: Mono) -> Option<(&Instance, Mono)> {
+        let in_play = self.0.iter().filter(|it| it.may_serve(doubt) && it.has_time(now, ends));
+        let next = in_play.clone().next()?;
+        let share = (ends - now) / in_play.clone().count() as u32;
+        let share_ends = now + next.patience.min(share);
+        let is_followed = share_ends + LAST_OFFER < ends
+            || in_play.skip(1).any(|other| other.has_time(share_ends, ends));
+        Some((next, if is_followed { share_ends } else { ends }))
+    }
+
+    pub fn for_void(&self, doubt: Doubt) -> &Instance {
+        self.0.iter().find(|it| it.may_serve(doubt)).expect("the bound instance is among them")
+    }
+
+    pub fn learn(&mut self, address: Address, arbiter: Arbiter) {
+        let at = self.place(address);
+        self.0[at].arbiter = Some(arbiter);
+    }
+
+    /// Its call, which `began` then, has failed, and it goes to the back.
+    pub fn fail(&mut self, address: Address, why: String, may_pass: bool, began: Mono) {
+        let mut instance = self.0.remove(self.place(address));
+        instance.not_before = began + instance.patience / 8;
+        instance.patience = (2 * instance.patience).min(MOST_PATIENCE);
+        (instance.failure, instance.is_out) = (Some(why), instance.is_out || !may_pass);
+        self.0.push(instance);
+    }
+
+    pub fn has_failed(&self, address: Address) -> bool {
+        self.0[self.place(address)].failure.is_some()
+    }
+
+    /// What went wrong at each of `named`, which gives the order.
+    pub fn failures(&self, named: &[Address]) -> String {
+        let instances = named.iter().filter_map(|&to| self.0.iter().find(|it| it.address == to));
+        let line = |it: &Instance| {
+            let why = it.failure.as_deref().unwrap_or("the timeout passed before it was tried");
+            format!("{}: {why}", it.address)
+        };
+        instances.map(line).collect::<Vec<_>>().join("; ")
+    }
+
+    fn place(&self, address: Address) -> usize {
+        self.0.iter().position(|it| it.address == address).expect("only instances are called")
+    }
+}

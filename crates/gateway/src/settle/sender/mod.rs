@@ -1,0 +1,251 @@
+//! The sending side: requests and the ends of calls come in, and records, calls and answers go out.
+//!
+//! | Record | Synced before |
+//! | --- | --- |
+//! | Bound, with an arbiter | An offer to that arbiter, and "unknown" |
+//! | Bound, voided for every try | The answer to a DELETE |
+//! | Void | "Not sent" |
+//! | A verdict | Nothing, since the arbiter would repeat it. Without an arbiter, the answer |
+
+mod attempt;
+mod instances;
+mod payment;
+mod turn;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessa_clock::{Mono, Now, Wall};
+use tessa_endpoint::Address;
+
+use self::attempt::Attempt;
+use self::payment::Payment;
+use self::turn::Shared;
+use super::wire::{Question, Word};
+use super::{Book, EVERY_TRY, Key, Machine, NoOutcome, Order, Record, Route, State};
+use crate::log::{Seq, Stage};
+use crate::meter::Outcome;
+
+/// The answer to a request. A record that is [`State::Bound`] stands for "unknown".
+pub(crate) type Told = Result<Arc<Record>, NoOutcome>;
+
+/// `W` names a request that waits.
+pub(crate) struct Sender<W> {
+    payments: HashMap<Key, Payment<W>>,
+    shared: Shared<W>,
+}
+
+pub(crate) enum Action<W> {
+    /// Its end must come back, to [`Sender::hear`].
+    Call(Call),
+    Tell(W, Told),
+    /// A try has ended after so long, or is overdue.
+    Count(Outcome, Duration),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Call {
+    pub id: u64,
+    pub key: Key,
+    pub to: Address,
+    pub sent: Sent,
+    pub deadline: Mono,
+    pub leave_by: Mono,
+    pub protected: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Sent {
+    Call(Question, Bytes),
+    /// A message for a peer that takes no calls.
+    Plain { key: String, kind: String, body: Bytes },
+}
+
+/// How a call ended.
+#[derive(Clone, Debug)]
+pub(crate) enum Heard {
+    /// Also for a plain message's acknowledgement, and for a peer that turns out to take no calls.
+    Word(Word),
+    /// The transport has proven that nothing acted on it.
+    Unsent { why: String, may_pass: bool },
+    /// Anything may have become of it.
+    Lost(String),
+}
+
+impl<W> Sender<W> {
+    /// Takes up the tries that the log has open. Fails if it cannot read one.
+    pub fn new(book: Book, address: Address, now: Now) -> Result<Sender<W>, String> {
+        let open = book.open(false)?;
+        let mut sender = Sender { payments: HashMap::new(), shared: Shared::new(book, address) };
+        for (record, seq) in open {
+            let (key, attempt) = (record.key.clone(), Attempt::resume(&record));
+            let mut payment = Payment::new(record, seq, now.mono);
+            payment.begin(attempt, now.mono, now.mono);
+            sender.payments.insert(key.clone(), payment);
+            sender.advance(&key, now);
+        }
+        Ok(sender)
+    }
+
+    /// Opens a try that is offered until `ends`, unless the key has one that this request repeats.
+    pub fn offer(&mut self, who: W, order: Order, ends: Mono, until: Mono, now: Now) {
+        let (key, deadline) = (order.key.clone(), order.deadline.unwrap_or_default());
+        let taken = self.take_order(order, ends, now);
+        self.answer(who, &key, taken.map(|()| deadline), until, now);
+    }
+
+    pub fn read(&mut self, who: W, key: &Key, until: Mono, now: Now) {
+        let found = self.find(key, now).and_then(|it| it.ok_or(NoOutcome::NoRecord).map(drop));
+        self.answer(who, key, found.map(|()| Wall::default()), until, now);
+    }
+
+    /// Voids every try of the key, if it still can. `deadline` is the payment's own, if the client says.
+    pub fn void(&mut self, who: W, key: &Key, deadline: Option<Wall>, until: Mono, now: Now) {
+        let taken = self.take_void(key, deadline, now);
+        self.answer(who, key, taken.map(|()| EVERY_TRY), until, now);
+    }
+
+    /// Ends a try with the operator's word.
+    pub fn settle(&mut self, who: W, key: &Key, state: State, now: Now) {
+        let settled = self.take_word(key, state, now);
+        self.answer(who, key, settled.map(|()| Wall::default()), now.mono + super::SETTLE_WAIT, now);
+    }
+
+    /// Takes the end of a call, which went by `route`.
+    pub fn hear(&mut self, call: &Call, heard: Heard, route: Route, now: Now) {
+        if let Heard::Word(Word::Arbiter(arbiter)) = heard {
+            self.shared.arbiters.learn(call.to, arbiter);
+        }
+        if let Some(payment) = self.payments.get_mut(&call.key)
+            && let Some(attempt) = &mut payment.attempt
+            && let Some((state, by)) = attempt.hear(&payment.record, call.id, heard, route)
+        {
+            self.shared.decide(payment, state, by, now);
+        }
+        if let Sent::Call(Question::Void { .. }, _) = call.sent {
+            self.shared.end_void(call.to);
+            while let Some(key) = self.shared.next_in_line(call.to) {
+                self.payments.entry(key.clone()).and_modify(|it| it.is_in_line = false);
+                self.advance(&key, now);
+            }
+        }
+        self.advance(&call.key, now);
+    }
+
+    /// Whether a stop would cut no try short.
+    pub fn is_quiet(&self) -> bool {
+        self.payments.values().all(|payment| payment.overdue.is_none())
+    }
+
+    /// The key's state, which stays in memory until [`advance`](Self::advance) finds no use for it.
+    fn find(&mut self, key: &Key, now: Now) -> Result<Option<&mut Payment<W>>, NoOutcome> {
+        if !self.payments.contains_key(key)
+            && let Some((record, seq)) = self.shared.book.get(key).map_err(NoOutcome::NoRoom)?
+        {
+            assert_ne!(record.state, State::Bound, "an open try stays in memory");
+            self.payments.insert(key.clone(), Payment::new(record, seq, now.mono));
+        }
+        Ok(self.payments.get_mut(key))
+    }
+
+    fn take_order(&mut self, order: Order, ends: Mono, now: Now) -> Result<(), NoOutcome> {
+        self.find(&order.key, now)?;
+        let (shared, key) = (&mut self.shared, order.key.clone());
+        let Some(payment) = self.payments.get_mut(&key) else {
+            let has_passed = |deadline: &Wall| *deadline <= now.wall;
+            shared.check_horizon(&key, order.deadline.filter(has_passed))?;
+            let (record, seq, attempt) = shared.open(order, Wall::default(), ends, now)?;
+            let mut payment = Payment::new(record, seq, now.mono);
+            payment.begin(attempt, now.mono, ends);
+            self.payments.insert(key, payment);
+            return Ok(());
+        };
+        if !payment.record.matches(&order.to, &order.content) {
+            return Err(NoOutcome::Conflict);
+        }
+        let widen = |attempt: &mut Attempt| attempt.widen(&order.to, &shared.arbiters);
+        if let Some(to) = payment.attempt.as_mut().and_then(widen) {
+            shared.put(payment, Stage::Open, |record| record.to = to);
+        }
+        let waiting = payment.next.as_ref().and_then(|(next, _)| next.deadline);
+        let latest = payment.record.deadline.max(payment.record.voided);
+        if order.deadline > waiting.max(Some(latest)) && !payment.record.state.is_verdict() {
+            payment.next = Some((order, ends));
+            return shared.open_next(payment, now);
+        }
+        Ok(())
+    }
+
+    fn take_void(&mut self, key: &Key, deadline: Option<Wall>, now: Now) -> Result<(), NoOutcome> {
+        self.find(key, now)?;
+        let shared = &mut self.shared;
+        let Some(payment) = self.payments.get_mut(key) else {
+            shared.check_horizon(key, deadline)?;
+            shared.book.admit(shared.address.isd_as).map_err(NoOutcome::NoRoom)?;
+            let record = Record::deleted(key.clone(), shared.address, now.wall);
+            let seq = shared.book.put(&record, Stage::Ended);
+            self.payments.insert(key.clone(), Payment::new(record, seq, now.mono));
+            return Ok(());
+        };
+        payment.next = None;
+        if payment.record.voided != EVERY_TRY && !payment.record.state.is_verdict() {
+            let stage = if payment.attempt.is_some() { Stage::Open } else { Stage::Noted };
+            shared.put(payment, stage, |record| record.voided = EVERY_TRY);
+        }
+        Ok(())
+    }
+
+    fn take_word(&mut self, key: &Key, state: State, now: Now) -> Result<(), NoOutcome> {
+        self.find(key, now)?;
+        let payment = self.payments.get_mut(key).ok_or(NoOutcome::NoRecord)?;
+        match &payment.attempt {
+            None => payment.record.repeats(state),
+            Some(attempt) if attempt.is_offering() => {
+                Err(NoOutcome::NotOpen("it is still being offered".to_owned()))
+            }
+            Some(_) => {
+                self.shared.end(payment, state, Some(super::BY_OPERATOR.to_owned()), now);
+                Ok(())
+            }
+        }
+    }
+
+    /// Lets a request wait for the outcome of a try with the deadline in `taken`, or refuses it.
+    fn answer(&mut self, who: W, key: &Key, taken: Result<Wall, NoOutcome>, until: Mono, now: Now) {
+        match taken {
+            Ok(deadline) => {
+                let payment = self.payments.get_mut(key).expect("a request's key is in memory");
+                payment.wait(who, deadline, now.mono, until);
+            }
+            Err(why) => self.shared.actions.push(Action::Tell(who, Err(why))),
+        }
+        self.advance(key, now);
+    }
+
+    fn advance(&mut self, key: &Key, now: Now) {
+        if self.payments.get_mut(key).is_some_and(|payment| !self.shared.turn(payment, now)) {
+            self.payments.remove(key);
+        }
+    }
+}
+
+impl<W> Machine for Sender<W> {
+    type Action = Action<W>;
+
+    fn poll(&mut self, now: Now) {
+        let durable = self.shared.book.durable();
+        while let Some(key) = self.shared.agenda.due(now.mono, durable) {
+            self.advance(&key, now);
+        }
+    }
+
+    fn actions(&mut self) -> Vec<Action<W>> {
+        std::mem::take(&mut self.shared.actions)
+    }
+
+    fn wanted(&self) -> (Option<Mono>, Option<Seq>) {
+        self.shared.agenda.wanted()
+    }
+}

@@ -1,0 +1,104 @@
+//! A key that is in use: its last record, its open try, and the requests that wait for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessa_clock::{Mono, Wall};
+use tessa_endpoint::MAX_LATENESS;
+
+use super::Told;
+use super::attempt::Attempt;
+use crate::log::Seq;
+use crate::settle::{NoOutcome, Order, Record, State};
+
+/// How long a request waits for the log at least. The log counts a disk as hung after as long.
+const SYNC_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(super) struct Payment<W> {
+    pub record: Arc<Record>,
+    pub seq: Seq,
+    /// Whether the record may be told before it is durable, since its arbiter would repeat it.
+    pub is_repeatable: bool,
+    /// There is one while the record is [`State::Bound`].
+    pub attempt: Option<Attempt>,
+    /// When the try began, and when it counts as unknown if it has not by now.
+    pub began: Mono,
+    pub overdue: Option<Mono>,
+    /// A later try, and when its offers stop. It opens if this one is voided.
+    pub next: Option<(Order, Mono)>,
+    pub is_in_line: bool,
+    pub wake: Option<Mono>,
+    waiters: Vec<Waiter<W>>,
+}
+
+struct Waiter<W> {
+    who: W,
+    /// From when it takes "unknown" for an answer.
+    until: Mono,
+    /// From when it takes "no room".
+    gives_up: Mono,
+    /// "Unknown" says that this record is durable.
+    needs: Seq,
+    /// A "not sent" must hold up to this deadline.
+    deadline: Wall,
+}
+
+impl<W> Payment<W> {
+    pub fn new(record: Record, seq: Seq, now: Mono) -> Payment<W> {
+        Payment {
+            record: Arc::new(record),
+            seq,
+            is_repeatable: false,
+            attempt: None,
+            began: now,
+            overdue: None,
+            next: None,
+            is_in_line: false,
+            wake: None,
+            waiters: Vec::new(),
+        }
+    }
+
+    pub fn begin(&mut self, attempt: Attempt, now: Mono, ends: Mono) {
+        (self.attempt, self.began, self.overdue) = (Some(attempt), now, Some(ends + MAX_LATENESS));
+    }
+
+    pub fn wait(&mut self, who: W, deadline: Wall, now: Mono, until: Mono) {
+        let gives_up = until.max(now + SYNC_PATIENCE);
+        self.waiters.push(Waiter { who, until, gives_up, needs: self.seq, deadline });
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+
+    /// Answers the requests that need wait no longer, and returns when the next of the others does.
+    pub fn tell(&mut self, durable: Seq, now: Mono, mut tell: impl FnMut(W, Told)) -> Option<Mono> {
+        let is_final = self.attempt.is_none() && (self.seq <= durable || self.is_repeatable);
+        let due = |it: &Waiter<W>| if it.needs <= durable { it.until } else { it.gives_up };
+        let ready: Vec<_> = self.waiters.extract_if(.., |it| is_final || due(it) <= now).collect();
+        for Waiter { who, needs, deadline, .. } in ready {
+            let is_short = self.record.state == State::Void && self.record.voided < deadline;
+            let told = match is_final {
+                true if is_short => Err("the log had no room for a new try"),
+                true => Ok(Arc::clone(&self.record)),
+                false if needs <= durable => Ok(Arc::new(self.unknown())),
+                false => Err("the log has not reached the disk in time"),
+            };
+            tell(who, told.map_err(|why| NoOutcome::NoRoom(why.to_owned())));
+        }
+        self.waiters.iter().map(due).min()
+    }
+
+    fn unknown(&self) -> Record {
+        let mut record = Record { state: State::Bound, ..Record::clone(&self.record) };
+        match &self.attempt {
+            Some(attempt) => {
+                record.route = attempt.route();
+                record.reason = Some(attempt.failures(&record));
+            }
+            None => record.reason = Some("its outcome has not reached the disk yet".to_owned()),
+        }
+        record
+    }
+}

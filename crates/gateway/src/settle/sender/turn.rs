@@ -1,0 +1,200 @@
+//! What all keys share, and how one key is moved on.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use tessa_clock::{Mono, Now, Wall};
+use tessa_endpoint::Address;
+
+use super::Action;
+use super::attempt::{Attempt, Step};
+use super::instances::Arbiters;
+use super::payment::Payment;
+use crate::log::{Seq, Stage};
+use crate::meter::Outcome;
+use crate::settle::agenda::Agenda;
+use crate::settle::{
+    Arbiter, Book, EVERY_TRY, Key, NoOutcome, Order, Record, State, deadline_at, system_time,
+};
+
+/// The most voids under way to one instance, so that a million keys in doubt leave the host to new
+/// payments. Further keys wait in line. Over round trips of 300 ms it settles 3,400 keys a second.
+const MAX_VOIDS: usize = 1024;
+
+pub(super) struct Shared<W> {
+    pub book: Book,
+    pub address: Address,
+    pub arbiters: Arbiters,
+    pub agenda: Agenda<Key>,
+    pub actions: Vec<Action<W>>,
+    voids: HashMap<Address, Line>,
+    last_call: u64,
+}
+
+#[derive(Default)]
+struct Line {
+    under_way: usize,
+    waiting: VecDeque<Key>,
+}
+
+impl<W> Shared<W> {
+    pub fn new(book: Book, address: Address) -> Shared<W> {
+        let (arbiters, actions, voids) = Default::default();
+        Shared { book, address, arbiters, agenda: Agenda::new(), actions, voids, last_call: 0 }
+    }
+
+    /// Does all that the key can do now. Returns whether it is still in use.
+    pub fn turn(&mut self, payment: &mut Payment<W>, now: Now) -> bool {
+        let (key, durable) = (payment.record.key.clone(), self.book.durable());
+        let call_at = self.call(payment, durable, now);
+        if payment.overdue.take_if(|at| *at <= now.mono).is_some() {
+            self.actions.push(Action::Count(Outcome::Unknown, now.mono - payment.began));
+        }
+        let tell = |who, told| self.actions.push(Action::Tell(who, told));
+        let tell_at = payment.tell(durable, now.mono, tell);
+        let wake = [call_at, tell_at, payment.overdue].into_iter().flatten().min();
+        self.agenda.move_time(&key, &mut payment.wake, wake);
+        let is_in_use = payment.attempt.is_some() || payment.is_awaited();
+        if is_in_use && payment.seq > durable {
+            self.agenda.after_sync(payment.seq, &key);
+        }
+        is_in_use
+    }
+
+    /// Returns when the try has more to do by itself.
+    fn call(&mut self, payment: &mut Payment<W>, durable: Seq, now: Now) -> Option<Mono> {
+        loop {
+            // Those who wait for a try that finds no room are told so.
+            let _ = self.open_next(payment, now);
+            let attempt = payment.attempt.as_mut()?;
+            self.last_call += 1;
+            match attempt.step(&payment.record, payment.seq <= durable, self.last_call, now.mono) {
+                Step::Wait(until) => return until,
+                Step::Bind(to, arbiter) => {
+                    self.put(payment, Stage::Open, |record| record.bound = Some((to, arbiter)));
+                }
+                Step::KeepRoute => {
+                    let (route, why) = (attempt.route(), Some(attempt.failures(&payment.record)));
+                    self.put(payment, Stage::Open, |it| (it.route, it.reason) = (route, why));
+                }
+                Step::Call(call) => self.actions.push(Action::Call(call)),
+                Step::Void(_) if payment.is_in_line => return None,
+                Step::Void(to) => {
+                    let line = self.voids.entry(to).or_default();
+                    if line.under_way == MAX_VOIDS {
+                        payment.is_in_line = true;
+                        line.waiting.push_back(payment.record.key.clone());
+                    } else {
+                        line.under_way += 1;
+                        let call = attempt.void(&payment.record, self.last_call, now.mono);
+                        self.actions.push(Action::Call(call));
+                    }
+                }
+                Step::End => {
+                    let why = match payment.record.voided {
+                        EVERY_TRY => crate::settle::BY_DELETE.to_owned(),
+                        _ => attempt.failures(&payment.record),
+                    };
+                    self.end(payment, State::Void, Some(why), now);
+                }
+            }
+        }
+    }
+
+    pub fn end_void(&mut self, to: Address) {
+        self.voids.get_mut(&to).expect("a void that is under way has a line").under_way -= 1;
+    }
+
+    /// A key whose turn has come to send a void to `to`.
+    pub fn next_in_line(&mut self, to: Address) -> Option<Key> {
+        let line = self.voids.get_mut(&to).filter(|line| line.under_way < MAX_VOIDS)?;
+        let next = line.waiting.pop_front();
+        if next.is_none() && line.under_way == 0 {
+            self.voids.remove(&to);
+        }
+        next
+    }
+
+    /// "Not sent" would be a guess for a key that is not known, and whose deadline is so early.
+    pub fn check_horizon(&self, key: &Key, deadline: Option<Wall>) -> Result<(), NoOutcome> {
+        let is_behind = deadline.is_some_and(|it| self.book.may_have_forgotten(key, it));
+        if is_behind { Err(NoOutcome::Forgotten) } else { Ok(()) }
+    }
+
+    /// Writes a try's first record.
+    pub fn open(
+        &mut self,
+        order: Order,
+        voided: Wall,
+        ends: Mono,
+        now: Now,
+    ) -> Result<(Record, Seq, Attempt), NoOutcome> {
+        self.book.admit(order.to[0].isd_as).map_err(NoOutcome::NoRoom)?;
+        let by_timeout = || deadline_at(system_time(now.wall + (ends - now.mono)));
+        let mut record = Record {
+            key: order.key.clone(),
+            state: State::Bound,
+            time: now.wall,
+            opened: now.wall,
+            // An arbiter's mark is zero while it has voided nothing.
+            deadline: order.deadline.or_else(by_timeout).unwrap_or_default().max(Wall(1)),
+            voided,
+            from: self.address,
+            to: order.to.clone(),
+            bound: None,
+            content: Some(order.content),
+            reason: None,
+            route: None,
+        };
+        let attempt = Attempt::new(order, ends, &self.arbiters);
+        record.bound = attempt.first_choice(now.mono);
+        let seq = self.book.put(&record, Stage::Open);
+        Ok((record, seq, attempt))
+    }
+
+    /// Opens the try that waits, if the one before it has been voided.
+    pub fn open_next(&mut self, payment: &mut Payment<W>, now: Now) -> Result<(), NoOutcome> {
+        if payment.attempt.is_none()
+            && let Some((order, ends)) = payment.next.take()
+            && payment.record.state == State::Void
+        {
+            assert!(order.deadline > Some(payment.record.voided), "only a later try follows a void");
+            let (record, seq, attempt) = self.open(order, payment.record.voided, ends, now)?;
+            (payment.record, payment.seq, payment.is_repeatable) = (Arc::new(record), seq, false);
+            payment.begin(attempt, now.mono, ends);
+        }
+        Ok(())
+    }
+
+    /// Ends the try with its arbiter's record, which the instance `by` has given.
+    pub fn decide(&mut self, payment: &mut Payment<W>, state: State, by: Address, now: Now) {
+        let (_, arbiter) = payment.record.bound.expect("only a bound try hears a decision");
+        Arc::make_mut(&mut payment.record).bound = Some((by, arbiter));
+        let why = match state {
+            State::Void if payment.record.voided == EVERY_TRY => {
+                Some(crate::settle::BY_DELETE.to_owned())
+            }
+            State::Void => Some(format!("{by}: it was voided there before it was taken")),
+            _ => state.reason(),
+        };
+        self.end(payment, state, why, now);
+        payment.is_repeatable = state.is_verdict() && arbiter != Arbiter::Nobody;
+    }
+
+    pub fn end(&mut self, payment: &mut Payment<W>, state: State, why: Option<String>, now: Now) {
+        let route = payment.attempt.take().expect("only an open try ends").route();
+        self.put(payment, Stage::Ended, |record| {
+            (record.state, record.reason, record.route) = (state, why, route);
+            if state == State::Void {
+                (record.voided, record.bound) = (record.voided.max(record.deadline), None);
+            }
+        });
+        payment.overdue = None;
+        self.actions.push(Action::Count(state.outcome(), now.mono - payment.began));
+    }
+
+    pub fn put(&self, payment: &mut Payment<W>, stage: Stage, change: impl FnOnce(&mut Record)) {
+        change(Arc::make_mut(&mut payment.record));
+        payment.seq = self.book.put(&payment.record, stage);
+    }
+}

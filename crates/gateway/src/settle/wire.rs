@@ -1,0 +1,227 @@
+//! Calls between gateways, and their replies. `docs/protocol/payments.md` has the layouts.
+
+use bytes::{Buf, BufMut, Bytes};
+use tessa_clock::Wall;
+
+use super::stored::{
+    arbiter, array, option, put_arbiter, put_option, put_state, put_text, state, text, wall,
+};
+use super::{Arbiter, Fingerprint, State};
+
+const VERSION: u8 = 2;
+/// The longest key or type.
+pub(crate) const MAX_VALUE_BYTES: usize = 255;
+
+/// A call's label.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Question {
+    /// Who decides the keys that come here?
+    Describe,
+    /// Take this try. The call's body is the message, and `kind` its type.
+    Offer { about: About, kind: String },
+    /// Take no try up to this one. The fingerprint is missing if the caller's log never had the key.
+    Void { about: About, fingerprint: Option<Fingerprint> },
+}
+
+/// The try that a call is about.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct About {
+    /// The only one that may answer.
+    pub arbiter: Arbiter,
+    pub opened: Wall,
+    pub deadline: Wall,
+    pub key: String,
+}
+
+/// A call's reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Word {
+    /// The arbiter's record: a verdict, or a void that covers the try.
+    Decided(State),
+    /// The application may have it, and has not said.
+    Open,
+    /// The arbiter may have forgotten the key, so it cannot void it.
+    Forgotten,
+    /// This call did nothing. An earlier one may have.
+    Declined(Why),
+    /// This call did nothing, since it asked who decides here, or named another.
+    Arbiter(Arbiter),
+}
+
+/// Why a call did nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Why {
+    #[error("its gateway cannot read the call")]
+    Unreadable = 1,
+    #[error("its gateway has no application")]
+    NoApplication,
+    #[error("its gateway cannot record the message")]
+    NoRoom,
+    #[error("its application could not answer in time")]
+    NoTime,
+    #[error("its application cannot be reached")]
+    Unreachable,
+    #[error("its application did not take the message")]
+    NotTaken,
+}
+
+impl Why {
+    const ALL: [Why; 6] = {
+        use Why::*;
+        [Unreadable, NoApplication, NoRoom, NoTime, Unreachable, NotTaken]
+    };
+
+    /// Whether the same instance may take the message a little later.
+    pub fn may_pass(self) -> bool {
+        !matches!(self, Why::Unreadable | Why::NoApplication)
+    }
+}
+
+impl Question {
+    pub fn to_bytes(&self) -> Bytes {
+        let mut out = Vec::with_capacity(128);
+        let mut begin = |operation, about: &About| {
+            out.extend([VERSION, operation]);
+            put_arbiter(&mut out, about.arbiter);
+            out.put_u64(about.opened.0);
+            out.put_u64(about.deadline.0);
+            put_text(&mut out, &about.key);
+        };
+        match self {
+            Question::Describe => out.extend([VERSION, 0]),
+            Question::Offer { about, kind } => {
+                begin(1, about);
+                put_text(&mut out, kind);
+            }
+            Question::Void { about, fingerprint } => {
+                begin(2, about);
+                put_option(&mut out, fingerprint, |out, it| out.put_slice(it));
+            }
+        }
+        out.into()
+    }
+
+    /// Its sender may be any member. What follows the known fields is a later release's, and is skipped.
+    pub fn parse(mut bytes: &[u8]) -> Option<Question> {
+        let bytes = &mut bytes;
+        let about = |bytes: &mut &[u8]| {
+            let (arbiter, opened, deadline) = (arbiter(bytes)?, wall(bytes)?, wall(bytes)?);
+            let key = text(bytes).filter(|key| is_header_value(key))?.to_owned();
+            Some(About { arbiter, opened, deadline, key })
+        };
+        match array(bytes)? {
+            [VERSION, 0] => Some(Question::Describe),
+            [VERSION, 1] => Some(Question::Offer {
+                about: about(bytes)?,
+                kind: text(bytes).filter(|it| it.is_empty() || is_header_value(it))?.to_owned(),
+            }),
+            [VERSION, 2] => {
+                Some(Question::Void { about: about(bytes)?, fingerprint: option(bytes, array)? })
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Word {
+    pub fn to_bytes(self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(18);
+        match self {
+            Word::Decided(state) => {
+                out.put_u8(1);
+                put_state(&mut out, state);
+            }
+            Word::Open => out.put_u8(2),
+            Word::Forgotten => out.put_u8(3),
+            Word::Declined(why) => out.extend([4, why as u8]),
+            Word::Arbiter(arbiter) => {
+                out.put_u8(5);
+                put_arbiter(&mut out, arbiter);
+            }
+        }
+        out
+    }
+
+    /// What follows the known fields is skipped.
+    pub fn parse(mut bytes: &[u8]) -> Option<Word> {
+        let bytes = &mut bytes;
+        match bytes.try_get_u8().ok()? {
+            1 => state(bytes).filter(|it| it.is_verdict() || *it == State::Void).map(Word::Decided),
+            2 => Some(Word::Open),
+            3 => Some(Word::Forgotten),
+            4 => {
+                let code = bytes.try_get_u8().ok()?;
+                let why = Why::ALL.into_iter().find(|&why| why as u8 == code);
+                Some(Word::Declined(why.unwrap_or(Why::NotTaken)))
+            }
+            5 => arbiter(bytes).map(Word::Arbiter),
+            _ => None,
+        }
+    }
+}
+
+/// Whether HTTP carries it unchanged (RFC 9110, section 5.5). It drops the blanks around a value, so two
+/// keys that differ in those would be one to the application.
+pub(crate) fn is_header_value(text: &str) -> bool {
+    (1..=MAX_VALUE_BYTES).contains(&text.len())
+        && text == text.trim_ascii()
+        && text.bytes().all(|byte| byte == b'\t' || !byte.is_ascii_control())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn about(key: &str) -> About {
+        let (opened, deadline) = (Wall(1), Wall(2));
+        About { arbiter: Arbiter::Ledger([7; 16]), opened, deadline, key: key.to_owned() }
+    }
+
+    #[test]
+    fn the_bytes_are_those_of_the_protocol_and_what_follows_them_is_skipped() {
+        let about_k = "020707070707070707070707070707070700000000000000010000000000000002 0001 6b";
+        let bytes = |text: &str| hex::decode(text.replace(' ', "")).unwrap();
+        for (question, text) in [
+            (Question::Describe, "0200".to_owned()),
+            (Question::Offer { about: about("k"), kind: "t".into() }, format!("0201{about_k}000174")),
+            (Question::Void { about: about("k"), fingerprint: None }, format!("0202{about_k}00")),
+            (
+                Question::Void { about: about("k"), fingerprint: Some([0x11; 32]) },
+                format!("0202{about_k}01{}", "11".repeat(32)),
+            ),
+        ] {
+            assert_eq!(question.to_bytes(), bytes(&text));
+            assert_eq!(Question::parse(&bytes(&format!("{text}ff"))), Some(question));
+        }
+        for (word, text) in [
+            (Word::Decided(State::Void), "01 04 0000"),
+            (Word::Decided(State::Acknowledged), "01 05 0000"),
+            (Word::Decided(State::Rejected(409)), "01 06 0199"),
+            (Word::Decided(State::Conflict), "01 07 01a6"),
+            (Word::Open, "02"),
+            (Word::Forgotten, "03"),
+            (Word::Declined(Why::NoTime), "04 04"),
+            (Word::Arbiter(Arbiter::Log([0x11; 16])), "05 01 11111111111111111111111111111111"),
+        ] {
+            assert_eq!(word.to_bytes(), bytes(text));
+            assert_eq!(Word::parse(&bytes(&format!("{text}ff"))), Some(word));
+        }
+    }
+
+    #[test]
+    fn a_peer_cannot_add_a_header_or_name_a_plain_message() {
+        for key in ["k\r\nTessa-From: 1-11", " 1 k", ""] {
+            let label = Question::Offer { about: about(key), kind: String::new() }.to_bytes();
+            assert_eq!(Question::parse(&label), None, "{key:?}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn nothing_makes_the_parsers_panic(bytes in prop::collection::vec(0..6u8, 0..60)) {
+            let _ = (Question::parse(&bytes), Word::parse(&bytes));
+        }
+    }
+}
