@@ -34,6 +34,22 @@ struct Cutter {
     copy: OwnedFd,
 }
 
+/// Makes this thread's timer, unless it has one. Without it, [`before`] makes no call.
+pub fn prepare() -> io::Result<()> {
+    CUTTER.with_borrow_mut(|cutter| {
+        if cutter.is_none() {
+            // The kernel's word for this is EAGAIN, which a caller would take for a full socket.
+            *cutter = Some(Cutter::new().map_err(|error| {
+                io::Error::other(format!(
+                    "no message can be handed over, since there is no timer to keep its deadline \
+                     ({error}); raise the limit on pending signals (ulimit -i) or on open files"
+                ))
+            })?);
+        }
+        Ok(())
+    })
+}
+
 /// Gives `call` a descriptor for `file` that works only until `deadline`. A call that is blocked then,
 /// as on a full pipe, fails too. The error for either is [`ErrorKind::TimedOut`].
 pub fn before<T>(
@@ -41,11 +57,9 @@ pub fn before<T>(
     file: impl AsFd,
     call: impl FnOnce(BorrowedFd) -> io::Result<T>,
 ) -> io::Result<T> {
+    prepare()?;
     CUTTER.with_borrow_mut(|cutter| {
-        let cutter = match cutter {
-            Some(cutter) => cutter,
-            None => cutter.insert(Cutter::new()?),
-        };
+        let cutter = cutter.as_mut().expect("it has just been prepared");
         cutter.set(deadline.since_boot())?;
         dup3(file, &mut cutter.copy, OFlag::O_CLOEXEC)?;
         // This covers a signal that came before the copy was made.

@@ -13,20 +13,28 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, Builder, SendRequest};
 use hyper::header::{CONTENT_LENGTH, HOST, HeaderValue};
+use hyper::http::response::Parts;
 use hyper::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use tessa_endpoint::{Deadline, Permit};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::gate::Gate;
 use super::threads::MAX_THREADS;
+use crate::cutoff;
 use crate::reach::reach;
+use crate::settle::receiver::MAX_REQUESTS;
 
 /// How long a connection is kept for another message. Servers close theirs after 2 s or more
 /// (gunicorn; Apache and Node after 5 s), and a POST that meets such a close ends as unknown.
 pub(super) const KEEP_IDLE: Duration = Duration::from_secs(1);
 /// The longest that a reply's body is read. It bounds how long a stop takes.
 const MAX_REPLY_TIME: Duration = Duration::from_secs(60);
+/// The most replies whose bodies are being read. Past it, a reply's connection is closed.
+const MAX_FINISHING: usize = 1024;
+/// The most connections that are not idle.
+pub(super) const MAX_CONNECTIONS: usize = MAX_REQUESTS[0] + MAX_REQUESTS[1] + MAX_FINISHING;
 /// How often the kernel is asked whether it still holds a part of a request. It has no event for that.
 const RECHECK: Duration = Duration::from_millis(5);
 /// How long a health check tries to reach the application, and at least a message that has the time.
@@ -40,6 +48,8 @@ pub struct Application {
     path: Uri,
     /// By the thread that opened them, and oldest first.
     idle: [Mutex<VecDeque<(Deadline, Connection)>>; MAX_THREADS],
+    /// For each reply whose body is still being read.
+    finishing: Semaphore,
     /// Why the last attempt to connect failed, if it did.
     failure: Mutex<Option<String>>,
 }
@@ -62,8 +72,19 @@ type Io = Option<Box<http1::Connection<TokioIo<Gate>, Full<Bytes>>>>;
 /// The application's answer.
 pub(super) struct Answer {
     pub status: StatusCode,
+    pub headers: HeaderMap,
     /// If the whole request has arrived: the reply's body, and until when that is waited for.
     rest: Option<(Incoming, Connection, Instant)>,
+}
+
+/// The limits of one request.
+pub(super) struct Times {
+    /// It is written only while this holds.
+    pub permit: Permit,
+    /// No wait before its first byte lasts past this.
+    pub begin_by: Deadline,
+    /// If it has arrived whole, its answer is waited for until so long after the permit's end.
+    pub late: Duration,
 }
 
 /// Why there is no answer.
@@ -96,27 +117,28 @@ impl FromStr for Application {
                 .parse()
                 .map_err(|_| BadUrl("its path is bad"))?,
             idle: Default::default(),
+            finishing: Semaphore::new(MAX_FINISHING),
             failure: Mutex::default(),
         })
     }
 }
 
 impl Application {
-    /// POSTs a message once, and writes it only while `permit` holds. No wait before its first byte
-    /// lasts past `begin_by`. A 2xx is returned only once all of it has reached the application's machine.
-    pub(super) async fn post(
+    /// Makes a request once. A 2xx is returned only once all of it has reached the application's machine.
+    pub(super) async fn ask(
         &self,
         thread: usize,
+        method: Method,
         mut headers: HeaderMap,
         body: Bytes,
-        permit: &Permit,
-        begin_by: Deadline,
+        Times { permit, begin_by, late }: &Times,
     ) -> Result<Answer, Failure> {
+        cutoff::prepare().map_err(|error| Failure::Unseen(error.to_string()))?;
         // The library leaves out a length of 0, which a POST should have (RFC 9110, section 8.6).
         headers.extend([(HOST, self.host_header.clone()), (CONTENT_LENGTH, body.len().into())]);
         let mut request = Request::new(Full::new(body.clone()));
-        (*request.method_mut(), *request.uri_mut()) = (Method::POST, self.path.clone());
-        let len = head_len(&self.path, &headers) + body.len();
+        let len = head_len(&method, &self.path, &headers) + body.len();
+        (*request.method_mut(), *request.uri_mut()) = (method, self.path.clone());
         *request.headers_mut() = headers;
         let limit = Instant::from_std(permit.hand_over_by.instant());
         loop {
@@ -139,8 +161,19 @@ impl Application {
                 continue;
             }
             connection.gate.open(permit.clone());
+            let mut is_written = false;
             let sending = drive(&mut connection.io, connection.sender.try_send_request(request));
-            let (unwritten, why) = match timeout_at(limit, sending).await {
+            let answered = async {
+                let mut sending = pin!(sending);
+                match timeout_at(limit, &mut sending).await {
+                    Err(_) if connection.gate.close_after(len).is_ok_and(|it| it) => {
+                        is_written = true;
+                        timeout_at(limit + *late, sending).await
+                    }
+                    answered => answered,
+                }
+            };
+            let (unwritten, why) = match answered.await {
                 Ok(Ok(reply)) => return connection.conclude(reply, len, &body, limit).await,
                 Ok(Err(mut error)) => {
                     let (unwritten, why) = (error.take_message(), error.into_error());
@@ -149,7 +182,7 @@ impl Application {
                 Err(_) => (None, "the application did not answer in time".to_owned()),
             };
             request = match unwritten {
-                _ if connection.gate.written() > 0 => return Err(Failure::Unanswered(why)),
+                _ if is_written || connection.gate.written() > 0 => return Err(Failure::Unanswered(why)),
                 Some(request) if !is_new => request,
                 _ => return Err(lapse(permit).unwrap_or(Failure::Unseen(why))),
             };
@@ -162,6 +195,7 @@ impl Application {
     /// up on. So a reply has until the message's limit, and after that for as long as it goes on.
     pub(super) async fn finish(&self, thread: usize, answer: Answer) {
         let Some((mut body, mut connection, limit)) = answer.rest else { return };
+        let Ok(_finishing) = self.finishing.try_acquire() else { return };
         let rest = async {
             let pause = || limit.max(Instant::now() + KEEP_IDLE);
             while let Some(frame) = timeout_at(pause(), body.frame()).await.ok()? {
@@ -181,8 +215,11 @@ impl Application {
         }
     }
 
-    /// Why it cannot be reached. It is tried again here, so that the alarm ends without a message.
+    /// Why nothing can be handed to it. It is tried again here, so that the alarm ends without a message.
     pub(super) async fn trouble(&self) -> Option<String> {
+        if let Err(error) = cutoff::prepare() {
+            return Some(error.to_string());
+        }
         lock(&self.failure).as_ref()?;
         self.connect(CHECK_TIMEOUT).await.err()
     }
@@ -215,10 +252,10 @@ impl Connection {
         body: &[u8],
         limit: Instant,
     ) -> Result<Answer, Failure> {
-        let (status, mut reply) = (reply.status(), reply.into_body());
+        let (Parts { status, headers, .. }, mut reply) = reply.into_parts();
         if !status.is_success() {
             let has_arrived = self.gate.close_after(len).is_ok_and(|it| it);
-            return Ok(Answer { status, rest: has_arrived.then(|| (reply, self, Instant::now())) });
+            return Ok(Answer { status, headers, rest: has_arrived.then(|| (reply, self, Instant::now())) });
         }
         let completing = async {
             while !self.gate.close_after(len)? {
@@ -238,7 +275,7 @@ impl Connection {
             let why = format!("the application answered {status}, but did not take the body");
             Failure::Unanswered(format!("{why}: {error}"))
         })?;
-        Ok(Answer { status, rest: Some((reply, self, limit)) })
+        Ok(Answer { status, headers, rest: Some((reply, self, limit)) })
     }
 }
 
@@ -251,10 +288,10 @@ fn lapse(permit: &Permit) -> Option<Failure> {
     })
 }
 
-/// The length of a POST's head (RFC 9112, section 2.1). The library adds no header to these.
-fn head_len(path: &Uri, headers: &HeaderMap) -> usize {
+/// The length of a request's head (RFC 9112, section 2.1). The library adds no header to these.
+fn head_len(method: &Method, path: &Uri, headers: &HeaderMap) -> usize {
     let fields = headers.iter().map(|(name, value)| name.as_str().len() + value.len() + 4);
-    format!("POST {path} HTTP/1.1\r\n\r\n").len() + fields.sum::<usize>()
+    format!("{method} {path} HTTP/1.1\r\n\r\n").len() + fields.sum::<usize>()
 }
 
 /// Reads and writes a connection until `work` is done. If it ends first, `work` learns of that.

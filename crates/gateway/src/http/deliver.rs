@@ -1,154 +1,275 @@
-//! Hands each message that arrives to the application, and tells its sender what came of that.
+//! Carries what arrives to the receiving side, and its requests to the application.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
-use hyper::header::{HeaderName, HeaderValue};
-use hyper::{HeaderMap, StatusCode};
-use tessa_endpoint::{Deadline, HostError, IsdAs, Message, Pending};
-use tokio::sync::{Semaphore, oneshot};
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
+use hyper::{HeaderMap, Method, StatusCode};
+use tessa_endpoint::{Address, Deadline, HostError, Message, Pending, Permit, Reply};
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-use super::application::{Failure, KEEP_IDLE};
-use super::audit::{Direction, Record};
-use super::label::Label;
-use super::send::Verdict;
-use super::{Application, Gateway};
+use super::application::{Failure, KEEP_IDLE, Times};
+use super::label::{KEY, Label};
+use super::{Application, Gateway, STOP_POLL};
 use crate::meter::Outcome;
+use crate::settle::receiver::{self, Action, Answer, Caller, JobId, Offered, Request};
+use crate::settle::wire::{Question, Why, Word};
+use crate::settle::{
+    Arbiter, Content, Key, NoOutcome, SETTLE_WAIT, State, Told, deadline_at, deadline_text,
+};
 
-/// The most POSTs to the application at once. Further messages wait, and are declined if their time
-/// runs out. The endpoint's inbox bounds those.
-pub(super) const MAX_POSTS: usize = 1024;
-/// The most of them from one member, which also has no more than that waiting ahead of others'.
-const MAX_POSTS_A_MEMBER: usize = MAX_POSTS / 4;
-/// A message whose sender's time is nearly up may still wait so long for the disk and a connection.
+/// How long after its limit a request's answer is still waited for. It bounds how long a stop takes.
+const MAX_LATE_ANSWER: Duration = Duration::from_secs(60);
+/// A message whose sender's time is nearly up may still wait so long for a connection.
 const LEAST_WAIT: Duration = Duration::from_millis(100);
 
 const FROM: HeaderName = HeaderName::from_static("tessa-from");
 const DEADLINE: HeaderName = HeaderName::from_static("tessa-deadline");
+const FINGERPRINT: HeaderName = HeaderName::from_static("tessa-fingerprint");
+const OUTCOME: HeaderName = HeaderName::from_static("tessa-outcome");
 
-/// A member's share of the POSTs, and all of them.
-type Slots = [Arc<Semaphore>; 2];
+pub(super) type Receiver = receiver::Receiver<Pending>;
+
+impl Caller for Pending {
+    type Permit = Permit;
+
+    fn permit(&self) -> Permit {
+        Pending::permit(self).clone()
+    }
+}
 
 /// Delivers until the endpoint stops receiving, and until every delivery has ended. It runs on the
 /// first of the gateway's threads.
 pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
-    let (mut tasks, posts) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_POSTS)));
-    let mut shares = HashMap::<IsdAs, Arc<Semaphore>>::new();
-    let mut tidying = interval(KEEP_IDLE);
+    let (mut tasks, mut tidying) = (JoinSet::new(), interval(KEEP_IDLE));
     tidying.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut turn = 0;
     let end = loop {
         let pending = tokio::select! {
             pending = gateway.station.endpoint.recv_pending() => pending,
             _ = tidying.tick() => {
                 gateway.options.application.iter().for_each(Application::tidy);
-                shares.retain(|_, share| Arc::strong_count(share) > 1);
                 continue;
             }
         };
-        let pending = match pending {
-            Ok(pending) => pending,
+        while tasks.try_join_next().is_some() {}
+        let (_, runtime) = gateway.threads.pick(gateway.receiver.turn());
+        match pending {
+            Ok(pending) => tasks.spawn_on(take(Arc::clone(&gateway), pending), runtime),
             Err(end) => break end,
         };
-        while tasks.try_join_next().is_some() {}
-        let share = shares.entry(pending.message.from.isd_as);
-        let share = share.or_insert_with(|| Arc::new(Semaphore::new(MAX_POSTS_A_MEMBER)));
-        let slots = [Arc::clone(share), Arc::clone(&posts)];
-        // A message that is alone stays on this thread, which is awake.
-        turn = if tasks.is_empty() { 0 } else { turn + 1 };
-        let (thread, runtime) = gateway.threads.pick(turn);
-        tasks.spawn_on(one(Arc::clone(&gateway), thread, pending, slots), runtime);
     };
     while tasks.join_next().await.is_some() {}
+    while gateway.receiver.look(Receiver::has_jobs) || gateway.receiver.has_tasks() {
+        sleep(STOP_POLL).await;
+    }
+    let patience = Deadline::after(SETTLE_WAIT);
+    while gateway.receiver.look(Receiver::has_replies) && !patience.has_passed() {
+        sleep(STOP_POLL).await;
+    }
     if end == HostError::Closed { Ok(()) } else { Err(end) }
 }
 
-async fn one(gateway: Arc<Gateway>, thread: usize, pending: Pending, slots: Slots) {
-    let label = Label::parse(&pending.message.label);
-    let application = gateway.options.application.as_ref();
-    let (answered, answer) = oneshot::channel();
-    let settle = async {
-        let (began, message) = (Deadline::now(), &pending.message);
-        // A wait that ends in declining must end while the sender still listens.
-        let permit = pending.permit();
-        let begin_by = permit.answer_by.max(began + LEAST_WAIT).min(permit.hand_over_by);
-        let post = async {
-            let unseen = |why: &str| Failure::Unseen(why.to_owned());
-            let application =
-                application.ok_or_else(|| unseen("the gateway has no --deliver-to"))?;
-            let label = label.as_ref().map_err(|why| unseen(why))?;
-            let turn = async { (slots[0].acquire().await, slots[1].acquire().await) };
-            let turn = (timeout(begin_by.left(), turn).await)
-                .map_err(|_| unseen("its time ran out before the application was free"))?;
-            let (headers, body) =
-                (headers(message, label, permit.hand_over_by), message.body.clone());
-            let answer = application.post(thread, headers, body, permit, begin_by).await?;
-            let status = answer.status;
-            let _ = answered.send((application, answer, turn));
-            Ok(status)
-        };
-        let attempt = async { verdict(message, post.await) };
-        let verdict = match &gateway.options.audit {
-            None => attempt.await,
-            Some(audit) => {
-                let (to, label) =
-                    (gateway.station.endpoint.address(), label.clone().unwrap_or_default());
-                let unsettled = came_by(message, Verdict::new(Outcome::Unknown, None));
-                let (from, body) = (message.from, &message.body);
-                let record =
-                    Record::new(Direction::Received, from, &[to], &label, Some(body), unsettled);
-                audit.around(record, (begin_by, Some(begin_by)), |_| attempt).await
-            }
-        };
-        gateway.received.record(verdict.outcome, Deadline::now() - began);
-        tell(&gateway, pending, verdict);
-    };
-    // Neither waits for the other: the sender for a reply's body, or the next POST for the disk.
-    let release = async {
-        if let Ok((application, answer, _turn)) = answer.await {
-            application.finish(thread, answer).await;
+/// The operator's word for a key that was received.
+pub(super) async fn settle(gateway: &Arc<Gateway>, key: &Key, state: State) -> Told {
+    let (settled, actions) = gateway.receiver.feed(|receiver, _| receiver.settle(key, state));
+    act(gateway, actions);
+    let (record, seq) = settled?;
+    let late = |_| NoOutcome::NoRoom("the log has not reached the disk in time".to_owned());
+    timeout(SETTLE_WAIT, gateway.book.0.synced(seq)).await.map_err(late)?;
+    Ok(Arc::new(record))
+}
+
+async fn take(gateway: Arc<Gateway>, pending: Pending) {
+    match read(&gateway, &pending) {
+        Ok(Some(request)) => {
+            gateway.book.warm(&request.key).await;
+            let call = |receiver: &mut Receiver, now| receiver.call(request, pending, now);
+            act(&gateway, gateway.receiver.feed(call).1);
         }
+        Ok(None) => reply(pending, gateway.receiver.look(Receiver::describe)),
+        Err(why) => {
+            count(&gateway, pending.message.from, Outcome::NotSent, Duration::ZERO, Some(why));
+            reply(pending, Word::Declined(Why::Unreadable));
+        }
+    }
+}
+
+/// `None` for a describe.
+fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String> {
+    let (Message { from, body, label, networks, .. }, permit) = (&pending.message, pending.permit());
+    let (from, clock) = (*from, &gateway.receiver.clock);
+    let offered = |kind: String| {
+        let content = Content::of(&kind, body);
+        Offered { kind, body: body.clone(), content, networks: networks.to_vec() }
     };
-    tokio::join!(settle, release);
+    let request = |key, (arbiter, opened, deadline), fingerprint, message: Option<Offered>| {
+        let fingerprint = message.as_ref().map(|it| it.content.fingerprint).or(fingerprint);
+        let answer_by = clock.mono_at(permit.answer_by);
+        Some(Request { from, key, arbiter, opened, deadline, answer_by, fingerprint, message })
+    };
+    if !pending.is_call() {
+        let (label, unique) = (Label::parse(label)?, format!("{:032x}", fastrand::u128(..)));
+        let key = Key::plain(from.isd_as, &unique, label.key().unwrap_or_default());
+        let deadline = deadline_at(permit.hand_over_by.wall_at_most()).unwrap_or_default();
+        let terms = (Arbiter::Nobody, clock.now().wall, deadline);
+        return Ok(request(key, terms, None, Some(offered(label.kind().to_owned()))));
+    }
+    let (about, fingerprint, message) = match Question::parse(label) {
+        None => return Err("its label is not a gateway's".to_owned()),
+        Some(Question::Describe) => return Ok(None),
+        Some(Question::Offer { about, kind }) => (about, None, Some(offered(kind))),
+        Some(Question::Void { about, fingerprint }) => (about, fingerprint, None),
+    };
+    let key = Key::received(from.isd_as, &about.key);
+    Ok(request(key, (about.arbiter, about.opened, about.deadline), fingerprint, message))
+}
+
+pub(super) fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Pending>>) {
+    for action in actions {
+        match action {
+            Action::Ask(job, request, permit) => {
+                let (thread, runtime) = gateway.threads.pick(gateway.receiver.turn());
+                runtime.spawn(ask(Arc::clone(gateway), thread, job, request, permit));
+            }
+            Action::Reply(pending, word) => reply(pending, word),
+            Action::Count { from, outcome, took, why } => count(gateway, from, outcome, took, why),
+        }
+    }
+}
+
+/// The sender of a plain message has no word for "rejected".
+fn reply(pending: Pending, word: Word) {
+    match word {
+        _ if pending.is_call() => {
+            pending.reply(Reply::new(&word.to_bytes()).expect("a word has a few bytes"));
+        }
+        Word::Decided(State::Acknowledged) => drop(pending.acknowledge()),
+        Word::Decided(State::Void) | Word::Declined(_) => pending.decline(),
+        _ => drop(pending),
+    }
 }
 
 /// Logs one failure a second at most, since other members decide how many there are.
-fn tell(gateway: &Gateway, pending: Pending, verdict: Verdict) {
-    if let Some(reason) = verdict.reason
+fn count(gateway: &Gateway, from: Address, outcome: Outcome, took: Duration, why: Option<String>) {
+    gateway.received.record(outcome, took);
+    if let Some(reason) = why
         && let second = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
         && gateway.warned_in.swap(second, Relaxed) != second
     {
-        tracing::warn!(from = %pending.message.from, reason, "a message was not acknowledged");
-    }
-    match verdict.outcome {
-        Outcome::Acknowledged => drop(pending.acknowledge()),
-        Outcome::NotSent => pending.decline(),
-        Outcome::Unknown | Outcome::Rejected => drop(pending),
+        tracing::warn!(%from, reason, "a message was not acknowledged");
     }
 }
 
-fn headers(message: &Message, label: &Label, limit: Deadline) -> HeaderMap {
-    let deadline = humantime::format_rfc3339_millis(limit.wall_at_most());
-    let text = |text: String| HeaderValue::try_from(text).expect("addresses and times are ASCII");
-    let ours = [(FROM, text(message.from.to_string())), (DEADLINE, text(deadline.to_string()))];
-    ours.into_iter().chain(label.headers()).collect()
-}
-
-/// Any answer but a 2xx is "unknown": the application has seen the message, and may have acted.
-fn verdict(message: &Message, answer: Result<StatusCode, Failure>) -> Verdict {
-    let (outcome, reason) = match answer {
-        Ok(status) if status.is_success() => (Outcome::Acknowledged, None),
-        Ok(status) => (Outcome::Unknown, Some(format!("the application answered {status}"))),
-        Err(Failure::Unanswered(why)) => (Outcome::Unknown, Some(why)),
-        Err(Failure::Unseen(why)) => (Outcome::NotSent, Some(why)),
+async fn ask(
+    gateway: Arc<Gateway>,
+    thread: usize,
+    job: JobId,
+    request: Arc<Request>,
+    permit: Permit,
+) {
+    let _task = gateway.receiver.task();
+    let application = gateway.options.application.as_ref().expect("jobs need an application");
+    let has_ledger = match request.arbiter {
+        Arbiter::Nobody => gateway.options.ledger.is_some(),
+        arbiter => matches!(arbiter, Arbiter::Ledger(_)),
     };
-    came_by(message, Verdict::new(outcome, reason))
+    // A wait that ends in declining must end while the sender still listens.
+    let begin_by = permit.answer_by.max(Deadline::after(LEAST_WAIT)).min(permit.hand_over_by);
+    let late = if request.key.is_plain() { Duration::ZERO } else { MAX_LATE_ANSWER };
+    let headers = headers(&request, has_ledger, permit.hand_over_by);
+    let (method, body) = match &request.message {
+        Some(message) => (Method::POST, message.body.clone()),
+        None => (Method::DELETE, Default::default()),
+    };
+    let times = Times { permit, begin_by, late };
+    let result = application.ask(thread, method, headers, body, &times).await;
+    let answer = match &result {
+        Ok(answer) => meaning(answer.status, &answer.headers, has_ledger),
+        Err(Failure::Unseen(why)) => Answer::NotTaken(Why::Unreachable, why.clone()),
+        Err(Failure::Unanswered(why)) => Answer::Unanswered(why.clone()),
+    };
+    drop(request);
+    act(&gateway, gateway.receiver.feed(|receiver, now| receiver.hear(job, answer, now)).1);
+    if let Ok(answer) = result {
+        application.finish(thread, answer).await;
+    }
 }
 
-fn came_by(message: &Message, verdict: Verdict) -> Verdict {
-    Verdict { networks: message.networks.to_vec(), ..verdict }
+/// A ledger needs a key, and the deadline that names the try. Any other application is told its `limit`.
+fn headers(request: &Request, has_ledger: bool, limit: Deadline) -> HeaderMap {
+    let (key, deadline) = match has_ledger {
+        true => (request.key.given().or(Some(request.key.name.trim())), request.deadline),
+        false => (request.key.given(), deadline_at(limit.wall_at_most()).unwrap_or_default()),
+    };
+    let kind = request.message.as_ref().map(|it| &it.kind).filter(|kind| !kind.is_empty());
+    let values = [
+        (FROM, Some(request.from.to_string())),
+        (DEADLINE, Some(deadline_text(deadline))),
+        (CONTENT_TYPE, kind.cloned()),
+        (KEY, key.map(str::to_owned)),
+        (FINGERPRINT, request.fingerprint.map(hex::encode)),
+    ];
+    let value = |text| HeaderValue::try_from(text).expect("keys and types are checked as they come");
+    values.into_iter().filter_map(|(name, text)| Some((name, value(text?)))).collect()
+}
+
+/// A proxy may stand before a ledger and answer anything, so only the ledger's header is final there.
+fn meaning(status: StatusCode, headers: &HeaderMap, has_ledger: bool) -> Answer {
+    let is_not_taken = matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS)
+        || status == StatusCode::SERVICE_UNAVAILABLE && headers.contains_key(RETRY_AFTER);
+    let refusal = status.is_client_error().then_some(status.as_u16());
+    let word = headers.get(OUTCOME).filter(|_| has_ledger).map(HeaderValue::as_bytes);
+    let answered = || format!("the application answered {status}");
+    match word {
+        Some(b"acknowledged") => Answer::Decided(State::Acknowledged),
+        Some(b"rejected") => Answer::Decided(State::Rejected(refusal.unwrap_or(422))),
+        Some(b"not_sent") => Answer::Decided(State::Void),
+        Some(b"conflict") => Answer::Decided(State::Conflict),
+        Some(_) => Answer::Unanswered(answered() + ", with a Tessa-Outcome that is no outcome"),
+        None if is_not_taken => Answer::NotTaken(Why::NotTaken, answered()),
+        None if has_ledger => Answer::Unanswered(answered() + ", with no Tessa-Outcome"),
+        None if status.is_success() => Answer::Decided(State::Acknowledged),
+        None => match refusal {
+            Some(status) => Answer::Decided(State::Rejected(status)),
+            None => Answer::Unanswered(answered()),
+        },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_answer_means_what_its_arbiter_lets_it() {
+        let mean = |status, header: Option<(HeaderName, &'static str)>, has_ledger| {
+            let headers = header.map(|(name, value)| (name, HeaderValue::from_static(value)));
+            let status = StatusCode::from_u16(status).unwrap();
+            match meaning(status, &headers.into_iter().collect(), has_ledger) {
+                Answer::Decided(state) => state,
+                Answer::NotTaken(..) => State::Returned,
+                Answer::Unanswered(_) => State::Handed,
+            }
+        };
+        for (status, header, by_log, by_ledger) in [
+            (204, None, State::Acknowledged, State::Handed),
+            (409, None, State::Rejected(409), State::Handed),
+            (408, None, State::Returned, State::Returned),
+            (429, None, State::Returned, State::Returned),
+            (503, Some((RETRY_AFTER, "1")), State::Returned, State::Returned),
+            (503, None, State::Handed, State::Handed),
+            (302, None, State::Handed, State::Handed),
+            (500, Some((OUTCOME, "acknowledged")), State::Handed, State::Acknowledged),
+            (200, Some((OUTCOME, "rejected")), State::Acknowledged, State::Rejected(422)),
+            (409, Some((OUTCOME, "rejected")), State::Rejected(409), State::Rejected(409)),
+            (200, Some((OUTCOME, "not_sent")), State::Acknowledged, State::Void),
+            (422, Some((OUTCOME, "conflict")), State::Rejected(422), State::Conflict),
+            (429, Some((OUTCOME, "booked")), State::Returned, State::Handed),
+        ] {
+            let meant = [false, true].map(|has_ledger| mean(status, header.clone(), has_ledger));
+            assert_eq!(meant, [by_log, by_ledger], "{status} {header:?}");
+        }
+    }
 }

@@ -1,27 +1,32 @@
-//! The headers that travel with a message, as its label.
+//! The headers that travel with a message, and their form as the label of a plain one.
 //!
-//! A label is empty, or `1 length:2 Content-Type length:2 Idempotency-Key`; a length of 0 means none.
+//! That is empty, or `1 length:2 Content-Type length:2 Idempotency-Key`; a length of 0 means none.
 
 use bytes::{Buf, BufMut, Bytes};
 use hyper::HeaderMap;
-use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::header::{CONTENT_TYPE, HeaderName};
+
+use crate::settle::wire::{MAX_VALUE_BYTES, is_header_value};
 
 const VERSION: u8 = 1;
-/// The longest value of each.
-const MAX_VALUE_BYTES: usize = 255;
-static NAMES: [HeaderName; 2] = [CONTENT_TYPE, HeaderName::from_static("idempotency-key")];
+pub(super) const KEY: HeaderName = HeaderName::from_static("idempotency-key");
+static NAMES: [HeaderName; 2] = [CONTENT_TYPE, KEY];
 
-/// Values for [`NAMES`], each of 1 to [`MAX_VALUE_BYTES`] bytes of UTF-8 with no line break.
+/// Values for [`NAMES`], each empty or one that HTTP carries unchanged.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Label([Option<HeaderValue>; 2]);
+pub(super) struct Label([String; 2]);
 
 impl Label {
+    pub fn new(kind: String, key: String) -> Label {
+        Label([kind, key])
+    }
+
     /// Takes them from a request.
     pub fn of(headers: &HeaderMap) -> Result<Label, String> {
         let mut label = Label::default();
         for (name, place) in NAMES.iter().zip(&mut label.0) {
             for value in headers.get_all(name) {
-                if place.replace(checked(name, value.as_bytes())?).is_some() {
+                if !std::mem::replace(place, checked(name, value.as_bytes())?).is_empty() {
                     return Err(format!("the header {name} is given twice"));
                 }
             }
@@ -31,10 +36,8 @@ impl Label {
 
     /// The key alone, if it is good, of a request that may have other faults.
     pub fn key_of(headers: &HeaderMap) -> Label {
-        Label([
-            None,
-            headers.get(&NAMES[1]).and_then(|key| checked(&NAMES[1], key.as_bytes()).ok()),
-        ])
+        let key = headers.get(KEY).and_then(|key| checked(&KEY, key.as_bytes()).ok());
+        Label::new(String::new(), key.unwrap_or_default())
     }
 
     /// Reads the label of a message, whose sender may be any member.
@@ -48,49 +51,47 @@ impl Label {
         for (name, place) in NAMES.iter().zip(&mut label.0) {
             let len = bytes.try_get_u16().map_err(|_| foreign())?;
             let value = bytes.split_off(..usize::from(len)).ok_or_else(foreign)?;
-            *place = (len > 0).then(|| checked(name, value)).transpose()?;
+            if len > 0 {
+                *place = checked(name, value)?;
+            }
         }
         if bytes.is_empty() { Ok(label) } else { Err(foreign()) }
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        if *self == Label::default() {
-            return Bytes::new();
-        }
-        let mut bytes = Vec::with_capacity(128);
-        bytes.put_u8(VERSION);
-        for value in self.0.iter().map(|value| value.as_ref().map_or(&[][..], |it| it.as_bytes())) {
+        let mut bytes = vec![VERSION];
+        for value in &self.0 {
             bytes.put_u16(value.len() as u16);
-            bytes.put_slice(value);
+            bytes.put_slice(value.as_bytes());
         }
         bytes.into()
     }
 
-    pub fn headers(&self) -> impl Iterator<Item = (HeaderName, HeaderValue)> {
-        NAMES.iter().zip(&self.0).filter_map(|(name, value)| Some((name.clone(), value.clone()?)))
+    /// The `Content-Type`, or nothing.
+    pub fn kind(&self) -> &str {
+        &self.0[0]
     }
 
     /// The `Idempotency-Key`.
-    pub fn key(&self) -> Option<String> {
-        self.0[1].as_ref().map(|key| String::from_utf8_lossy(key.as_bytes()).into_owned())
+    pub fn key(&self) -> Option<&str> {
+        Some(&*self.0[1]).filter(|key| !key.is_empty())
     }
 }
 
-fn checked(name: &HeaderName, bytes: &[u8]) -> Result<HeaderValue, String> {
+fn checked(name: &HeaderName, bytes: &[u8]) -> Result<String, String> {
     if !(1..=MAX_VALUE_BYTES).contains(&bytes.len()) {
         let len = bytes.len();
         return Err(format!(
             "the header {name} has {len} bytes, and may have 1 to {MAX_VALUE_BYTES}"
         ));
     }
-    // HTTP drops the blanks around a value, so two such keys would be one to the application.
-    let text = str::from_utf8(bytes).ok().filter(|text| *text == text.trim_ascii());
-    (text.and_then(|text| HeaderValue::from_bytes(text.as_bytes()).ok()))
+    (str::from_utf8(bytes).ok().filter(|text| is_header_value(text)).map(str::to_owned))
         .ok_or_else(|| format!("the header {name} is not one line of text in UTF-8"))
 }
 
 #[cfg(test)]
 mod tests {
+    use hyper::header::HeaderValue;
     use proptest::prelude::*;
 
     use super::*;
@@ -107,8 +108,7 @@ mod tests {
             let values = [&kind, &key].map(|text| HeaderValue::from_bytes(text.as_bytes()).unwrap());
             let headers: HeaderMap = NAMES.iter().cloned().zip(values).collect();
             let label = Label::parse(&Label::of(&headers).unwrap().to_bytes()).unwrap();
-            prop_assert_eq!(label.headers().collect::<HeaderMap>(), headers);
-            prop_assert_eq!(label.key(), Some(key));
+            prop_assert_eq!((label.kind(), label.key()), (&*kind, Some(&*key)));
         }
 
         #[test]

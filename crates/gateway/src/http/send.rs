@@ -1,155 +1,170 @@
-//! Sends a client's message to one instance of its receiver, and says what became of it.
+//! Carries clients' requests to the sending side, and its calls over the network.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use serde::Serialize;
+use bytes::Bytes;
+use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::{
-    Address, Deadline, IsdAs, MAX_LATENESS, NotSent, Refusal, Report, SendError, SharedPath, Terms,
-    Witness,
+    Address, Deadline, MAX_LATENESS, NotSent, Refusal, Reply, Report, SendError, SharedPath, Terms,
 };
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Gateway;
-use super::audit::{Direction, Record};
-use super::request::Order;
-use crate::meter::Outcome;
+use super::label::Label;
+use crate::settle::foreign::{self, Inquiry};
+use crate::settle::sender::{self, Action, Call, Heard, Sent};
+use crate::settle::wire::{Question, Word};
+use crate::settle::{Arbiter, Key, NoOutcome, Order, Route, State, Told};
 
-/// How long an instance has to answer before the next is tried: the bound on a failover. It doubles
-/// each time round. One that fails sooner is tried again an eighth of it after its last try began.
-const FIRST_PATIENCE: Duration = Duration::from_secs(1);
-/// No instance is tried again with less time left: a message that left then would end unknown.
-const LAST_TRY: Duration = Duration::from_millis(500);
+type Waiter = oneshot::Sender<Told>;
+pub(super) type Sender = sender::Sender<Waiter>;
 
-/// What became of a message: the body of a reply, and part of an audit record.
-#[derive(Clone, Debug, Serialize)]
-pub(super) struct Verdict {
-    pub outcome: Outcome,
-    pub reason: Option<String>,
-    /// The instance that has it, or may have it.
-    pub to: Option<String>,
-    /// Those of every attempt, also at an instance that declined it.
-    pub paths: Vec<String>,
-    pub networks: Vec<IsdAs>,
-    /// From when the receiver's word that it does not have the message is final.
-    #[serde(skip_serializing_if = "Option::is_none", with = "humantime_serde")]
-    pub ask_after: Option<SystemTime>,
-}
-
-impl Verdict {
-    pub fn new(outcome: Outcome, reason: Option<String>) -> Verdict {
-        let (paths, networks) = Default::default();
-        Verdict { outcome, reason, to: None, paths, networks, ask_after: None }
-    }
-
-    pub fn not_sent(reason: String) -> Verdict {
-        Verdict::new(Outcome::NotSent, Some(reason))
-    }
-
-    fn over(mut self, paths: &[SharedPath]) -> Verdict {
-        paths.iter().for_each(|path| note(path, &mut self.paths, &mut self.networks));
-        self
-    }
-}
-
-/// Adds `path` and its networks to those that a message has used.
-pub(super) fn note(path: &SharedPath, paths: &mut Vec<String>, networks: &mut Vec<IsdAs>) {
-    add_new(paths, path.to_string());
-    path.hops().iter().for_each(|hop| add_new(networks, hop.isd_as));
-}
-
-fn add_new<T: PartialEq>(list: &mut Vec<T>, item: T) {
-    if !list.contains(&item) {
-        list.push(item);
-    }
-}
-
-/// Sends the message, and records it before it leaves and when it has ended.
-pub(super) async fn send(gateway: &Gateway, order: Order) -> Verdict {
-    let (endpoint, label) = (&gateway.station.endpoint, order.label.to_bytes());
-    let (order, label) = (&order, &label);
-    let attempt = |witness: Option<Arc<dyn Witness>>| {
-        to_one_instance(&order.to, order.deadline, move |to, leave_by| {
-            let (deadline, protected) = (order.deadline, order.protected);
-            let (label, witness) = (label.clone(), witness.clone());
-            // With any reserve, an instance that has been quiet for a second is asked first if it is there.
-            let leave_by = leave_by.min(deadline - Duration::from_millis(1));
-            let terms = Terms { deadline, leave_by, protected, label, witness };
-            endpoint.send_by(to, order.body.clone(), terms)
+impl Gateway {
+    /// A POST. It is offered until `ends`, and waits for `wait`, or until no answer can be on its way.
+    pub(super) async fn offer(
+        self: &Arc<Self>,
+        order: Order,
+        ends: Deadline,
+        wait: Option<Duration>,
+    ) -> Told {
+        let (key, ends) = (order.key.clone(), self.sender.clock.mono_at(ends));
+        self.request(&key, |sender, who, now| {
+            let until = wait.map_or(ends.max(now.mono) + MAX_LATENESS, |wait| now.mono + wait);
+            sender.offer(who, order, ends, until, now);
         })
-    };
-    let verdict = match &gateway.options.audit {
-        None => attempt(None).await,
-        Some(audit) => {
-            let mut unsettled = Verdict::new(Outcome::Unknown, None);
-            unsettled.ask_after = Some((order.deadline + MAX_LATENESS).wall_at_least());
-            let (from, label) = (endpoint.address(), &order.label);
-            let record =
-                Record::new(Direction::Sent, from, &order.to, label, Some(&order.body), unsettled);
-            audit.around(record, (order.deadline, None), attempt).await
-        }
-    };
-    gateway.station.sent.record(verdict.outcome, Deadline::now() - order.began);
-    verdict
-}
+        .await
+    }
 
-/// An instance's place in the queue.
-struct Turn {
-    at: usize,
-    patience: Duration,
-    not_before: Deadline,
-}
+    /// A GET.
+    pub(super) async fn read(self: &Arc<Self>, key: &Key, wait: Duration) -> Told {
+        self.request(key, |sender, who, now| sender.read(who, key, now.mono + wait, now)).await
+    }
 
-/// The next instance is tried only after "not sent", so at most one ever gets the message. `send` is
-/// told when to give an instance up if nothing has left for it.
-async fn to_one_instance<Sending: Future<Output = Report>>(
-    instances: &[Address],
-    deadline: Deadline,
-    mut send: impl FnMut(Address, Deadline) -> Sending,
-) -> Verdict {
-    let not_before = Deadline::now();
-    let first = |at| Turn { at, patience: FIRST_PATIENCE, not_before };
-    let mut turns: VecDeque<_> = (0..instances.len()).map(first).collect();
-    let (mut reasons, mut used) = (vec![None; instances.len()], Vec::new());
-    while let Some(Turn { at, patience, not_before }) = turns.pop_front() {
-        if reasons[at].is_some() {
-            if not_before.max(Deadline::now()) + LAST_TRY >= deadline {
-                continue;
-            }
-            sleep(not_before.left()).await;
+    /// A DELETE. `deadline` is the payment's own, if the client says.
+    pub(super) async fn void(
+        self: &Arc<Self>,
+        key: Key,
+        deadline: Option<Wall>,
+        wait: Duration,
+    ) -> Told {
+        self.request(&key, |sender, who, now| sender.void(who, &key, deadline, now.mono + wait, now))
+            .await
+    }
+
+    /// The operator's word, for a key that was sent or received.
+    pub(super) async fn settle(self: &Arc<Self>, key: Key, state: State) -> Told {
+        match key.member {
+            None => self.request(&key, |sender, who, now| sender.settle(who, &key, state, now)).await,
+            Some(_) => super::deliver::settle(self, &key, state).await,
         }
-        let (to, now) = (instances[at], Deadline::now());
-        if now >= deadline {
-            break;
-        }
-        // A silent instance must not use up the time of those after it.
-        let share_ends = now + patience.min((deadline - now) / (turns.len() as u32 + 1));
-        let will_be_tried =
-            |turn: &Turn| reasons[turn.at].is_none() || share_ends + LAST_TRY < deadline;
-        let leave_by = if turns.iter().any(will_be_tried) { share_ends } else { deadline };
-        let Report { result, paths } = send(to, leave_by).await;
-        used.extend(paths);
-        let verdict = match result {
-            Ok(_) => Verdict::new(Outcome::Acknowledged, None),
-            Err(SendError::Unknown(unknown)) => Verdict {
-                ask_after: Some(unknown.safe_from),
-                ..Verdict::new(Outcome::Unknown, Some(unknown.why.to_string()))
-            },
-            Err(SendError::NotSent(why)) => {
-                let next = Turn { at, patience: 2 * patience, not_before: now + patience / 8 };
-                turns.extend(may_pass(&why).then_some(next));
-                reasons[at] = Some(why);
-                continue;
+    }
+
+    /// A DELETE for another log's key, which only the ledger behind `to` can answer.
+    pub(super) async fn void_at_ledger(
+        self: &Arc<Self>,
+        key: Key,
+        to: &[Address],
+        wait: Duration,
+    ) -> Told {
+        let (here, clock) = (self.station.address(), &self.sender.clock);
+        let mut inquiry = Inquiry::new(key, here, to, clock.now().wall);
+        let ends = Deadline::after(wait.max(foreign::PATIENCE));
+        let ask = |to: Address, question: Question| {
+            let (gateway, by) = (Arc::clone(self), Deadline::after(inquiry_patience(&question)).min(ends));
+            async move {
+                let sent = Sent::Call(question, Bytes::new());
+                (to, gateway.transmit(to, sent, Terms::by(by)).await.0)
             }
         };
-        return Verdict { to: Some(to.to_string()), ..verdict.over(&used) };
+        while !ends.has_passed() {
+            let pause = sleep(foreign::PAUSE);
+            let calls = inquiry.calls().into_iter().map(|(to, question)| ask(to, question));
+            let heard = calls.collect::<JoinSet<_>>().join_all().await;
+            match inquiry.hear(heard) {
+                Some(told) => return told,
+                None if inquiry.has_failed() => pause.await,
+                None => {}
+            }
+        }
+        Ok(inquiry.unknown())
     }
-    let reasons = instances.iter().zip(reasons).map(|(to, why)| match why {
-        Some(why) => format!("{to}: {why}"),
-        None => format!("{to}: the timeout passed before it was tried"),
-    });
-    Verdict::not_sent(reasons.collect::<Vec<_>>().join("; ")).over(&used)
+
+    async fn request(
+        self: &Arc<Self>,
+        key: &Key,
+        event: impl FnOnce(&mut Sender, Waiter, Now),
+    ) -> Told {
+        self.book.warm(key).await;
+        let (who, told) = oneshot::channel();
+        act(self, self.sender.feed(|sender, now| event(sender, who, now)).1);
+        told.await.unwrap_or_else(|_| Err(NoOutcome::NoRoom("the gateway is stopping".to_owned())))
+    }
+
+    async fn transmit(&self, to: Address, sent: Sent, terms: Terms) -> (Heard, Vec<SharedPath>) {
+        let endpoint = &self.station.endpoint;
+        match sent {
+            Sent::Call(question, body) => {
+                let terms = Terms { label: question.to_bytes(), ..terms };
+                let Report { result, paths } = endpoint.call(to, body, terms).await;
+                (result.map_or_else(failed, replied), paths)
+            }
+            Sent::Plain { key, kind, body } => {
+                let terms = Terms { label: Label::new(kind, key).to_bytes(), ..terms };
+                let Report { result, paths } = endpoint.send_by(to, body, terms).await;
+                let acknowledged = |_| Heard::Word(Word::Decided(State::Acknowledged));
+                (result.map_or_else(failed, acknowledged), paths)
+            }
+        }
+    }
+}
+
+fn inquiry_patience(question: &Question) -> Duration {
+    if *question == Question::Describe { foreign::PATIENCE } else { 4 * foreign::PATIENCE }
+}
+
+pub(super) fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Waiter>>) {
+    for action in actions {
+        match action {
+            Action::Call(call) => {
+                let (_, runtime) = gateway.threads.pick(gateway.sender.turn());
+                runtime.spawn(make(Arc::clone(gateway), call));
+            }
+            Action::Tell(who, told) => drop(who.send(told)),
+            Action::Count(outcome, took) => gateway.station.sent.record(outcome, took),
+        }
+    }
+}
+
+async fn make(gateway: Arc<Gateway>, call: Call) {
+    let at = |time: Mono| gateway.sender.clock.deadline(time);
+    let deadline = at(call.deadline);
+    // With any reserve, an instance that has been quiet for a second is asked first if it is there.
+    let leave_by = at(call.leave_by).min(deadline - Duration::from_millis(1));
+    let terms = Terms { leave_by, protected: call.protected, ..Terms::by(deadline) };
+    let (heard, paths) = {
+        let _task = gateway.sender.task();
+        gateway.transmit(call.to, call.sent.clone(), terms).await
+    };
+    let hops = paths.iter().flat_map(|path| path.hops());
+    let networks = hops.map(|hop| hop.isd_as).collect();
+    let route = Route { paths: paths.iter().map(|path| path.to_string()).collect(), networks };
+    act(&gateway, gateway.sender.feed(|sender, now| sender.hear(&call, heard, route, now)).1);
+}
+
+fn replied(reply: Reply) -> Heard {
+    let foreign = || Heard::Lost("its reply is not a gateway's".to_owned());
+    Word::parse(&reply).map_or_else(foreign, Heard::Word)
+}
+
+fn failed(error: SendError) -> Heard {
+    match error {
+        SendError::NotSent(NotSent::NoCalls) => Heard::Word(Word::Arbiter(Arbiter::Nobody)),
+        SendError::NotSent(why) => Heard::Unsent { may_pass: may_pass(&why), why: why.to_string() },
+        SendError::Unknown(unknown) => Heard::Lost(unknown.why.to_string()),
+    }
 }
 
 /// Whether the same instance may take the message a little later.
@@ -157,46 +172,5 @@ fn may_pass(why: &NotSent) -> bool {
     match why {
         NotSent::NoPaths(why) => why.is_transient(),
         why => !matches!(why, NotSent::Closed | NotSent::Declined(Refusal::ByApplication)),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tessa_endpoint::Acknowledged;
-    use tessa_endpoint::directory::NoPaths;
-
-    use super::*;
-
-    /// Each instance fails in its way the first time, and then takes the message.
-    async fn tries(failures: Vec<NotSent>, timeout: Duration) -> (Outcome, Vec<usize>) {
-        let address = |at| format!("1-1,127.0.0.1:{}/0", 4000 + at).parse().unwrap();
-        let instances: Vec<Address> = (0..failures.len()).map(address).collect();
-        let mut tried = Vec::new();
-        let verdict = to_one_instance(&instances, Deadline::after(timeout), |to, _| {
-            let at = instances.iter().position(|&it| it == to).unwrap();
-            let result = match tried.contains(&at) {
-                true => Ok(Acknowledged { paths: Vec::new(), resent: false }),
-                false => Err(SendError::NotSent(failures[at].clone())),
-            };
-            tried.push(at);
-            std::future::ready(Report { result, paths: Vec::new() })
-        });
-        (verdict.await.outcome, tried)
-    }
-
-    #[tokio::test]
-    async fn an_instance_is_tried_again_unless_its_failure_is_final() {
-        let (declined, timeout) =
-            (NotSent::Declined(Refusal::ByApplication), Duration::from_secs(7));
-        let there: IsdAs = "1-1".parse().unwrap();
-        let passing = [NoPaths::Busy, NoPaths::Partial(there), NoPaths::NoneForNow(there)];
-        for why in passing.map(NotSent::NoPaths).into_iter().chain([NotSent::NoAnswer]) {
-            // With eight, an instance's share of the timeout is under its patience.
-            let failures = [vec![why], vec![declined.clone(); 7]].concat();
-            let order = (0..8).chain([0]).collect();
-            assert_eq!(tries(failures, timeout).await, (Outcome::Acknowledged, order));
-        }
-        let failures = vec![NotSent::NoPaths(NoPaths::NoneExists(there)), declined];
-        assert_eq!(tries(failures, timeout).await, (Outcome::NotSent, vec![0, 1]));
     }
 }

@@ -1,6 +1,6 @@
 //! The log, in the terms of records.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use tessa_clock::Wall;
@@ -8,6 +8,9 @@ use tessa_endpoint::IsdAs;
 
 use super::{Id, Key, Record, system_time};
 use crate::log::{self, Entry, Log, Seq, Stage};
+
+/// The longest that a try is offered.
+const MAX_OFFERING: Duration = Duration::from_secs(60);
 
 /// A key's last record, and its place in the log.
 pub(super) type Last = (Record, Seq);
@@ -37,6 +40,10 @@ impl Book {
         let peer = record.key.member.or(record.to.first().map(|to| to.isd_as));
         // Forgetting a void makes no later answer wrong, and neither does a key that nobody can name.
         let horizon = match record.key.member {
+            // For an open key the log wants to know when it is overdue, by this machine's clock.
+            _ if stage == Stage::Open => {
+                system_time(record.time + (record.deadline - record.opened).min(MAX_OFFERING))
+            }
             _ if !record.state.is_verdict() || record.key.is_plain() => SystemTime::UNIX_EPOCH,
             Some(_) => system_time(record.opened),
             None => system_time(record.deadline),
@@ -48,6 +55,11 @@ impl Book {
             stage,
             record: record.encode(),
         })
+    }
+
+    /// Whether the record came from a backup, so that the original may have had later ones.
+    pub(super) fn is_inherited(&self, seq: Seq) -> bool {
+        seq <= self.0.inherited()
     }
 
     pub(super) fn durable(&self) -> Seq {

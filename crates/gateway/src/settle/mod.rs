@@ -6,6 +6,7 @@
 
 mod agenda;
 mod book;
+pub(crate) mod foreign;
 mod order;
 pub(crate) mod receiver;
 mod record;

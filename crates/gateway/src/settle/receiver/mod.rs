@@ -159,9 +159,13 @@ impl<C: Caller> Receiver<C> {
         Ok((record, seq))
     }
 
-    /// How many calls are being worked on, or wait for the log.
-    pub fn under_way(&self) -> [usize; 2] {
-        [self.jobs.len(), self.unsynced.len()]
+    pub fn has_jobs(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
+    /// Whether any reply waits for the log.
+    pub fn has_replies(&self) -> bool {
+        !self.unsynced.is_empty()
     }
 
     fn take(&mut self, request: Arc<Request>, caller: C, now: Now) {

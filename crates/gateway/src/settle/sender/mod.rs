@@ -24,7 +24,7 @@ use self::attempt::Attempt;
 use self::payment::Payment;
 use self::turn::Shared;
 use super::wire::{Question, Word};
-use super::{Book, EVERY_TRY, Key, Machine, NoOutcome, Order, Record, Route, State};
+use super::{Arbiter, Book, EVERY_TRY, Key, Machine, NoOutcome, Order, Record, Route, State};
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
 
@@ -79,7 +79,18 @@ impl<W> Sender<W> {
     pub fn new(book: Book, address: Address, now: Now) -> Result<Sender<W>, String> {
         let open = book.open(false)?;
         let mut sender = Sender { payments: HashMap::new(), shared: Shared::new(book, address) };
-        for (record, seq) in open {
+        for (mut record, mut seq) in open {
+            // The log that this one was copied from may have gone on to another arbiter. Only a ledger is
+            // the same at every instance.
+            let is_one_member = record.to.iter().all(|to| to.isd_as == record.to[0].isd_as);
+            let is_settled_there = match record.bound {
+                Some((_, Arbiter::Ledger(_))) => is_one_member,
+                bound => bound.is_some() && record.to.len() == 1,
+            };
+            if sender.shared.book.is_inherited(seq) && !is_settled_there {
+                record.bound = Some((record.to[0], Arbiter::Nobody));
+                seq = sender.shared.book.put(&record, Stage::Open);
+            }
             let (key, attempt) = (record.key.clone(), Attempt::resume(&record));
             let mut payment = Payment::new(record, seq, now.mono);
             payment.begin(attempt, now.mono, now.mono);

@@ -1,0 +1,78 @@
+//! A DELETE for a key of another log, which may be lost or down.
+//!
+//! That log may have offered the key to any instance, and any number of times. So only a ledger that all
+//! instances share can decide it, by voiding every try. Nothing is recorded here, since the key is not ours.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessa_clock::Wall;
+use tessa_endpoint::Address;
+
+use super::sender::Heard;
+use super::wire::{About, Question, Word};
+use super::{Arbiter, EVERY_TRY, Key, NoOutcome, Record, State, Told};
+
+/// How long an instance has to describe itself: the bound on a failover.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+/// From one round of calls that has failed to the next.
+pub(crate) const PAUSE: Duration = Duration::from_millis(250);
+
+/// It goes in rounds: all instances are described, and then one that has answered gets the void.
+pub(crate) struct Inquiry {
+    /// The answer, but for its state.
+    record: Record,
+}
+
+impl Inquiry {
+    pub fn new(key: Key, here: Address, to: &[Address], now: Wall) -> Inquiry {
+        Inquiry { record: Record { to: to.to_vec(), ..Record::deleted(key, here, now) } }
+    }
+
+    /// Those of the next round.
+    pub fn calls(&self) -> Vec<(Address, Question)> {
+        let Some((to, arbiter)) = self.record.bound else {
+            return self.record.to.iter().map(|&to| (to, Question::Describe)).collect();
+        };
+        let key = self.record.key.name.to_string();
+        let about = About { arbiter, opened: self.record.opened, deadline: EVERY_TRY, key };
+        vec![(to, Question::Void { about, fingerprint: None })]
+    }
+
+    /// Takes the ends of a round's calls. Returns the answer, if they give one.
+    pub fn hear(&mut self, heard: Vec<(Address, Heard)>) -> Option<Told> {
+        if let Some(bound) = self.record.bound.take() {
+            let [(_, Heard::Word(Word::Decided(state)))] = heard[..] else { return None };
+            let record = self.record.clone();
+            return Some(Ok(Arc::new(match state {
+                State::Void => record,
+                _ => Record { state, bound: Some(bound), reason: state.reason(), ..record },
+            })));
+        }
+        let described = heard.iter().filter_map(|(to, heard)| match heard {
+            Heard::Word(Word::Arbiter(arbiter)) => Some((*to, *arbiter)),
+            _ => None,
+        });
+        let described: Vec<_> = described.collect();
+        let &(first, ledger) = described.first()?;
+        let is_shared = matches!(ledger, Arbiter::Ledger(_))
+            && described.iter().all(|&(_, arbiter)| arbiter == ledger)
+            && self.record.to.iter().all(|to| to.isd_as == first.isd_as);
+        if !is_shared {
+            let why = "the key is another log's, and the instances in `to` share no ledger to ask";
+            return Some(Err(NoOutcome::NoLedger(why.to_owned())));
+        }
+        self.record.bound = Some((first, ledger));
+        None
+    }
+
+    /// Whether the last round has got no further.
+    pub fn has_failed(&self) -> bool {
+        self.record.bound.is_none()
+    }
+
+    pub fn unknown(self) -> Arc<Record> {
+        let reason = Some("the receiver's ledger has not answered".to_owned());
+        Arc::new(Record { state: State::Bound, reason, ..self.record })
+    }
+}
