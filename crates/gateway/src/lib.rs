@@ -7,7 +7,6 @@ mod http;
 pub mod log;
 mod meter;
 mod reach;
-#[allow(dead_code, unused_imports)]
 mod settle;
 mod station;
 #[allow(unsafe_code)]

@@ -126,7 +126,12 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
     Ok(request(key, (about.arbiter, about.opened, about.deadline), fingerprint, message))
 }
 
-pub(super) fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Pending>>) {
+/// Keeps the receiving side going.
+pub(super) async fn run(gateway: &Arc<Gateway>) {
+    gateway.receiver.run(&gateway.book.0, |actions| act(gateway, actions)).await
+}
+
+fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Pending>>) {
     for action in actions {
         match action {
             Action::Ask(job, request, permit) => {

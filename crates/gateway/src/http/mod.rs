@@ -12,6 +12,7 @@ mod audit;
 mod caller;
 mod clients;
 mod deliver;
+mod driver;
 mod gate;
 mod guard;
 mod label;
@@ -27,18 +28,24 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use tessa_clock::Clock;
 use tessa_endpoint::HostError;
 use tessa_ops::Snapshot;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 pub use self::application::{Application, BadUrl};
 pub use self::audit::{Audit, Unsaved};
 pub use self::guard::Token;
+use self::driver::Driver;
 use self::threads::Threads;
 use crate::Station;
 use crate::meter::Meter;
+use crate::settle::{Book, ledger_id};
 
 /// The most bytes of messages to send that are held at once, as in a host. Past it: "not sent".
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -48,6 +55,8 @@ const MAX_CLIENTS: usize = 16_384;
 const BACKLOG: u32 = 4096;
 /// Descriptors that are kept for the host, the audit file and the operator's pages.
 const OWN_FILES: usize = 128;
+/// How often a stop looks whether what was under way has ended.
+const STOP_POLL: Duration = Duration::from_millis(10);
 
 /// How a gateway is set up.
 #[derive(Default)]
@@ -76,6 +85,9 @@ pub struct Gateway {
     station: Station,
     options: Options,
     room: Arc<Semaphore>,
+    book: Book,
+    sender: Driver<send::Sender>,
+    receiver: Driver<deliver::Receiver>,
     received: Meter,
     /// The second in which a failed delivery was last logged.
     warned_in: AtomicU64,
@@ -87,7 +99,16 @@ pub struct Gateway {
 impl Gateway {
     /// A gateway at `station`.
     pub fn new(station: Station, options: Options) -> io::Result<Arc<Gateway>> {
+        let (book, here, clock) = (Book(options.log.clone()), station.address(), Clock::system());
+        let (has_application, ledger) =
+            (options.application.is_some(), options.ledger.as_deref().map(ledger_id));
+        let sender = send::Sender::new(book.clone(), here, clock.now()).map_err(io::Error::other)?;
+        let receiver = deliver::Receiver::new(book.clone(), here, has_application, ledger)
+            .map_err(io::Error::other)?;
         Ok(Arc::new(Gateway {
+            book,
+            sender: Driver::new(sender, clock.clone()),
+            receiver: Driver::new(receiver, clock),
             station,
             options,
             room: Arc::new(Semaphore::new(MAX_HELD_BYTES)),
@@ -126,9 +147,13 @@ impl Gateway {
         max_files: usize,
         stop: impl Future<Output = ()>,
     ) -> Result<(), RunError> {
+        let (sending, receiving) = (Arc::clone(self), Arc::clone(self));
+        let (mut machines, first) = (JoinSet::new(), self.threads.pick(0).1);
+        machines.spawn_on(async move { send::run(&sending).await }, first);
+        machines.spawn_on(async move { deliver::run(&receiving).await }, first);
         // Clients are served until the last delivery is over, since it may be waiting for a reply
         // that its application sends through this gateway.
-        let mut deliveries = self.threads.pick(0).1.spawn(deliver::all(Arc::clone(self)));
+        let mut deliveries = first.spawn(deliver::all(Arc::clone(self)));
         let mut result = Ok(());
         let delivered = async {
             let ended = tokio::select! {
@@ -141,9 +166,13 @@ impl Gateway {
             };
             result = ended.unwrap_or(Err(HostError::Stopped));
         };
-        let kept_back = (deliver::MAX_POSTS + OWN_FILES).min(max_files / 2);
+        let kept_back = (application::MAX_CONNECTIONS + OWN_FILES).min(max_files / 2);
         let max_clients = (max_files - kept_back).min(MAX_CLIENTS);
         clients::serve(self, listener, max_clients, delivered).await;
+        while !self.sender.look(send::Sender::is_quiet) {
+            sleep(STOP_POLL).await;
+        }
+        machines.shutdown().await;
         self.close().await?;
         Ok(result?)
     }

@@ -125,7 +125,12 @@ fn inquiry_patience(question: &Question) -> Duration {
     if *question == Question::Describe { foreign::PATIENCE } else { 4 * foreign::PATIENCE }
 }
 
-pub(super) fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Waiter>>) {
+/// Keeps the sending side going.
+pub(super) async fn run(gateway: &Arc<Gateway>) {
+    gateway.sender.run(&gateway.book.0, |actions| act(gateway, actions)).await
+}
+
+fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Waiter>>) {
     for action in actions {
         match action {
             Action::Call(call) => {
