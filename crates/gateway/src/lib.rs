@@ -1,6 +1,7 @@
 //! Ways in for programs that do not link the endpoint library: an HTTP [`Gateway`] for messages,
 //! and a [`tunnel`] for TCP.
 
+pub mod audit;
 #[allow(unsafe_code)]
 pub mod cutoff;
 mod http;
@@ -15,7 +16,7 @@ pub mod tunnel;
 
 #[cfg(feature = "testing")]
 pub use http::testing::parse_as_each_input;
-pub use http::{Application, Audit, BadUrl, Gateway, Options, RunError, Token, Unsaved};
+pub use http::{Application, BadUrl, Gateway, Options, RunError, Token, settle_key};
 pub use station::Station;
 
 /// The pause after a failed accept, which mostly means that descriptors have run out.

@@ -182,7 +182,9 @@ impl Application {
                 Err(_) => (None, "the application did not answer in time".to_owned()),
             };
             request = match unwritten {
-                _ if is_written || connection.gate.written() > 0 => return Err(Failure::Unanswered(why)),
+                _ if is_written || connection.gate.written() > 0 => {
+                    return Err(Failure::Unanswered(why));
+                }
                 Some(request) if !is_new => request,
                 _ => return Err(lapse(permit).unwrap_or(Failure::Unseen(why))),
             };
@@ -255,7 +257,11 @@ impl Connection {
         let (Parts { status, headers, .. }, mut reply) = reply.into_parts();
         if !status.is_success() {
             let has_arrived = self.gate.close_after(len).is_ok_and(|it| it);
-            return Ok(Answer { status, headers, rest: has_arrived.then(|| (reply, self, Instant::now())) });
+            return Ok(Answer {
+                status,
+                headers,
+                rest: has_arrived.then(|| (reply, self, Instant::now())),
+            });
         }
         let completing = async {
             while !self.gate.close_after(len)? {

@@ -1,81 +1,49 @@
 //! Clients' connections, from the listener's queue to a planned stop.
 
-use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
 use nix::libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET};
 use socket2::{SockFilter, SockRef};
+use tessa_clock::Deadline;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Gateway;
-use super::arrival::{Arrival, Moment, PULSE};
-use super::caller::Caller;
+use super::connection::{LAST_REQUESTS, converse};
 use super::request::BODY_TIMEOUT;
-use super::server::{answer, record_unreadable};
+use super::seats::Seats;
 use crate::{ACCEPT_PAUSE, tcp};
 
-/// How long a connection may wait for its next request. Clients' pools give theirs up sooner (Go's
-/// after 90 s, Java 17's after 20 minutes), so a request seldom meets a closing connection.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 60);
-/// How long a new connection has to make a request that is admitted.
-const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-/// The most that one read takes, and so the longest head of a request.
-const BUFFER_BYTES: usize = 64 << 10;
-/// How long a stopping gateway answers "not sent" before it closes idle connections. A client cannot
-/// tell a request that met a closing connection from one that was sent.
+/// How long a stopping gateway refuses new payments before it closes idle connections, which spares
+/// clients a request that meets a closing connection.
 const LAST_CALL: Duration = Duration::from_millis(250);
 /// How long the handshakes that it has answered then have to end, which allows for one lost packet, and
 /// how often it looks.
 const LAST_HANDSHAKES: Duration = Duration::from_secs(2);
 const HANDSHAKE_GLANCE: Duration = Duration::from_millis(100);
-/// How long a connection that has made no request then has for its first.
-const LAST_REQUESTS: Duration = Duration::from_secs(2);
+/// With so many connections giving way, new ones wait in the listener's queue.
+const MAX_LEAVING: usize = 32;
 
 struct Clients<'a> {
     gateway: &'a Arc<Gateway>,
-    max: usize,
-    /// By number, which counts them as they come.
-    open: BTreeMap<u64, Client>,
+    seats: Seats,
     tasks: JoinSet<u64>,
-    accepted: u64,
-    /// All before it have had a request admitted.
-    first_stranger: u64,
-    /// A moment at which the listener's queue was empty.
-    queue_empty: Moment,
 }
 
-/// The listener's end of one connection. Dropping it closes the connection after its present reply.
-struct Client {
-    is_admitted: Arc<AtomicBool>,
-    /// Closes it too, but leaves it time for a first request.
-    stop: oneshot::Sender<()>,
-}
-
-/// Serves clients until `stop`, and then until every request has its reply.
-///
-/// With `max` connections open, the oldest that has had no request admitted gives way. If there is
-/// none, the new one is closed unread.
+/// Serves up to `max` clients until `stop`, and then until every request has its reply.
 pub(super) async fn serve(
     gateway: &Arc<Gateway>,
     listener: TcpListener,
     max: usize,
     stop: impl Future<Output = ()>,
 ) {
-    let (state, mut last_pulse) = (&gateway.server, Moment::now());
-    let (open, tasks) = Default::default();
-    let (accepted, first_stranger, queue_empty) = (0, 0, last_pulse);
-    let mut clients = Clients { gateway, max, open, tasks, accepted, first_stranger, queue_empty };
+    let state = &gateway.server;
+    let mut clients = Clients { gateway, seats: Seats::new(max), tasks: JoinSet::new() };
     let drained = async {
         stop.await;
         state.is_stopping.store(true, SeqCst);
@@ -94,36 +62,34 @@ pub(super) async fn serve(
         };
         let _ = timeout(LAST_HANDSHAKES, handshakes).await;
     };
-    let (mut drained, mut pulse) = (Box::pin(drained), Box::pin(sleep(PULSE)));
+    let mut drained = Box::pin(drained);
     loop {
         state.connections.store(clients.tasks.len(), Relaxed);
         tokio::select! {
             biased;
             () = &mut drained => break,
             Some(ended) = clients.tasks.join_next() => {
-                ended.ok().and_then(|number| clients.open.remove(&number));
+                ended.into_iter().for_each(|number| clients.seats.free(number));
             }
-            socket = listener.accept() => if let Err(error) = clients.add(socket) {
-                tracing::warn!(%error, "cannot accept");
-                sleep(ACCEPT_PAUSE).await;
-            },
-            () = &mut pulse => {
-                clients.queue_empty = std::mem::replace(&mut last_pulse, Moment::now());
-                pulse.set(sleep(PULSE));
+            socket = listener.accept(), if clients.tasks.len() < max + MAX_LEAVING => {
+                if let Err(error) = clients.add(socket) {
+                    tracing::warn!(%error, "cannot accept");
+                    sleep(ACCEPT_PAUSE).await;
+                }
             }
         }
     }
     // Closing the listener resets what its queue holds, of which the runtime may not have heard yet.
     loop {
         match SockRef::from(&listener).accept() {
-            Ok((socket, _)) => drop(clients.start(socket.into())),
+            Ok((socket, _)) => clients.start(socket.into()),
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
             Err(_) => break,
         }
     }
     drop(drained);
     drop(listener);
-    clients.open.into_values().for_each(|client| _ = client.stop.send(()));
+    clients.seats.stop();
     let _ = timeout(LAST_REQUESTS + BODY_TIMEOUT, clients.tasks.join_all()).await;
 }
 
@@ -148,83 +114,22 @@ fn ignore_new_connections(listener: &TcpListener) -> io::Result<()> {
 impl Clients<'_> {
     fn add(&mut self, accepted: io::Result<(TcpStream, SocketAddr)>) -> io::Result<()> {
         let socket = accepted?.0.into_std()?;
-        if self.open.len() >= self.max {
+        if self.seats.make_room(Deadline::now()) {
             self.gateway.server.turned_away.fetch_add(1, Relaxed);
-            let mut newer = self.open.range(self.first_stranger..);
-            let oldest = newer.find(|(_, client)| !client.is_admitted.load(Relaxed));
-            self.first_stranger = oldest.map_or(self.accepted, |(&number, _)| number);
-            if self.open.remove(&self.first_stranger).is_none() {
-                return Ok(());
-            }
         }
-        self.start(socket)
+        self.start(socket);
+        Ok(())
     }
 
-    fn start(&mut self, socket: std::net::TcpStream) -> io::Result<()> {
-        let (gateway, opened) = (Arc::clone(self.gateway), self.queue_empty.opening_of(&socket)?);
-        let (number, is_admitted, (stop, closing)) =
-            (self.accepted, Arc::default(), oneshot::channel());
-        self.open.insert(number, Client { is_admitted: Arc::clone(&is_admitted), stop });
-        self.accepted += 1;
+    fn start(&mut self, socket: std::net::TcpStream) {
+        let (gateway, (number, seat)) =
+            (Arc::clone(self.gateway), self.seats.take(Deadline::now()));
         let talk = async move {
-            if let Err(error) = converse(&gateway, socket, opened, &is_admitted, closing).await {
+            if let Err(error) = converse(&gateway, socket, &seat).await {
                 tracing::warn!(%error, "cannot serve a connection");
             }
             number
         };
         self.tasks.spawn_on(talk, self.gateway.threads.pick(number).1);
-        Ok(())
     }
-}
-
-async fn converse(
-    gateway: &Arc<Gateway>,
-    socket: std::net::TcpStream,
-    opened: Moment,
-    is_admitted: &AtomicBool,
-    closing: oneshot::Receiver<()>,
-) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    socket.set_nonblocking(true)?;
-    let (arrival, socket) = Arrival::of(TcpStream::from_std(socket)?, opened);
-    let caller = Caller::new(socket, arrival.time());
-    let service =
-        service_fn(|request| answer(gateway, is_admitted, &caller, request, arrival.time()));
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .max_buf_size(BUFFER_BYTES)
-        .half_close(true)
-        .title_case_headers(true)
-        .serve_connection(TokioIo::new(caller.clone()), service);
-    let unwelcome = async {
-        sleep(FIRST_REQUEST_TIMEOUT).await;
-        if is_admitted.load(Relaxed) {
-            std::future::pending().await
-        }
-    };
-    let closing = async {
-        if closing.await.is_ok() && !is_admitted.load(Relaxed) {
-            sleep(LAST_REQUESTS).await;
-        }
-    };
-    let mut connection = Box::pin(connection);
-    let ended = tokio::select! {
-        biased;
-        ended = &mut connection => ended,
-        never = caller.watch() => match never {},
-        () = unwelcome => Ok(()),
-        () = closing => {
-            connection.as_mut().graceful_shutdown();
-            if is_admitted.load(Relaxed) { connection.as_mut().await } else { Ok(()) }
-        }
-    };
-    drop(connection);
-    if let Some(error) = ended.err().filter(hyper::Error::is_parse) {
-        record_unreadable(gateway, &error).await;
-    }
-    if is_admitted.load(Relaxed) {
-        let _ = timeout(BODY_TIMEOUT, caller.see_off()).await;
-    }
-    Ok(())
 }

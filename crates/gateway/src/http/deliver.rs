@@ -98,7 +98,8 @@ async fn take(gateway: Arc<Gateway>, pending: Pending) {
 
 /// `None` for a describe.
 fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String> {
-    let (Message { from, body, label, networks, .. }, permit) = (&pending.message, pending.permit());
+    let (Message { from, body, label, networks, .. }, permit) =
+        (&pending.message, pending.permit());
     let (from, clock) = (*from, &gateway.receiver.clock);
     let offered = |kind: String| {
         let content = Content::of(&kind, body);
@@ -216,14 +217,16 @@ fn headers(request: &Request, has_ledger: bool, limit: Deadline) -> HeaderMap {
         (KEY, key.map(str::to_owned)),
         (FINGERPRINT, request.fingerprint.map(hex::encode)),
     ];
-    let value = |text| HeaderValue::try_from(text).expect("keys and types are checked as they come");
+    let value =
+        |text| HeaderValue::try_from(text).expect("keys and types are checked as they come");
     values.into_iter().filter_map(|(name, text)| Some((name, value(text?)))).collect()
 }
 
 /// A proxy may stand before a ledger and answer anything, so only the ledger's header is final there.
 fn meaning(status: StatusCode, headers: &HeaderMap, has_ledger: bool) -> Answer {
-    let is_not_taken = matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS)
-        || status == StatusCode::SERVICE_UNAVAILABLE && headers.contains_key(RETRY_AFTER);
+    let is_not_taken =
+        matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS)
+            || status == StatusCode::SERVICE_UNAVAILABLE && headers.contains_key(RETRY_AFTER);
     let refusal = status.is_client_error().then_some(status.as_u16());
     let word = headers.get(OUTCOME).filter(|_| has_ledger).map(HeaderValue::as_bytes);
     let answered = || format!("the application answered {status}");

@@ -54,7 +54,8 @@ impl Gate {
     /// Closes the gate if the request's `len` bytes have all reached the application's machine, and says
     /// whether it is closed.
     pub fn close_after(&self, len: usize) -> io::Result<bool> {
-        let has_arrived = self.0.opening().is_none() || self.written() == len && tcp::unacknowledged(&self.0.socket)? == 0;
+        let has_arrived = self.0.opening().is_none()
+            || self.written() == len && tcp::unacknowledged(&self.0.socket)? == 0;
         self.0.opening().take_if(|_| has_arrived);
         Ok(has_arrived)
     }

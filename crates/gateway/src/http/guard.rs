@@ -8,7 +8,7 @@ use hyper::header::{AUTHORIZATION, HOST, ORIGIN};
 use hyper::http::uri::Authority;
 use hyper::{HeaderMap, StatusCode};
 
-use super::request::Refusal;
+use super::reply::Refusal;
 
 /// As many characters as 96 random bits take in base64.
 const MIN_TOKEN_CHARS: usize = 16;

@@ -1,22 +1,27 @@
 //! Messages over HTTP.
 //!
 //! ```text
-//! client ──POST──▶ server ─▶ request ─▶ send ══ Tessa ══▶ deliver ─▶ application ──POST──▶ receiver
+//! client ──POST──▶ server ──▶ post ───▶ send ══ Tessa ══▶ deliver ─▶ application ──POST──▶ receiver
 //!                                        │                   │
-//!                                        └────── audit ──────┘
+//!                                        └─────── log ───────┘
 //! ```
 
 mod application;
-mod arrival;
-mod audit;
-mod caller;
 mod clients;
+mod connection;
 mod deliver;
 mod driver;
 mod gate;
 mod guard;
+mod keys;
 mod label;
+mod operator;
+mod outcomes;
+mod post;
+mod query;
+mod reply;
 mod request;
+mod seats;
 mod send;
 mod server;
 #[cfg(feature = "testing")]
@@ -27,46 +32,47 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tessa_clock::Clock;
 use tessa_endpoint::HostError;
 use tessa_ops::Snapshot;
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 pub use self::application::{Application, BadUrl};
-pub use self::audit::{Audit, Unsaved};
-pub use self::guard::Token;
 use self::driver::Driver;
+pub use self::guard::Token;
+pub use self::operator::settle_key;
 use self::threads::Threads;
 use crate::Station;
+use crate::audit::AuditFile;
+use crate::log::{Log, LogError};
 use crate::meter::Meter;
 use crate::settle::{Book, ledger_id};
 
-/// The most bytes of messages to send that are held at once, as in a host. Past it: "not sent".
-const MAX_HELD_BYTES: usize = 256 << 20;
 /// The most clients' connections: enough for 50,000 messages a second over round trips of 300 ms.
 const MAX_CLIENTS: usize = 16_384;
 /// Connections that may wait to be accepted: Linux's usual `somaxconn`.
 const BACKLOG: u32 = 4096;
-/// Descriptors that are kept for the host, the audit file and the operator's pages.
+/// Descriptors that are kept for the host, the log, connections that give way, and the operator's pages.
 const OWN_FILES: usize = 128;
 /// How often a stop looks whether what was under way has ended.
 const STOP_POLL: Duration = Duration::from_millis(10);
 
 /// How a gateway is set up.
-#[derive(Default)]
 pub struct Options {
     /// Who gets the messages that arrive. Without one, they are declined.
     pub application: Option<Application>,
     /// What clients must show. Without one, the listener must be on loopback.
     pub token: Option<Token>,
-    /// Where each message is recorded.
-    pub audit: Option<Audit>,
+    /// The name of the application's ledger, if it keeps one.
+    pub ledger: Option<String>,
+    /// Its memory of keys, and its audit record.
+    pub log: Log,
+    /// Where the log's lines are copied.
+    pub audit: Option<AuditFile>,
 }
 
 /// Why a gateway did not stop in order.
@@ -75,23 +81,24 @@ pub enum RunError {
     /// Its host has failed.
     #[error(transparent)]
     Host(#[from] HostError),
-    /// Its audit file could not be completed.
+    /// Its log could not be completed.
     #[error(transparent)]
-    Audit(#[from] Unsaved),
+    Log(#[from] LogError),
+    /// Its audit file could not be.
+    #[error(transparent)]
+    Audit(io::Error),
 }
 
 /// Sends what local programs POST, and POSTs what arrives.
 pub struct Gateway {
     station: Station,
     options: Options,
-    room: Arc<Semaphore>,
     book: Book,
     sender: Driver<send::Sender>,
     receiver: Driver<deliver::Receiver>,
     received: Meter,
     /// The second in which a failed delivery was last logged.
     warned_in: AtomicU64,
-    bad_requests: AtomicU64,
     server: server::State,
     threads: Threads,
 }
@@ -102,7 +109,8 @@ impl Gateway {
         let (book, here, clock) = (Book(options.log.clone()), station.address(), Clock::system());
         let (has_application, ledger) =
             (options.application.is_some(), options.ledger.as_deref().map(ledger_id));
-        let sender = send::Sender::new(book.clone(), here, clock.now()).map_err(io::Error::other)?;
+        let sender =
+            send::Sender::new(book.clone(), here, clock.now()).map_err(io::Error::other)?;
         let receiver = deliver::Receiver::new(book.clone(), here, has_application, ledger)
             .map_err(io::Error::other)?;
         Ok(Arc::new(Gateway {
@@ -111,10 +119,8 @@ impl Gateway {
             receiver: Driver::new(receiver, clock),
             station,
             options,
-            room: Arc::new(Semaphore::new(MAX_HELD_BYTES)),
             received: Meter::default(),
             warned_in: AtomicU64::new(0),
-            bad_requests: AtomicU64::new(0),
             server: server::State::default(),
             threads: Threads::start()?,
         }))
@@ -125,15 +131,9 @@ impl Gateway {
         &self.station
     }
 
-    /// Opens the audit file again, as after it was rotated.
-    pub fn reopen_audit(&self) {
-        self.options.audit.iter().for_each(Audit::reopen);
-    }
-
     /// Listens for clients at `address`.
     pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_recv_buffer_size(arrival::SOCKET_BYTES)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(BACKLOG)
@@ -177,13 +177,16 @@ impl Gateway {
         Ok(result?)
     }
 
-    /// Closes its endpoint and its audit file, as [`run`](Self::run) does at its end.
-    pub async fn close(&self) -> Result<(), Unsaved> {
+    /// Closes its endpoint and its files, as [`run`](Self::run) does at its end.
+    pub async fn close(&self) -> Result<(), RunError> {
         self.station.endpoint.close().await;
-        match &self.options.audit {
+        let closed = self.options.log.close().await;
+        let copied = match &self.options.audit {
             Some(audit) => audit.close().await,
             None => Ok(()),
-        }
+        };
+        closed?;
+        copied.map_err(RunError::Audit)
     }
 
     /// Its metrics and alarms.
@@ -191,12 +194,16 @@ impl Gateway {
         let mut snapshot = self.station.snapshot().await;
         let (total, seconds) = ("tessa_messages_received_total", "tessa_delivery_delay_seconds");
         self.received.report(total, seconds, &mut snapshot);
-        snapshot.counter("tessa_gateway_bad_requests_total", &[], self.bad_requests.load(Relaxed));
+        self.options.log.report(&mut snapshot);
         self.server.report(&mut snapshot);
         if let Some(application) = &self.options.application {
             application.trouble().await.into_iter().for_each(|text| snapshot.alarm(text));
         }
-        self.options.audit.iter().flat_map(Audit::trouble).for_each(|text| snapshot.alarm(text));
+        self.options
+            .audit
+            .iter()
+            .flat_map(AuditFile::trouble)
+            .for_each(|text| snapshot.alarm(text));
         snapshot
     }
 }

@@ -50,14 +50,18 @@ impl Gateway {
         deadline: Option<Wall>,
         wait: Duration,
     ) -> Told {
-        self.request(&key, |sender, who, now| sender.void(who, &key, deadline, now.mono + wait, now))
-            .await
+        self.request(&key, |sender, who, now| {
+            sender.void(who, &key, deadline, now.mono + wait, now)
+        })
+        .await
     }
 
     /// The operator's word, for a key that was sent or received.
     pub(super) async fn settle(self: &Arc<Self>, key: Key, state: State) -> Told {
         match key.member {
-            None => self.request(&key, |sender, who, now| sender.settle(who, &key, state, now)).await,
+            None => {
+                self.request(&key, |sender, who, now| sender.settle(who, &key, state, now)).await
+            }
             Some(_) => super::deliver::settle(self, &key, state).await,
         }
     }
@@ -73,7 +77,8 @@ impl Gateway {
         let mut inquiry = Inquiry::new(key, here, to, clock.now().wall);
         let ends = Deadline::after(wait.max(foreign::PATIENCE));
         let ask = |to: Address, question: Question| {
-            let (gateway, by) = (Arc::clone(self), Deadline::after(inquiry_patience(&question)).min(ends));
+            let (gateway, by) =
+                (Arc::clone(self), Deadline::after(inquiry_patience(&question)).min(ends));
             async move {
                 let sent = Sent::Call(question, Bytes::new());
                 (to, gateway.transmit(to, sent, Terms::by(by)).await.0)

@@ -4,15 +4,18 @@ use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, Request};
 use tessa_clock::Deadline;
 
+use super::keys::key_in;
 use super::label::Label;
-use super::request::{Query, check_codings, receivers};
-use super::{Application, Token, audit, guard};
+use super::query::{OF_POST, Query};
+use super::request::check_codings;
+use super::{Application, Token, guard};
+use crate::audit::release_0_3::wal;
 
 /// Reads `bytes` as a request's target with a header on each later line, and as each other input.
 pub fn parse_as_each_input(bytes: &[u8]) {
     let text = String::from_utf8_lossy(bytes);
     _ = (text.parse::<Application>(), Token::new(&text), Label::parse(bytes));
-    _ = audit::log::read(bytes);
+    _ = (wal::read(bytes), key_in(&text));
 
     let mut lines = bytes.split(|&byte| byte == b'\n');
     let Ok(request) = Request::post(lines.next().unwrap_or_default()).body(()) else { return };
@@ -20,11 +23,13 @@ pub fn parse_as_each_input(bytes: &[u8]) {
     let headers: HeaderMap = lines.filter_map(header).collect();
     let token = Token::new("0123456789abcdef").ok();
     _ = (guard::admit(&headers, None), guard::admit(&headers, token.as_ref()));
-    _ = (check_codings(&headers), Label::key_of(&headers), receivers(&head));
+    _ = (check_codings(&headers), Label::key_of(&headers));
+    let query = head.uri.query().unwrap_or_default();
+    _ = (Query::only(query, "to"), Query::parse(query, &["after", "from", "outcome"]));
     if let Ok(label) = Label::of(&headers) {
         assert_eq!(Label::parse(&label.to_bytes()), Ok(label));
     }
-    if let Ok(query) = Query::parse(head.uri.query().unwrap_or_default()) {
+    if let Ok(query) = Query::parse(query, OF_POST) {
         let limit = query.ends(Deadline::now(), 0).wall_at_least();
         _ = humantime::format_rfc3339_millis(limit).to_string();
     }

@@ -21,7 +21,6 @@ impl Threads {
         let count = (std::thread::available_parallelism()?.get() - 1).clamp(1, MAX_THREADS);
         let start = |_| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
-            runtime.spawn(super::arrival::pulse());
             let (handle, (running, stopped)) = (runtime.handle().clone(), oneshot::channel());
             std::thread::Builder::new()
                 .name("http".into())

@@ -35,8 +35,6 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Waits until the folder's names would survive a power cut.
     fn sync_names(&self) -> io::Result<()>;
-    /// Lets another process have the folder.
-    fn unlock(&self) {}
 }
 
 /// An open file.
@@ -134,11 +132,6 @@ impl Disk for Folder {
 
     fn sync_names(&self) -> io::Result<()> {
         self.handle.sync_all()
-    }
-
-    fn unlock(&self) {
-        // Failing that, the lock ends with the process.
-        let _ = self.handle.unlock();
     }
 }
 

@@ -82,6 +82,12 @@ pub struct Stored {
 }
 
 impl Entry {
+    /// The same in memory of its own. One that was read keeps all that was read with it.
+    pub fn detached(self) -> Entry {
+        let [text, record] = [self.key.text, self.record].map(|it| Bytes::copy_from_slice(&it));
+        Entry { key: Key { from: self.key.from, text }, record, ..self }
+    }
+
     /// When the try is over, if the entry dates from `written`. A deadline may be any time, and
     /// one that is far off only names its try.
     pub(super) fn over_by(&self, written: SystemTime) -> SystemTime {

@@ -78,7 +78,7 @@ pub enum NoRoom {
 
 /// How much of something each member holds.
 #[derive(Default)]
-pub(super) struct Shares {
+pub(crate) struct Shares {
     held: HashMap<IsdAs, u64>,
     pub total: u64,
 }

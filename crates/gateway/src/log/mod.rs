@@ -19,6 +19,7 @@ mod history;
 mod index;
 mod keeper;
 mod limits;
+mod place;
 mod recover;
 mod segment;
 #[cfg(any(test, feature = "testing"))]
@@ -47,7 +48,9 @@ pub use self::head::LogId;
 pub use self::history::History;
 use self::index::KeyId;
 use self::keeper::Keeper;
+pub(crate) use self::limits::Shares;
 pub use self::limits::{Limits, NoRoom};
+pub use self::place::{Owner, default_folders, take_folder};
 use self::recover::{Recovered, recover};
 use self::segment::Scan;
 use self::table::{Known, Table};
@@ -288,14 +291,6 @@ impl Log {
         snapshot.gauge("tessa_gateway_log_waiting", &[], (table.last - table.durable) as f64);
         drop(table);
         self.trouble().into_iter().for_each(|text| snapshot.alarm(text));
-    }
-
-    /// Lets another gateway have a log that is [closed](Self::close).
-    pub fn unlock(&self) {
-        let table = self.0.table();
-        if table.is_closed && table.last == table.durable {
-            self.0.disk.unlock();
-        }
     }
 }
 

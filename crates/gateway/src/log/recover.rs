@@ -109,15 +109,11 @@ fn hold_open_keys(disk: &dyn Disk, table: &mut Table, head: &Head) -> Result<(),
     for places in places.chunk_by(|one, next| one.0 == next.0) {
         let mut scan = Scan::of(disk, places[0].0)?;
         for &(_, offset) in places {
-            let Stored { seq, item: Item::Entry(mut entry, overdue), .. } =
-                scan.record_at(offset)?
+            let Stored { seq, item: Item::Entry(entry, overdue), .. } = scan.record_at(offset)?
             else {
                 return Err(scan.damaged_at(offset));
             };
-            // They would keep all that was read with them.
-            (entry.key.text, entry.record) =
-                (entry.key.text.to_vec().into(), entry.record.to_vec().into());
-            table.hold(KeyId::of(&entry.key, &head.secret), entry, seq, overdue);
+            table.hold(KeyId::of(&entry.key, &head.secret), entry.detached(), seq, overdue);
         }
     }
     Ok(())

@@ -185,7 +185,10 @@ mod tests {
         let bytes = |text: &str| hex::decode(text.replace(' ', "")).unwrap();
         for (question, text) in [
             (Question::Describe, "0200".to_owned()),
-            (Question::Offer { about: about("k"), kind: "t".into() }, format!("0201{about_k}000174")),
+            (
+                Question::Offer { about: about("k"), kind: "t".into() },
+                format!("0201{about_k}000174"),
+            ),
             (Question::Void { about: about("k"), fingerprint: None }, format!("0202{about_k}00")),
             (
                 Question::Void { about: about("k"), fingerprint: Some([0x11; 32]) },

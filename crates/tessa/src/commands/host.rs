@@ -12,10 +12,10 @@ use tessa_ops::Trimmer;
 pub struct HostArgs {
     /// This member's folder.
     #[arg(long, value_name = "NETDIR")]
-    net: PathBuf,
+    pub net: PathBuf,
     /// The socket to use, for an address that stays the same [default: a free port].
     #[arg(long, value_name = "IP:PORT")]
-    bind: Option<SocketAddr>,
+    pub bind: Option<SocketAddr>,
 }
 
 impl HostArgs {

@@ -17,7 +17,7 @@ use super::lookup::read_policy;
 #[derive(clap::Args)]
 pub struct ServiceArgs {
     #[command(flatten)]
-    host: HostArgs,
+    pub host: HostArgs,
     /// Send only over paths that this policy allows. SIGHUP reads it again.
     #[arg(long, value_name = "FILE")]
     policy: Option<PathBuf>,

@@ -53,7 +53,12 @@ pub(crate) enum Action<C: Caller> {
     Ask(JobId, Arc<Request>, C::Permit),
     Reply(C, Word),
     /// An offer has ended after so long, with a reason unless it was acknowledged.
-    Count { from: Address, outcome: Outcome, took: Duration, why: Option<String> },
+    Count {
+        from: Address,
+        outcome: Outcome,
+        took: Duration,
+        why: Option<String>,
+    },
 }
 
 pub(crate) struct Receiver<C: Caller> {
@@ -249,7 +254,8 @@ impl<C: Caller> Receiver<C> {
         }
         match self.book.get(&request.key).map(|last| last.map(|(record, _)| record)) {
             Ok(last) if last.as_ref().is_none_or(|last| request.decided_by(last).is_none()) => {
-                let is_open = |it: &Record| it.state == State::Handed && it.deadline == request.deadline;
+                let is_open =
+                    |it: &Record| it.state == State::Handed && it.deadline == request.deadline;
                 job.is_repeat = last.as_ref().is_some_and(is_open);
                 let record = request.record(last.as_ref(), State::Handed, self.address, now.wall);
                 let seq = self.book.put(&record, Stage::Open);
@@ -302,7 +308,11 @@ impl<C: Caller> Receiver<C> {
         let is_decided = matches!(word, Word::Decided(_));
         let seq = match last {
             // A ledger has answered another request for the key meanwhile.
-            Some((last, seq)) if request.decided_by(&last).is_some_and(|it| it == state || !is_decided) => seq,
+            Some((last, seq))
+                if request.decided_by(&last).is_some_and(|it| it == state || !is_decided) =>
+            {
+                seq
+            }
             _ if is_void && !is_decided => 0,
             _ => {
                 let last = last.as_ref().map(|(record, _)| record);

@@ -227,7 +227,9 @@ impl Attempt {
             }
             Heard::Word(Word::Declined(why)) => (why.to_string(), why.may_pass(), false),
             Heard::Unsent { why, may_pass } => (why, may_pass, false),
-            Heard::Word(Word::Forgotten) => ("its log has forgotten so far back".into(), false, true),
+            Heard::Word(Word::Forgotten) => {
+                ("its log has forgotten so far back".into(), false, true)
+            }
             Heard::Word(Word::Open | Word::Decided(_)) => {
                 // A log never hands a message over twice.
                 let is_ledger = matches!(record.bound, Some((_, Arbiter::Ledger(_))));

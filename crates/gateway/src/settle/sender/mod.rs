@@ -60,7 +60,11 @@ pub(crate) struct Call {
 pub(crate) enum Sent {
     Call(Question, Bytes),
     /// A message for a peer that takes no calls.
-    Plain { key: String, kind: String, body: Bytes },
+    Plain {
+        key: String,
+        kind: String,
+        body: Bytes,
+    },
 }
 
 /// How a call ended.
@@ -121,7 +125,13 @@ impl<W> Sender<W> {
     /// Ends a try with the operator's word.
     pub fn settle(&mut self, who: W, key: &Key, state: State, now: Now) {
         let settled = self.take_word(key, state, now);
-        self.answer(who, key, settled.map(|()| Wall::default()), now.mono + super::SETTLE_WAIT, now);
+        self.answer(
+            who,
+            key,
+            settled.map(|()| Wall::default()),
+            now.mono + super::SETTLE_WAIT,
+            now,
+        );
     }
 
     /// Takes the end of a call, which went by `route`.

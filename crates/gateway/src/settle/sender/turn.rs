@@ -158,7 +158,10 @@ impl<W> Shared<W> {
             && let Some((order, ends)) = payment.next.take()
             && payment.record.state == State::Void
         {
-            assert!(order.deadline > Some(payment.record.voided), "only a later try follows a void");
+            assert!(
+                order.deadline > Some(payment.record.voided),
+                "only a later try follows a void"
+            );
             let (record, seq, attempt) = self.open(order, payment.record.voided, ends, now)?;
             (payment.record, payment.seq, payment.is_repeatable) = (Arc::new(record), seq, false);
             payment.begin(attempt, now.mono, ends);

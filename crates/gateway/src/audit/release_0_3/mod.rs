@@ -1,26 +1,58 @@
-//! Finds out which of a log's lines the audit file got before a crash.
+//! Completes an audit file that a crash of release 0.2 or 0.3 has left with a write-ahead log.
 //!
 //! The file may have been renamed or copied since, and its inode given to another. So it is known by
 //! what follows the mark, and nothing is cut from any file that the log does not have.
 
+mod trail;
+pub(crate) mod wal;
+
 use std::collections::HashSet;
-use std::io::{self, ErrorKind};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use super::disk::{Disk, Handle, Mode, if_found};
-use super::log::{self, Mark, id_of, pieces};
+use self::wal::{Mark, id_of, pieces};
+use super::copy::{beside, locked};
+use crate::log::disk::{DiskFile, if_found};
+
+/// Adds the lines that only the log has to `file`, which is at `path`, and removes the log.
+pub(super) fn complete(path: &Path, mut file: &File) -> io::Result<()> {
+    let [log, lock] = ["wal", "lock"].map(|ending| path.with_added_extension(ending));
+    let Some(text) = if_found(fs::read(&log))? else { return Ok(()) };
+    let _lock = if_found(File::open(&lock))?.map(locked).transpose()?;
+    let trails = trail::path_of(path)?;
+    let lines = trail::complete(missing_lines(path, file, &log, &text)?, &trails);
+    // A start that was cut short may have added some.
+    let tail = read_from(file, file.size()?.saturating_sub(lines.len() as u64))?;
+    let added = (0..=tail.len()).rev().find(|&len| tail.ends_with(&lines[..len])).unwrap_or(0);
+    if added == 0 && tail.last().is_some_and(|&byte| byte != b'\n') {
+        file.write_all(b"\n")?;
+    }
+    file.write_all(&lines[added..])?;
+    file.sync_data()?;
+    tessa_disk::sync_name(path)?;
+    tessa_disk::remove(&log)?;
+    _ = (fs::remove_file(trails), fs::remove_file(lock));
+    Ok(())
+}
+
+fn read_from(file: &File, at: u64) -> io::Result<Vec<u8>> {
+    DiskFile::read(file, at, file.size()?.saturating_sub(at) as usize)
+}
 
 /// The lines that the log of the audit file at `path` has, and no audit file. Those that the file has
 /// are put safely on disk, and what the crash has torn is cut off.
-pub(super) fn missing_lines(disk: &impl Disk, path: &Path) -> io::Result<Vec<u8>> {
-    let log = log::path_of(path);
-    let Some(text) = if_found(disk.read(&log))? else { return Ok(Vec::new()) };
-    let (mark, mut lines) = log::read(&text).ok_or_else(|| {
-        io::Error::other(format!("{} is not a log of this release; move it away", log.display()))
+fn missing_lines(path: &Path, file: &File, log: &Path, text: &[u8]) -> io::Result<Vec<u8>> {
+    let (mark, mut lines) = wal::read(text).ok_or_else(|| {
+        io::Error::other(format!(
+            "{} is not a log of release 0.2 or 0.3; move it away",
+            log.display()
+        ))
     })?;
     let logged = Logged { text: lines.concat(), lines: lines.iter().copied().collect() };
     // Even with no lines: release 0.2 has no `FILE.lock`, and holds a lock on this file alone.
-    match marked_file(disk, path, mark, &logged)? {
+    match marked_file(path, file, log, mark, &logged)? {
         Some((file, tail)) => {
             let present = secure(&file, mark.len, &tail, &logged)?;
             lines.retain(|line| id_of(line).is_none_or(|id| !present.contains(&id)));
@@ -54,34 +86,35 @@ impl Logged<'_> {
 }
 
 /// The file of the mark, if it is in the folder, and what follows the mark in it.
-fn marked_file<D: Disk>(
-    disk: &D,
+fn marked_file(
     path: &Path,
+    named: &File,
+    log: &Path,
     mark: Mark,
     logged: &Logged,
-) -> io::Result<Option<(D::File, Vec<u8>)>> {
-    let log = log::path_of(path);
-    let others = disk.beside(path)?.into_iter().filter(|other| other != path && *other != log);
+) -> io::Result<Option<(File, Vec<u8>)>> {
+    let others = beside(path)?.into_iter().filter(|other| other != path && other != log);
     let mut by_inode = None;
     for name in [path.to_owned()].into_iter().chain(others) {
-        let stat = match disk.stat(&name) {
+        let stat = match fs::metadata(&name) {
             Err(error) if is_out_of_reach(&error) => continue,
             stat => stat?,
         };
-        let Some(more) = stat.len.checked_sub(mark.len).filter(|_| stat.is_regular) else {
+        let Some(more) = stat.len().checked_sub(mark.len).filter(|_| stat.is_file()) else {
             continue;
         };
-        let has_inode = stat.inode == mark.inode;
+        let has_inode = stat.ino() == mark.inode;
         let fits = more <= logged.text.len() as u64;
         if !has_inode && (more == 0 || !fits) {
             continue;
         }
-        let file = match disk.take(&name, Mode::Append) {
+        let take = || locked(File::options().read(true).append(true).open(&name)?);
+        let file = match if name == path { named.try_clone() } else { take() } {
             Err(error) if is_out_of_reach(&error) => continue,
             Err(_) if !has_inode && name != path => continue,
             file => file?,
         };
-        let tail = file.read_from(mark.len)?;
+        let tail = read_from(&file, mark.len)?;
         let is_ours = logged.start_in(&tail) == 0;
         if is_ours && (name == path || pieces(&tail).any(|line| logged.lines.contains(line))) {
             return Ok(Some((file, tail)));
@@ -105,12 +138,7 @@ fn is_out_of_reach(error: &io::Error) -> bool {
 
 /// Returns the ids in the `tail` of a file, which starts at `at`. The logged lines are written again,
 /// since a line whose sync failed can still be read.
-fn secure(
-    file: &impl Handle,
-    at: u64,
-    tail: &[u8],
-    logged: &Logged,
-) -> io::Result<HashSet<String>> {
+fn secure(mut file: &File, at: u64, tail: &[u8], logged: &Logged) -> io::Result<HashSet<String>> {
     let (start, mut present) = (logged.start_in(tail), pieces(tail).collect::<Vec<_>>());
     if start < tail.len() {
         let whole: Vec<_> = pieces(&tail[start..]).filter(|it| logged.lines.contains(it)).collect();
@@ -122,11 +150,11 @@ fn secure(
                 if let Some(torn) = torn
                     && let Some(line) = lacking.find(|line| line.starts_with(torn))
                 {
-                    file.append(&line[torn.len()..])?;
+                    file.write_all(&line[torn.len()..])?;
                     present.push(line);
                 }
             }
-            cut => cut.and_then(|()| file.append(&whole.concat()))?,
+            cut => cut.and_then(|()| file.write_all(&whole.concat()))?,
         }
     }
     file.sync()?;

@@ -1,0 +1,74 @@
+//! What a line says. The same record always gives the same bytes, on which the copy relies.
+
+use std::io::{self, Write};
+use std::time::SystemTime;
+
+use serde::Serialize;
+use tessa_endpoint::{Address, IsdAs};
+
+use super::AuditError;
+use crate::log::{Entry, LogId, Seq};
+use crate::meter::Outcome;
+use crate::settle::{Key, Record, deadline_text, system_time};
+
+#[derive(Serialize)]
+struct Line<'a> {
+    #[serde(with = "humantime_serde")]
+    time: SystemTime,
+    id: String,
+    direction: &'static str,
+    from: String,
+    /// The instance that has the message, or may have it; failing that, all that were named.
+    to: String,
+    key: Option<&'a str>,
+    /// Neither is known of a key that only a void has named.
+    digest: Option<String>,
+    bytes: Option<u32>,
+    outcome: Outcome,
+    reason: Option<&'a str>,
+    /// `None` while the try is open, and if a crash has left them unknown.
+    networks: Option<&'a [IsdAs]>,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    paths: &'a [String],
+    deadline: String,
+    status: Option<u16>,
+}
+
+/// What entry `seq` says of its key.
+pub(crate) fn record_of(seq: Seq, entry: &Entry) -> Result<Record, AuditError> {
+    let name = str::from_utf8(&entry.key.text).ok();
+    let key = name.map(|name| Key { member: entry.key.from, name: name.into() });
+    key.and_then(|key| Record::decode(key, &entry.record)).ok_or(AuditError::Unreadable(seq))
+}
+
+pub(super) fn write(
+    log: LogId,
+    seq: Seq,
+    entry: &Entry,
+    out: &mut impl Write,
+) -> Result<(), AuditError> {
+    let record = record_of(seq, entry)?;
+    let outcome = record.state.outcome();
+    let to = match record.bound {
+        Some((to, _)) if outcome != Outcome::NotSent => to.to_string(),
+        _ => record.to.iter().map(Address::to_string).collect::<Vec<_>>().join(" "),
+    };
+    let line = Line {
+        time: system_time(record.time),
+        id: format!("{log}-{seq}"),
+        direction: if record.key.member.is_some() { "received" } else { "sent" },
+        from: record.from.to_string(),
+        to,
+        key: record.key.given(),
+        digest: record.content.map(|it| format!("sha256:{}", hex::encode(it.digest))),
+        bytes: record.content.map(|it| it.bytes),
+        outcome,
+        reason: record.reason.as_deref(),
+        networks: record.route.as_ref().map(|route| &route.networks[..]),
+        paths: record.route.as_ref().map_or(&[], |route| &route.paths),
+        deadline: deadline_text(record.covers()),
+        status: record.state.status(),
+    };
+    serde_json::to_writer(&mut *out, &line).map_err(io::Error::from)?;
+    Ok(out.write_all(b"\n")?)
+}

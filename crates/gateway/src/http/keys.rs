@@ -1,0 +1,64 @@
+//! `/v1/messages/KEY`: reading, voiding and settling a key.
+
+use std::time::Duration;
+
+use hyper::header::{HeaderName, HeaderValue};
+use hyper::{HeaderMap, StatusCode};
+use percent_encoding::percent_decode_str;
+
+use super::label::Label;
+use super::reply::{Refusal, Reply, Told, json};
+use super::seats::Doing;
+use super::server::{Call, TESSA_LOG};
+use crate::settle::{Key, Record};
+
+/// How long a DELETE waits unless it says otherwise: as long as a POST is offered.
+const DELETE_WAIT: Duration = tessa_endpoint::DEFAULT_TIMEOUT;
+
+pub(super) async fn get(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
+    let (key, wait) = (key_in(key)?, call.query(&["wait"])?.wait.unwrap_or_default());
+    Ok(tell(call, &*call.waiting(wait, |wait| call.gateway.read(&key, wait)).await?))
+}
+
+pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
+    require_log(call)?;
+    let (key, query) = (key_in(key)?, call.query(&["to", "deadline", "wait"])?);
+    let (gateway, wait) = (call.gateway, query.wait.unwrap_or(DELETE_WAIT));
+    call.seat.set(Doing::Busy(query.to.first().map(|to| to.isd_as)), call.began);
+    let told = match call.check_log() {
+        Ok(()) => call.waiting(wait, |wait| gateway.void(key.clone(), query.deadline, wait)).await,
+        Err(refusal) if query.to.is_empty() => return Err(refusal),
+        Err(_) => call.waiting(wait, |it| gateway.void_at_ledger(key.clone(), &query.to, it)).await,
+    };
+    Ok(tell(call, &*told?))
+}
+
+/// The operator's word on a key that is unknown.
+pub(super) async fn put(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
+    require_log(call)?;
+    let (key, query) = (key_in(key)?, call.query(&["outcome", "from"])?);
+    let why = "outcome is missing; give acknowledged, rejected or not_sent";
+    let state = query.outcome.ok_or_else(|| Refusal::bad(why))?;
+    Ok(tell(call, &*call.gateway.settle(Key { member: query.from, ..key }, state).await?))
+}
+
+/// Another log would record a void of a key that it has never seen, and say "not sent".
+fn require_log(call: &Call) -> Result<(), Refusal> {
+    let why =
+        "the header Tessa-Log is missing; give the id of the log that the payment was sent to";
+    call.head.headers.contains_key(TESSA_LOG).then_some(()).ok_or_else(|| Refusal::bad(why))
+}
+
+/// The key in a path, which must be one that a header could have given.
+pub(super) fn key_in(escaped: &str) -> Result<Key, Refusal> {
+    let value = HeaderValue::from_bytes(&percent_decode_str(escaped).collect::<Vec<_>>());
+    let name = HeaderName::from_static("idempotency-key");
+    let headers: HeaderMap = value.map(|value| (name, value)).into_iter().collect();
+    Label::key_of(&headers).key().map(Key::sent).ok_or_else(|| {
+        Refusal::bad("a key is one line of 1 to 255 bytes of UTF-8, percent-encoded in a path")
+    })
+}
+
+fn tell(call: &Call, record: &Record) -> Reply {
+    json(StatusCode::OK, &Told::of(record, call.gateway.options.log.id()))
+}

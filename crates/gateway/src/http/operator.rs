@@ -1,0 +1,65 @@
+//! The operator's side of `PUT /v1/messages/KEY`.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper::client::conn::http1::handshake;
+use hyper::header::{AUTHORIZATION, HOST};
+use hyper::http::request::Builder;
+use hyper::{Request, StatusCode};
+use hyper_util::rt::TokioIo;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde_json::Value;
+use tessa_endpoint::IsdAs;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::server::TESSA_LOG;
+
+/// A gateway answers after one sync, or says that it cannot.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// Far more than an outcome takes.
+const MAX_REPLY_BYTES: usize = 1 << 20;
+
+/// Has the gateway that listens `at` an address record the `outcome` of an unknown key, which it has
+/// received `from` a member or else sent. Returns its reply.
+pub async fn settle_key(
+    at: SocketAddr,
+    token: Option<&str>,
+    from: Option<IsdAs>,
+    key: &str,
+    outcome: &str,
+) -> io::Result<Value> {
+    let log = ask(at, token, Request::get("/v1/log")).await?;
+    let [key, outcome] = [key, outcome].map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
+    let from = from.map(|member| format!("&from={member}")).unwrap_or_default();
+    let request = Request::put(format!("/v1/messages/{key}?outcome={outcome}{from}"));
+    ask(at, token, request.header(TESSA_LOG, log["log"].as_str().unwrap_or_default())).await
+}
+
+async fn ask(at: SocketAddr, token: Option<&str>, mut request: Builder) -> io::Result<Value> {
+    if let Some(token) = token {
+        request = request.header(AUTHORIZATION, format!("Bearer {}", token.trim()));
+    }
+    let exchange = async {
+        let (mut sender, connection) =
+            handshake(TokioIo::new(TcpStream::connect(at).await?)).await?;
+        tokio::spawn(connection);
+        let request = request.header(HOST, at.to_string()).body(Empty::<Bytes>::new())?;
+        let (head, body) = sender.send_request(request).await?.into_parts();
+        let body = Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes();
+        match (head.status, serde_json::from_slice::<Value>(&body)) {
+            (StatusCode::OK, Ok(reply)) => Ok(reply),
+            (status, Ok(reply)) => Err(reply["reason"].as_str().unwrap_or(status.as_str()).into()),
+            (status, Err(_)) => {
+                Err(format!("it answers {status}, and not as a gateway does").into())
+            }
+        }
+    };
+    timeout(PATIENCE, exchange)
+        .await?
+        .map_err(io::Error::other::<Box<dyn std::error::Error + Send + Sync>>)
+}

@@ -1,0 +1,85 @@
+//! `GET /v1/outcomes`: follows the log.
+
+use std::time::Duration;
+
+use hyper::StatusCode;
+use serde::Serialize;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::reply::{Refusal, Reply, Told, json};
+use super::server::Call;
+use crate::audit::record_of;
+use crate::log::{History, Item, Log, LogId, Seq, Stage};
+use crate::settle::Record;
+
+/// The most outcomes in a reply, which then has about half a megabyte.
+const MAX_OUTCOMES: usize = 1000;
+/// The most records that are read at one go: about 50 ms of work.
+const MAX_RECORDS: u64 = 200_000;
+/// The least time between two looks at a log that grows by other records.
+const PACE: Duration = Duration::from_millis(5);
+
+#[derive(Serialize)]
+struct Page<'a> {
+    log: LogId,
+    outcomes: Vec<Told<'a>>,
+    next: Seq,
+}
+
+pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
+    let (query, log) = (call.query(&["after", "wait"])?, &call.gateway.options.log);
+    let (mut next, until) = (query.after.unwrap_or(0), call.began + query.wait.unwrap_or_default());
+    // An empty list means that there was nothing up to here.
+    let end = log.durable();
+    if next > end {
+        return Err(Refusal::bad(format!("after is {next}, and this log ends at {end}")));
+    }
+    loop {
+        let found;
+        let its = log.clone();
+        (found, next) = spawn_blocking(move || read(&its, next)).await.map_err(unreadable)??;
+        let is_over = next >= end && until.has_passed();
+        if !found.is_empty() || is_over || call.seat.must_leave() {
+            let outcomes = found.iter().map(|(n, record)| Told::of(record, log.id()).numbered(*n));
+            let page = Page { log: log.id(), outcomes: outcomes.collect(), next };
+            return Ok(json(StatusCode::OK, &page));
+        }
+        let more = async {
+            sleep(PACE).await;
+            log.synced(next + 1).await;
+        };
+        tokio::select! {
+            _ = timeout(until.left(), more) => {}
+            _ = call.seat.left() => {}
+        }
+    }
+}
+
+/// Some outcomes of sent tries after record `after`, and the last record that was looked at.
+fn read(log: &Log, after: Seq) -> Result<(Vec<(Seq, Record)>, Seq), Refusal> {
+    let mut history = History::after(log, after).map_err(unreadable)?;
+    let (start, mut found, mut last) = (history.start(), Vec::new(), after);
+    if after > 0 && start > after + 1 {
+        let why =
+            format!("the records before number {start} have been moved out of the log's folder");
+        return Err(Refusal::new(StatusCode::NOT_FOUND, why));
+    }
+    while found.len() < MAX_OUTCOMES
+        && last < start + MAX_RECORDS
+        && let Some((_, stored)) = history.read().map_err(unreadable)?
+    {
+        last = stored.seq;
+        if let Item::Entry(entry, _) = stored.item
+            && entry.stage == Stage::Ended
+            && entry.key.from.is_none()
+        {
+            found.push((last, record_of(last, &entry).map_err(unreadable)?));
+        }
+    }
+    Ok((found, last))
+}
+
+fn unreadable(error: impl ToString) -> Refusal {
+    Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, error.to_string())
+}

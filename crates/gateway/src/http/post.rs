@@ -1,0 +1,127 @@
+//! `POST /v1/messages`.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use hyper::StatusCode;
+use hyper::body::Incoming;
+
+use super::label::Label;
+use super::query::{OF_POST, Query};
+use super::reply::{Refusal, Reply, Told, json};
+use super::seats::Doing;
+use super::server::Call;
+use crate::meter::Outcome;
+use crate::settle::{Content, Key, NoOutcome, Order, Record, State};
+
+/// Counts a request as under way.
+struct UnderWay<'a>(&'a AtomicUsize);
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, SeqCst);
+    }
+}
+
+pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
+    // Counted first, so that a stop either waits for it or is seen by it.
+    let state = &call.gateway.server;
+    state.under_way.fetch_add(1, SeqCst);
+    let under_way = UnderWay(&state.under_way);
+    let head = match state.is_stopping.load(SeqCst) {
+        true => Err(Refusal::no_room("the gateway is stopping")),
+        false => read_head(call),
+    };
+    let (query, label, key) = match head {
+        Ok(head) => head,
+        Err(refusal) => {
+            drop(under_way);
+            return Box::pin(look_up_before(refusal, call, body)).await;
+        }
+    };
+    let member = query.to[0].isd_as;
+    call.seat.set(Doing::Busy(Some(member)), call.began);
+    let body = match state.room.read(&call.head.headers, body, member).await {
+        Ok(body) => body,
+        Err(refusal) => return Box::pin(judge(refusal, call, &key)).await,
+    };
+    let (ends, content) = (query.ends(call.began, body.len()), Content::of(label.kind(), &body));
+    let Query { to, deadline, protected, wait, .. } = query;
+    let (protected, kind) = (protected.unwrap_or(false), label.kind().to_owned());
+    let order = Order { key, to, deadline, protected, kind, content, body };
+    let record = call.waiting(wait, |wait| call.gateway.offer(order.clone(), ends, wait)).await?;
+    tell(call, &record, wait)
+}
+
+fn read_head(call: &Call) -> Result<(Query, Label, Key), Refusal> {
+    let query = call.query(OF_POST)?;
+    if query.to.is_empty() {
+        return Err(Refusal::bad("to is missing; give the receiver as ?to=ADDRESS"));
+    }
+    let label = Label::of(&call.head.headers).map_err(Refusal::bad)?;
+    let key = label.key().map(Key::sent).ok_or_else(|| {
+        Refusal::bad("the header Idempotency-Key is missing; give each payment a key of its own")
+    })?;
+    Ok((query, label, key))
+}
+
+fn tell(call: &Call, record: &Record, wait: Option<Duration>) -> Result<Reply, Refusal> {
+    let status = match record.state.outcome() {
+        _ if record.state == State::Conflict => return Err(NoOutcome::Conflict.into()),
+        Outcome::Acknowledged => StatusCode::OK,
+        Outcome::Rejected => StatusCode::FAILED_DEPENDENCY,
+        Outcome::NotSent => StatusCode::SERVICE_UNAVAILABLE,
+        Outcome::Unknown if wait == Some(Duration::ZERO) => StatusCode::ACCEPTED,
+        Outcome::Unknown => StatusCode::GATEWAY_TIMEOUT,
+    };
+    Ok(json(status, &Told::of(record, call.gateway.options.log.id())))
+}
+
+/// Answers a POST whose head has earned a `refusal`. Clients take a 4xx for "not sent", which is false
+/// if an earlier request with this key was.
+pub(super) async fn look_up_before(
+    mut refusal: Refusal,
+    call: &Call<'_>,
+    body: &mut Incoming,
+) -> Result<Reply, Refusal> {
+    let headers = &call.head.headers;
+    let Some(key) = Label::key_of(headers).key().map(Key::sent) else { return Err(refusal) };
+    if record_of(call, &key).await?.is_none() {
+        return Err(refusal);
+    }
+    let read = call.gateway.server.room.read(headers, body, Default::default()).await;
+    refusal.body = read.map_or_else(|refusal| refusal.body, Some);
+    judge(refusal, call, &key).await
+}
+
+async fn record_of(call: &Call<'_>, key: &Key) -> Result<Option<std::sync::Arc<Record>>, Refusal> {
+    match call.gateway.read(key, Duration::ZERO).await {
+        Err(NoOutcome::NoRecord | NoOutcome::Forgotten) => Ok(None),
+        read => Ok(Some(read?)),
+    }
+}
+
+/// Gives a refused POST its key's outcome, if that is known to be its own. It opens no try.
+async fn judge(refusal: Refusal, call: &Call<'_>, key: &Key) -> Result<Reply, Refusal> {
+    let Some(record) = record_of(call, key).await? else { return Err(refusal) };
+    let only = |name| Query::only(call.query_text(), name);
+    let to = only("to").map(|query| query.to).ok().filter(|to| !to.is_empty());
+    let (Some(to), Ok(label), Some(body)) = (to, Label::of(&call.head.headers), &refusal.body)
+    else {
+        if refusal.status.is_server_error() {
+            return Err(refusal);
+        }
+        let why =
+            format!("the log has this key, so ask for its outcome with GET; {}", refusal.reason);
+        return Err(Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, why));
+    };
+    if !record.matches(&to, &Content::of(label.kind(), body)) {
+        return Err(NoOutcome::Conflict.into());
+    }
+    let is_covered = only("deadline").is_ok_and(|it| it.deadline <= Some(record.covers()));
+    if record.state.outcome() == Outcome::NotSent && !is_covered {
+        return Err(refusal);
+    }
+    tell(call, &record, only("wait").ok().and_then(|query| query.wait))
+}

@@ -1,0 +1,149 @@
+//! `tessa gateway`: messages over HTTP.
+
+mod operator;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tessa_endpoint::{EndpointOptions, IsdAs};
+use tessa_gateway::audit::AuditFile;
+use tessa_gateway::log::{Disk, Limits, Log, LogError, Owner, Setup, take_folder};
+use tessa_gateway::{Gateway, Options, Station, Token};
+
+use super::host::block_on;
+use super::service::{ServiceArgs, Signals};
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Option<operator::Command>,
+    #[command(flatten)]
+    serve: Option<Serve>,
+    #[command(flatten)]
+    service: Option<ServiceArgs>,
+}
+
+#[derive(clap::Args)]
+struct Serve {
+    /// Where local programs POST. Port 0 picks a free one. Loopback only, unless there is a token.
+    #[arg(long, value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// POST each message that arrives there [default: decline them].
+    #[arg(long, value_name = "URL")]
+    deliver_to: Option<String>,
+    /// That application keeps a ledger of keys. This member's gateways with one NAME share it.
+    #[arg(long, value_name = "NAME", requires = "deliver_to", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    ledger: Option<String>,
+    /// Admit only these members; 0 is a wildcard [default: all].
+    #[arg(long, value_name = "ISD-AS", num_args = 1..)]
+    allow: Vec<IsdAs>,
+    /// The folder of its log [default: one in NETDIR/data/payments, found again by --listen or --bind].
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
+    /// Take a log that was copied or restored, under a new id. Give it for one start only.
+    #[arg(long)]
+    new_id: bool,
+    /// How long a final key is remembered past its deadline, 10m or more [default: 5d].
+    #[arg(long, value_name = "DURATION", value_parser = tessa_clock::parse_duration)]
+    keep: Option<Duration>,
+    /// Append a JSON line for each try, as a copy of the log. SIGHUP opens the file again.
+    #[arg(long, value_name = "FILE")]
+    audit: Option<PathBuf>,
+    /// Serve only clients that show the token in this file, as `Authorization: Bearer TOKEN`.
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    match args {
+        Args { command: Some(command), .. } => operator::run(command),
+        Args { serve: Some(serve), service: Some(service), .. } => serve.run(&service),
+        _ => Err(anyhow!("give --net and --listen")),
+    }
+}
+
+impl Serve {
+    fn run(self, service: &ServiceArgs) -> Result<ExitCode> {
+        let listen = self.listen;
+        ensure!(
+            listen.ip().is_loopback() || self.token_file.is_some(),
+            "{listen} is not loopback, and whoever reaches it could pay; give a token with --token-file"
+        );
+        let application = self.deliver_to.as_ref().map(|url| url.parse());
+        let application = application.transpose().context("--deliver-to")?;
+        let token = self.token_file.as_deref().map(read_token).transpose()?;
+        let mut limits = Limits::default();
+        limits.keep = self.keep.unwrap_or(limits.keep);
+        ensure!(limits.keep >= limits.keep_at_least, "--keep must be 10m or more");
+        tessa_ops::init_logs();
+        let descriptors = tessa_ops::raise_file_limit()?;
+        block_on(async {
+            let signals = Signals::catch()?;
+            let listener =
+                Gateway::listen(listen).with_context(|| format!("cannot listen on {listen}"))?;
+            let (host, options) = service.host(self.allow.clone())?;
+            let station =
+                Station::open(host, EndpointOptions { answers_calls: true, ..options }).await?;
+            let owner = Owner {
+                listen: listener.local_addr()?,
+                is_listen_fixed: listen.port() != 0,
+                bind: station.address().host,
+                is_bind_fixed: service.host.bind.is_some_and(|bind| bind.port() != 0),
+            };
+            // Last, so that a start which fails for another cause leaves the files as they are.
+            let (log, audit) = self.open_files(&service.host.net, owner, limits)?;
+            let ledger = self.ledger.clone();
+            let options = Options { application, token, ledger, log, audit: audit.clone() };
+            let gateway = Gateway::new(station, options)?;
+            let watched = Arc::clone(&gateway);
+            let addresses = [gateway.station().address().to_string(), owner.listen.to_string()];
+            let snapshot = async move || watched.snapshot().await;
+            if let Err(error) = service.announce(&addresses, snapshot) {
+                gateway.close().await?;
+                return Err(error);
+            }
+            let (reloaded, reload_policy) = (Arc::clone(&gateway), service.policy_reloader());
+            let stop = signals.until_stop(move || {
+                reload_policy(reloaded.station());
+                audit.iter().for_each(AuditFile::reopen);
+            });
+            gateway.run(listener, descriptors, stop).await?;
+            Ok(ExitCode::SUCCESS)
+        })
+    }
+
+    fn open_files(
+        &self,
+        host: &Path,
+        owner: Owner,
+        limits: Limits,
+    ) -> Result<(Log, Option<AuditFile>)> {
+        let folder =
+            take_folder(host, self.state.as_deref(), owner).map_err(|error| match error {
+                LogError::Io { .. } if self.state.is_none() => {
+                    anyhow!(
+                        "{error}; a gateway needs a folder for its log, so give one with --state"
+                    )
+                }
+                error => error.into(),
+            })?;
+        let path = folder.path().to_owned();
+        let (log, writer) = Log::open(folder, Setup::new(limits, self.new_id))?;
+        writer.start()?;
+        tracing::info!(log = %log.id(), folder = %path.display(), "opened the log");
+        let open = |file: &PathBuf| {
+            AuditFile::open(&log, &path, file).with_context(|| file.display().to_string())
+        };
+        let audit = self.audit.as_ref().map(open).transpose()?;
+        Ok((log, audit))
+    }
+}
+
+fn read_token(file: &Path) -> Result<Token> {
+    Token::new(&tessa_config::read_text(file)?).map_err(|why| anyhow!("{}: {why}", file.display()))
+}
