@@ -12,6 +12,8 @@ pub(crate) mod receiver;
 mod record;
 pub(crate) mod sender;
 mod stored;
+#[cfg(test)]
+mod trials;
 pub(crate) mod wire;
 
 use std::time::Duration;

@@ -1,0 +1,136 @@
+//! The receiving application, and the judge of all that clients were told. Neither uses the gateway's rules.
+
+use std::collections::BTreeMap;
+
+use tessa_clock::Wall;
+
+use crate::settle::{EVERY_TRY, Fingerprint, Record, State};
+
+/// A key, and which of two gateways of one member sends a message under it. Their messages differ.
+pub type Payment = (usize, usize);
+
+#[derive(Default)]
+pub struct Books {
+    /// The tries that the application has decided: their deadlines, and its verdicts.
+    decided: BTreeMap<Payment, Vec<(Wall, State)>>,
+    /// The ledger's row for each key: void up to, and the verdict with its message.
+    rows: BTreeMap<usize, (Wall, Option<(State, Fingerprint)>)>,
+    told: BTreeMap<Payment, Vec<Statement>>,
+    /// The deadlines that clients have named.
+    named: BTreeMap<Payment, Vec<Wall>>,
+}
+
+/// What a client has asked.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Asked {
+    Post(Option<Wall>),
+    Get,
+    Delete,
+    /// A DELETE with another log's id. It speaks of the key, whichever message that stands for.
+    Foreign,
+}
+
+#[derive(Debug)]
+struct Statement {
+    asked: Asked,
+    state: State,
+    covers: Wall,
+}
+
+impl Books {
+    /// An application with no ledger acts on whatever it is given.
+    pub fn decide(&mut self, payment: Payment, deadline: Wall, verdict: State) {
+        self.decided.entry(payment).or_default().push((deadline, verdict));
+    }
+
+    /// A ledger's transaction: a POST if there is a `verdict` to give, or else a DELETE.
+    pub fn transact(
+        &mut self,
+        payment: Payment,
+        deadline: Wall,
+        fingerprint: Option<Fingerprint>,
+        verdict: Option<State>,
+    ) -> State {
+        let (voided, outcome) = self.rows.entry(payment.0).or_default();
+        if outcome.is_none() && *voided < deadline {
+            match verdict.zip(fingerprint) {
+                Some(decided) => {
+                    *outcome = Some(decided);
+                    self.decided.entry(payment).or_default().push((deadline, decided.0));
+                }
+                None => *voided = deadline,
+            }
+        }
+        match *outcome {
+            Some((_, own)) if fingerprint.is_some_and(|it| it != own) => State::Conflict,
+            Some((verdict, _)) => verdict,
+            None => State::Void,
+        }
+    }
+
+    /// What an operator finds in the books.
+    pub fn look_up(&self, payment: Payment) -> State {
+        self.decided.get(&payment).map_or(State::Void, |tries| tries[0].1)
+    }
+
+    pub fn name(&mut self, payment: Payment, deadline: Wall) {
+        self.named.entry(payment).or_default().push(deadline);
+    }
+
+    pub fn note(&mut self, payment: Payment, asked: Asked, record: &Record) {
+        let statement = Statement { asked, state: record.state, covers: record.covers() };
+        self.told.entry(payment).or_default().push(statement);
+    }
+
+    pub fn has_told(&self, payment: Payment) -> bool {
+        self.told.get(&payment).is_some_and(|all| all.iter().any(|it| it.asked != Asked::Foreign))
+    }
+
+    /// The first thing that is wrong.
+    pub fn judge(&self) -> Result<(), String> {
+        if let Some((payment, tries)) = self.decided.iter().find(|(_, tries)| tries.len() > 1) {
+            return Err(format!("decided twice: {payment:?} in {tries:?}"));
+        }
+        for (&payment, told) in &self.told {
+            for it in told {
+                let fault = self.fault(payment, it, told);
+                let books = self.decided.get(&payment);
+                fault.map_or(Ok(()), |why| Err(format!("{why}: {payment:?} {it:?}, {books:?}")))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn fault(&self, payment: Payment, it: &Statement, all: &[Statement]) -> Option<&'static str> {
+        let of = |payment| self.decided.get(&payment).map(|tries| tries[0]);
+        let other = (payment.0, 1 - payment.1);
+        let truth = of(payment).or(of(other).filter(|_| it.asked == Asked::Foreign));
+        let was_named = |deadline| self.named.get(&payment).is_some_and(|it| it.contains(&deadline));
+        let must_cover = match it.asked {
+            Asked::Post(deadline) => deadline.unwrap_or_default(),
+            Asked::Get => Wall::default(),
+            Asked::Delete | Asked::Foreign => EVERY_TRY,
+        };
+        match (it.state, truth) {
+            (State::Void, _) if it.covers < must_cover => Some("an earlier try's not_sent"),
+            (State::Void, Some((deadline, _))) if deadline <= it.covers => Some("a false not_sent"),
+            (State::Void, Some((deadline, _))) if !was_named(deadline) => {
+                Some("a timeout paid after not_sent")
+            }
+            (State::Bound, Some((deadline, _))) if it.asked == Asked::Delete => {
+                (deadline > it.covers).then_some("a try was opened after a DELETE")
+            }
+            (State::Void | State::Bound, _) => None,
+            (State::Conflict, _) if truth.is_some() || of(other).is_none() => {
+                Some("a false conflict")
+            }
+            (State::Conflict, _) => None,
+            (told, truth) if truth.is_none_or(|(_, state)| state != told) => Some("a false verdict"),
+            (told, _) => {
+                let differs = |it: &Statement| it.state.is_verdict() && it.state != told;
+                let own = all.iter().filter(|it| it.asked != Asked::Foreign);
+                (it.asked != Asked::Foreign && own.into_iter().any(differs)).then_some("two verdicts")
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Clients that repeat, try again and change their minds, with requests that are held up on their way.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessa_clock::Wall;
+use tessa_endpoint::Address;
+
+use super::books::{Asked, Payment};
+use super::world::World;
+use crate::settle::foreign::Inquiry;
+use crate::settle::sender::Sent;
+use crate::settle::{Content, Id, Key, NoOutcome, Order, Told};
+
+#[derive(Default)]
+pub struct Client {
+    /// The log that it first found, and names in each request.
+    pub log: Option<Id>,
+    pub to: Vec<Address>,
+    pub last: Option<Told>,
+    /// The deadline of the try that last went to a peer without calls.
+    pub plain_try: Wall,
+    deadline: Option<Wall>,
+}
+
+pub fn payment_of(key: &str, from: Address) -> Payment {
+    (key.parse().unwrap(), usize::from(from.host.to_string() == "10.0.0.2:1"))
+}
+
+impl World {
+    /// Plans the requests for one payment, which begin within `span`.
+    pub fn add_client(&mut self, payment: Payment, span: Duration) {
+        let mut to: Vec<_> = self.receivers.iter().map(|node| node.address).collect();
+        self.rng.shuffle(&mut to);
+        to.truncate(self.rng.usize(1..=2));
+        self.clients.insert(payment, Client { to, ..Client::default() });
+        let mut time = span.mul_f64(self.rng.f64());
+        for _ in 0..self.rng.usize(1..8) {
+            self.after(time, move |world| world.choose(payment));
+            time += self.delay(800) * 10;
+        }
+    }
+
+    fn choose(&mut self, payment: Payment) {
+        let later = self.senders[payment.1].now(self.now).wall + self.delay(1000) * 10;
+        let client = self.clients.get_mut(&payment).unwrap();
+        let asked = match self.rng.u8(..10) {
+            0..3 => Asked::Post(None),
+            3..7 => Asked::Post(Some(*client.deadline.insert(later))),
+            7 => Asked::Post(client.deadline),
+            8 => Asked::Get,
+            _ => Asked::Delete,
+        };
+        let held_up = if self.is_faulty() { self.delay(1000) * 10 } else { Duration::ZERO };
+        let wait = self.delay(1000) * self.rng.u32(..10);
+        self.after(held_up, move |world| world.request(payment, asked, wait));
+    }
+
+    /// What the HTTP front does.
+    pub fn request(&mut self, payment: Payment, asked: Asked, wait: Duration) {
+        let (key, at) = (Key::sent(&payment.0.to_string()), payment.1);
+        let Some(log) = self.senders[at].log_id() else { return };
+        let (until, timeout) = (self.now + wait, self.delay(500) * 10);
+        let client = self.clients.get_mut(&payment).unwrap();
+        let (to, who) = (client.to.clone(), (payment, asked));
+        match asked {
+            // Anybody may read a restored log under its new id.
+            Asked::Get => self.send(at, |sender, now| sender.read(who, &key, until, now)),
+            _ if *client.log.get_or_insert(log) != log && asked == Asked::Delete => {
+                let (here, now) = (self.senders[at].address, self.senders[at].now(self.now));
+                self.inquire(payment, Inquiry::new(key, here, &to, now.wall), 10);
+            }
+            _ if client.log != Some(log) => {}
+            Asked::Post(deadline) => {
+                deadline.into_iter().for_each(|deadline| self.books.name(payment, deadline));
+                let (kind, body) = (String::new(), Bytes::from(vec![at as u8]));
+                let content = Content::of(&kind, &body);
+                let order = Order { key, to, deadline, protected: false, kind, content, body };
+                self.send(at, |sender, now| {
+                    let left = deadline.map_or(timeout, |it| (it - now.wall).min(2 * timeout));
+                    sender.offer(who, order, now.mono + left, until, now);
+                });
+            }
+            _ => self.send(at, |sender, now| sender.void(who, &key, None, until, now)),
+        }
+        let client = &self.clients[&payment];
+        let has_no_record = matches!(client.last, Some(Err(NoOutcome::NoRecord)));
+        if has_no_record && asked == Asked::Get && client.log == Some(log) {
+            self.clients.get_mut(&payment).unwrap().last = None;
+            if self.books.has_told(payment) {
+                self.fault = Some(format!("a key that had an outcome has no record: {payment:?}"));
+            }
+        } else if has_no_record {
+            self.clients.get_mut(&payment).unwrap().last = None;
+        }
+    }
+
+    fn inquire(&mut self, payment: Payment, inquiry: Inquiry, rounds: u32) {
+        let calls = inquiry.calls();
+        let (count, round) = (calls.len(), Rc::new(RefCell::new((Some(inquiry), Vec::new()))));
+        for (to, question) in calls {
+            let round = Rc::clone(&round);
+            let ending = move |world: &mut World, heard| {
+                let (inquiry, all) = &mut *round.borrow_mut();
+                all.push((to, heard));
+                let Some(mut inquiry) = inquiry.take_if(|_| all.len() == count) else { return };
+                match inquiry.hear(std::mem::take(all)) {
+                    Some(told) => world.tell(payment, Asked::Foreign, told),
+                    None if rounds > 0 => world.inquire(payment, inquiry, rounds - 1),
+                    None => world.tell(payment, Asked::Foreign, Ok(inquiry.unknown())),
+                }
+            };
+            let (from, sent) = (self.senders[payment.1].address, Sent::Call(question, Bytes::new()));
+            self.call(from, to, sent, self.now + Duration::from_secs(1), Box::new(ending));
+        }
+    }
+}

@@ -1,0 +1,351 @@
+//! Two sending gateways of one member, two instances of its peer, and all that lies between them.
+//!
+//! A call or a request may arrive long after its deadline, or never. So no answer can rest on time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tessa_clock::{Mono, Now};
+use tessa_endpoint::Address;
+
+use super::books::{Asked, Books, Payment};
+use super::clients::{Client, payment_of};
+use super::node::{Node, Process};
+use crate::settle::receiver::{self, Answer, Caller, JobId, Offered, Receiver, Request};
+use crate::settle::sender::{self, Call, Heard, Sender, Sent};
+use crate::settle::wire::{Question, Why, Word};
+use crate::settle::{Arbiter, Book, Content, Key, Machine, Route, State, Told};
+
+/// Nodes 0 and 1 send, and 2 and 3 receive.
+pub const NODES: usize = 4;
+
+type Event = Box<dyn FnOnce(&mut World)>;
+/// Takes the end of a call.
+pub type Ending = Box<dyn FnOnce(&mut World, Heard)>;
+
+pub struct World {
+    pub rng: Rng,
+    pub now: Mono,
+    pub has_ledger: bool,
+    /// Whether the second instance takes no calls.
+    pub has_old_peer: bool,
+    /// Of every 100 calls and requests, how many meet a fault.
+    pub faults: u8,
+    pub senders: [Node<Sender<(Payment, Asked)>>; 2],
+    pub receivers: [Node<Receiver<CallId>>; 2],
+    pub books: Books,
+    pub clients: BTreeMap<Payment, Client>,
+    /// What has happened at least once.
+    pub seen: BTreeSet<String>,
+    pub fault: Option<String>,
+    events: BTreeMap<(Mono, u64), Event>,
+    endings: BTreeMap<u64, Ending>,
+    count: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct CallId(u64);
+
+impl Caller for CallId {
+    type Permit = ();
+
+    fn permit(&self) {}
+}
+
+/// Does the same to a node of either kind.
+macro_rules! at_node {
+    ($world:expr, $at:expr, |$node:ident| $body:expr) => {
+        match $at {
+            at @ ..2 => {
+                let $node = &mut $world.senders[at];
+                $body
+            }
+            at => {
+                let $node = &mut $world.receivers[at - 2];
+                $body
+            }
+        }
+    };
+}
+pub(super) use at_node;
+
+impl World {
+    /// The receivers' logs `keep` final keys for so long.
+    pub fn new(seed: u64, has_ledger: bool, keep: Duration) -> World {
+        let mut rng = Rng::with_seed(seed);
+        let senders = ["1-1,10.0.0.1:1/0", "1-1,10.0.0.2:1/0"]
+            .map(|address| Node::new(address, rng.u64(..), Duration::from_secs(86_400)));
+        let receivers = ["1-2,10.0.1.1:1/0", "1-2,10.0.1.2:1/0"]
+            .map(|address| Node::new(address, rng.u64(..), keep));
+        let (books, clients, seen, fault, events, endings, count) = Default::default();
+        let (now, has_old_peer, faults) = (Mono::START, false, 0);
+        World {
+            rng,
+            now,
+            has_ledger,
+            has_old_peer,
+            faults,
+            senders,
+            receivers,
+            books,
+            clients,
+            seen,
+            fault,
+            events,
+            endings,
+            count,
+        }
+    }
+
+    pub fn after(&mut self, time: Duration, event: impl FnOnce(&mut World) + 'static) {
+        self.count += 1;
+        self.events.insert((self.now + time, self.count), Box::new(event));
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        let until = self.now + time;
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= until) {
+            self.now = next.key().0;
+            next.remove()(self);
+        }
+        self.now = until;
+    }
+
+    /// From 0.1 ms up to `most_ms`, with each order of magnitude about as likely.
+    pub fn delay(&mut self, most_ms: u64) -> Duration {
+        let micros = 100.0 * (most_ms as f64 * 10.0).powf(self.rng.f64());
+        Duration::from_micros(micros as u64)
+    }
+
+    pub fn is_faulty(&mut self) -> bool {
+        self.rng.u8(..100) < self.faults
+    }
+
+    fn transit(&mut self) -> Duration {
+        if self.is_faulty() { self.delay(2000) * 10 } else { self.delay(50) }
+    }
+
+    pub fn start(&mut self, at: usize) -> Result<(), String> {
+        let (seed, now, ledger) = (self.rng.u64(..), self.now, self.has_ledger.then_some([1; 16]));
+        match at {
+            _ if at_node!(self, at, |node| node.process.is_some()) => return Ok(()),
+            ..2 => self.senders[at].start(seed, now, Sender::new)?,
+            _ => self.receivers[at - 2]
+                .start(seed, now, |book, here, _| Receiver::new(book, here, true, ledger))?,
+        }
+        self.act(at);
+        Ok(())
+    }
+
+    pub fn send(&mut self, at: usize, event: impl FnOnce(&mut Sender<(Payment, Asked)>, Now)) {
+        let now = self.senders[at].now(self.now);
+        self.senders[at].process.iter_mut().next().map(|it| event(&mut it.machine, now));
+        self.act(at);
+    }
+
+    pub fn receive(&mut self, at: usize, event: impl FnOnce(&mut Receiver<CallId>, Now)) {
+        let now = self.receivers[at].now(self.now);
+        self.receivers[at].process.iter_mut().next().map(|it| event(&mut it.machine, now));
+        self.act(at + 2);
+    }
+
+    /// Has the node's writer commit, and polls it.
+    pub fn sync(&mut self, at: usize) {
+        let now = self.now;
+        at_node!(self, at, |node| node.sync(now));
+        self.poll(at);
+    }
+
+    fn poll(&mut self, at: usize) {
+        if at < 2 { self.send(at, Sender::poll) } else { self.receive(at - 2, Receiver::poll) }
+    }
+
+    /// Carries out a machine's actions, and arranges for what it waits for.
+    fn act(&mut self, at: usize) {
+        let (now, sync_time) = (self.now, self.delay(100));
+        let Some((poll_in, sync_in)) = at_node!(self, at, |node| {
+            let sync_time = sync_time + (node.hangs_until - now);
+            node.process.as_mut().map(|process| plan(process, now, sync_time))
+        }) else {
+            return;
+        };
+        poll_in.into_iter().for_each(|time| self.after(time, move |world| world.poll(at)));
+        sync_in.into_iter().for_each(|time| self.after(time, move |world| world.sync(at)));
+        if at < 2 {
+            for action in self.senders[at].process.as_mut().unwrap().machine.actions() {
+                match action {
+                    sender::Action::Call(call) => self.place(at, call),
+                    sender::Action::Tell((payment, asked), told) => self.tell(payment, asked, told),
+                    sender::Action::Count(..) => {}
+                }
+            }
+        } else {
+            for action in self.receivers[at - 2].process.as_mut().unwrap().machine.actions() {
+                match action {
+                    receiver::Action::Ask(job, request, ()) => self.ask(at - 2, job, request),
+                    receiver::Action::Reply(id, word) => self.reply(id, word),
+                    receiver::Action::Count { .. } => {}
+                }
+            }
+        }
+    }
+
+    pub fn tell(&mut self, payment: Payment, asked: Asked, told: Told) {
+        self.seen.insert(format!("told {}", variant(told.as_ref().map(|record| record.state))));
+        told.iter().for_each(|record| self.books.note(payment, asked, record));
+        self.clients.get_mut(&payment).unwrap().last = Some(told);
+    }
+
+    fn place(&mut self, at: usize, call: Call) {
+        let (run, from) = (self.senders[at].run, self.senders[at].address);
+        let (to, sent, deadline) = (call.to, call.sent.clone(), call.deadline);
+        if let Sent::Plain { key, .. } = &sent {
+            // The message does not name its try, but the judge must know it.
+            let book = Book(self.senders[at].process.as_ref().unwrap().log.clone());
+            let (record, _) = book.get(&call.key).unwrap().unwrap();
+            self.clients.get_mut(&payment_of(key, from)).unwrap().plain_try = record.deadline;
+        }
+        let ending = move |world: &mut World, heard| {
+            if world.senders[at].run == run {
+                world.send(at, |sender, now| sender.hear(&call, heard, Route::default(), now));
+            }
+        };
+        self.call(from, to, sent, deadline, Box::new(ending));
+    }
+
+    /// The transport. Each call ends once, by its deadline. It is doubled only if its caller hears nothing.
+    pub fn call(&mut self, from: Address, to: Address, sent: Sent, deadline: Mono, ending: Ending) {
+        self.count += 1;
+        let (id, at) = (CallId(self.count), usize::from(to == self.receivers[1].address));
+        self.endings.insert(id.0, ending);
+        let is_old = self.has_old_peer && at == 1;
+        let fault = self.is_faulty().then(|| self.rng.u8(..3));
+        let is_down = self.receivers[at].process.is_none() && self.rng.bool();
+        let (time, left) = (self.transit(), deadline - self.now);
+        if fault == Some(0) || is_down {
+            let heard = Heard::Unsent { why: "no path".to_owned(), may_pass: self.rng.u8(..8) > 0 };
+            return self.after(time.min(left), move |world| world.end(id, heard));
+        }
+        self.after(left, move |world| world.end(id, Heard::Lost("no answer".to_owned())));
+        let copies = match (fault, &sent) {
+            (Some(1), _) => vec![],
+            (Some(_), Sent::Call(..)) => vec![CallId(0); 2],
+            _ => vec![id],
+        };
+        for id in copies {
+            let (sent, time) = (sent.clone(), self.transit());
+            self.after(time, move |world| match sent {
+                Sent::Call(..) if is_old => world.reply(id, Word::Arbiter(Arbiter::Nobody)),
+                Sent::Call(question, body) => world.arrive(at, id, from, deadline, question, body),
+                Sent::Plain { key, .. } => world.take_plain(id, payment_of(&key, from)),
+            });
+        }
+    }
+
+    fn arrive(
+        &mut self,
+        at: usize,
+        id: CallId,
+        from: Address,
+        answer_by: Mono,
+        question: Question,
+        body: bytes::Bytes,
+    ) {
+        let Some(process) = &self.receivers[at].process else { return };
+        let (about, fingerprint, message) = match Question::parse(&question.to_bytes()).unwrap() {
+            Question::Describe => return self.reply(id, process.machine.describe()),
+            Question::Void { about, fingerprint } => (about, fingerprint, None),
+            Question::Offer { about, kind } => {
+                let content = Content::of(&kind, &body);
+                let message = Offered { kind, body, content, networks: Vec::new() };
+                (about, Some(content.fingerprint), Some(message))
+            }
+        };
+        let (key, arbiter) = (Key::received(from.isd_as, &about.key), about.arbiter);
+        let (opened, deadline) = (about.opened, about.deadline);
+        let request =
+            Request { from, key, arbiter, opened, deadline, answer_by, fingerprint, message };
+        self.receive(at, |receiver, now| receiver.call(request, id, now));
+    }
+
+    /// A peer without calls books whatever comes.
+    fn take_plain(&mut self, id: CallId, payment: Payment) {
+        let deadline = self.clients[&payment].plain_try;
+        self.books.decide(payment, deadline, State::Acknowledged);
+        self.reply(id, Word::Decided(State::Acknowledged));
+    }
+
+    fn reply(&mut self, id: CallId, word: Word) {
+        self.seen.insert(format!("word {}", variant(Ok::<_, ()>(word))));
+        if !self.is_faulty() {
+            let (word, time) = (Word::parse(&word.to_bytes()).unwrap(), self.transit());
+            self.after(time, move |world| world.end(id, Heard::Word(word)));
+        }
+    }
+
+    fn end(&mut self, id: CallId, heard: Heard) {
+        self.endings.remove(&id.0).into_iter().for_each(|ending| ending(self, heard.clone()));
+    }
+
+    /// The application. It may act long after the gateway has given up, or has crashed.
+    fn ask(&mut self, at: usize, job: JobId, request: Arc<Request>) {
+        let run = self.receivers[at].run;
+        let answer = move |world: &mut World, answer| {
+            let time = world.delay(50);
+            world.after(time, move |world| {
+                if world.receivers[at].run == run {
+                    world.receive(at, |receiver, now| receiver.hear(job, answer, now));
+                }
+            });
+        };
+        let fault = self.is_faulty().then(|| self.rng.u8(..4));
+        match fault {
+            Some(0 | 1) => return answer(self, Answer::NotTaken(Why::NotTaken, "429".to_owned())),
+            Some(_) => answer(self, Answer::Unanswered("500".to_owned())),
+            None => {}
+        }
+        let time = self.transit();
+        self.after(time, move |world| {
+            let payment = payment_of(&request.key.name, request.from);
+            let verdict = [State::Rejected(409), State::Acknowledged][world.rng.usize(..5).min(1)];
+            let (deadline, verdict) = (request.deadline, request.message.as_ref().map(|_| verdict));
+            let state = match verdict {
+                _ if fault == Some(2) => return,
+                _ if world.has_ledger => {
+                    world.books.transact(payment, deadline, request.fingerprint, verdict)
+                }
+                Some(verdict) => {
+                    world.books.decide(payment, deadline, verdict);
+                    verdict
+                }
+                None => panic!("an application with no ledger was sent a DELETE"),
+            };
+            if fault.is_none() {
+                answer(world, Answer::Decided(state));
+            }
+        });
+    }
+}
+
+/// How long it is until a poll and a sync that are not arranged yet.
+fn plan<M: Machine>(
+    process: &mut Process<M>,
+    now: Mono,
+    sync_time: Duration,
+) -> (Option<Duration>, Option<Duration>) {
+    let (time, seq) = process.machine.wanted();
+    let is_new = |at: &Mono| process.polls_at.is_none_or(|set| set <= now || *at < set);
+    let poll_at = time.filter(is_new);
+    let is_due = seq.is_some() && process.syncs_at.is_none_or(|set| set <= now);
+    let sync_at = is_due.then_some(now + sync_time);
+    (process.polls_at, process.syncs_at) =
+        (poll_at.or(process.polls_at), sync_at.or(process.syncs_at));
+    (poll_at.map(|at| at - now), sync_at.map(|at| at - now))
+}
+
+fn variant(value: Result<impl std::fmt::Debug, impl std::fmt::Debug>) -> String {
+    let text = value.map_or_else(|it| format!("{it:?}"), |it| format!("{it:?}"));
+    text.split('(').next().unwrap().to_owned()
+}
