@@ -75,7 +75,8 @@ impl Book {
     /// sent one with that deadline.
     pub(super) fn may_have_forgotten(&self, key: &Key, time: Wall) -> bool {
         let horizon = self.0.horizon(key.member);
-        horizon > SystemTime::UNIX_EPOCH && system_time(time) <= horizon
+        // The log cuts it to milliseconds.
+        horizon > SystemTime::UNIX_EPOCH && system_time(time) < horizon + Duration::from_millis(1)
     }
 
     /// The open keys that were received, or those that were sent.

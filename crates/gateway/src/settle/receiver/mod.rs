@@ -206,7 +206,8 @@ impl<C: Caller> Receiver<C> {
             }
         }
         if is_void && !request.is_for_ledger() {
-            if last.is_none() && self.book.may_have_forgotten(&request.key, request.opened) {
+            let knows_try = last.as_ref().is_some_and(|it| it.deadline == request.deadline);
+            if !knows_try && self.book.may_have_forgotten(&request.key, request.opened) {
                 return self.actions.push(Action::Reply(caller, Word::Forgotten));
             }
             let record = request.record(last.as_ref(), State::Void, self.address, now.wall);

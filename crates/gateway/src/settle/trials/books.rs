@@ -105,7 +105,8 @@ impl Books {
         let of = |payment| self.decided.get(&payment).map(|tries| tries[0]);
         let other = (payment.0, 1 - payment.1);
         let truth = of(payment).or(of(other).filter(|_| it.asked == Asked::Foreign));
-        let was_named = |deadline| self.named.get(&payment).is_some_and(|it| it.contains(&deadline));
+        let was_named =
+            |deadline| self.named.get(&payment).is_some_and(|it| it.contains(&deadline));
         let must_cover = match it.asked {
             Asked::Post(deadline) => deadline.unwrap_or_default(),
             Asked::Get => Wall::default(),
@@ -125,11 +126,14 @@ impl Books {
                 Some("a false conflict")
             }
             (State::Conflict, _) => None,
-            (told, truth) if truth.is_none_or(|(_, state)| state != told) => Some("a false verdict"),
+            (told, truth) if truth.is_none_or(|(_, state)| state != told) => {
+                Some("a false verdict")
+            }
             (told, _) => {
                 let differs = |it: &Statement| it.state.is_verdict() && it.state != told;
                 let own = all.iter().filter(|it| it.asked != Asked::Foreign);
-                (it.asked != Asked::Foreign && own.into_iter().any(differs)).then_some("two verdicts")
+                (it.asked != Asked::Foreign && own.into_iter().any(differs))
+                    .then_some("two verdicts")
             }
         }
     }

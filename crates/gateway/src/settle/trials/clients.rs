@@ -112,7 +112,8 @@ impl World {
                     None => world.tell(payment, Asked::Foreign, Ok(inquiry.unknown())),
                 }
             };
-            let (from, sent) = (self.senders[payment.1].address, Sent::Call(question, Bytes::new()));
+            let (from, sent) =
+                (self.senders[payment.1].address, Sent::Call(question, Bytes::new()));
             self.call(from, to, sent, self.now + Duration::from_secs(1), Box::new(ending));
         }
     }

@@ -138,7 +138,7 @@ fn no_outcome_is_false_and_all_settles_that_can() {
             Err(why) => failures.push(format!("seed {seed}: {why}")),
         }
     }
-    assert!(failures.is_empty(), "{} failed, first {}", failures.len(), failures[0]);
+    assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
     let told = ["Acknowledged", "Rejected", "Void", "Bound", "Conflict", "NoRoom", "NoLedger"];
     let words = ["Decided", "Open", "Forgotten", "Declined", "Arbiter"];
     let all = told.map(|it| format!("told {it}")).into_iter().chain(["operator".to_owned()]);
