@@ -148,7 +148,7 @@ fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Waiter>>) {
     }
 }
 
-async fn make(gateway: Arc<Gateway>, call: Call) {
+async fn make(gateway: Arc<Gateway>, call: Box<Call>) {
     let at = |time: Mono| gateway.sender.clock.deadline(time);
     let deadline = at(call.deadline);
     // With any reserve, an instance that has been quiet for a second is asked first if it is there.

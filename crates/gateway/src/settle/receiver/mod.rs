@@ -200,10 +200,10 @@ impl<C: Caller> Receiver<C> {
         if !request.is_for_ledger() && last.as_ref().is_some_and(|it| it.state == State::Handed) {
             return self.actions.push(Action::Reply(caller, Word::Open));
         }
-        if last.is_none() || !is_void {
-            if let Err(why) = self.book.admit(request.member()) {
-                return self.refuse(&request, caller, Why::NoRoom, why);
-            }
+        if (last.is_none() || !is_void)
+            && let Err(why) = self.book.admit(request.member())
+        {
+            return self.refuse(&request, caller, Why::NoRoom, why);
         }
         if is_void && !request.is_for_ledger() {
             let knows_try = last.as_ref().is_some_and(|it| it.deadline == request.deadline);

@@ -56,7 +56,7 @@ pub(super) enum Step {
     Bind(Address, Arbiter),
     /// A record of where its offers went, since it may stay open for long.
     KeepRoute,
-    Call(Call),
+    Call(Box<Call>),
     /// A turn to send a void to this instance.
     Void(Address),
     /// Nobody has it or can get it.
@@ -184,7 +184,7 @@ impl Attempt {
         };
         self.offering = Some(UnderWay { id, to, began: now, is_describe: arbiter.is_none() });
         let (key, protected) = (record.key.clone(), message.protected);
-        Some(Step::Call(Call { id, key, to, sent, deadline, leave_by, protected }))
+        Some(Step::Call(Box::new(Call { id, key, to, sent, deadline, leave_by, protected })))
     }
 
     /// The call that [`Step::Void`] asked for.

@@ -39,7 +39,7 @@ pub(crate) struct Sender<W> {
 
 pub(crate) enum Action<W> {
     /// Its end must come back, to [`Sender::hear`].
-    Call(Call),
+    Call(Box<Call>),
     Tell(W, Told),
     /// A try has ended after so long, or is overdue.
     Count(Outcome, Duration),

@@ -87,7 +87,7 @@ impl<W> Shared<W> {
                     } else {
                         line.under_way += 1;
                         let call = attempt.void(&payment.record, self.last_call, now.mono);
-                        self.actions.push(Action::Call(call));
+                        self.actions.push(Action::Call(Box::new(call)));
                     }
                 }
                 Step::End => {

@@ -141,13 +141,17 @@ impl World {
 
     pub fn send(&mut self, at: usize, event: impl FnOnce(&mut Sender<(Payment, Asked)>, Now)) {
         let now = self.senders[at].now(self.now);
-        self.senders[at].process.iter_mut().next().map(|it| event(&mut it.machine, now));
+        if let Some(process) = &mut self.senders[at].process {
+            event(&mut process.machine, now);
+        }
         self.act(at);
     }
 
     pub fn receive(&mut self, at: usize, event: impl FnOnce(&mut Receiver<CallId>, Now)) {
         let now = self.receivers[at].now(self.now);
-        self.receivers[at].process.iter_mut().next().map(|it| event(&mut it.machine, now));
+        if let Some(process) = &mut self.receivers[at].process {
+            event(&mut process.machine, now);
+        }
         self.act(at + 2);
     }
 
@@ -198,7 +202,7 @@ impl World {
         self.clients.get_mut(&payment).unwrap().last = Some(told);
     }
 
-    fn place(&mut self, at: usize, call: Call) {
+    fn place(&mut self, at: usize, call: Box<Call>) {
         let (run, from) = (self.senders[at].run, self.senders[at].address);
         let (to, sent, deadline) = (call.to, call.sent.clone(), call.deadline);
         if let Sent::Plain { key, .. } = &sent {
