@@ -1,3 +1,8 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayInputStream;
@@ -7,29 +12,26 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -40,346 +42,330 @@ import org.xml.sax.SAXException;
 /**
  * Sends and receives payments through {@code tessa gateway}, with the standard library alone.
  *
- * <p>GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. A file's
- * name, less its extension, is the payment's reference. The receiver books each reference once, so
- * the payer may send a payment again whatever became of it. A payment is a pacs.008 or a pacs.009,
- * and its answer a pacs.002. All else is refused. The payer keeps what it sends in
- * $HOME/.payments-sent, and sends no other payment to that member under the same reference.
+ * <p>GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. Give the
+ * receiver's gateway --ledger. A payment is a pacs.008 or a pacs.009, and its key is its file's
+ * name, less the extension. Its answer is a pacs.002, under a key whose last word is the payment's.
  */
 public final class Payments {
-  private static final String USAGE =
-      """
-      java Payments.java receive GATEWAY LISTEN LEDGER
-      java Payments.java pay GATEWAY LISTEN ADDRESS FILE...\
-      """;
-  private static final Pattern REFERENCE = Pattern.compile("[A-Za-z0-9-]{1,35}");
-  private static final String PACS = "urn:iso:std:iso:20022:tech:xsd:pacs.";
-  private static final String ANSWER =
-      "<Document xmlns=\"" + PACS + "002.001.10\"><FIToFIPmtStsRpt>"
-          + "<TxInfAndSts><OrgnlEndToEndId>%s</OrgnlEndToEndId><TxSts>ACSC</TxSts></TxInfAndSts>"
-          + "</FIToFIPmtStsRpt></Document>";
-  private static final Duration GIVE_UP = Duration.ofSeconds(60);
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
-  // No message is handed over later than this after its deadline.
-  private static final Duration LATENESS = Duration.ofSeconds(2);
-  // The gateway makes this many POSTs at once.
-  private static final int BACKLOG = 1024;
-
-  private enum Outcome {
-    ACKNOWLEDGED,
-    NOT_SENT,
-    UNKNOWN
-  }
-
-  private record Message(String sender, String reference, Instant deadline, byte[] body) {}
-
-  private record Payment(byte[] body, BlockingQueue<byte[]> answers) {}
-
-  /** Returns an HTTP status. Only a 2xx acknowledges the message. */
-  private interface Taker {
-    int take(Message message) throws IOException;
-  }
-
-  private final HttpClient client =
+  private static final String KEY = "[A-Za-z0-9-]{1,35}";
+  private static final String ISO = "urn:iso:std:iso:20022:tech:xsd:";
+  // A status report gives these back, with "Orgnl" before each.
+  private static final List<String> IDS = List.of("MsgId", "InstrId", "EndToEndId", "TxId", "UETR");
+  // The longest that a gateway offers a message.
+  private static final int PATIENCE_S = 60;
+  // The statuses give a gateway without --ledger the same outcomes. 408 is "not taken".
+  private static final Map<String, Integer> STATUS =
+      Map.of("acknowledged", 204, "rejected", 422, "conflict", 409, "not_sent", 408, "", 408);
+  private static final ExecutorService THREADS = Executors.newCachedThreadPool();
+  private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final String gateway;
 
-  private Payments(String gateway) {
-    this.gateway = gateway;
+  /** The digest is the fingerprint. A void has no body. */
+  private record Message(String from, String key, String deadline, String digest, byte[] body) {}
+
+  private record Answer(String status, byte[] body) {}
+
+  /** Returns an outcome, or "" for "not taken". */
+  private interface Taker {
+    String take(Message message) throws IOException;
   }
+
+  private Payments() {}
 
   /** Runs the receiver or the payer. */
   public static void main(String[] args) throws IOException, InterruptedException {
     if (args.length == 4 && args[0].equals("receive")) {
-      new Payments(args[1]).receive(args[2], Path.of(args[3]));
+      receive(args[1], args[2], Path.of(args[3]).toAbsolutePath());
     } else if (args.length > 4 && args[0].equals("pay")) {
       // The server's threads would keep the program alive.
       try {
-        new Payments(args[1]).pay(args[2], args[3], List.of(args).subList(4, args.length));
+        pay(args[1], args[2], args[3], List.of(args).subList(4, args.length));
         System.exit(0);
-      } catch (IOException | CompletionException error) {
+      } catch (IOException | IllegalArgumentException error) {
         fail(error.toString());
       }
     } else {
-      fail(USAGE);
+      fail("Payments.java receive GATEWAY LISTEN LEDGER | pay GATEWAY LISTEN ADDRESS FILE...");
     }
   }
 
-  /** Its root, if all of it is well formed and it is a pacs of one of these numbers. */
-  private static Optional<Element> document(byte[] body, String... numbers) {
+  /** Its root, or null unless all is well formed, and a pacs of one of these numbers. */
+  private static Element document(byte[] body, String... numbers) {
     DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultNSInstance();
     try {
       // A DOCTYPE could define entities.
       factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
       Element root =
           factory.newDocumentBuilder().parse(new ByteArrayInputStream(body)).getDocumentElement();
-      String namespace = String.valueOf(root.getNamespaceURI());
-      boolean isOne = Stream.of(numbers).anyMatch(it -> namespace.startsWith(PACS + it + "."));
-      return isOne ? Optional.of(root) : Optional.empty();
+      String kind = String.valueOf(root.getNamespaceURI());
+      boolean isOne = Stream.of(numbers).anyMatch(it -> kind.startsWith(ISO + "pacs." + it + "."));
+      return isOne ? root : null;
     } catch (SAXException | IOException notXml) {
-      return Optional.empty();
+      return null;
     } catch (ParserConfigurationException error) {
       throw new IllegalStateException(error);
     }
   }
 
-  /** Only a payment has any. Two members may use one reference, so only the document tells. */
-  private static int transactions(byte[] body) {
-    return document(body, "008", "009")
-        .map(root -> root.getElementsByTagNameNS("*", "CdtTrfTxInf").getLength())
-        .orElse(0);
+  private static List<Element> all(Element parent, String name) {
+    var nodes = parent.getElementsByTagNameNS("*", name);
+    return IntStream.range(0, nodes.getLength()).mapToObj(at -> (Element) nodes.item(at)).toList();
   }
 
-  /** What the elements of these names say, in a payment or an answer. */
-  private static List<String> texts(byte[] body, String... names) {
-    Element root = document(body, "002", "008", "009").orElseThrow();
-    return Stream.of(names)
-        .map(name -> root.getElementsByTagNameNS("*", name))
-        .flatMap(nodes -> IntStream.range(0, nodes.getLength()).mapToObj(nodes::item))
-        .map(node -> node.getTextContent().strip())
-        .toList();
+  private static String text(Element parent, String name) {
+    return all(parent, name).stream().map(it -> it.getTextContent().strip()).findFirst().orElse("");
   }
 
-  private static boolean hasStatus(byte[] answer, String... codes) {
-    return Stream.of(codes).anyMatch(texts(answer, "GrpSts", "TxSts")::contains);
-  }
-
-  /** Whether it says settled or rejected, and not of another message with this reference. */
-  private static boolean isFinal(byte[] answer, byte[] payment) {
-    List<String> named = texts(answer, "OrgnlMsgId");
-    boolean isOurs = named.isEmpty() || named.stream().anyMatch(texts(payment, "MsgId")::contains);
-    return isOurs && hasStatus(answer, "ACSC", "ACCC", "RJCT");
-  }
-
-  private CompletableFuture<Outcome> send(String to, String reference, byte[] body) {
-    // Unlike a timeout, this holds however long the request takes to reach the gateway.
-    Instant deadline = Instant.now().plus(TIMEOUT);
-    String query = "?to=" + URLEncoder.encode(to, StandardCharsets.UTF_8) + "&deadline=" + deadline;
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://" + gateway + "/v1/messages" + query))
-            .header("Content-Type", "application/xml")
-            .header("Idempotency-Key", reference)
-            .timeout(Duration.ofSeconds(10))
-            .POST(HttpRequest.BodyPublishers.ofByteArray(body))
-            .build();
-    return client
-        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
-        .handle((reply, error) -> outcome(reference, reply, error));
-  }
-
-  private static Outcome outcome(String reference, HttpResponse<String> reply, Throwable error) {
-    if (reply != null && reply.statusCode() == 200) {
-      return Outcome.ACKNOWLEDGED;
+  /** There are none unless it is a payment, and a status report could name them all. */
+  private static List<Element> transactions(byte[] body) {
+    Element payment = document(body, "008", "009");
+    if (payment == null || !text(payment, "MsgId").matches("(?s).{1,35}")) {
+      return List.of();
     }
-    System.err.println(reference + ": " + (reply == null ? error : reply.body().strip()));
-    // With no reply from the gateway, the message may have left.
-    if (reply == null || reply.statusCode() == 504) {
-      return Outcome.UNKNOWN;
+    List<Element> found = all(payment, "CdtTrfTxInf");
+    boolean areNamed = found.stream().allMatch(it -> text(it, "EndToEndId").matches("(?s).{1,35}"));
+    return areNamed ? found : List.of();
+  }
+
+  private static boolean names(Element entry, Element payment) {
+    return IDS.stream()
+        .allMatch(id -> List.of("", text(payment, id)).contains(text(entry, "Orgnl" + id)));
+  }
+
+  /** By the first entry that names no other payment, or else by the group's. */
+  private static String statusOf(Element payment, Element report) {
+    List<Element> groups = all(report, "OrgnlGrpInfAndSts");
+    List<Element> ours = groups.stream().filter(it -> names(it, payment)).toList();
+    Stream<String> found =
+        all(report, "TxInfAndSts").stream()
+            .filter(it -> !ours.isEmpty() || groups.isEmpty() || !text(it, "OrgnlMsgId").isEmpty())
+            .filter(it -> names(it, payment))
+            .map(it -> text(it, "TxSts"));
+    return Stream.concat(found, ours.stream().map(it -> text(it, "GrpSts")))
+        .filter(it -> !it.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  private static String stamp(Instant time) {
+    return new DateTimeFormatterBuilder().appendInstant(3).toFormatter().format(time);
+  }
+
+  /** A text in a reply. Those that are read here have no escapes. */
+  private static String field(String json, String name) {
+    var found = Pattern.compile("[{,]\\s*\"" + name + "\":\\s*\"([^\"]*)").matcher(json);
+    return found.find() ? found.group(1) : "";
+  }
+
+  /** Repeats the request until its reply is final. The key makes that safe. */
+  private static String send(String gateway, String to, String key, byte[] body)
+      throws InterruptedException {
+    URI base = URI.create("http://" + gateway + "/v1/");
+    String target = "messages?to=" + URLEncoder.encode(to, UTF_8) + "&deadline=";
+    Instant giveUp = Instant.now().plusSeconds(PATIENCE_S);
+    var request =
+        HttpRequest.newBuilder()
+            .headers("Content-Type", "application/xml", "Idempotency-Key", key)
+            .timeout(Duration.ofSeconds(PATIENCE_S + 10))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+    for (String log = null; ; Thread.sleep(500)) {
+      try {
+        // Another log would not know the key. With this header it refuses the repeat.
+        if (log == null) {
+          var question = request.copy().uri(base.resolve("log")).GET().build();
+          log = field(CLIENT.send(question, BodyHandlers.ofString()).body(), "log");
+        }
+        // A restart of the gateway voids a try, and only a later deadline opens another.
+        request.uri(base.resolve(target + stamp(Instant.now().plusSeconds(PATIENCE_S))));
+        request.setHeader("Tessa-Log", log);
+        var reply = CLIENT.send(request.build(), BodyHandlers.ofString());
+        int status = reply.statusCode();
+        if (status < 500 || status == 503 || Instant.now().isAfter(giveUp)) {
+          return reply.body().strip();
+        }
+      } catch (IOException error) {
+        if (Instant.now().isAfter(giveUp)) {
+          return "unknown: " + error;
+        }
+      }
     }
-    if (reply.statusCode() != 503) {
-      throw new IllegalArgumentException(reply.body());
-    }
-    return Outcome.NOT_SENT;
   }
 
   private static void listen(String address, Taker taker) throws IOException {
     URI place = URI.create("http://" + address);
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(place.getHost(), place.getPort()), BACKLOG);
+    // The gateway makes 1,024 POSTs at once.
+    var server = HttpServer.create(new InetSocketAddress(place.getHost(), place.getPort()), 1024);
     server.createContext("/", exchange -> handle(exchange, taker));
-    server.setExecutor(Executors.newCachedThreadPool());
+    server.setExecutor(THREADS);
     server.start();
   }
 
   private static void handle(HttpExchange exchange, Taker taker) throws IOException {
     try (exchange) {
       var headers = exchange.getRequestHeaders();
-      Message message =
-          new Message(
-              headers.getFirst("Tessa-From"),
-              headers.getFirst("Idempotency-Key"),
-              Instant.parse(headers.getFirst("Tessa-Deadline")),
-              exchange.getRequestBody().readAllBytes());
-      boolean isValid =
-          message.reference() != null && REFERENCE.matcher(message.reference()).matches();
-      exchange.sendResponseHeaders(isValid ? taker.take(message) : 400, -1);
-    }
-  }
-
-  private static void sync(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder)) {
-      channel.force(true);
-    }
-  }
-
-  private static void createFolder(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
-      createFolder(folder.getParent());
-      Files.createDirectory(folder);
-      sync(folder.getParent());
-    }
-  }
-
-  /** Makes the entry whole, unless another thread has. Returns whether that was in time. */
-  private static boolean save(Path entry, Message payment) throws IOException {
-    Path draft = Files.createTempFile(entry.getParent(), ".", "");
-    try {
-      Files.write(draft, payment.body(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      // Its sender may have given it up while it waited, in a socket or for the disk. So the check
-      // comes last, just before the step that books it.
-      if (Instant.now().isAfter(payment.deadline())) {
-        return false;
+      boolean isVoid = exchange.getRequestMethod().equals("DELETE");
+      String outcome =
+          taker.take(
+              new Message(
+                  headers.getFirst("Tessa-From"),
+                  Objects.toString(headers.getFirst("Idempotency-Key"), ""),
+                  headers.getFirst("Tessa-Deadline"),
+                  Objects.toString(headers.getFirst("Tessa-Fingerprint"), ""),
+                  isVoid ? null : exchange.getRequestBody().readAllBytes()));
+      if (!outcome.isEmpty()) {
+        exchange.getResponseHeaders().set("Tessa-Outcome", outcome);
       }
-      Files.createLink(entry, draft);
-      return true;
-    } catch (FileAlreadyExistsException byAnotherThread) {
-      return true;
-    } finally {
-      Files.delete(draft);
+      exchange.sendResponseHeaders(STATUS.get(outcome), -1);
     }
   }
 
-  /** Saves a payment durably, unless it has been saved before. Returns a status. */
-  private static int book(Path entry, Message payment) throws IOException {
-    // A repeat needs no room on the disk.
-    if (Files.exists(entry)) {
-      System.err.println(entry + " exists already");
-    } else if (!save(entry, payment)) {
-      return 408;
+  private static Path sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+      return path;
     }
-    if (!Arrays.equals(Files.readAllBytes(entry), payment.body())) {
-      return 409;
-    }
-    sync(entry.getParent());
-    return 204;
   }
 
-  private void receive(String address, Path ledger) throws IOException {
-    createFolder(ledger.toAbsolutePath());
+  private static Path draft(Path folder, byte[] content) throws IOException {
+    return sync(Files.write(folder.resolve(".draft"), content));
+  }
+
+  /** Books or voids. The entry is the payment, and its row the highest void and the fingerprint. */
+  private static synchronized String decide(Path entry, Message message) throws IOException {
+    Path folder = entry.getParent();
+    Path row = folder.resolve("." + entry.getFileName());
+    try (FileChannel lock = FileChannel.open(folder.resolve(".lock"), CREATE, WRITE)) {
+      lock.lock();
+      String[] fields = (Files.exists(row) ? Files.readString(row) : " ").split(" ", 2);
+      if (!Files.exists(entry) && fields[0].compareTo(message.deadline) < 0) {
+        fields = new String[] {message.body == null ? message.deadline : fields[0], message.digest};
+        Files.move(draft(folder, String.join(" ", fields).getBytes(UTF_8)), row, ATOMIC_MOVE);
+        if (message.body != null) {
+          Path ready = draft(sync(folder), message.body);
+          // A sender with no keys may be told that it has not come, once this time has passed.
+          if (Instant.now().isAfter(Instant.parse(message.deadline))) {
+            return "";
+          }
+          Files.move(ready, entry, ATOMIC_MOVE);
+        }
+      }
+      sync(folder);
+      if (!Files.exists(entry)) {
+        return "not_sent";
+      }
+      boolean isOther = !fields[1].isEmpty() && !List.of("", fields[1]).contains(message.digest);
+      isOther |= message.body != null && !Arrays.equals(Files.readAllBytes(entry), message.body);
+      return isOther ? "conflict" : "acknowledged";
+    }
+  }
+
+  private static String escape(String text) {
+    return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+  }
+
+  /** The same bytes each time, as a repeat under one key must be. */
+  private static byte[] reportOn(Path entry) throws IOException {
+    UUID id = UUID.nameUUIDFromBytes(entry.getFileName().toString().getBytes(UTF_8));
+    var report = new StringBuilder("<Document xmlns=\"" + ISO + "pacs.002.001.10\">");
+    report.append("<FIToFIPmtStsRpt><GrpHdr><MsgId>" + id.toString().replace("-", "") + "</MsgId>");
+    report.append("<CreDtTm>" + stamp(Files.getLastModifiedTime(entry).toInstant()));
+    report.append("</CreDtTm></GrpHdr>");
+    Element payment = document(Files.readAllBytes(entry), "008", "009");
+    for (Element transaction : all(payment, "CdtTrfTxInf")) {
+      report.append("<TxInfAndSts><OrgnlGrpInf><OrgnlMsgId>" + escape(text(payment, "MsgId")));
+      report.append("</OrgnlMsgId><OrgnlMsgNmId>");
+      report.append(escape(payment.getNamespaceURI().substring(ISO.length())));
+      report.append("</OrgnlMsgNmId></OrgnlGrpInf><OrgnlEndToEndId>");
+      report.append(escape(text(transaction, "EndToEndId")));
+      report.append("</OrgnlEndToEndId><TxSts>ACSC</TxSts></TxInfAndSts>");
+    }
+    return (report + "</FIToFIPmtStsRpt></Document>").getBytes(UTF_8);
+  }
+
+  private static void receive(String gateway, String address, Path ledger) throws IOException {
+    sync(Files.createDirectories(ledger).getParent());
     listen(
         address,
-        payment -> {
-          if (transactions(payment.body()) == 0) {
-            return 422;
+        message -> {
+          boolean isVoid = message.body == null;
+          // What can never be booked needs no row.
+          if (!message.key.matches(KEY) || !isVoid && transactions(message.body).isEmpty()) {
+            return isVoid ? "not_sent" : "rejected";
           }
-          String reference = payment.reference();
-          int status = book(ledger.resolve(member(payment.sender()) + " " + reference), payment);
-          if (status != 204) {
-            return status;
+          String name = message.from.split(",")[0] + " " + message.key;
+          String outcome = decide(ledger.resolve(name), message);
+          if (outcome.equals("acknowledged")) {
+            byte[] report = reportOn(ledger.resolve(name));
+            var sent = new CompletableFuture<String>();
+            THREADS.submit(
+                () -> sent.complete(send(gateway, message.from, "status " + name, report)));
+            // After a crash before the reply, the gateway asks again, so the answer is repeated.
+            sent.completeOnTimeout("", 500, TimeUnit.MILLISECONDS).join();
           }
-          byte[] answer = ANSWER.formatted(reference).getBytes(StandardCharsets.UTF_8);
-          send(payment.sender(), reference, answer);
-          return 204;
+          return outcome;
         });
     System.out.println("ready");
   }
 
-  private void pay(String address, String to, List<String> files)
+  private static void pay(String gateway, String address, String to, List<String> files)
       throws IOException, InterruptedException {
-    Map<String, Payment> payments = new LinkedHashMap<>();
+    Map<String, byte[]> bodies = new LinkedHashMap<>();
     for (String file : files) {
-      String reference = Path.of(file).getFileName().toString().replaceFirst("\\.[^.]*$", "");
-      byte[] body = Files.readAllBytes(Path.of(file));
-      Payment earlier = payments.put(reference, new Payment(body, new LinkedBlockingQueue<>()));
-      if (earlier != null || !REFERENCE.matcher(reference).matches()) {
+      String key = Path.of(file).getFileName().toString().replaceFirst("\\.[^.]*$", "");
+      if (bodies.put(key, Files.readAllBytes(Path.of(file))) != null || !key.matches(KEY)) {
         fail("each file needs a name of its own, of up to 35 letters, digits and hyphens");
       }
-      // Of several, one answer might settle only some.
-      if (transactions(body) != 1) {
-        String why = "not a well-formed pacs.008 or pacs.009 of one transaction";
-        fail(reference + ": " + why + "; nothing was sent");
+      // Of several transactions, one answer might settle only some.
+      if (transactions(bodies.get(key)).size() != 1) {
+        fail(key + ": not a well-formed pacs.008 or 009 of one transaction; nothing was sent");
       }
     }
-    try {
-      reserve(to, payments);
-    } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException error) {
-      fail("cannot record a payment to " + to + ": " + error + "; nothing was sent");
-    }
+    Map<String, CompletableFuture<Answer>> answers = new ConcurrentHashMap<>();
     listen(
         address,
-        answer -> {
-          // This program books nothing that it receives, so it must not acknowledge a payment.
-          if (document(answer.body(), "002").isEmpty()) {
-            return 422;
+        message -> {
+          String key = message.key.substring(message.key.lastIndexOf(' ') + 1);
+          Element report = message.body == null ? null : document(message.body, "002");
+          // This program books nothing, so it must not acknowledge a payment.
+          if (report == null || !bodies.containsKey(key)) {
+            return message.body == null ? "" : "rejected";
           }
-          Payment payment = payments.get(answer.reference());
-          if (payment == null || !memberNumbers(answer.sender()).equals(memberNumbers(to))) {
-            return 404;
+          String status = statusOf(document(bodies.get(key), "008", "009"), report);
+          if (List.of("ACSC", "ACCC", "RJCT").contains(status)) {
+            inbox(answers, message.from, key).complete(new Answer(status, message.body));
           }
-          if (isFinal(answer.body(), payment.body())) {
-            payment.answers().add(answer.body());
-          }
-          return 204;
+          return "acknowledged";
         });
-    List<String> rejected = new ArrayList<>();
-    for (var entry : payments.entrySet()) {
-      byte[] answer = settle(to, entry.getKey(), entry.getValue());
-      System.out.println(entry.getKey() + ": " + new String(answer, StandardCharsets.UTF_8));
-      if (hasStatus(answer, "RJCT")) {
-        rejected.add(entry.getKey());
-      }
-    }
-    if (!rejected.isEmpty()) {
-      fail("rejected: " + String.join(" ", rejected));
-    }
-  }
-
-  /** An answer may bear only the reference, so no two payments may share one, even in two runs. */
-  private static void reserve(String to, Map<String, Payment> payments) throws IOException {
-    String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
-    Path sent = Path.of(home, ".payments-sent").toAbsolutePath();
-    List<Long> member = memberNumbers(to);
-    String prefix = member.get(0) + "-" + member.get(1) + " ";
-    createFolder(sent);
-    // Known references come first, so that a run which is refused uses up no new one.
-    Map<Boolean, List<String>> byKnown =
-        payments.keySet().stream()
-            .collect(Collectors.partitioningBy(it -> Files.exists(sent.resolve(prefix + it))));
-    for (boolean isKnown : List.of(true, false)) {
-      for (String reference : byKnown.get(isKnown)) {
-        Path entry = sent.resolve(prefix + reference);
-        byte[] body = payments.get(reference).body();
-        if (book(entry, new Message(to, reference, Instant.MAX, body)) != 204) {
-          String why = "another payment has this reference, in " + entry;
-          fail(reference + ": " + why + "; nothing was sent");
-        }
-      }
-    }
-  }
-
-  /** Sends a payment until the receiver has acknowledged it, and its final answer has come. */
-  private byte[] settle(String to, String reference, Payment payment)
-      throws IOException, InterruptedException {
-    Instant giveUp = Instant.now().plus(GIVE_UP);
-    boolean isAcknowledged = false;
-    while (Instant.now().isBefore(giveUp)) {
-      isAcknowledged |= send(to, reference, payment.body()).join() == Outcome.ACKNOWLEDGED;
-      // Until then, an answer may be that of an earlier payment with this reference.
-      if (!isAcknowledged) {
-        Thread.sleep(500);
+    List<String> unsettled = new ArrayList<>(bodies.keySet());
+    for (String key : bodies.keySet()) {
+      String firstTry = stamp(Instant.now().plusSeconds(PATIENCE_S));
+      String reply = send(gateway, to, key, bodies.get(key));
+      if (!field(reply, "outcome").equals("acknowledged")) {
+        System.err.println(key + ": " + reply);
         continue;
       }
-      byte[] answer = payment.answers().poll(5, TimeUnit.SECONDS);
-      if (answer != null) {
-        return answer;
+      // An earlier run's answer comes now or never.
+      int patience = field(reply, "deadline").compareTo(firstTry) >= 0 ? PATIENCE_S : 6;
+      var inbox = inbox(answers, field(reply, "to"), key);
+      Answer answer = inbox.completeOnTimeout(null, patience, TimeUnit.SECONDS).join();
+      if (answer == null) {
+        String why = "the receiver has it, but no status came to this run; do not pay again";
+        System.err.println(key + ": " + why);
+        continue;
+      }
+      System.out.println(key + ": " + new String(answer.body, UTF_8));
+      if (!answer.status.equals("RJCT")) {
+        unsettled.remove(key);
       }
     }
-    Instant safe = Instant.now().plus(TIMEOUT).plus(LATENESS);
-    throw new IOException(reference + ": no answer; after " + safe + ", ask the receiver about it");
-  }
-
-  private static String member(String address) {
-    return address.split(",")[0];
-  }
-
-  /** An ISD-AS has many spellings, such as 1-ff00:0:20 and 1-FF00:0000:0020. */
-  private static List<Long> memberNumbers(String address) {
-    String[] parts = member(address).strip().split("-");
-    long asn = 0;
-    for (String group : parts[1].split(":")) {
-      asn = asn << 16 | Long.parseLong(group, parts[1].contains(":") ? 16 : 10);
+    if (!unsettled.isEmpty()) {
+      fail("not known to be settled: " + String.join(" ", unsettled));
     }
-    return List.of(Long.parseLong(parts[0]), asn);
+  }
+
+  private static CompletableFuture<Answer> inbox(
+      Map<String, CompletableFuture<Answer>> answers, String from, String key) {
+    return answers.computeIfAbsent(from.split(",")[0] + " " + key, it -> new CompletableFuture<>());
   }
 
   private static void fail(String why) {

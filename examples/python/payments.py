@@ -3,51 +3,42 @@
     payments.py receive GATEWAY LISTEN LEDGER
     payments.py pay GATEWAY LISTEN ADDRESS FILE...
 
-GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. A file's name, less
-its extension, is the payment's reference. The receiver books each reference once, so the payer may
-send a payment again whatever became of it. A payment is a pacs.008 or a pacs.009, and its answer a
-pacs.002. All else is refused. The payer keeps what it sends in $HOME/.payments-sent, and sends no
-other payment to that member under the same reference.
+GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. Give the receiver's
+gateway --ledger. A payment is a pacs.008 or a pacs.009, and its key is its file's name, less the
+extension. Its answer is a pacs.002, under a key whose last word is the payment's.
 """
 
+import fcntl
 import json
 import os
 import re
 import sys
-import tempfile
-import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
-from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
+from contextlib import closing, suppress
+from datetime import UTC, datetime
+from email.message import Message as Headers
+from hashlib import md5
 from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from queue import Empty, Queue
-from typing import NoReturn, TextIO
+from threading import Lock, Thread
+from typing import Any, TextIO
 from urllib.parse import urlencode
+from uuid import UUID
 from xml.etree.ElementTree import Element, ParseError, TreeBuilder, XMLParser, fromstring
+from xml.sax.saxutils import escape
 
-REFERENCE = re.compile(r"[A-Za-z0-9-]{1,35}")
-PACS = "urn:iso:std:iso:20022:tech:xsd:pacs."
-ANSWER = (
-    f'<Document xmlns="{PACS}002.001.10"><FIToFIPmtStsRpt>'
-    "<TxInfAndSts><OrgnlEndToEndId>{}</OrgnlEndToEndId><TxSts>ACSC</TxSts></TxInfAndSts>"
-    "</FIToFIPmtStsRpt></Document>"
-)
-GIVE_UP_S = 60
-TIMEOUT = timedelta(seconds=5)
-# No message is handed over later than this after its deadline.
-LATENESS = timedelta(seconds=2)
-
-
-@dataclass(frozen=True)
-class Message:
-    sender: str
-    reference: str
-    deadline: datetime
-    body: bytes
+KEY = re.compile(r"[A-Za-z0-9-]{1,35}")
+ISO = "urn:iso:std:iso:20022:tech:xsd:"
+KINDS = "008", "009"
+# A status report gives these back, with "Orgnl" before each.
+IDS = "MsgId", "InstrId", "EndToEndId", "TxId", "UETR"
+# The longest that a gateway offers a message.
+PATIENCE_S = 60
+# The statuses give a gateway without --ledger the same outcomes. 408 is "not taken".
+STATUS = {"acknowledged": 204, "rejected": 422, "conflict": 409, "not_sent": 408, "": 408}
 
 
 class NoDoctype(TreeBuilder):
@@ -55,242 +46,230 @@ class NoDoctype(TreeBuilder):
         raise ValueError("a DOCTYPE could define entities")
 
 
-def document(body: bytes, *numbers: str) -> Element | None:
-    """Its root, if all of it is well formed and it is a pacs of one of these numbers."""
-    try:
-        root = fromstring(body, XMLParser(target=NoDoctype()))
-    except (ParseError, LookupError, ValueError):
-        return None
-    return root if root.tag.startswith(tuple(f"{{{PACS}{it}." for it in numbers)) else None
+def document(body: bytes, *numbers: str) -> Element:
+    """Its root. That is empty unless all is well formed, and a pacs of one of these numbers."""
+    # The parser knows no encodings such as Shift_JIS.
+    declared = re.match(rb"<\?xml[^>]*encoding\s*=\s*.([\w.-]+)", body)
+    with suppress(ParseError, LookupError, ValueError):
+        source = body.decode(declared[1].decode()) if declared else body
+        root = fromstring(source, XMLParser(target=NoDoctype()))
+        if root.tag.startswith(tuple(f"{{{ISO}pacs.{it}." for it in numbers)):
+            return root
+    return Element("")
 
 
-def transactions(body: bytes) -> int:
-    """Only a payment has any. Two members may use one reference, so only the document tells."""
-    root = document(body, "008", "009")
-    return 0 if root is None else len(root.findall(".//{*}CdtTrfTxInf"))
+def text(element: Element, name: str) -> str:
+    return element.findtext(f".//{{*}}{name}", "").strip()
 
 
-def texts(body: bytes, *names: str) -> set[str]:
-    """What the elements of these names say, in a payment or an answer."""
-    root = document(body, "002", "008", "009")
-    found = [] if root is None else [it for name in names for it in root.findall(f".//{{*}}{name}")]
-    return {(it.text or "").strip() for it in found}
+def transactions(payment: Element) -> list[Element]:
+    """There are none unless a status report could name them all."""
+    found = payment.findall(".//{*}CdtTrfTxInf")
+    ids = [text(payment, "MsgId"), *(text(it, "EndToEndId") for it in found)]
+    return found if all(0 < len(it) <= 35 for it in ids) else []
 
 
-def has_status(answer: bytes, *codes: str) -> bool:
-    return not texts(answer, "GrpSts", "TxSts").isdisjoint(codes)
+def status_of(payment: Element, report: Element) -> str:
+    """By the first entry that names no other payment, or else by the group's."""
+    groups = report.findall(".//{*}OrgnlGrpInfAndSts")
+
+    def is_ours(entry: Element) -> bool:
+        return all(text(entry, f"Orgnl{it}") in ("", text(payment, it)) for it in IDS)
+
+    ours = list(filter(is_ours, groups))
+    entries = filter(is_ours, report.findall(".//{*}TxInfAndSts"))
+    found = [text(it, "TxSts") for it in entries if ours or not groups or text(it, "OrgnlMsgId")]
+    return next(filter(None, found + [text(it, "GrpSts") for it in ours]), "")
 
 
-def is_final(answer: bytes, payment: bytes) -> bool:
-    """Whether it says settled or rejected, and not of another message with this reference."""
-    named = texts(answer, "OrgnlMsgId")
-    is_ours = not named or not named.isdisjoint(texts(payment, "MsgId"))
-    return is_ours and has_status(answer, "ACSC", "ACCC", "RJCT")
+def stamp(unix_time: float) -> str:
+    return datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="milliseconds")[:23] + "Z"
 
 
-class Server(ThreadingHTTPServer):
-    # The gateway makes this many POSTs at once.
-    request_queue_size = 1024
+def log(line: str, stream: TextIO = sys.stderr) -> None:
+    """A log that is full or closed must stop no payment. `print` would fail again at the exit."""
+    with suppress(OSError, AttributeError):
+        os.write(stream.fileno(), f"{line}\n".encode())
 
 
-def log(line: str, stream: TextIO | None = sys.stderr) -> None:
-    """A log that cannot be written must stop no payment. `print` would fail again at the exit."""
-    # One that was closed at the start has left its descriptor to a connection or a ledger's entry.
-    if stream is not None:
-        with suppress(OSError):
-            os.write(stream.fileno(), f"{line}\n".encode())
+def send(gateway: str, to: str, key: str, body: bytes) -> dict[str, Any]:
+    """Repeats the request until its reply is final. The key makes that safe."""
+
+    def ask(method: str, path: str, body: bytes | None = None) -> tuple[int, dict[str, Any]]:
+        with closing(HTTPConnection(gateway, timeout=PATIENCE_S + 10)) as connection:
+            connection.request(method, path, body, headers)
+            response = connection.getresponse()
+            return response.status, json.load(response)
+
+    headers = {"Content-Type": "application/xml", "Idempotency-Key": key}
+    give_up = time.time() + PATIENCE_S
+    while True:
+        # A restart of the gateway voids a try, and only a later deadline opens another.
+        query = urlencode({"to": to, "deadline": stamp(time.time() + PATIENCE_S)})
+        try:
+            # Another log would not know the key. With this header it refuses the repeat.
+            if "Tessa-Log" not in headers:
+                headers["Tessa-Log"] = ask("GET", "/v1/log")[1].get("log", "")
+            status, reply = ask("POST", f"/v1/messages?{query}", body)
+        except (OSError, HTTPException, ValueError) as error:
+            status, reply = 504, {"outcome": "unknown", "reason": str(error)}
+        if status < 500 or status == 503 or time.time() > give_up:
+            return reply
+        time.sleep(0.5)
 
 
-def fail(why: str) -> NoReturn:
-    log(why)
-    sys.exit(1)
-
-
-def member(address: str) -> str:
-    return address.partition(",")[0]
-
-
-def member_numbers(address: str) -> tuple[int, int]:
-    """An ISD-AS has many spellings, such as 1-ff00:0:20 and 1-FF00:0000:0020."""
-    isd, _, asn = member(address).partition("-")
-    groups = [f"{int(it, 16):04x}" for it in asn.split(":")]
-    return int(isd), int("".join(groups), 16) if ":" in asn else int(asn)
-
-
-def send(gateway: str, to: str, reference: str, body: bytes) -> str:
-    """Returns acknowledged, not_sent or unknown."""
-    connection = HTTPConnection(gateway, timeout=10)
-    headers = {"Content-Type": "application/xml", "Idempotency-Key": reference}
-    # Unlike a timeout, this holds however long the request takes to reach the gateway.
-    query = urlencode({"to": to, "deadline": (datetime.now(UTC) + TIMEOUT).isoformat()})
-    try:
-        connection.request("POST", "/v1/messages?" + query, body, headers)
-        response = connection.getresponse()
-        reply = json.load(response)
-    except (OSError, HTTPException) as error:
-        # With no reply from the gateway, the message may have left.
-        log(f"{reference}: unknown: {error}")
-        return "unknown"
-    finally:
-        connection.close()
-    if 400 <= response.status < 500:
-        raise ValueError(reply["reason"])
-    if reply["outcome"] != "acknowledged":
-        log(f"{reference}: {reply['outcome']}: {reply['reason']}")
-    return str(reply["outcome"])
-
-
-def listen(address: str, take: Callable[[Message], int]) -> ThreadingHTTPServer:
-    """`take` returns an HTTP status. Only a 2xx acknowledges the message."""
+def listen(address: str, take: Callable[[Headers, bytes | None], str]) -> ThreadingHTTPServer:
+    """`take` gets no body for a void. It returns an outcome, or "" for "not taken"."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
-            length = int(self.headers["Content-Length"] or 0)
-            message = Message(
-                self.headers["Tessa-From"],
-                self.headers["Idempotency-Key"] or "",
-                datetime.fromisoformat(self.headers["Tessa-Deadline"]),
-                self.rfile.read(length),
-            )
-            is_valid = len(message.body) == length and REFERENCE.fullmatch(message.reference)
-            self.send_response_only(take(message) if is_valid else 400)
+            body = self.rfile.read(length := int(self.headers["Content-Length"]))
+            self.reply(take(self.headers, body) if len(body) == length else "")
+
+        def do_DELETE(self) -> None:
+            self.reply(take(self.headers, None))
+
+        def reply(self, outcome: str) -> None:
+            self.send_response_only(STATUS[outcome])
+            if outcome:
+                self.send_header("Tessa-Outcome", outcome)
             self.end_headers()
 
+    # The gateway makes this many POSTs at once.
+    ThreadingHTTPServer.request_queue_size = 1024
     host, _, port = address.rpartition(":")
-    return Server((host, int(port)), Handler)
+    return ThreadingHTTPServer((host, int(port)), Handler)
 
 
-def sync(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
+def sync(path: Path) -> Path:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+    return path
 
 
-def create_folder(folder: Path) -> None:
-    folder.mkdir(exist_ok=True)
-    sync(folder.parent)
+def draft(folder: Path, content: bytes) -> Path:
+    (folder / ".draft").write_bytes(content)
+    return sync(folder / ".draft")
 
 
-def save(entry: Path, payment: Message) -> bool:
-    """Makes the entry whole, unless another thread has. Returns whether that was in time."""
-    with tempfile.NamedTemporaryFile(dir=entry.parent, prefix=".") as draft:
-        draft.write(payment.body)
-        draft.flush()
-        os.fsync(draft.fileno())
-        # Its sender may have given it up while it waited, in a socket or for the disk. So the check
-        # comes last, just before the step that books it.
-        if datetime.now(UTC) > payment.deadline:
-            return False
-        with suppress(FileExistsError):
-            os.link(draft.name, entry)
-    return True
+def decide(entry: Path, headers: Headers, body: bytes | None) -> str:
+    """Books or voids. `entry` is the payment, and `row` its highest void and its fingerprint."""
+    folder, row = entry.parent, entry.with_name(f".{entry.name}")
+    deadline, fingerprint = headers["Tessa-Deadline"], headers["Tessa-Fingerprint"] or ""
+    voided, _, booked_as = (row.read_text() if row.exists() else "").partition(" ")
+    if not entry.exists() and voided < deadline:
+        booked_as = fingerprint
+        draft(folder, f"{deadline if body is None else voided} {booked_as}".encode()).replace(row)
+        if body is not None:
+            ready = draft(sync(folder), body)
+            # A sender with no keys may be told that it has not come, once this time has passed.
+            if datetime.now(UTC) > datetime.fromisoformat(deadline):
+                return ""
+            ready.replace(entry)
+    sync(folder)
+    if not entry.exists():
+        return "not_sent"
+    is_other = bool(fingerprint and booked_as) and fingerprint != booked_as
+    return "conflict" if is_other or body not in (None, entry.read_bytes()) else "acknowledged"
 
 
-def book(entry: Path, payment: Message) -> int:
-    """Saves a payment durably, unless it has been saved before. Returns a status."""
-    # A repeat needs no room on the disk.
-    if entry.exists():
-        log(f"{entry} exists already")
-    elif not save(entry, payment):
-        return 408
-    if entry.read_bytes() != payment.body:
-        return 409
-    sync(entry.parent)
-    return 204
+def report_on(entry: Path) -> bytes:
+    """The same bytes each time, as a repeat under one key must be."""
+    payment = document(entry.read_bytes(), *KINDS)
+    entries = "".join(
+        f"<TxInfAndSts><OrgnlGrpInf><OrgnlMsgId>{escape(text(payment, 'MsgId'))}</OrgnlMsgId>"
+        f"<OrgnlMsgNmId>{escape(payment.tag[len(ISO) + 1 :].partition('}')[0])}</OrgnlMsgNmId>"
+        f"</OrgnlGrpInf><OrgnlEndToEndId>{escape(text(it, 'EndToEndId'))}</OrgnlEndToEndId>"
+        "<TxSts>ACSC</TxSts></TxInfAndSts>"
+        for it in transactions(payment)
+    )
+    return (
+        f'<Document xmlns="{ISO}pacs.002.001.10"><FIToFIPmtStsRpt><GrpHdr>'
+        f"<MsgId>{UUID(bytes=md5(entry.name.encode()).digest(), version=3).hex}</MsgId>"
+        f"<CreDtTm>{stamp(entry.stat().st_mtime)}</CreDtTm></GrpHdr>"
+        f"{entries}</FIToFIPmtStsRpt></Document>"
+    ).encode()
 
 
 def receive(gateway: str, address: str, ledger: Path) -> None:
-    def take(payment: Message) -> int:
-        if not transactions(payment.body):
-            return 422
-        status = book(ledger / f"{member(payment.sender)} {payment.reference}", payment)
-        if status != 204:
-            return status
-        answer = ANSWER.format(payment.reference).encode()
-        reply = (gateway, payment.sender, payment.reference, answer)
-        threading.Thread(target=send, args=reply).start()
-        return 204
+    def take(headers: Headers, body: bytes | None) -> str:
+        sender, key = headers["Tessa-From"], headers["Idempotency-Key"] or ""
+        # What can never be booked needs no row.
+        if body is None and not KEY.fullmatch(key):
+            return "not_sent"
+        if body is not None and not (KEY.fullmatch(key) and transactions(document(body, *KINDS))):
+            return "rejected"
+        entry = ledger / f"{sender.partition(',')[0]} {key}"
+        with turn, open(ledger / ".lock", "a") as lock:
+            fcntl.lockf(lock, fcntl.LOCK_EX)
+            outcome = decide(entry, headers, body)
+        if outcome == "acknowledged":
+            answer = gateway, sender, f"status {entry.name}", report_on(entry)
+            (sending := Thread(target=send, args=answer)).start()
+            # After a crash before the reply, the gateway asks again, and so the answer is repeated.
+            sending.join(0.5)
+        return outcome
 
-    create_folder(ledger)
-    server = listen(address, take)
+    ledger.mkdir(exist_ok=True)
+    sync(ledger.parent)
+    turn, server = Lock(), listen(address, take)
     log("ready", sys.stdout)
     server.serve_forever()
 
 
-def reserve(to: str, payments: dict[str, bytes]) -> None:
-    """An answer may bear only the reference, so no two payments may share one, even in two runs."""
-    sent, (isd, asn) = Path.home() / ".payments-sent", member_numbers(to)
-    entries = {reference: sent / f"{isd}-{asn} {reference}" for reference in payments}
-    never = datetime.max.replace(tzinfo=UTC)
-    create_folder(sent)
-    # Known references come first, so that a run which is refused uses up no new one.
-    for reference, entry in sorted(entries.items(), key=lambda it: not it[1].exists()):
-        if book(entry, Message(to, reference, never, payments[reference])) != 204:
-            fail(f"{reference}: another payment has this reference, in {entry}; nothing was sent")
+def pay(gateway: str, address: str, to: str, files: list[Path]) -> bool:
+    """Returns whether every payment is known to be settled."""
+    bodies = {file.stem: file.read_bytes() for file in files}
+    if len(bodies) < len(files) or not all(map(KEY.fullmatch, bodies)):
+        sys.exit("each file needs a name of its own, of up to 35 letters, digits and hyphens")
+    payments = {key: document(body, *KINDS) for key, body in bodies.items()}
+    # Of several transactions, one answer might settle only some.
+    for key in (key for key, it in payments.items() if len(transactions(it)) != 1):
+        sys.exit(f"{key}: not a well-formed pacs.008 or 009 of one transaction; nothing was sent")
+    answers: dict[tuple[str, str], Queue[tuple[str, bytes]]] = {}
+
+    def inbox(sender: str, key: str) -> Queue[tuple[str, bytes]]:
+        return answers.setdefault((sender.partition(",")[0], key), Queue())
+
+    def take(headers: Headers, body: bytes | None) -> str:
+        key = (headers["Idempotency-Key"] or "").rpartition(" ")[2]
+        # This program books nothing, so it must not acknowledge a payment.
+        if body is None or key not in payments or not (report := document(body, "002")).tag:
+            return "" if body is None else "rejected"
+        if (status := status_of(payments[key], report)) in ("ACSC", "ACCC", "RJCT"):
+            inbox(headers["Tessa-From"], key).put((status, body))
+        return "acknowledged"
+
+    def settle(key: str) -> bool:
+        first_try, reply = stamp(time.time() + PATIENCE_S), send(gateway, to, key, bodies[key])
+        if reply.get("outcome") != "acknowledged":
+            log(f"{key}: {json.dumps(reply)}")
+            return False
+        # An earlier run's answer comes now or never.
+        patience = PATIENCE_S if reply["deadline"] >= first_try else 6
+        try:
+            status, answer = inbox(reply["to"], key).get(timeout=patience)
+        except Empty:
+            log(f"{key}: the receiver has it, but no status came to this run; do not pay again")
+            return False
+        log(f"{key}: {answer.decode(errors='replace')}", sys.stdout)
+        return status != "RJCT"
+
+    Thread(target=listen(address, take).serve_forever, daemon=True).start()
+    unsettled = [key for key in payments if not settle(key)]
+    if unsettled:
+        log(f"not known to be settled: {' '.join(unsettled)}")
+    return not unsettled
 
 
-def settle(gateway: str, to: str, reference: str, body: bytes, answers: Queue[bytes]) -> bytes:
-    """Sends a payment until the receiver has acknowledged it, and its final answer has come."""
-    give_up, is_acknowledged = time.monotonic() + GIVE_UP_S, False
-    while time.monotonic() < give_up:
-        is_acknowledged |= send(gateway, to, reference, body) == "acknowledged"
-        # Until then, an answer may be that of an earlier payment with this reference.
-        if is_acknowledged:
-            with suppress(Empty):
-                return answers.get(timeout=5)
-        else:
-            time.sleep(0.5)
-    safe = (datetime.now(UTC) + TIMEOUT + LATENESS).isoformat()
-    fail(f"{reference}: no answer; after {safe}, ask the receiver about it")
-
-
-def pay(gateway: str, address: str, to: str, files: list[Path]) -> None:
-    answers: dict[str, Queue[bytes]] = {file.stem: Queue() for file in files}
-    if len(answers) < len(files) or not all(map(REFERENCE.fullmatch, answers)):
-        fail("each file needs a name of its own, of up to 35 letters, digits and hyphens")
-    payments = {file.stem: file.read_bytes() for file in files}
-    for reference, body in payments.items():
-        # Of several, one answer might settle only some.
-        if transactions(body) != 1:
-            why = "not a well-formed pacs.008 or pacs.009 of one transaction"
-            fail(f"{reference}: {why}; nothing was sent")
-    try:
-        reserve(to, payments)
-    except (OSError, ValueError) as error:
-        fail(f"cannot record a payment to {to}: {error}; nothing was sent")
-
-    def take(answer: Message) -> int:
-        # This program books nothing that it receives, so it must not acknowledge a payment.
-        if document(answer.body, "002") is None:
-            return 422
-        if member_numbers(answer.sender) != member_numbers(to) or answer.reference not in answers:
-            return 404
-        if is_final(answer.body, payments[answer.reference]):
-            answers[answer.reference].put(answer.body)
-        return 204
-
-    threading.Thread(target=listen(address, take).serve_forever, daemon=True).start()
-    rejected = []
-    for reference, body in payments.items():
-        answer = settle(gateway, to, reference, body, answers[reference])
-        log(f"{reference}: {answer.decode(errors='replace')}", sys.stdout)
-        if has_status(answer, "RJCT"):
-            rejected.append(reference)
-    if rejected:
-        fail(f"rejected: {' '.join(rejected)}")
-
-
-def main() -> None:
+if __name__ == "__main__":
     match sys.argv[1:]:
         case ["receive", gateway, address, ledger]:
             receive(gateway, address, Path(ledger))
         case ["pay", gateway, address, to, *files] if files:
-            pay(gateway, address, to, [Path(file) for file in files])
+            sys.exit(not pay(gateway, address, to, [Path(file) for file in files]))
         case _:
             sys.exit(__doc__)
-
-
-if __name__ == "__main__":
-    main()
