@@ -4,19 +4,16 @@ use std::fs;
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
 
 use nix::sys::signal::Signal;
 
-use super::{bob, fixed_socket};
-use crate::harness::http::{Application, Gateway, ask};
+use super::{EVERY_TRY, after, bob, fixed_socket};
+use crate::harness::http::{Application, Gateway, exchange};
 use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, own_address, skipped};
 
 const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
 const PAYMENTS: usize = 60;
+const REPORT: &str = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10";
 
 /// A program, its example, and a way to ask whether it is new enough.
 struct Language(&'static str, &'static str, &'static [&'static str]);
@@ -37,25 +34,37 @@ impl Language {
         command
     }
 
-    fn pay(&self, lab: &Lab, gateway: &Gateway, listen: &str) -> Command {
-        let (mut command, home) = (self.command("pay", gateway, listen), lab.scratch("home"));
-        fs::create_dir_all(&home).unwrap();
-        command.env("HOME", home);
-        command
-    }
-
     fn is_installed(&self) -> bool {
         Command::new(self.0).args(self.2).output().is_ok_and(|output| output.status.success())
     }
 }
 
+fn sample() -> String {
+    fs::read_to_string(Path::new(EXAMPLES).join("payment-0001.xml")).unwrap()
+}
+
+/// Makes a request as a gateway would, and returns the status and `Tessa-Outcome`. A void has no body.
+fn deliver(place: &str, from: &str, key: &str, deadline: &str, body: Option<&[u8]>) -> String {
+    let mut headers = vec![
+        format!("Tessa-From: {from}"),
+        format!("Tessa-Deadline: {deadline}"),
+        format!("Idempotency-Key: {key}"),
+    ];
+    headers.extend(body.map(|body| format!("Content-Length: {}", body.len())));
+    let headers: Vec<_> = headers.iter().map(String::as_str).collect();
+    let request = if body.is_some() { "POST /" } else { "DELETE /" };
+    let reply = exchange(place.parse().unwrap(), request, &headers, body.unwrap_or(b"")).unwrap();
+    let outcome = reply.headers.get("tessa-outcome").map_or("-", String::as_str);
+    format!("{} {outcome}", reply.status())
+}
+
 #[test]
-fn python_pays_java_across_a_cut_and_a_restart_of_the_receiver() {
+fn python_pays_java_once_across_a_cut_and_a_crash_of_each_gateway() {
     pays(&PYTHON, &JAVA, &own_address(62));
 }
 
 #[test]
-fn java_pays_python_across_a_cut_and_a_restart_of_the_receiver() {
+fn java_pays_python_once_across_a_cut_and_a_crash_of_each_gateway() {
     pays(&JAVA, &PYTHON, &own_address(63));
 }
 
@@ -65,167 +74,221 @@ fn pays(payer: &Language, payee: &Language, ip: &str) {
         return skipped(&format!("{} is missing or too old; {needs}", missing.0));
     }
     let lab = Lab::up(SMALL);
-    let (socket, ledger) = (fixed_socket(&lab), lab.scratch("ledger"));
-    let [paying, receiving, listen] = [8001, 8002, 8003].map(|port| format!("{ip}:{port}"));
-    let start_bob = || {
-        let url = format!("http://{receiving}");
-        let args = ["--listen", &listen, "--bind", &socket, "--deliver-to", &url];
-        let gateway = Gateway::start(&lab, BOB, &args);
-        let mut application =
-            payee.command("receive", &gateway, &receiving).arg(&ledger).background();
-        assert_eq!(application.line(), "ready");
-        (gateway, application)
+    let ledger = lab.scratch("ledger");
+    let [paying, receiving, alices, bobs] = [8001, 8002, 8003, 8004].map(|it| format!("{ip}:{it}"));
+    let start = |member, socket: &str, listen: &str, application: &str, more: &[&str]| {
+        let url = format!("http://{application}");
+        let args = [&["--listen", listen, "--bind", socket, "--deliver-to", &url], more].concat();
+        Gateway::start(&lab, member, &args)
     };
-    let mut bob = start_bob();
-    let alice = Gateway::start(&lab, ALICE, &["--deliver-to", &format!("http://{paying}")]);
+    let sockets = [ALICE, BOB].map(|member| fixed_socket(&lab, member));
+    let start_alice = || start(ALICE, &sockets[0], &alices, &paying, &[]);
+    let start_bob = || start(BOB, &sockets[1], &bobs, &receiving, &["--ledger", "books"]);
+    let (mut alice, mut bob) = (start_alice(), start_bob());
+    let mut receive = payee.command("receive", &bob, &receiving).arg(&ledger).background();
+    assert_eq!(receive.line(), "ready");
 
-    let sample = fs::read_to_string(Path::new(EXAMPLES).join("payment-0001.xml")).unwrap();
+    let sample = sample();
     assert_eq!(sample.len(), 2425);
-    let references: Vec<_> = (1..=PAYMENTS).map(|n| format!("payment-{n:04}")).collect();
-    let body = |reference: &str| sample.replace("payment-0001", reference);
-    let files = references.iter().map(|it| lab.file(&format!("{it}.xml"), body(it)));
-    let mut pay = payer.pay(&lab, &alice, &paying).arg(&bob.0.address).args(files).background();
-    for (done, reference) in references.iter().enumerate() {
+    let keys: Vec<_> = (1..=PAYMENTS).map(|n| format!("payment-{n:04}")).collect();
+    let body = |key: &str| sample.replace("payment-0001", key);
+    let files = keys.iter().map(|it| lab.file(&format!("{it}.xml"), body(it)));
+    let mut pay = payer.command("pay", &alice, &paying).arg(&bob.address).args(files).background();
+    for (done, key) in keys.iter().enumerate() {
         let line = pay.line();
-        assert!(line.starts_with(reference) && line.contains(&format!(">{reference}<")), "{line}");
-        // The payer is held while each fault is made, so that it cannot finish first.
+        assert!(line.starts_with(key) && line.contains(&format!(">{key}<")), "{line}");
+        if ![5, 15, 25].contains(&done) {
+            continue;
+        }
+        // The ledger is held, so that a payment is in doubt when each fault comes.
+        eventually(30, "a payment is open", || {
+            receive.signal(Signal::SIGCONT);
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            receive.signal(Signal::SIGSTOP);
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            alice.metric("tessa_gateway_open_keys{direction=\"sent\"}") == 1.0
+        });
         if done == 5 {
-            pay.signal(Signal::SIGSTOP);
             lab.fault("{do: cut, link: '1-ff00:0:110#1'}");
-            pay.signal(Signal::SIGCONT);
-        } else if done == 20 {
+        } else if done == 15 {
             drop(bob);
             bob = start_bob();
+        } else {
+            drop(alice);
+            alice = start_alice();
         }
+        receive.signal(Signal::SIGCONT);
     }
     assert!(pay.finish().0.success());
-    assert!(bob.0.metric("tessa_messages_received_total") > 0.0, "it ended before the restart");
     let names = fs::read_dir(&ledger).unwrap().map(|entry| entry.unwrap().file_name());
     assert_eq!(names.filter(|name| !name.to_string_lossy().starts_with('.')).count(), PAYMENTS);
-    for reference in &references {
-        let booked = fs::read_to_string(ledger.join(format!("{ALICE} {reference}"))).unwrap();
-        assert_eq!(booked, body(reference));
+    for key in &keys {
+        assert_eq!(fs::read_to_string(ledger.join(format!("{ALICE} {key}"))).unwrap(), body(key));
     }
 }
 
 #[test]
-fn python_takes_only_what_it_books_or_waits_for() {
-    takes_only_its_own(&PYTHON, &own_address(66));
+fn python_goes_by_its_own_payments_status() {
+    goes_by_its_own_status(&PYTHON, &own_address(66));
 }
 
 #[test]
-fn java_takes_only_what_it_books_or_waits_for() {
-    takes_only_its_own(&JAVA, &own_address(67));
+fn java_goes_by_its_own_payments_status() {
+    goes_by_its_own_status(&JAVA, &own_address(67));
 }
 
-fn takes_only_its_own(language: &Language, ip: &str) {
+fn goes_by_its_own_status(language: &Language, ip: &str) {
     if !language.is_installed() {
         return skipped(&format!("{} is missing or too old", language.0));
     }
-    let (lab, is_willing) = (Lab::up(SMALL), Arc::new(AtomicBool::new(false)));
-    let will = Arc::clone(&is_willing);
-    let bobs =
-        Application::start("127.0.0.1:0", move |_| if will.load(Relaxed) { 204 } else { 409 });
+    let (lab, bobs, payment) = (Lab::up(SMALL), Application::willing(), sample());
     let ((bob, _), alice) = (bob(&lab, &bobs, &[]), Gateway::start(&lab, ALICE, &[]));
-    let file = Path::new(EXAMPLES).join("payment-0001.xml");
-    let namespace = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10";
-    let payment = fs::read_to_string(&file).unwrap() + &format!("<!-- {namespace} -->");
-    let settled = "<a:GrpSts>ACSC</a:GrpSts>";
-    let answer = format!(
-        "<?xml version='1.0'?>\n<!-- Done. --><a:Document xmlns:a='{namespace}'>{settled}</a:Document>"
-    );
-    // As Alice's gateway would.
-    let deliver_as = |reference: &str, place: &str, body: &str, deadline| {
-        let headers = [
-            format!("Tessa-From: {}", bob.address),
-            format!("Tessa-Deadline: {}", humantime::format_rfc3339_millis(deadline)),
-            format!("Content-Length: {}", body.len()),
-            format!("Idempotency-Key: {reference}"),
-        ];
-        let headers = headers.each_ref().map(String::as_str);
-        ask(place.parse().unwrap(), "POST /", &headers, body.as_bytes()).unwrap().0
-    };
-    let deliver =
-        |place: &str, body: &str, deadline| deliver_as("payment-0001", place, body, deadline);
-    let (past, future) = (SystemTime::now(), SystemTime::now() + Duration::from_secs(600));
-
-    let (paying, receiving) = (format!("{ip}:8001"), format!("{ip}:8002"));
-    let pay = |to: &str, files: &[_]| {
-        let mut command = language.pay(&lab, &alice, &paying);
-        command.arg(to).args(files);
+    let (paying, to) = (format!("{ip}:8001"), bob.address.replace(BOB, "02-FF00:0000:0211"));
+    let pay = |files: &[(&str, &str)]| {
+        let mut command = language.command("pay", &alice, &paying);
+        command
+            .arg(&to)
+            .args(files.iter().map(|(key, body)| lab.file(&format!("{key}.xml"), body)));
         command
     };
-    let said = pay(&bob.address, &[file.clone(), lab.file("cut.xml", &payment[..500])]).fails(1);
-    assert!(said.contains("cut: not a well-formed") && bobs.requests().is_empty(), "{said}");
     let two = payment.replace("</CdtTrfTxInf>", "</CdtTrfTxInf><CdtTrfTxInf/>");
-    let said = pay(&bob.address, &[lab.file("two.xml", two)]).fails(1);
-    assert!(said.contains("of one transaction") && bobs.requests().is_empty(), "{said}");
-
-    let files = [file, lab.file("payment-0002.xml", &payment)];
-    let full = || fs::File::create("/dev/full").unwrap();
-    let mut second_run = pay(&bob.address, &[lab.file("new.xml", &payment), files[1].clone()]);
-    let mut pay =
-        pay(&bob.address.replace(BOB, "02-FF00:0000:0211"), &files).stderr(full()).background();
-    eventually(60, "it pays", || !bobs.requests().is_empty());
-    for not_final in ["", "<TxSts>PDNG</TxSts>", "<OrgnlMsgId>x</OrgnlMsgId><TxSts>RJCT</TxSts>"] {
-        let body = format!("<Document xmlns='{namespace}'>{not_final}</Document>");
-        assert_eq!(deliver(&paying, &body, future), 204);
+    for bad in [&payment[..500], &two] {
+        let said = pay(&[("good", &payment), ("bad", bad)]).fails(1);
+        assert!(said.contains("bad: not a well-formed") && bobs.requests().is_empty(), "{said}");
     }
-    assert_eq!([&payment, &answer].map(|body| deliver(&paying, body, future)), [422, 204]);
-    let id = payment.split("MsgId>").nth(1).unwrap().trim_end_matches("</");
-    let rejection = format!(
-        "<Document xmlns='{namespace}'><OrgnlMsgId>{id}</OrgnlMsgId><TxSts>RJCT</TxSts></Document>"
-    );
-    assert_eq!(deliver_as("payment-0002", &paying, &rejection, future), 204);
-    // Bob has refused it so far, so the answer may be another payment's.
-    let tries = bobs.requests().len();
-    eventually(30, "it pays again", || bobs.requests().len() > tries + 1);
-    assert!(bobs.requests().iter().all(|it| it.headers["idempotency-key"] == "payment-0001"));
-    is_willing.store(true, Relaxed);
-    assert!(pay.line().starts_with("payment-0001: <?xml version='1.0'?>"));
-    let (status, rest) = pay.finish();
-    assert!(status.code() == Some(1) && rest.contains("RJCT"), "{status}: {rest}");
 
-    // A late answer to that run could pass for a correction's. The same payment may be sent again.
-    let tries = bobs.requests().len();
-    fs::write(&files[1], payment.replace(">100.00<", ">900.00<")).unwrap();
-    let said = second_run.fails(1);
-    assert!(said.contains("another payment has") && bobs.requests().len() == tries, "{said}");
-    fs::write(&files[1], &payment).unwrap();
-    // The run that was refused has used up no reference.
-    lab.file("new.xml", payment.replace(">100.00<", ">900.00<"));
-    let again = second_run.background();
-    eventually(60, "it pays, with the repeat among its files", || bobs.requests().len() > tries);
-    drop(again);
+    let answer = |from: &str, key: &str, body: &str| {
+        deliver(&paying, from, key, &after(600.0), Some(body.as_bytes()))
+    };
+    let report =
+        |parts: &[&str]| format!("<Document xmlns='{REPORT}'>{}</Document>", parts.concat());
+    let entry = |id: &str, status: &str| {
+        let id = format!("<OrgnlEndToEndId>{id}</OrgnlEndToEndId>");
+        format!("<TxInfAndSts>{id}<TxSts>{status}</TxSts></TxInfAndSts>")
+    };
+    let group = |id: &str, status: &str| {
+        let inside = format!("<OrgnlMsgId>{id}</OrgnlMsgId><GrpSts>{status}</GrpSts>");
+        format!("<OrgnlGrpInfAndSts>{inside}</OrgnlGrpInfAndSts>")
+    };
+    let ours = "payment-0001";
+    let prefixed = report(&[&group(ours, "ACSC")]).replace("</", "<a:/").replace("<a:/", "</a:");
+    let prefixed = prefixed.replace("<D", "<a:D").replace("<O", "<a:O").replace("<G", "<a:G");
+    for (key, is_settled, last) in [
+        ("beside", true, report(&[&entry("other", "RJCT"), &entry(ours, "ACSC")])),
+        ("rejected", false, report(&[&entry("other", "ACSC"), &entry(ours, "RJCT")])),
+        ("group", true, prefixed.replace("xmlns=", "xmlns:a=")),
+    ] {
+        let full = fs::File::create("/dev/full").unwrap();
+        let mut payer = pay(&[(key, &payment)]).stderr(full).background();
+        let has_come = || bobs.requests().iter().any(|it| it.headers["idempotency-key"] == key);
+        eventually(60, "it pays", has_come);
+        let wrong = if is_settled { "RJCT" } else { "ACSC" };
+        for not_final in [
+            report(&[]),
+            report(&[&entry(ours, "PDNG"), &entry("other", wrong)]),
+            report(&[&group("other", wrong), &entry(ours, wrong)]),
+        ] {
+            assert_eq!(answer(&bob.address, key, &not_final), "204 acknowledged");
+        }
+        let wrong = report(&[&entry(ours, wrong)]);
+        answer(&alice.address, key, &wrong);
+        assert_eq!(answer(&bob.address, "other", &wrong), "422 rejected");
+        let disguised = format!("{payment}<!-- {REPORT} -->");
+        assert_eq!(answer(&bob.address, key, &disguised), "422 rejected");
+        // The payer may end before it has replied.
+        let headers = [
+            format!("Tessa-From: {}", bob.address),
+            format!("Idempotency-Key: status of {key}"),
+            format!("Content-Length: {}", last.len()),
+        ];
+        let headers = headers.each_ref().map(String::as_str);
+        let _ = exchange(paying.parse().unwrap(), "POST /", &headers, last.as_bytes());
+        let (status, said) = payer.finish();
+        assert_eq!((status.success(), said), (is_settled, format!("{key}: {last}\n")));
+    }
 
-    let ledger = lab.scratch("ledger");
+    // A late answer to the first could pass for a correction's. A repeat reaches no bank either.
+    let said = pay(&[("rejected", &payment.replace(">100.00<", ">900.00<"))]).fails(1);
+    assert!(said.contains("another"), "{said}");
+    let said = pay(&[("beside", &payment)]).fails(1);
+    assert!(said.contains("do not pay again"), "{said}");
+    assert_eq!(bobs.requests().len(), 3);
+}
+
+#[test]
+fn python_keeps_a_ledger() {
+    keeps_a_ledger(&PYTHON, &own_address(69));
+}
+
+#[test]
+fn java_keeps_a_ledger() {
+    keeps_a_ledger(&JAVA, &own_address(70));
+}
+
+fn keeps_a_ledger(language: &Language, ip: &str) {
+    if !language.is_installed() {
+        return skipped(&format!("{} is missing or too old", language.0));
+    }
+    let (lab, bobs, payment) = (Lab::up(SMALL), Application::willing(), sample());
+    let ((bob, _), alice) = (bob(&lab, &bobs, &[]), Gateway::start(&lab, ALICE, &[]));
+    let (receiving, ledger) = (format!("{ip}:8002"), lab.scratch("ledger"));
     let mut receive = language.command("receive", &alice, &receiving).arg(&ledger).background();
     assert_eq!(receive.line(), "ready");
+    let [past, first, second, third] = [0.0, 500.0, 600.0, 700.0].map(after);
+    let ask = |key, by: &str, body: Option<&[u8]>| deliver(&receiving, &bob.address, key, by, body);
+    let offer = |key, by: &str, body: &str| ask(key, by, Some(body.as_bytes()));
+
+    let odd =
+        payment.replace("Id>payment-0001</M", "Id>a&amp;b</M").replace("pacs.008", "pacs.009");
+    assert_eq!(offer("own", &first, &odd), "204 acknowledged");
+    eventually(20, "it answers", || !bobs.requests().is_empty());
+    let answer = bobs.texts().remove(0);
+    let shape = format!(
+        "<Document xmlns=\"{REPORT}\"><FIToFIPmtStsRpt><GrpHdr><MsgId>{}</MsgId><CreDtTm>{}</CreDtTm>\
+         </GrpHdr><TxInfAndSts><OrgnlGrpInf><OrgnlMsgId>a&amp;b</OrgnlMsgId><OrgnlMsgNmId>\
+         pacs.009.001.08</OrgnlMsgNmId></OrgnlGrpInf><OrgnlEndToEndId>payment-0001</OrgnlEndToEndId>\
+         <TxSts>ACSC</TxSts></TxInfAndSts></FIToFIPmtStsRpt></Document>",
+        &answer.split("<MsgId>").nth(1).unwrap()[..32],
+        &answer.split("<CreDtTm>").nth(1).unwrap()[..24],
+    );
+    assert_eq!(answer, shape);
+
     for no_payment in [
         "",
         &payment[..500],
-        &format!("<BizMsg>{rejection}</BizMsg>"),
-        &format!("<!DOCTYPE Document>{rejection}"),
+        &answer,
+        &format!("<BizMsg>{answer}</BizMsg>"),
         &payment.replacen("?>", "?><!DOCTYPE Document>", 1),
         &payment.replace("pacs.008", "camt.056"),
         &payment.replace("CdtTrfTxInf", "Other"),
+        &payment.replace("EndToEndId", "Other"),
     ] {
-        assert_eq!(deliver(&receiving, no_payment, future), 422, "{no_payment}");
+        assert_eq!(offer("key", &first, no_payment), "422 rejected", "{no_payment}");
     }
-    assert_eq!(
-        deliver_as("own", &receiving, &payment.replace("pacs.008", "pacs.009"), future),
-        204
-    );
+    assert_eq!(offer("../key", &first, &payment), "422 rejected");
+    assert_eq!(offer("key", &past, &payment), "408 -");
+    assert_eq!([&second, &first].map(|by| ask("key", by, None)), ["408 not_sent"; 2]);
+    assert_eq!([&first, &second].map(|by| offer("key", by, &payment)), ["408 not_sent"; 2]);
+    assert_eq!([&third, &first].map(|by| offer("key", by, &payment)), ["204 acknowledged"; 2]);
+    assert_eq!(ask("key", EVERY_TRY, None), "204 acknowledged");
     let other = payment.replace(">100.00<", ">900.00<");
-    let turns = [
-        (&*answer, future),
-        (&payment, past),
-        (&payment, future),
-        (&payment, future),
-        (&other, future),
-    ];
-    assert_eq!(turns.map(|(body, by)| deliver(&receiving, body, by)), [422, 408, 204, 204, 409]);
-    assert_eq!(fs::read_to_string(ledger.join(format!("{BOB} payment-0001"))).unwrap(), payment);
+    assert_eq!(offer("key", &third, &other), "409 conflict");
+    assert_eq!(fs::read_to_string(ledger.join(format!("{BOB} key"))).unwrap(), payment);
+
+    let saved = |name: &str| payment.replace("UTF-8", name).replace('\n', "\r\n");
+    let with = |name, letter: &[u8]| {
+        saved(name).split("Example Debtor").map(str::as_bytes).collect::<Vec<_>>().join(letter)
+    };
+    let wide = format!("\u{feff}{}", saved("UTF-16"));
+    for (key, body) in [
+        ("bom", format!("\u{feff}{payment}").into_bytes()),
+        ("utf-16", wide.encode_utf16().flat_map(u16::to_le_bytes).collect()),
+        ("windows", with("windows-1252", b"\x80")),
+        ("shift-jis", with("Shift_JIS", b"\x8c\xa9")),
+        ("gb2312", with("GB2312", b"\xca\xbe")),
+    ] {
+        assert_eq!(ask(key, &first, Some(&body)), "204 acknowledged", "{key}");
+    }
 
     // No file can grow, as on a full disk. Or the log's descriptor is free for a connection to take.
     drop(receive);
@@ -233,11 +296,12 @@ fn takes_only_its_own(language: &Language, ip: &str) {
         let (plain, mut shell) =
             (language.command("receive", &alice, &receiving), Command::new("sh"));
         shell.args(["-c", start, "sh", language.0]).args(plain.get_args());
-        let _receive = shell.arg(&ledger).stderr(full()).background();
+        let _receive =
+            shell.arg(&ledger).stderr(fs::File::create("/dev/full").unwrap()).background();
         eventually(60, "it listens", || TcpStream::connect(&receiving).is_ok());
         for _ in 0..20 {
-            let statuses = [&payment, &other].map(|body| deliver(&receiving, body, future));
-            assert_eq!(statuses, [204, 409]);
+            let outcomes = [&payment, &other].map(|body| offer("key", &third, body));
+            assert_eq!(outcomes, ["204 acknowledged", "409 conflict"]);
         }
     }
 }

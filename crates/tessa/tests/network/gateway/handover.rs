@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use nix::sys::signal::Signal;
 use nix::sys::socket::{Backlog, listen};
 
-use super::{begin_post, bob, holding, status_from};
+use super::{after, begin_post, begin_post_with, bob, holding, status_from};
 use crate::harness::http::{Application, Gateway};
 use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, tessa};
 use crate::revocations::new_host;
@@ -39,15 +39,17 @@ fn a_2xx_counts_only_once_the_application_has_the_whole_body() {
     let bob = Gateway::start(&lab, BOB, &["--deliver-to", &url]);
     let alice = Gateway::start(&lab, ALICE, &[]);
     let body: Vec<_> = (0..LEN).map(|_| fastrand::u8(..)).collect();
-    for (_, reads) in TURNS {
-        let (status, reply) = alice.post(&format!("to={}&timeout=40", bob.address), &[], &body);
-        let is_whole = bodies.recv().unwrap() == body;
-        assert_eq!((status, is_whole), if reads { (200, true) } else { (504, false) }, "{reply}");
+    let query = format!("to={}&timeout=40&wait=0", bob.address);
+    for (key, (_, reads)) in TURNS.into_iter().enumerate() {
+        assert_eq!(alice.post(&query, &[&format!("Idempotency-Key: {key}")], &body).0, 202);
+        assert_eq!(bodies.recv().unwrap() == body, reads);
+        let (wait, outcome) = if reads { (40, "acknowledged") } else { (3, "unknown") };
+        assert_eq!(alice.outcome(&key.to_string(), wait), outcome);
     }
 }
 
 #[test]
-fn nothing_that_a_client_sends_later_restarts_the_timeout_in_a_stalled_gateway() {
+fn nothing_that_a_client_sends_later_moves_its_deadline_in_a_stalled_gateway() {
     let (lab, application) = (Lab::up(SMALL), Application::willing());
     let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
     let connect = || TcpStream::connect(alice.listen).unwrap();
@@ -58,7 +60,7 @@ fn nothing_that_a_client_sends_later_restarts_the_timeout_in_a_stalled_gateway()
     }
     alice.process.signal(Signal::SIGSTOP);
     thread::sleep(Duration::from_millis(200));
-    let (query, new) = (format!("{to}&timeout=3"), [(); 2].map(|()| connect()));
+    let (query, new) = (format!("{to}&deadline={}", after(3.0)), [(); 2].map(|()| connect()));
     let (hanging_up, slow) = ([&kept[0], &new[0]], [&kept[1], &new[1]]);
     for mut socket in hanging_up.into_iter().chain(slow) {
         begin_post(socket, &query, 4);
@@ -68,9 +70,8 @@ fn nothing_that_a_client_sends_later_restarts_the_timeout_in_a_stalled_gateway()
     thread::sleep(Duration::from_secs(4));
     hanging_up.iter().for_each(|socket| socket.shutdown(Shutdown::Write).unwrap());
     slow.into_iter().for_each(|mut socket| socket.write_all(b"te").unwrap());
-    // These have waited for no time, and the kernel can show that.
     let timely = [&kept[2], &connect()];
-    timely.iter().for_each(|socket| begin_post(socket, &query, 0));
+    timely.iter().for_each(|socket| begin_post(socket, &format!("{to}&timeout=3"), 0));
     alice.process.signal(Signal::SIGCONT);
     assert_eq!(
         [hanging_up, slow, timely].map(|it| it.map(status_from)),
@@ -100,16 +101,18 @@ fn a_request_on_a_kept_connection_has_its_whole_timeout() {
 }
 
 #[test]
-fn each_request_behind_a_slow_one_is_dated_by_its_own_arrival() {
+fn a_request_that_waits_behind_a_slow_one_is_not_sent_once_it_is_voided_or_past_its_deadline() {
     let (lab, (application, hold)) = (Lab::up(SMALL), holding());
     let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
     let (mut socket, held) = (&TcpStream::connect(alice.listen).unwrap(), hold.write());
-    for (body, timeout, pause) in [("hold", 20, 1), ("late", 3, 4), ("next", 3, 0)] {
-        begin_post(socket, &format!("{to}&timeout={timeout}"), 4);
-        socket.write_all(body.as_bytes()).unwrap();
-        thread::sleep(Duration::from_secs(pause));
+    let soon = format!("&deadline={}", after(1.0));
+    for (key, more) in [("hold", "&timeout=20"), ("late", &soon), ("void", ""), ("next", "")] {
+        begin_post_with(socket, &format!("{to}{more}"), &format!("Idempotency-Key: {key}"), 4);
+        socket.write_all(key.as_bytes()).unwrap();
     }
     socket.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(alice.void("void"), "not_sent");
+    thread::sleep(Duration::from_secs(2));
     drop(held);
     let replies = std::io::read_to_string(socket).unwrap();
     assert_eq!(application.texts(), ["hold", "next"], "{replies}");

@@ -5,8 +5,8 @@ use std::process::Command;
 
 use serde_json::json;
 
-use super::bob;
-use crate::harness::http::{Application, Gateway};
+use super::{EVERY_TRY, bob};
+use crate::harness::http::{Application, Gateway, new_key};
 use crate::harness::{ALICE, BOB, Lab, Run, SMALL};
 use crate::messages::noise;
 
@@ -19,12 +19,13 @@ fn a_message_arrives_with_its_sender_and_headers_by_a_permitted_path() {
     let key = r#""é€ \ <b>{}%0d%0a""#;
     let headers = [
         "Content-Type: application/xml; charset=utf-8",
-        &format!("Idempotency-Key: {key}"),
         "Tessa-From: 1-1,127.0.0.1:1/0",
         "Cookie: private",
     ];
     for (body, more) in [(0, ""), (2425, "&protected=true"), (16 << 20, "&timeout=60")] {
-        let (status, reply) = alice.post(&format!("{to}{more}"), &headers, &noise(body));
+        let (key, query) = (format!("{key}/+{body}"), format!("{to}{more}"));
+        let keyed = format!("Idempotency-Key: {key}");
+        let (status, reply) = alice.post(&query, &[&headers[..], &[&keyed]].concat(), &noise(body));
         assert_eq!((status, &reply["outcome"]), (200, &json!("acknowledged")), "{reply}");
         let paths = reply["paths"].to_string();
         assert!(paths.contains("1-ff00:0:120") && !paths.contains("1-ff00:0:110"), "{reply}");
@@ -36,6 +37,8 @@ fn a_message_arrives_with_its_sender_and_headers_by_a_permitted_path() {
         assert_eq!(request.headers["idempotency-key"], key);
         assert_eq!(request.headers["content-type"], "application/xml; charset=utf-8");
         assert!(!request.headers.contains_key("cookie"));
+        let escaped = |byte| if byte == b'+' { "+".to_owned() } else { format!("%{byte:02X}") };
+        assert_eq!(alice.outcome(&key.bytes().map(escaped).collect::<String>(), 0), "acknowledged");
     }
 
     // Programs that are no gateways see the bare body, and can send one.
@@ -59,6 +62,9 @@ fn bad_input_web_pages_and_strangers_send_nothing() {
         ("", "A: b", 1, 400, "to is missing"),
         ("to=bob", "A: b", 1, 400, "\"bob\" is not an endpoint address"),
         (&format!("{to}&timeout=-1"), "A: b", 1, 400, "timeout"),
+        (&format!("{to}&wait=61"), "A: b", 1, 400, "wait"),
+        (&format!("{to}&deadline={EVERY_TRY}"), "A: b", 1, 400, "deadline"),
+        (&to, "Idempotency-Key: ", 1, 400, "-"),
         (&to, &long_key, 1, 400, "idempotency-key has 256 bytes"),
         (&to, "Idempotency-Key: a\r\nIdempotency-Key: b", 1, 400, "twice"),
         (&to, "Content-Encoding: gzip", 1, 415, "Content-Encoding"),
@@ -71,9 +77,15 @@ fn bad_input_web_pages_and_strangers_send_nothing() {
         let (status, reply) = alice.post(query, &[header], &vec![0; len]);
         assert_eq!(status, expected, "{reply}");
         assert!(reply["reason"].as_str().unwrap().contains(words), "{reply}");
+        assert_eq!(reply.get("outcome"), None, "{reply}");
     }
-    let ask = |request: &str, headers, body| alice.ask(request, headers, body).unwrap().0;
     let post = format!("POST /v1/messages?{to}");
+    let (status, said) = alice.ask(&post, &["Content-Length: 3"], b"pay").unwrap();
+    assert!(status == 400 && said.to_lowercase().contains("idempotency-key"), "{status} {said}");
+    let ask = |request: &str, headers: &[&str], body: &[u8]| {
+        alice.ask(request, &[headers, &[&new_key()]].concat(), body).unwrap().0
+    };
+    assert_eq!(ask(&post, &["Connection: close"], b"a payment with no length"), 411);
     assert_eq!(ask(&format!("GET /v1/messages?{to}"), &[], b""), 405);
     assert_eq!(ask(&post, &["A: b"; 101], b""), 431);
     assert_eq!(ask("POST /v2/messages", &[], b""), 404);
@@ -90,6 +102,11 @@ fn bad_input_web_pages_and_strangers_send_nothing() {
     let guarded = Gateway::start(&lab, ALICE, &["--token-file", &token]);
     for wrong in ["A: b", "Authorization: Bearer 0123456789abcdeF", "Authorization: Bearer "] {
         assert_eq!(guarded.post(&to, &[wrong], b"stolen").0, 401);
+    }
+    for request in
+        ["GET /v1/log", "GET /v1/outcomes", "DELETE /v1/messages/k", "PUT /v1/messages/k"]
+    {
+        assert_eq!(guarded.json(request, &[]).0, 401, "{request}");
     }
     let right = ["Authorization: bearer 0123456789abcdef", "Host: gateway.bank.example"];
     assert_eq!(guarded.post(&to, &right, b"with the token").0, 200);

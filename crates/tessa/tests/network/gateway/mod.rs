@@ -4,6 +4,8 @@ mod audit;
 mod examples;
 mod handover;
 mod input;
+mod keys;
+mod ledger;
 mod outcomes;
 mod stopping;
 mod watching;
@@ -11,8 +13,9 @@ mod watching;
 use std::io::{BufReader, Write};
 use std::net::TcpStream;
 use std::sync::{Arc, RwLock};
+use std::time::{Duration, SystemTime};
 
-use crate::harness::http::{Application, Gateway, Http};
+use crate::harness::http::{Application, Gateway, Http, new_key};
 use crate::harness::{BOB, Lab};
 
 /// A gateway in Bob's network that delivers to `application`, and the query that reaches it.
@@ -22,9 +25,9 @@ fn bob(lab: &Lab, application: &Application, more: &[&str]) -> (Gateway, String)
     (gateway, query)
 }
 
-/// An address at which a gateway in Bob's network can be started again and again.
-fn fixed_socket(lab: &Lab) -> String {
-    Gateway::start(lab, BOB, &[]).address.split([',', '/']).nth(1).unwrap().to_owned()
+/// An address at which a gateway of `member` can be started again and again.
+fn fixed_socket(lab: &Lab, member: &str) -> String {
+    Gateway::start(lab, member, &[]).address.split([',', '/']).nth(1).unwrap().to_owned()
 }
 
 /// An application that does not answer a body which starts with `hold` while the lock is written.
@@ -38,12 +41,26 @@ fn holding() -> (Application, Arc<RwLock<()>>) {
     (Application::start("127.0.0.1:0", answer), hold)
 }
 
-/// Writes the head of a POST.
-fn begin_post(mut socket: &TcpStream, query: &str, len: usize) {
-    let head = format!("POST /v1/messages?{query} HTTP/1.1\r\nContent-Length: {len}\r\n\r\n");
+/// The deadline of a key that a DELETE has voided.
+const EVERY_TRY: &str = "9999-12-31T23:59:59.999Z";
+
+/// A deadline, as the gateway writes them.
+fn after(seconds: f64) -> String {
+    let time = SystemTime::now() + Duration::from_secs_f64(seconds);
+    humantime::format_rfc3339_millis(time).to_string()
+}
+
+/// Writes the head of a POST, under a new key.
+fn begin_post(socket: &TcpStream, query: &str, len: usize) {
+    begin_post_with(socket, query, &new_key(), len);
+}
+
+fn begin_post_with(mut socket: &TcpStream, query: &str, header: &str, len: usize) {
+    let head =
+        format!("POST /v1/messages?{query} HTTP/1.1\r\n{header}\r\nContent-Length: {len}\r\n\r\n");
     socket.set_nodelay(true).and_then(|()| socket.write_all(head.as_bytes())).unwrap();
 }
 
 fn status_from(socket: &TcpStream) -> u16 {
-    Http::read(&mut BufReader::new(socket)).unwrap().first_line[9..12].parse().unwrap()
+    Http::read(&mut BufReader::new(socket)).unwrap().status()
 }

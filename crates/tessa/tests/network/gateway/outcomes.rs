@@ -1,15 +1,13 @@
 //! No outcome is ever wrong, whatever stalls or stops.
 
-use std::io::{BufReader, Write};
-use std::net::TcpStream;
 use std::sync::Mutex;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 
-use super::{bob, fixed_socket, holding};
-use crate::harness::http::{Application, Gateway, Http};
+use super::{after, bob, fixed_socket};
+use crate::harness::http::{Application, Gateway};
 use crate::harness::{ALICE, BOB, Lab, SMALL, eventually, own_address};
 
 #[test]
@@ -31,7 +29,7 @@ fn the_next_instance_is_tried_only_after_not_sent() {
     let (status, reply) = alice.post(&format!("{useless}&{willing_to}"), &[], b"fourth");
     assert_eq!((status, reply["to"].as_str()), (200, Some(&*second.address)), "{reply}");
 
-    let (status, reply) = alice.post(&format!("{failing_to}&{willing_to}"), &[], b"seen");
+    let (status, reply) = alice.post(&format!("{failing_to}&{willing_to}&timeout=3"), &[], b"seen");
     assert_eq!((status, reply["outcome"].as_str()), (504, Some("unknown")), "{reply}");
     assert_ne!(reply["paths"].as_array().unwrap().len(), 0);
     assert_eq!((failing.texts(), willing.texts()), (vec!["seen".into()], vec!["fourth".into()]));
@@ -65,10 +63,10 @@ fn a_planned_stop_of_the_first_instance_costs_no_message() {
 }
 
 #[test]
-fn nothing_is_posted_once_asking_the_receiver_is_safe() {
+fn nothing_is_posted_after_its_time_and_every_unknown_settles() {
     let lab = Lab::up(SMALL);
     let slow = Application::start("127.0.0.1:0", |request| {
-        thread::sleep(Duration::from_secs(if request.body == b"slow" { 4 } else { 0 }));
+        thread::sleep(Duration::from_secs(if request.body.starts_with(b"slow") { 4 } else { 0 }));
         200
     });
     let (bob, to) = bob(&lab, &slow, &[]);
@@ -78,43 +76,45 @@ fn nothing_is_posted_once_asking_the_receiver_is_safe() {
 
     // In the receiving gateway's socket.
     bob.process.signal(Signal::SIGSTOP);
-    let began = SystemTime::now();
-    let (status, reply) = alice.post(&query, &[], b"late");
+    let (status, reply) = alice.pay("late", &query);
     assert_eq!(status, 504, "{reply}");
-    let ask_after = humantime::parse_rfc3339(reply["ask_after"].as_str().unwrap()).unwrap();
-    assert!(ask_after.duration_since(began).unwrap() >= Duration::from_secs(3), "{reply}");
-    thread::sleep(ask_after.duration_since(SystemTime::now()).unwrap_or_default());
     bob.process.signal(Signal::SIGCONT);
+    assert_eq!(alice.outcome("late", 20), "not_sent");
     assert_eq!(alice.post(&to, &[], b"second").0, 200);
 
     // In its queue, behind all the POSTs that one member may have under way.
+    let keys: Vec<_> = (0..400).map(|n| format!("slow-{n}")).collect();
     let replies: Vec<_> = thread::scope(|scope| {
-        let post = |n| alice.post(&query, &[&format!("Idempotency-Key: {n}")], b"slow");
-        let posts: Vec<_> = (0..400).map(|n| scope.spawn(move || post(n))).collect();
+        let posts: Vec<_> = keys.iter().map(|key| scope.spawn(|| alice.pay(key, &query))).collect();
         posts.into_iter().map(|post| post.join().unwrap()).collect()
     });
-    thread::sleep(Duration::from_secs(5));
+    let outcomes: Vec<_> = keys.iter().map(|key| alice.outcome(key, 20)).collect();
     let requests = slow.requests();
     assert_eq!(slow.texts()[..2], ["first", "second"]);
     assert!(requests.len() > 2);
-    for request in &requests[2..] {
-        let (status, reply) =
-            &replies[request.headers["idempotency-key"].parse::<usize>().unwrap()];
-        assert_eq!(*status, 504, "{reply}");
-        let ask_after = humantime::parse_rfc3339(reply["ask_after"].as_str().unwrap()).unwrap();
-        let deadline = humantime::parse_rfc3339(&request.headers["tessa-deadline"]).unwrap();
-        assert!(request.at < ask_after && deadline < ask_after, "{request:?} {reply}");
+    for ((key, (status, reply)), outcome) in keys.iter().zip(replies).zip(outcomes) {
+        let posts: Vec<_> = requests.iter().filter(|it| it.body == key.as_bytes()).collect();
+        let is_true = matches!(
+            (status, &*outcome, posts.len()),
+            (504, "acknowledged", 1) | (503 | 504, "not_sent", 0)
+        );
+        assert!(is_true, "{reply}, and then {outcome}, for {posts:?}");
+        let time = |text| humantime::parse_rfc3339(text).unwrap();
+        let limit = time(reply["deadline"].as_str().unwrap()) + Duration::from_secs(2);
+        for post in posts {
+            assert!(post.at < limit && time(&post.headers["tessa-deadline"]) < limit, "{post:?}");
+        }
     }
 }
 
 #[test]
-fn a_request_that_outlives_its_timeout_in_a_stalled_gateway_is_not_sent() {
+fn a_request_that_outlives_its_deadline_in_a_stalled_gateway_is_not_sent() {
     let (lab, application) = (Lab::up(SMALL), Application::willing());
     let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
     assert_eq!(alice.post(&to, &[], b"first").0, 200);
     alice.process.signal(Signal::SIGSTOP);
     thread::scope(|scope| {
-        let (alice, query) = (&alice, format!("{to}&timeout=1"));
+        let (alice, query) = (&alice, format!("{to}&deadline={}", after(1.0)));
         // The larger does not fit the socket's buffer, so its end arrives only after the stall.
         let posts = [2425, 1 << 20].map(|len| {
             let query = query.clone();
@@ -142,7 +142,7 @@ fn sigterm_finishes_what_is_under_way_at_both_ends() {
         eventually(10, "it arrives", || application.requests().len() == 1);
         [&alice, &bob].iter().for_each(|gateway| gateway.process.signal(Signal::SIGTERM));
         eventually(1, "it says that it is stopping", || alice.page("/health").0 == 503);
-        assert_eq!(alice.post(&to, &[], b"too late").0, 503);
+        assert_eq!(alice.post(&to, &[], b"too late").0, 507);
         assert_eq!(post.join().unwrap().0, 200);
     });
     assert!(alice.process.finish().0.success() && bob.process.finish().0.success());
@@ -152,8 +152,8 @@ fn sigterm_finishes_what_is_under_way_at_both_ends() {
 #[test]
 fn outcomes_stay_true_across_a_cut_and_restarts_of_the_receiver() {
     let (lab, application) = (Lab::up(SMALL), Application::willing());
-    let socket = fixed_socket(&lab);
-    let start = || bob(&lab, &application, &["--bind", &socket]);
+    let (socket, state) = (fixed_socket(&lab, BOB), lab.scratch("bob").display().to_string());
+    let start = || bob(&lab, &application, &["--bind", &socket, "--state", &state]);
     let ((mut bob, to), alice) = (start(), Gateway::start(&lab, ALICE, &[]));
     // Each message's status, and when it ended.
     let (ends, is_over) = (Mutex::new(Vec::new()), Mutex::new(false));
@@ -171,8 +171,8 @@ fn outcomes_stay_true_across_a_cut_and_restarts_of_the_receiver() {
                 for n in (0..).take_while(|_| !*is_over.lock().unwrap() && Instant::now() < give_up)
                 {
                     let body = format!("{client}-{n:>2400}");
-                    let status = alice.post(to, &[], body.as_bytes()).0;
-                    ends.lock().unwrap().push((body, status, Instant::now()));
+                    let (status, reply) = alice.post(to, &[], body.as_bytes());
+                    ends.lock().unwrap().push((body, status, reply, Instant::now()));
                 }
             });
         }
@@ -192,44 +192,10 @@ fn outcomes_stay_true_across_a_cut_and_restarts_of_the_receiver() {
         crashed
     });
     let delivered = application.texts();
-    for (body, status, ended) in ends.into_inner().unwrap() {
+    for (body, status, reply, ended) in ends.into_inner().unwrap() {
         let times = delivered.iter().filter(|text| **text == body).count();
         let is_true = matches!((status, times), (200, 1) | (503, 0) | (504, 0 | 1));
-        assert!(is_true, "{status} for a message that was delivered {times} times");
+        assert!(is_true, "{reply} for a message that was delivered {times} times");
         assert!(status != 504 || ended > crashed, "unknown without a crash");
     }
-}
-
-#[test]
-fn no_connection_is_kept_on_which_its_client_would_post_again_in_silence() {
-    let (lab, application) = (Lab::up(SMALL), Application::willing());
-    let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
-    let post = format!("POST /v1/messages?{to}");
-    for (agent, connection) in [
-        ("curl/7.88.1", Some("close")),
-        ("Go-http-client/1.1", Some("close")),
-        ("Java-http-client/17.0.15", None),
-    ] {
-        for request in [&post, "POST /v1/messages", "GET /health"] {
-            let mut socket = TcpStream::connect(alice.listen).unwrap();
-            write!(socket, "{request} HTTP/1.1\r\nUser-Agent: {agent}\r\n\r\n").unwrap();
-            let reply = Http::read(&mut BufReader::new(socket)).unwrap();
-            assert_eq!(reply.headers.get("connection").map(String::as_str), connection, "{agent}");
-        }
-    }
-}
-
-#[test]
-fn a_client_that_would_post_again_has_a_byte_of_its_reply_while_the_message_is_under_way() {
-    let (lab, (application, hold)) = (Lab::up(SMALL), holding());
-    let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
-    let (held, mut socket) = (hold.write().unwrap(), TcpStream::connect(alice.listen).unwrap());
-    let headers = "User-Agent: Go-http-client/1.1\r\nContent-Length: 4";
-    write!(socket, "POST /v1/messages?{to}&timeout=60 HTTP/1.1\r\n{headers}\r\n\r\nhold").unwrap();
-    eventually(30, "it is delivered", || !application.requests().is_empty());
-    socket.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
-    assert_eq!(socket.peek(&mut [0; 2]).unwrap(), 1);
-    drop(held);
-    socket.set_read_timeout(None).unwrap();
-    assert_eq!(Http::read(&mut BufReader::new(socket)).unwrap().first_line, "HTTP/1.1 200 OK");
 }

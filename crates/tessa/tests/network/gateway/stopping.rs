@@ -45,7 +45,7 @@ fn a_connection_that_was_made_gets_its_outcome_however_slow_its_request() {
         socket.write_all(&[b'x'; 1 << 16]).unwrap();
         thread::sleep(Duration::from_millis(100));
     }
-    assert_eq!(status_from(socket), 503);
+    assert_eq!(status_from(socket), 507);
     assert!(alice.process.finish().0.success());
 }
 
@@ -80,6 +80,6 @@ fn a_stop_waits_for_a_handshake_that_has_lost_a_packet() {
     alice.process.signal(Signal::SIGTERM);
     socket.set_nonblocking(false).unwrap();
     let socket = TcpStream::from(socket);
-    begin_post(&socket, "to=nobody", 0);
-    assert_eq!(status_from(&socket), 503);
+    begin_post(&socket, "to=1-1,127.0.0.1:1/0", 0);
+    assert_eq!(status_from(&socket), 507);
 }

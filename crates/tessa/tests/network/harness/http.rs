@@ -50,21 +50,55 @@ impl Gateway {
         Gateway { address: process.line(), listen: process.line().parse().unwrap(), process }
     }
 
-    /// Sends a message, and returns the reply's status and JSON.
+    /// Sends a message, under a new key unless `headers` give one. Returns the reply's status and JSON.
     #[track_caller]
     pub fn post(&self, query: &str, headers: &[&str], body: &[u8]) -> (u16, Value) {
         self.try_post(query, headers, body).unwrap()
     }
 
     pub fn try_post(&self, query: &str, headers: &[&str], body: &[u8]) -> io::Result<(u16, Value)> {
-        let length = format!("Content-Length: {}", body.len());
-        let headers = [headers, &[&length]].concat();
+        let (length, key) = (format!("Content-Length: {}", body.len()), new_key());
+        let mut headers = [headers, &[&length]].concat();
+        if !headers.iter().any(|header| header.starts_with("Idempotency-Key:")) {
+            headers.push(&key);
+        }
         let (status, text) = self.ask(&format!("POST /v1/messages?{query}"), &headers, body)?;
         Ok((status, serde_json::from_str(&text)?))
     }
 
+    /// Sends `key` as its own body.
+    #[track_caller]
+    pub fn pay(&self, key: &str, query: &str) -> (u16, Value) {
+        self.post(query, &[&format!("Idempotency-Key: {key}")], key.as_bytes())
+    }
+
+    /// The status and JSON of a request with no body.
+    #[track_caller]
+    pub fn json(&self, request: &str, headers: &[&str]) -> (u16, Value) {
+        let (status, text) = self.ask(request, headers, b"").unwrap();
+        (status, serde_json::from_str(&text).expect(&text))
+    }
+
+    /// The header that names its log.
+    pub fn log_header(&self) -> String {
+        format!("Tessa-Log: {}", self.json("GET /v1/log", &[]).1["log"].as_str().unwrap())
+    }
+
+    /// The outcome of `key`, once it is final or after `wait` seconds.
+    #[track_caller]
+    pub fn outcome(&self, key: &str, wait: u32) -> String {
+        outcome_in(self.json(&format!("GET /v1/messages/{key}?wait={wait}"), &[]))
+    }
+
+    /// The outcome of a DELETE of `key`, which a query may follow.
+    #[track_caller]
+    pub fn void(&self, key: &str) -> String {
+        outcome_in(self.json(&format!("DELETE /v1/messages/{key}"), &[&self.log_header()]))
+    }
+
     pub fn ask(&self, request: &str, headers: &[&str], body: &[u8]) -> io::Result<(u16, String)> {
-        ask(self.listen, request, headers, body)
+        let reply = exchange(self.listen, request, headers, body)?;
+        Ok((reply.status(), String::from_utf8(reply.body).unwrap()))
     }
 
     /// The status and text of `/health` or `/metrics`.
@@ -77,26 +111,41 @@ impl Gateway {
     }
 }
 
+#[track_caller]
+fn outcome_in((status, reply): (u16, Value)) -> String {
+    assert_eq!(status, 200, "{reply}");
+    reply["outcome"].as_str().unwrap().to_owned()
+}
+
+/// The header that makes a POST a payment of its own.
+pub fn new_key() -> String {
+    format!("Idempotency-Key: {:x}", fastrand::u128(..))
+}
+
 /// `request` is a method and a target. `Host` is added unless it is given.
-pub fn ask(
+pub fn exchange(
     server: SocketAddr,
     request: &str,
     headers: &[&str],
     body: &[u8],
-) -> io::Result<(u16, String)> {
+) -> io::Result<Http> {
     let mut head = format!("{request} HTTP/1.1\r\n");
     if !headers.iter().any(|header| header.starts_with("Host:")) {
         head += &format!("Host: {server}\r\n");
     }
     headers.iter().for_each(|header| head += &format!("{header}\r\n"));
     let mut socket = TcpStream::connect(server)?;
-    socket.set_read_timeout(Some(Duration::from_secs(60)))?;
+    socket.set_read_timeout(Some(Duration::from_secs(70)))?;
     socket.write_all(&[head.as_bytes(), b"\r\n", body].concat())?;
-    let reply = Http::read(&mut BufReader::new(socket))?;
-    Ok((reply.first_line[9..12].parse().unwrap(), String::from_utf8(reply.body).unwrap()))
+    Http::read(&mut BufReader::new(socket))
 }
 
 impl Http {
+    /// Of a reply.
+    pub fn status(&self) -> u16 {
+        self.first_line[9..12].parse().unwrap()
+    }
+
     pub fn read(socket: &mut impl BufRead) -> io::Result<Http> {
         let mut lines = socket.lines();
         let mut line = || lines.next().unwrap_or(Err(io::ErrorKind::UnexpectedEof.into()));
@@ -121,6 +170,14 @@ impl Application {
         address: &str,
         answer: impl Fn(&Http) -> u16 + Send + Sync + 'static,
     ) -> Application {
+        Application::with_heads(address, move |request| format!("{} X", answer(request)))
+    }
+
+    /// `answer` gives each reply's status and reason, and any header lines after them.
+    pub fn with_heads(
+        address: &str,
+        answer: impl Fn(&Http) -> String + Send + Sync + 'static,
+    ) -> Application {
         let listener = TcpListener::bind(address).unwrap();
         let url = format!("http://{}/in?v=1", listener.local_addr().unwrap());
         let requests = Arc::new(Mutex::new(Vec::new()));
@@ -132,8 +189,8 @@ impl Application {
                     loop {
                         let request = Http::read(&mut socket)?;
                         shared.0.lock().unwrap().push(request.clone());
-                        let status = shared.1(&request);
-                        let reply = format!("HTTP/1.1 {status} X\r\nContent-Length: 0\r\n\r\n");
+                        let head = shared.1(&request);
+                        let reply = format!("HTTP/1.1 {head}\r\nContent-Length: 0\r\n\r\n");
                         socket.get_mut().write_all(reply.as_bytes())?;
                     }
                 });
