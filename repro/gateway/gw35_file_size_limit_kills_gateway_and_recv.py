@@ -1,6 +1,6 @@
 """A gateway and `recv --out` run with a limit on the size of files, as from `ulimit -f` or `LimitFSIZE=`.
 
-A file that cannot be written should give "not sent". But only the log's thread blocks SIGXFSZ, so both are killed.
+A file that cannot be written should give a refusal, but SIGXFSZ kills a program that lets it.
 Control: they start with that signal ignored.
 """
 
@@ -18,7 +18,8 @@ def fault_of_gateway():
     replies = (alice.post(bob, f"payment-{n}") for n in range(3000))
     reply = next((it for it in replies if it.status != 200), None)
     need(reply, "the limit was not reached")
-    return reply.status != 503 and f"the gateway's client got {reply}, and it ended with {alice.wait()}"
+    is_refused = reply.status == 507 and alice.is_running()
+    return not is_refused and f"the gateway's client got {reply}, and its exit status is {alice.process.poll()}"
 
 
 def fault_of_recv():
@@ -32,7 +33,7 @@ def fault_of_recv():
 
 def check():
     faults = [it for it in (fault_of_gateway(), fault_of_recv()) if it]
-    return bool(faults), "; ".join(faults) or "both said not sent, and went on"
+    return bool(faults), "; ".join(faults) or "both refused, and went on"
 
 
 main(check)

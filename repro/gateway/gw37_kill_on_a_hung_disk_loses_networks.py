@@ -1,13 +1,13 @@
-"""The audit disk of a busy gateway hangs, and the gateway is killed 4 s later. Its machine stays up.
+"""The disk of a busy gateway hangs, and the gateway is killed 4 s later. Its machine stays up.
 
-A message gives up its page in /dev/shm after waiting 1 s for its final line to be saved, and the next one overwrites
-it. So the lines that the next start adds have no networks. Control: the disk does not hang.
+Every payment that was delivered must have a line with its networks, also those that were under way.
+Control: the disk does not hang.
 """
 
 import time
 from itertools import count
 
-from harness import CONTROL, WORK, Application, Gateway, Later, audit_lines, main, need, sh, slow_down
+from harness import CONTROL, MEMBERS, WORK, Application, Gateway, Later, logged, main, need, slow_down
 
 
 def book(delivery):
@@ -16,9 +16,8 @@ def book(delivery):
 
 
 def check():
-    sh("mount", "-t", "tmpfs", "none", "/dev/shm")
     application, numbers = Application(book), count()
-    alice, bob = Gateway("alice", audit=WORK / "audit"), Gateway("bob", application)
+    alice, bob = Gateway("alice", state=WORK / "state"), Gateway("bob", application)
     alice.pay(bob, "earlier")
 
     def keep_paying():
@@ -35,12 +34,15 @@ def check():
     if tracer:
         tracer.kill()
     alice.wait()
+    before = {it["key"] for it in logged(WORK / "state") if it["outcome"] != "unknown"}
     alice.start()
+    paid = {it.key for it in application.deliveries}
+    need(paid - before, "no payment was under way")
+    outcomes = {alice.outcome(key, 10) for key in paid}
     alice.stop()
-    added = [it for it in audit_lines(WORK / "audit") if it["outcome"] == "unknown" and application.got(it["key"])]
-    need(added, "no payment was under way")
-    blank = [it for it in added if it["networks"] is None]
-    return bool(blank), f"{len(blank)} of {len(added)} lines for delivered payments that the start added lack networks"
+    blank = paid - {it["key"] for it in logged(WORK / "state") if MEMBERS["bob"] in (it["networks"] or [])}
+    words = f"{len(blank)} of {len(paid)} delivered payments lack a line with networks; their outcomes are {outcomes}"
+    return bool(blank) or outcomes != {"acknowledged"}, words
 
 
 main(check)

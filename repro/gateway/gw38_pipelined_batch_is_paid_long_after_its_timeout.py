@@ -1,17 +1,13 @@
 """A client on the gateway's machine writes 600 payments at once, and reads each reply as it comes. There is no fault.
 
-The gateway takes one at a time and keeps its window closed. A request is dated by when that window lets it in
-(http/arrival.rs), so each is fresh, and is paid long after its timeout and the 2 s that make asking safe.
-Control: each also has a `deadline`.
+The gateway takes one at a time, so the last waits far longer than its timeout. Every second one has a deadline, and
+must not be paid late. The client voids them all 2 s after the timeout. Control: each has a deadline.
 """
 
-import json
 import time
-from collections import Counter
-from datetime import UTC, datetime
-from http.client import parse_headers
 
-from harness import CONTROL, Application, Gateway, Later, main, need
+from batch import replies_on, void_all
+from harness import CONTROL, Application, Gateway, Later, main, sleep_until
 
 BATCH, BODY, TIMEOUT, LATENESS = 600, b"x" * 2400, 5, 2
 
@@ -25,28 +21,15 @@ def check():
     application = Application(book)
     alice, bob = Gateway("alice"), Gateway("bob", application)
     alice.pay(bob, "earlier")
-    application.deliveries.clear()
-    batch = b"".join(alice.request(bob, f"payment-{n}", BODY, TIMEOUT) for n in range(BATCH))
-    if CONTROL:
-        deadline = datetime.fromtimestamp(time.time() + TIMEOUT, UTC).strftime("%FT%T.%fZ")
-        batch = batch.replace(b" HTTP/1.1", f"&deadline={deadline} HTTP/1.1".encode())
-    connection = alice.connect()
-
-    def write():
-        connection.sendall(batch)
-        return time.time()
-
-    writing, replies, outcomes = Later(write), connection.makefile("rb"), Counter()
-    while outcomes.total() < BATCH and replies.readline():
-        outcomes[json.loads(replies.read(int(parse_headers(replies)["Content-Length"])))["outcome"]] += 1
-    need(outcomes["acknowledged"] > 10, f"too few were paid: {dict(outcomes)}")
-    ages = [it.at - writing.result() for it in application.deliveries]
-    late = sum(age > TIMEOUT + LATENESS for age in ages)
-    return (
-        late > 0,
-        f"{dict(outcomes)}; with a timeout of {TIMEOUT} s, {late} were delivered after asking was safe, "
-        f"the last {max(ages):.1f} s after the whole batch was written",
-    )
+    connection, ends = alice.connect(), time.time() + TIMEOUT
+    deadlines = {f"payment-{n}": ends if CONTROL or n % 2 else None for n in range(BATCH)}
+    batch = b"".join(alice.request(bob, key, BODY, TIMEOUT, deadline=it) for key, it in deadlines.items())
+    Later(connection.sendall, batch)
+    replies = replies_on(connection, BATCH)
+    sleep_until(ends + LATENESS)
+    is_fault, words = void_all(alice, application, list(deadlines), replies)
+    late = sum(it.at > ends + LATENESS for it in application.deliveries if deadlines.get(it.key))
+    return is_fault or late > 0, f"{words}; {late} were delivered more than 2 s after their deadline"
 
 
 main(check)

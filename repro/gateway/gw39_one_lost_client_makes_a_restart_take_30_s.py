@@ -1,6 +1,6 @@
 """A gateway is restarted while it is being paid. One idle connection's client, which has its reply, has been cut off.
 
-The gateway waits for that client to acknowledge its FIN (http/caller.rs), for 30 s. It holds its address meanwhile and
+The gateway waits for that client to acknowledge its FIN, for 30 s. It holds its address meanwhile and
 takes nothing, so no successor can start, and payments are refused. Control: the client is idle, but not cut off.
 """
 
@@ -31,7 +31,7 @@ def check():
     while restarting.is_alive():
         payments.append(Later(alice.post, bob, f"payment-{len(payments)}"))
         time.sleep(0.2)
-    outcomes, took = Counter(it.result().body["outcome"] for it in payments), restarting.result()
+    outcomes, took = Counter(it.result().outcome for it in payments), restarting.result()
     return took > 10, f"the stop took {took:.1f} s; payments meanwhile: {dict(outcomes)}"
 
 

@@ -1,18 +1,18 @@
 """A payer calls a settled payment rejected: it takes an earlier run's RJCT for the answer to the corrected payment.
 
 The receiving bank acknowledges each payment, and answers it by its content: RJCT for the amount 0.00, else ACSC.
-The first run is stopped before its answer comes (after 4 s), the file is corrected, and the payer is run again without its
-record of what it has sent, as under another account.
+The first run is stopped before its answer comes (after 4 s), and the file is corrected. Under the old name it must be
+refused, and under a new one it must be settled.
 Control: the first run waits for its answer.
 """
 
-import shutil
 import time
 
 from harness import BIN, CONTROL, PORTS, WORK, Application, Gateway, Later, example, main, need, wait_for
 
 PAYMENT = (BIN / "checkout" / "examples" / "payment-0001.xml").read_bytes()
-ANSWER = '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10"><TxSts>{}</TxSts></Document>'
+ANSWER = '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10">{}</Document>'
+ANSWER = ANSWER.format("<TxInfAndSts><TxSts>{}</TxSts></TxInfAndSts>")
 
 
 def fault_of(language):
@@ -36,12 +36,12 @@ def fault_of(language):
     if not CONTROL:
         first.terminate()
     first.wait()
-    shutil.rmtree(WORK / ".payments-sent", ignore_errors=True)
-    file.write_bytes(PAYMENT)
-    second = example(*command)
-    code, said = second.wait(), second.stdout.read()
-    if seen[-1] == "ACSC" and "RJCT" in said:
-        return f"{language}: the bank settled 100 EUR, and its payer printed RJCT and exited {code}"
+    for name, expected in (file, (1, ["RJCT"], False)), (WORK / f"{language}-2.xml", (0, ["RJCT", "ACSC"], True)):
+        name.write_bytes(PAYMENT)
+        payer = example(*command[:-1], name)
+        code, said = payer.wait(), payer.stdout.read()
+        if (code, seen, "ACSC" in said) != expected or "RJCT" in said:
+            return f"{language}: the bank answered {seen}, and the payer of {name.name} exited {code} with {said!r}"
     return None
 
 

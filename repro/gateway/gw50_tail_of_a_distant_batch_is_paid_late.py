@@ -1,15 +1,14 @@
-"""A distant client writes one slow payment and 3 MB of others at once. What waited in its kernel is taken for fresh.
+"""A distant client writes one slow payment and 3 MB of others at once. What waits in its kernel looks fresh.
 
-Control: the client is local.
+It voids them 2 s after their timeout. Control: the client is local.
 """
 
-import json
 import socket
 import time
-from http.client import parse_headers
 
+from batch import replies_on, void_all
 from distant import connect
-from harness import Application, Gateway, main, need, sh
+from harness import Application, Gateway, Later, main, sh
 
 BATCH, BODY, SLOW, TIMEOUT, LATENESS = 150, b"x" * 20_000, 7, 1, 2
 
@@ -24,20 +23,14 @@ def check():
     application = Application(book)
     alice, bob = Gateway("alice"), Gateway("bob", application)
     alice.pay(bob, "earlier")
-    connection, written = socket.socket(), {}
+    connection, keys = socket.socket(), [f"payment-{n}" for n in range(BATCH)]
     connect(connection, alice)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
     connection.sendall(alice.request(bob, "slow", timeout=20))
-    for key in (f"payment-{n}" for n in range(BATCH)):
-        connection.sendall(alice.request(bob, key, BODY, TIMEOUT))
-        written[key] = time.time()
-    replies, outcomes = connection.makefile("rb"), []
-    while len(outcomes) <= BATCH and replies.readline():
-        outcomes.append(json.loads(replies.read(int(parse_headers(replies)["Content-Length"])))["outcome"])
-    need(outcomes[0] == "acknowledged", "the slow payment failed")
-    ages = [it.at - written[it.key] for it in application.deliveries if it.key in written]
-    late = [age for age in ages if age > TIMEOUT + LATENESS]
-    return bool(late), f"{len(late)} of {BATCH} were delivered late, up to {max(late, default=0):.1f} s after writing"
+    Later(connection.sendall, b"".join(alice.request(bob, key, BODY, TIMEOUT) for key in keys))
+    replies = replies_on(connection, 1 + BATCH)
+    time.sleep(TIMEOUT + LATENESS)
+    return void_all(alice, application, keys, replies)
 
 
 main(check)

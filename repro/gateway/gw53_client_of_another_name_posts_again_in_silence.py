@@ -1,7 +1,7 @@
 """A client on libcurl pays twice: it POSTs again by itself when its kept connection dies.
 
 One run of curl, under another name, makes two payments through a relay, which drops the reply to the second.
-Control: curl goes by its own name, so the gateway keeps none of its connections.
+Control: curl goes by its own name.
 """
 
 import select

@@ -21,7 +21,7 @@ HARMLESS = {"rotate", *POLICIES}
 NETWORK = {"kill_node", "pause_node", "cut", "lossy", "degrade", "shuffle"}
 # These hit every path. Any other fault alone leaves one (F1), or ends with the host at work again (M9).
 EVERY_PATH = {"degrade", "shuffle", "isolate"}
-STATUS = {"acknowledged": 200, "not_sent": 503, "unknown": 504}
+STATUS = {"acknowledged": 200, "not_sent": 503, "unknown": 504, "refused": 507}
 
 
 class Record:
@@ -34,13 +34,10 @@ class Record:
         self.setup = self.events["setup"][0]
         self.names = {address[:-2]: name for name, address in self.setup["hosts"].items()}
         self.audit_ids = Counter()
-        for file in folder.glob("*.audit*"):
-            if ".wal" not in file.name:
-                for line in map(json.loads, file.read_text().splitlines()):
-                    self.audit_ids[line["id"]] += 1
-                    self.by_id[int((line["key"] or "-1").split("-")[0] or -1)]["audit_" + line["direction"]].append(
-                        line
-                    )
+        for file in folder.glob("*.lines"):
+            for line in map(json.loads, file.read_text().splitlines()):
+                self.audit_ids[line["id"]] += 1
+                self.by_id[int(line["key"].split("-")[0])]["audit_" + line["direction"]].append(line)
 
     def faults(self, start, end, hosts):
         """The faults of the network and of these hosts that were in force at some time in between."""
@@ -83,7 +80,7 @@ def message(record, sent):
         yield "M1 G2 handed over twice"
     if outcome == "acknowledged" and not any(it["accepts"] for it in got):
         yield "M1 G1 acknowledged, but not taken" + " (early answer: GW-6)" * (sent["manner"] == "early")
-    if outcome == "not_sent" and handed:
+    if outcome in ("not_sent", "refused") and handed:
         yield "M2 G1 not sent, but handed over"
     if outcome == "not_sent" and not ended["reason"]:
         yield "M2 not sent, with no reason"
@@ -125,7 +122,9 @@ def timing(record, sent, ended, handed, hosts):
             yield "G2 wrong Content-Type"
     if outcome == "unknown" and not ended["ask_after"]:
         yield "G1 unknown without ask_after"
-    if is_dated and outcome != "no_reply" and "pause" not in own and ended["at"] > deadline + 1 + SLACK_S:
+    # A gateway's reply waits for an answer that comes late.
+    grace = LATENESS_S if sent["kind"] == "gateway" else 1
+    if is_dated and outcome != "no_reply" and "pause" not in own and ended["at"] > deadline + grace + SLACK_S:
         yield "M10 G5 the outcome came after the timeout"
     if outcome == "no_reply" and sent["kind"] == "gateway" and "kill" not in own and not hint:
         yield "G7 no reply" + " (planned restart: GW-11)" * ("restart" in own)
@@ -154,16 +153,15 @@ def timing(record, sent, ended, handed, hosts):
 
 def audit(record, sent, ended, seen):
     lines, outcome = seen["audit_sent"], ended["outcome"]
-    has_crashed = any(it["kind"] == "kill" for it in record.faults(sent["at"], ended["at"] + 1, [sent["host"]]))
-    if len(lines) > 1 or not lines and (outcome != "no_reply" or seen["head"]):
+    if len(lines) > 1 or not lines and (outcome not in ("no_reply", "refused") or seen["head"]):
         yield "G9 G10 the sender has not exactly one line"
     for line in lines:
-        if outcome not in ("no_reply", line["outcome"]) and not (has_crashed and line["outcome"] == "unknown"):
+        if outcome not in ("no_reply", "unknown", line["outcome"]):
             yield "G9 the sender's line and the reply differ"
         if line["outcome"] == "not_sent" and seen["head"]:
             yield "G9 the sender's line says not sent, but it was handed over"
-        if line["networks"] is None and not has_crashed:
-            yield "G9 the sender's line has no networks, though it did not crash"
+        if seen["head"] and not line["networks"]:
+            yield "G9 the sender's line has no networks"
     taken = [it for it in seen["audit_received"] if it["outcome"] != "not_sent"]
     if len(taken) > 1 or any(head["to"] not in [it["to"] for it in taken] for head in seen["head"]):
         yield "G9 G10 the receiver has not exactly one line"

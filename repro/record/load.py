@@ -130,6 +130,7 @@ class Gateway(Host):
         self.listen, self.inbox, self.policy = next(PORTS), next(PORTS), harness.write(f"{name}.yaml", policy)
         self.audit, self.pool, self.talks = RECORD / f"{name}.audit", [], set()
         options = ["--listen", f"127.0.0.1:{self.listen}", "--deliver-to", f"http://127.0.0.1:{self.inbox}/"]
+        options += ["--state", RECORD / f"{name}.state"]
         super().__init__(name, member, "gateway", *options, "--audit", self.audit, "--policy", self.policy)
 
     async def open_application(self):
@@ -188,7 +189,8 @@ class Gateway(Host):
         except (OSError, EOFError) as error:
             note("ended", id=number, outcome="no_reply", reason=type(error).__name__)
             return writer.close()
-        reply["ask_after"] = unix(reply["ask_after"]) if "ask_after" in reply else None
+        reply["ask_after"] = unix(reply["deadline"]) + check.LATENESS_S if "deadline" in reply else None
+        reply.setdefault("outcome", "refused")
         note("ended", id=number, status=int(head[""].split()[1]), **reply)
         if head.get("connection") == "close" or len(self.pool) > 20:
             return writer.close()
@@ -496,6 +498,9 @@ async def main():
     await asyncio.gather(*requests)
     await asyncio.sleep(6)
     await asyncio.gather(*(it.stop(signal.SIGTERM) for it in hosts))
+    for name in (it.name for it in gateways):
+        lines = await shell(TESSA, "gateway", "audit", "--state", str(RECORD / f"{name}.state"))
+        (RECORD / f"{name}.lines").write_text(lines)
     for file in sorted(inbox.glob("[0-9]*")):
         body = file.read_bytes()
         note("got", id=int(body[:15]), to=receiver.address, at=int(file.name) / 1e9, digest=digest(body), accepts=True)

@@ -1,6 +1,5 @@
 """What a gateway delivers to: an application that records it, or one of the examples."""
 
-import os
 import select
 import socket
 import subprocess
@@ -48,6 +47,10 @@ class Application:
     def got(self, key: str) -> Delivery | None:
         return next((it for it in self.deliveries if it.key == key), None)
 
+    def has(self, key: str) -> bool:
+        """Whether all of that message has come."""
+        return any(it.key == key and it.whole_at for it in self.deliveries)
+
     def converse(self, connection: socket.socket) -> None:
         with connection.makefile("rb") as stream:
             while stream.readline():
@@ -82,8 +85,8 @@ def example(language: str, *arguments: object) -> "subprocess.Popen[str]":
         "python": [sys.executable, str(folder / "python" / "payments.py")],
         "java": ["java", "-XX:+UseSerialGC", "-XX:-UsePerfData", str(folder / "java" / "Payments.java")],
     }
-    log, env = WORK / f"{language}-{next(PORTS)}.log", os.environ | {"HOME": str(WORK)}
-    started.launch(*program[language], *arguments, stdout=subprocess.PIPE, stderr=log, env=env)
+    log = WORK / f"{language}-{next(PORTS)}.log"
+    started.launch(*program[language], *arguments, stdout=subprocess.PIPE, stderr=log)
     if arguments[0] == "receive" and (printed := started.process.stdout):
         need(select.select([printed], [], [], 60)[0] and printed.readline(), f"the {language} receiver did not start")
     return started.process

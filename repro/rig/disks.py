@@ -1,6 +1,8 @@
-"""Disks that fill up, or are slow."""
+"""Disks that fill up, are slow, or lose power."""
 
+import fcntl
 import os
+import struct
 import subprocess
 import time
 from contextlib import suppress
@@ -12,12 +14,12 @@ from .verdict import need
 
 
 class Disk:
-    """A tmpfs of 1 MiB."""
+    """A tmpfs."""
 
-    def __init__(self) -> None:
+    def __init__(self, mib: int = 1) -> None:
         self.path = WORK / f"disk-{next(PORTS)}"
         self.path.mkdir()
-        run("mount", "-t", "tmpfs", "-o", "size=1m", "none", self.path)
+        run("mount", "-t", "tmpfs", "-o", f"size={mib}m", "none", self.path)
 
     def fill(self) -> None:
         with open(self.path / "filler", "ab", buffering=0) as filler, suppress(OSError):
@@ -26,6 +28,27 @@ class Disk:
 
     def free(self) -> None:
         (self.path / "filler").unlink(missing_ok=True)
+
+
+class Volume:
+    """An ext4 file system of its own, on an image in memory."""
+
+    # EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH, from linux/ext4.h.
+    SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, 2
+
+    def __init__(self, mib: int) -> None:
+        self.image, self.path = Disk(mib).path / "image", WORK / f"volume-{next(PORTS)}"
+        self.path.mkdir()
+        run("mkfs.ext4", "-q", self.image, f"{mib}m")
+        run("mount", "-o", "loop", self.image, self.path)
+
+    def cut_power(self) -> None:
+        """Drops what was not synced. No process may have a file open on it."""
+        descriptor = os.open(self.path, os.O_RDONLY)
+        fcntl.ioctl(descriptor, self.SHUTDOWN, struct.pack("I", self.WITHOUT_FLUSH))
+        os.close(descriptor)
+        run("umount", self.path)
+        run("mount", "-o", "loop", self.image, self.path)
 
 
 def slow_down(pid: int, calls: str, seconds: float) -> "subprocess.Popen[str]":

@@ -9,12 +9,16 @@ import socket
 import subprocess
 import time
 from collections.abc import Mapping
+from contextlib import closing
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
+from uuid import uuid4
 
 from .applications import Application
+from .commands import run
 from .domains import Network
 from .pages import fetch
 from .process import Process
@@ -60,12 +64,16 @@ class Reply:
     body: dict[str, Any]
     took: float
 
+    @property
+    def outcome(self) -> str | None:
+        return self.body.get("outcome")
+
     def __str__(self) -> str:
-        return f"{self.status} {self.body.get('outcome')} after {self.took:.2f} s ({self.body.get('reason')})"
+        return f"{self.status} {self.outcome} after {self.took:.2f} s ({self.body.get('reason')})"
 
 
 class Gateway(Process):
-    """It keeps both its addresses when it is started again."""
+    """It keeps both its addresses and its log when it is started again."""
 
     def __init__(
         self,
@@ -75,12 +83,15 @@ class Gateway(Process):
         audit: Path | None = None,
         policy: Path | None = None,
         log: Path | int | None = None,
+        state: Path | None = None,
+        ledger: bool = False,
+        program: str = TESSA,
         start: bool = True,
     ) -> None:
         self.port, bind = next(PORTS), next(PORTS)
         self.address = f"{MEMBERS[member]},127.0.0.1:{bind}/0"
         self.log = log or WORK / f"gateway-{self.port}.log"
-        self.command = [TESSA, "gateway", "--net", member, "--listen", f"127.0.0.1:{self.port}"]
+        self.command = [program, "gateway", "--net", member, "--listen", f"127.0.0.1:{self.port}"]
         port = getattr(application, "port", application)
         url = port and f"http://127.0.0.1:{port}/"
         for option, value in (
@@ -88,6 +99,8 @@ class Gateway(Process):
             ("--deliver-to", url),
             ("--audit", audit),
             ("--policy", policy),
+            ("--state", state),
+            ("--ledger", ledger and "books"),
         ):
             self.command += [option, str(value)] if value else []
         if start:
@@ -98,8 +111,9 @@ class Gateway(Process):
         printed = self.process.stdout
         need(printed and printed.readline().strip() == self.address, "a gateway did not start")
 
-    def target(self, to: "Receivers", timeout: float | None = None) -> str:
+    def target(self, to: "Receivers", timeout: float | None = None, deadline: float | None = None) -> str:
         query = [("to", it.address) for it in (to if isinstance(to, list) else [to])]
+        query += [("deadline", stamp(deadline))] if deadline else []
         return "/v1/messages?" + urlencode(query + ([("timeout", str(timeout))] if timeout else []))
 
     def request(
@@ -109,10 +123,11 @@ class Gateway(Process):
         body: bytes = b"pay 100",
         timeout: float | None = None,
         headers: list[str] | None = None,
+        deadline: float | None = None,
     ) -> bytes:
         """The bytes of a POST. `headers` stand in place of Content-Length."""
         headers = headers or [f"Content-Length: {len(body)}"]
-        head = [f"POST {self.target(to, timeout)} HTTP/1.1", "Host: 127.0.0.1", f"Idempotency-Key: {key}"]
+        head = [f"POST {self.target(to, timeout, deadline)} HTTP/1.1", "Host: 127.0.0.1", f"Idempotency-Key: {key}"]
         return "\r\n".join(head + headers + ["", ""]).encode() + body
 
     def connect(self) -> socket.socket:
@@ -125,6 +140,7 @@ class Gateway(Process):
         body: bytes = b"pay 100",
         timeout: float | None = None,
         headers: list[str] | None = None,
+        deadline: float | None = None,
     ) -> Reply:
         """One POST on a connection of its own. The outcome is "refused" if none could be made."""
         began = time.monotonic()
@@ -134,7 +150,7 @@ class Gateway(Process):
             return Reply(None, {"outcome": "refused", "reason": repr(error)}, 0)
         with connection:
             try:
-                connection.sendall(self.request(to, key, body, timeout, headers))
+                connection.sendall(self.request(to, key, body, timeout, headers, deadline))
             except OSError:
                 pass  # A reply may have come all the same.
             return read_reply(connection, began)
@@ -144,6 +160,27 @@ class Gateway(Process):
         reply = self.post(to, key, **options)
         need(reply.status == 200, f"{key} should have been acknowledged: {reply}")
         return reply
+
+    def warm(self, to: "Receivers") -> None:
+        """A payment under a new key that starts with "warm", which leaves a session and paths."""
+        self.pay(to, f"warm-{uuid4().hex}", timeout=20)
+
+    def ask(self, method: str, path: str, headers: Mapping[str, str] = {}) -> Reply:
+        began = time.monotonic()
+        with closing(http.client.HTTPConnection("127.0.0.1", self.port, timeout=90)) as connection:
+            connection.request(method, path, headers=headers)
+            response = connection.getresponse()
+            return Reply(response.status, json.load(response), time.monotonic() - began)
+
+    def log_id(self) -> str:
+        return str(self.ask("GET", "/v1/log").body.get("log"))
+
+    def outcome(self, key: str, wait: float = 0) -> str | None:
+        return self.ask("GET", f"/v1/messages/{quote(key)}?wait={wait}").outcome
+
+    def void(self, key: str, wait: float = 5) -> str | None:
+        """What a client does before it pays another way. Returns the outcome."""
+        return self.ask("DELETE", f"/v1/messages/{quote(key)}?wait={wait}", {"Tessa-Log": self.log_id()}).outcome
 
     def health(self) -> tuple[int, str]:
         return fetch(("127.0.0.1", self.port), "/health", timeout=10)
@@ -159,6 +196,16 @@ def read_reply(connection: socket.socket, began: float) -> Reply:
         return Reply(response.status, json.loads(response.read() or "{}"), time.monotonic() - began)
     except (OSError, http.client.HTTPException) as error:
         return Reply(None, {"outcome": "no reply", "reason": repr(error)}, time.monotonic() - began)
+
+
+def stamp(unix_time: float) -> str:
+    """A deadline, as a gateway writes them."""
+    return datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="milliseconds")[:23] + "Z"
+
+
+def logged(state: Path) -> list[Any]:
+    """The audit record in a gateway's log."""
+    return [json.loads(line) for line in run(TESSA, "gateway", "audit", "--state", state).splitlines()]
 
 
 def audit_lines(*files: Path) -> list[Any]:

@@ -9,6 +9,8 @@ BIN = Path(os.environ["TESSA_BIN"])
 TESSA, OLD_TESSA = str(BIN / "tessa"), str(BIN / "tessa-0.1")
 WORK = Path(os.environ["TMPDIR"])
 CONTROL = "--control" in sys.argv
+# Whether the acceptance scripts run at their full size.
+FULL = "--full" in sys.argv
 # The script has its network namespace to itself.
 PORTS = count(22000)
 

@@ -1,0 +1,30 @@
+"""Each of 10,000 keys (1,000 without --full) is POSTed three times at once, and must be handed over once.
+
+Then a changed body must get 422, and another gateway 421. Control: each is POSTed once.
+"""
+
+import asyncio
+from collections import Counter
+
+from bank import Bank
+from harness import CONTROL, FULL, Gateway, main
+from payer import Payer, for_each, numbered
+
+KEYS = numbered(10_000 if FULL else 1000)
+
+
+async def check():
+    bank = Bank()
+    alice, other, bob = Gateway("alice"), Gateway("alice"), Gateway("bob", bank.port)
+    alice.warm(bob)
+    payer, stray = Payer(alice, bob), Payer(other, bob)
+    copies = await for_each(KEYS, lambda key: asyncio.gather(*(payer.post(key) for _ in range(1 if CONTROL else 3))))
+    changed = await for_each(KEYS, lambda key: payer.post(key, b"another payment"))
+    misled = await for_each(KEYS, lambda key: stray.post(key, log=payer.log))
+    seen = [dict(Counter(it)) for it in (sum(copies.values(), []), changed.values(), misled.values())]
+    is_right = [list(it) for it in seen] == [[(200, "acknowledged")], [(422, None)], [(421, None)]]
+    flaws = bank.flaws(payer.told)
+    return bool(flaws) or not is_right, f"copies, changed bodies and another gateway got {seen}; flaws: {flaws}"
+
+
+main(lambda: asyncio.run(check()))

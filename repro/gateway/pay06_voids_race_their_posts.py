@@ -1,0 +1,59 @@
+"""10,000 DELETEs race their POSTs to a ledger that pauses 10 s before it books (600 and 2 s without --full).
+
+Meanwhile the clocks of the sender and of two instances step by an hour, each way. Every void must settle, and be true.
+Control: the clocks do not step.
+"""
+
+import asyncio
+import random
+import time
+
+from bank import Bank, last_outcomes
+from harness import CONTROL, FULL, Gateway, Hook, Later, main, need
+from payer import Payer, at_rate, for_each, numbered
+
+KEYS, RATE, PAUSE = (numbered(10_000), 200, 10) if FULL else (numbered(600), 60, 2)
+
+
+async def check():
+    bank, dice = Bank(ledger=True, pause=PAUSE), random.Random(6)
+    alice, *instances = gateways = [
+        Gateway("alice", start=False),
+        *(Gateway("bob", bank.port, ledger=True, start=False) for _ in range(2)),
+    ]
+    clocks = [Hook("wall", "if (clock == CLOCK_REALTIME) time->tv_sec += *dial;") for _ in gateways]
+    for gateway, clock in zip(gateways, clocks, strict=True):
+        gateway.start(clock.env)
+    alice.warm(instances)
+    payer = Payer(alice, instances)
+
+    def step():
+        steps = [(clock, seconds) for seconds in (3600, -3600) for clock in clocks]
+        for clock, seconds in steps:
+            for offset in 0, 0 if CONTROL else seconds:
+                clock.set(offset)
+                time.sleep(len(KEYS) / RATE / len(steps) / 2)
+            clock.set(0)
+
+    async def race(key):
+        async def later(seconds, ask):
+            await asyncio.sleep(seconds)
+            await ask(key)
+
+        lead = dice.uniform(-1, 1) * dice.choice([0.003, 0.05, PAUSE * 1.2])
+        await asyncio.gather(later(-lead, payer.post), later(lead, payer.void))
+
+    stepping = Later(step)
+    await asyncio.gather(*(await at_rate(RATE, KEYS, race)).values())
+    stepping.result()
+    ends = time.time() + 30
+    await for_each(KEYS, lambda key: payer.void(key, wait=round(max(0, ends - time.time()))))
+    # A POST that a void has overtaken may still be in its pause.
+    await asyncio.sleep(PAUSE)
+    outcomes, flaws = last_outcomes(payer.told), bank.flaws(payer.told)
+    need(flaws or outcomes["acknowledged"] and outcomes["not_sent"], f"one side won every race: {dict(outcomes)}")
+    is_settled = outcomes["acknowledged"] + outcomes["not_sent"] == len(KEYS)
+    return bool(flaws) or not is_settled, f"{dict(outcomes)}; flaws: {flaws}"
+
+
+main(lambda: asyncio.run(check()))
