@@ -64,16 +64,28 @@ class Payment:
     instances: list[str]
     timeout_s: float
     conduct: str
-    """What the application is to do with it: `book`, `fail` or `dawdle`."""
+    """What the application is to do with it: `book`, `reject`, `fail` or `dawdle`."""
     start: float
     end: float = 0
     status: int = 0
     outcome: str = "silent"
+    """`refused` stands for a reply with no outcome."""
     reason: str = ""
     to: str = ""
-    ask_after: float | None = None
+    deadline: float | None = None
     paths: list[list[str]] = field(default_factory=list)
     networks: list[str] = field(default_factory=list)
+
+
+@dataclass(slots=True)
+class Asked:
+    """What a gateway said of a payment later: to a `repeat`, a `void`, or the `last` question."""
+
+    key: str
+    how: str
+    outcome: str
+    """`refused` if the gateway had no record, or no room."""
+    at: float
 
 
 @dataclass(slots=True)
@@ -92,7 +104,7 @@ class Booking:
 
 @dataclass(slots=True)
 class Logged:
-    """A line of a gateway's audit file."""
+    """A line of `tessa gateway audit`, or of its copy in the audit file."""
 
     gateway: str
     id: str
@@ -102,6 +114,7 @@ class Logged:
     size: int | None
     outcome: str
     networks: list[str]
+    is_copy: bool = False
 
 
 @dataclass(slots=True)
@@ -307,6 +320,7 @@ Entry = (
     | Message
     | Exit
     | Payment
+    | Asked
     | Booking
     | Logged
     | Trial

@@ -17,6 +17,7 @@ from audit.record import Booking
 
 _DAWDLE_S = 4
 _PATIENCE_S = 40
+_STATUS = {"audit/fail": HTTPStatus.INTERNAL_SERVER_ERROR, "audit/reject": HTTPStatus.CONFLICT}
 
 
 def digest(body: bytes) -> str:
@@ -26,10 +27,16 @@ def digest(body: bytes) -> str:
 def post(
     listen: str, body: bytes, headers: dict[str, str], query: list[tuple[str, str]]
 ) -> tuple[int, dict[str, Any]]:
+    return ask(listen, "POST", f"/v1/messages?{urlencode(query)}", headers, body)
+
+
+def ask(
+    listen: str, method: str, target: str, headers: dict[str, str], body: bytes | None = None
+) -> tuple[int, dict[str, Any]]:
     """The reply's status and body; status 0 if there was none."""
     with contextlib.closing(http.client.HTTPConnection(listen, timeout=_PATIENCE_S)) as connection:
         try:
-            connection.request("POST", f"/v1/messages?{urlencode(query)}", body, headers)
+            connection.request(method, target, body, headers)
             reply = connection.getresponse()
             return reply.status, json.loads(reply.read())
         except (OSError, http.client.HTTPException) as error:
@@ -64,7 +71,7 @@ def application(book: Callable[[Booking], None]) -> Iterator[str]:
             if len(body) < length:
                 self.close_connection = True
                 return
-            status = HTTPStatus.INTERNAL_SERVER_ERROR if "fail" in kind else HTTPStatus.OK
+            status = _STATUS.get(kind, HTTPStatus.OK)
             key, sender = self.headers.get("Idempotency-Key", ""), self.headers["Tessa-From"]
             deadline = seconds(self.headers["Tessa-Deadline"])
             book(Booking(key, digest(body), sender, self.path[1:], at, deadline, kind, int(status)))

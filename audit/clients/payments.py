@@ -4,30 +4,37 @@ import contextlib
 import json
 import random
 import signal
+import subprocess
 import time
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from typing import Any
 
 from audit.clients import gateway
 from audit.clients.base import Bench, exits, next_line, socket_of
-from audit.record import Booking, Fault, Logged, Payment, Trouble
+from audit.record import Asked, Booking, Fault, Logged, Payment, Trouble
 
 _SIZES = {0: 2, 256: 40, 2425: 50, 70_000: 7, 1_000_000: 0.5}
-_CONDUCT = {"book": 94, "fail": 4, "dawdle": 2}
+_CONDUCT = {"book": 91, "reject": 3, "fail": 4, "dawdle": 2}
 _TIMEOUTS_S = {0.2: 1, 1: 1, 3: 2, 5: 6}
+_AFTERWARDS = {"nothing": 8, "repeat": 1, "void": 1}
 _PAYERS = 3
+_SETTLE_S = 20
 _STOP_S = 30
 
 
 class _Gateway:
-    """Keeps its address and its audit file across restarts."""
+    """Keeps its address, its log and its audit file across restarts."""
 
     def __init__(self, bench: Bench, network: str, number: int, options: list[str]) -> None:
         self._bench, self._network, self._options = bench, network, options
         self.name, self.address, self.listen = f"{network}/gateway-{number}", "", ""
         self._file = bench.folder / f"gateway-{number}.audit"
+        self._state = bench.folder / f"gateway-{number}.state"
         self._start()
+        self.log = {"Tessa-Log": gateway.ask(self.listen, "GET", "/v1/log", {})[1]["log"]}
+        self.keys: list[str] = []
 
     def harm(self, kinds: list[str], rng: random.Random) -> None:
         while not self._bench.stop.wait(rng.uniform(15, 60)):
@@ -47,13 +54,19 @@ class _Gateway:
 
     def close(self) -> None:
         self._end(planned=True)
-        for file in self._file.parent.glob(f"{self._file.name}*"):
-            for line in map(json.loads, file.open() if file.suffix != ".wal" else []):
-                keys = "id", "direction", "key", "digest", "bytes", "outcome", "networks"
-                self._bench.recorder.add(Logged(self.name, *(line.get(key) for key in keys)))
+        command = [str(self._bench.lab.binary), "gateway", "audit", "--state", str(self._state)]
+        texts = [(subprocess.check_output(command, text=True), False)]
+        copies = [self._file, *self._file.parent.glob(f"{self._file.name}.[0-9]*")]
+        texts += [(file.read_text(), True) for file in copies if file.exists()]
+        keys = "id", "direction", "key", "digest", "bytes", "outcome", "networks"
+        for text, is_copy in texts:
+            for line in map(json.loads, text.splitlines()):
+                logged = Logged(self.name, *(line.get(key) for key in keys))
+                self._bench.recorder.add(replace(logged, is_copy=is_copy))
 
     def _start(self) -> None:
         arguments = ["gateway", "--listen", "127.0.0.1:0", "--audit", str(self._file)]
+        arguments += ["--state", str(self._state)]
         arguments += ["--bind", socket_of(self.address)] if self.address else []
         self.address = self._bench.serve(self.name, self._network, *arguments, *self._options)
         self.listen = next_line(self._bench.processes[self.name])
@@ -89,9 +102,20 @@ class Payments:
         return clients + [partial(self._pay, sender) for sender in self._senders] * _PAYERS
 
     def close(self) -> None:
+        # Some keys wait for an operator, so all share one time.
+        ends = time.time() + _SETTLE_S
+        for sender in self._senders:
+            for key in sender.keys:
+                target = f"/v1/messages/{key}?wait={max(0, ends - time.time()):.1f}"
+                self._note(key, "last", gateway.ask(sender.listen, "GET", target, sender.log))
         for each in self._senders + self._instances:
             each.close()
         self._stack.close()
+
+    def _note(self, key: str, how: str, reply: tuple[int, dict[str, Any]]) -> None:
+        if reply[0]:
+            outcome = reply[1].get("outcome", "refused")
+            self._bench.recorder.add(Asked(key, how, outcome, time.time()))
 
     def _book(self, booking: Booking) -> None:
         self._bench.recorder.add(replace(booking, sender=self._names.get(booking.sender, "")))
@@ -108,15 +132,25 @@ class Payments:
             query = [("to", instance.address) for instance in instances]
             query += [("timeout", str(timeout_s))]
             query += [("protected", "true")] if rng.random() < 0.2 else []
-            headers = {"Content-Type": f"audit/{conduct}", "Idempotency-Key": key}
+            headers = {"Content-Type": f"audit/{conduct}", "Idempotency-Key": key} | sender.log
+            sender.keys.append(key)
             digest, start = gateway.digest(body), time.time()
             payment = Payment(key, digest, len(body), sender.name, names, timeout_s, conduct, start)
             payment.status, reply = gateway.post(listen, body, headers, query)
             payment.end, payment.outcome = time.time(), reply.get("outcome", "silent")
+            if payment.status and "outcome" not in reply:
+                payment.outcome = "refused"
             payment.reason = reply.get("reason") or ""
             payment.to = self._names.get(reply.get("to") or "", "")
             payment.paths = [exits(path) for path in reply.get("paths") or []]
             payment.networks = reply.get("networks") or []
-            if reply.get("ask_after"):
-                payment.ask_after = gateway.seconds(reply["ask_after"])
+            if reply.get("deadline"):
+                payment.deadline = gateway.seconds(reply["deadline"])
             self._bench.recorder.add(payment)
+            how = rng.choices(list(_AFTERWARDS), list(_AFTERWARDS.values()))[0]
+            # The repeat of a request that was never recorded would be the payment itself.
+            if how == "repeat" and "outcome" in reply:
+                self._note(key, how, gateway.post(listen, body, headers, query))
+            elif how == "void":
+                target = f"/v1/messages/{key}?wait=1"
+                self._note(key, how, gateway.ask(listen, "DELETE", target, sender.log))

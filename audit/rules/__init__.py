@@ -17,6 +17,7 @@ SAFETY = [
     delivery.tunnels_keep_bytes,
     delivery.severed_streams_never_look_whole,
     gateway.gateways_tell_the_truth,
+    gateway.outcomes_are_kept,
     gateway.applications_get_true_deadlines,
     gateway.audit_files_are_whole,
     health.nothing_crashes,
@@ -47,6 +48,7 @@ TIMING = [
     delivery.severed_streams_are_reset,
     gateway.payments_get_through,
     gateway.gateways_keep_time,
+    gateway.unknown_outcomes_settle,
     delivery.banned_members_are_shut_out,
 ]
 """These assume a machine with time to spare, so a break during a stall is listed apart."""

@@ -3,12 +3,14 @@
 from collections import Counter, defaultdict
 from http import HTTPStatus
 
-from audit.record import Booking, Logged, Payment
+from audit.record import Asked, Booking, Logged, Payment
 from audit.rules.case import BAN_S, Case, Findings
 from audit.rules.delivery import LATENESS_S, path_flaw
 from audit.topology import network_of
 
-_STATUS = {"acknowledged": 200, "not_sent": 503, "unknown": 504, "silent": 0}
+_FINAL = {"acknowledged": 200, "rejected": 424, "not_sent": 503}
+_STATUS = _FINAL | {"unknown": 504, "refused": 507, "silent": 0}
+_ANSWER = {"acknowledged": HTTPStatus.OK, "rejected": HTTPStatus.CONFLICT}
 _RECOVERY_S = 6
 _AMPLE_S = 3
 _SLACK_S = 1
@@ -34,8 +36,10 @@ def _reply_flaw(case: Case, payment: Payment) -> str | None:
     faults = case.hit(payment.sender, payment.start, payment.end)
     if payment.outcome == "silent" and all(fault.do == "pause" for fault in faults):
         return "no reply"
-    if payment.outcome == "unknown" and payment.ask_after is None:
-        return "no time to ask"
+    if payment.outcome == "refused" and not any(fault.do == "stop" for fault in faults):
+        return "refused by a gateway that was not stopping"
+    if payment.outcome not in ("silent", "refused") and payment.deadline is None:
+        return "the reply names no try"
     far_end = case.topology.far_end
     crossed = {network_of(e) for path in payment.paths for end in path for e in (end, far_end[end])}
     if crossed != set(payment.networks) or (payment.outcome == "acknowledged" and not crossed):
@@ -45,31 +49,72 @@ def _reply_flaw(case: Case, payment: Payment) -> str | None:
 
 
 def _booking_flaw(payment: Payment, bookings: list[Booking]) -> str | None:
-    if not bookings:
-        return "acknowledged but not delivered" if payment.outcome == "acknowledged" else None
+    if (flaw := _outcome_flaw(payment.outcome, bookings)) or not bookings:
+        return flaw
     booking, *more = bookings
     if more:
         return "delivered more than once"
-    if payment.outcome == "not_sent":
-        return "delivered although reported as not sent"
+    if payment.outcome == "refused":
+        return "delivered although refused"
     sent = payment.digest, payment.sender, f"audit/{payment.conduct}"
     if (booking.digest, booking.sender, booking.content_type) != sent:
         return f"changed on the way, to {booking}"
     if booking.instance not in (payment.instances if payment.outcome == "silent" else [payment.to]):
         return f"delivered to {booking.instance}"
-    if payment.outcome == "acknowledged" and booking.status != HTTPStatus.OK:
-        return "acknowledged although the application failed"
     return None
 
 
+def _outcome_flaw(outcome: str, bookings: list[Booking]) -> str | None:
+    if outcome == "not_sent" and bookings:
+        return "delivered although reported as not sent"
+    if outcome in _ANSWER and not bookings:
+        return f"{outcome} but not delivered"
+    if outcome in _ANSWER and bookings[0].status != _ANSWER[outcome]:
+        return f"{outcome} although the application answered {bookings[0].status}"
+    return None
+
+
+def outcomes_are_kept(case: Case) -> Findings:
+    """Repeats, voids and questions get the truth. No key is forgotten, and no final one changes."""
+    findings = Findings()
+    bookings = _bookings(case)
+    told = {it.key: it.outcome for it in case.record.all(Payment)}
+    for asked in case.record.all(Asked):
+        before, flaw = told[asked.key], _outcome_flaw(asked.outcome, bookings.get(asked.key, []))
+        is_recorded = before not in ("silent", "refused") or asked.key in bookings
+        if asked.outcome == "refused":
+            flaw = "forgotten" if asked.how == "last" and is_recorded else None
+        else:
+            flaw = flaw or (f"it was {before}" if asked.outcome != before in _FINAL else None)
+            told[asked.key] = asked.outcome
+        findings.check(flaw, asked.at, asked.at, asked)
+    return findings
+
+
+def unknown_outcomes_settle(case: Case) -> Findings:
+    """In the end a key is unknown only if its application failed, or a crash lost its answer."""
+    findings = Findings()
+    last = {it.key: it for it in case.record.all(Asked) if it.how == "last"}
+    for payment in case.record.all(Payment):
+        ends = network_of(payment.sender), network_of(payment.instances[0])
+        until = max(payment.end, payment.start + payment.timeout_s) + _RECOVERY_S
+        faults = {f.do for node in payment.instances for f in case.hit(node, payment.start, until)}
+        if payment.conduct == "fail" or "kill" in faults or not (asked := last.get(payment.key)):
+            continue
+        if not case.bans(ends, asked.at - BAN_S - _RECOVERY_S, asked.at):
+            flaw = "still unknown" if asked.outcome == "unknown" else None
+            findings.check(flaw, payment.start, payment.end, payment)
+    return findings
+
+
 def applications_get_true_deadlines(case: Case) -> Findings:
-    """`Tessa-Deadline` is no later than 2 s after the sender's, or than its `ask_after`."""
+    """`Tessa-Deadline` is no later than 2 s after the deadline in the sender's reply."""
     findings = Findings()
     bookings = _bookings(case)
     for payment in case.record.all(Payment):
-        latest = payment.end + payment.timeout_s + LATENESS_S
+        latest = (payment.deadline or payment.end + payment.timeout_s) + LATENESS_S
         for booking in bookings.get(payment.key, []):
-            over = booking.deadline - min(latest, payment.ask_after or latest)
+            over = booking.deadline - latest
             flaw = f"the application may act {over:.2f} s too late" if over > 0 else None
             findings.check(flaw, payment.start, booking.at, payment)
     return findings
@@ -84,8 +129,8 @@ def gateways_keep_time(case: Case) -> Findings:
         limits = [("the POST", b.at, b.deadline) for b in bookings.get(payment.key, [])]
         if not case.hit(payment.sender, payment.start, payment.end):
             latest = deadline + LATENESS_S
-            limits += [("the reply", payment.end, deadline + _REPLY_S)]
-            limits += [("ask_after", payment.ask_after or 0, latest)]
+            limits += [("the reply", payment.end, latest + _REPLY_S)]
+            limits += [("the try's end", payment.deadline or 0, deadline)]
             limits += [("the deadline", b.deadline, latest) for b in bookings.get(payment.key, [])]
         for what, at, limit in limits:
             flaw = f"{what} is {at - limit:.2f} s late" if at > limit + _SLACK_S else None
@@ -117,12 +162,17 @@ def payments_get_through(case: Case) -> Findings:
 
 
 def audit_files_are_whole(case: Case) -> Findings:
-    """One true line at each end, through crashes and rotations. A refusal has its sender's."""
+    """One true line at each end, through crashes and rotations, and one copy of a final one."""
     findings = Findings()
     bookings, lines = _bookings(case), defaultdict(list)
-    for line in case.record.all(Logged):
+    record = [line for line in case.record.all(Logged) if not line.is_copy]
+    copies = Counter(_summary(line) for line in case.record.all(Logged) if line.is_copy)
+    for line in record:
         lines[line.key].append(line)
-    for name, count in Counter(line.id for line in case.record.all(Logged)).items():
+        if line.outcome in _FINAL and line.digest:
+            times = copies[_summary(line)]
+            findings.check(f"copied {times} times" if times != 1 else None, 0, 0, line)
+    for name, count in Counter(line.id for line in record).items():
         findings.check("two lines have this id" if count > 1 else None, 0, 0, name)
     for payment in case.record.all(Payment):
         ours = lines.pop(payment.key, [])
@@ -133,12 +183,16 @@ def audit_files_are_whole(case: Case) -> Findings:
     return findings
 
 
+def _summary(line: Logged) -> tuple[str, ...]:
+    return line.gateway, line.direction, line.key, line.outcome
+
+
 def _lines_flaw(
     case: Case, payment: Payment, bookings: list[Booking], lines: list[Logged]
 ) -> str | None:
     places = Counter((line.gateway, line.direction) for line in lines)
     needed = [(booking.instance, "received") for booking in bookings]
-    if bookings or payment.outcome != "silent":
+    if bookings or payment.outcome not in ("silent", "refused"):
         needed.append((payment.sender, "sent"))
     if missing := [place for place in needed if not places[place]]:
         return f"no line at {missing}"
@@ -149,20 +203,15 @@ def _lines_flaw(
         unread = (line.outcome, line.digest, line.size) == ("not_sent", None, None)
         if (line.digest, line.size) != (payment.digest, payment.size) and not unread:
             return "another digest or length"
-        if line.outcome == "not_sent" and booked:
-            return "logged as not sent, but delivered"
-        if line.outcome == "acknowledged" and all(b.status != HTTPStatus.OK for b in booked):
-            return "logged as acknowledged, but not booked"
+        if flaw := _outcome_flaw(line.outcome, booked):
+            return f"in the audit record: {flaw}"
         if any(case.topology.forbids(network_of(payment.sender), n) for n in line.networks or []):
             return "a forbidden network"
         told = (line.outcome, set(line.networks or [])) == (payment.outcome, set(payment.networks))
-        if line.direction == "sent" and payment.outcome != "silent" and not told:
-            # A slow disk holds an outcome up for 1 s, and after that a crash may lose it.
-            slow = case.stalls.during(payment.start, payment.end)
-            crashed = any(
-                f.do == "kill" for f in case.hit(line.gateway, payment.end, payment.end + 9)
-            )
-            if not (slow and crashed and line.outcome == "unknown"):
+        if line.direction == "sent" and payment.outcome in _FINAL and not told:
+            # A crash may lose a verdict that can be fetched again, perhaps by other paths.
+            faults = case.hit(line.gateway, payment.end, payment.end + 9)
+            if line.outcome != payment.outcome or not any(f.do == "kill" for f in faults):
                 return "the line differs from the reply"
     return None
 

@@ -8,7 +8,10 @@ from audit.topology import domain_of, network_of
 
 _REPLY_S = 2
 _RECOVERY_S = 5
-_FINAL = re.compile("no path (?!server|.* is known yet)|policy forbids(?!.* may still come)")
+_FINAL = re.compile(
+    "no path (?!server|.* is known yet)|policy forbids(?!.* may still come)"
+    "|no allowed path is known;"
+)
 
 
 def running_replicas_reply(case: Case) -> Findings:

@@ -2,7 +2,18 @@
 
 from dataclasses import replace
 
-from audit.record import Booking, Delivery, Exit, Fault, Logged, Message, Payment, Severed, Trial
+from audit.record import (
+    Asked,
+    Booking,
+    Delivery,
+    Exit,
+    Fault,
+    Logged,
+    Message,
+    Payment,
+    Severed,
+    Trial,
+)
 from audit.rules import delivery, failover, gateway, validity
 from audit.schedule import Options
 from audit.tests.world import CORE, FAR, LEAF, REPLICA, RuleTest, Signer, fault, lookup
@@ -11,13 +22,14 @@ MESSAGE = Message("m", f"{LEAF}/host-1", f"{CORE}/host-1", 101, 106, "unknown", 
 DELIVERY = Delivery("m", MESSAGE.receiver, 107.9)
 SENDER, FIRST, SECOND = f"{LEAF}/gateway-1", f"{CORE}/gateway-3", f"{CORE}/gateway-4"
 SILENT = Payment("k", "d", 9, SENDER, [FIRST, SECOND], 5, "book", 101, 101.2)
-REFUSED = replace(SILENT, status=503, outcome="not_sent")
-PAID = replace(SILENT, status=200, outcome="acknowledged", to=FIRST)
+REFUSED = replace(SILENT, status=503, outcome="not_sent", deadline=106)
+PAID = replace(SILENT, status=200, outcome="acknowledged", to=FIRST, deadline=106)
 PAID.paths, PAID.networks = [[f"{LEAF}#1"]], [LEAF, CORE]
-UNKNOWN = replace(PAID, status=504, outcome="unknown", end=106, ask_after=108)
+UNKNOWN = replace(PAID, status=504, outcome="unknown", end=108)
 BOOKING = Booking("k", "d", SENDER, FIRST, 101.1, 106.5, "audit/book", 200)
 SENT = Logged(SENDER, "a", "sent", "k", "d", 9, "acknowledged", [LEAF, CORE])
 RECEIVED = replace(SENT, gateway=FIRST, id="b", direction="received")
+COPIES = replace(SENT, is_copy=True), replace(RECEIVED, is_copy=True)
 
 
 class Messages(RuleTest):
@@ -104,20 +116,42 @@ class Gateways(RuleTest):
         self.breaks(rule, "delivered to", UNKNOWN, replace(BOOKING, instance=SECOND))
         self.breaks(rule, "changed", PAID, replace(BOOKING, digest="e"))
         self.breaks(rule, "changed", PAID, replace(BOOKING, sender=SECOND))
-        self.breaks(rule, "failed", PAID, replace(BOOKING, status=500))
+        self.breaks(rule, "answered 500", PAID, replace(BOOKING, status=500))
         self.breaks(rule, "status", replace(REFUSED, status=200))
-        self.breaks(rule, "time to ask", replace(UNKNOWN, ask_after=None))
+        self.breaks(rule, "no try", replace(UNKNOWN, deadline=None))
+        rejected = replace(PAID, status=424, outcome="rejected")
+        turned_away = replace(SILENT, status=507, outcome="refused")
+        self.holds(rule, rejected, replace(BOOKING, status=409))
+        self.breaks(rule, "answered 200", rejected, BOOKING)
+        self.holds(rule, turned_away, fault("stop", SENDER))
+        self.breaks(rule, "not stopping", turned_away)
+        self.breaks(rule, "although refused", turned_away, fault("stop", SENDER), BOOKING)
         self.breaks(rule, "networks", replace(UNKNOWN, networks=[LEAF]))
         abroad = replace(UNKNOWN, paths=[[f"{LEAF}#1", f"{CORE}#3"]], networks=[LEAF, CORE, FAR])
         self.breaks(rule, "entered", abroad)
+
+    def test_outcomes_are_kept_and_settle(self) -> None:
+        rule, last = gateway.outcomes_are_kept, Asked("k", "last", "acknowledged", 200)
+        unknown, forgotten = replace(last, outcome="unknown"), replace(last, outcome="refused")
+        self.holds(rule, UNKNOWN, BOOKING, last)
+        self.holds(rule, SILENT, forgotten)
+        self.breaks(rule, "not delivered", UNKNOWN, last)
+        self.breaks(rule, "not sent", UNKNOWN, BOOKING, Asked("k", "void", "not_sent", 110))
+        self.breaks(rule, "it was acknowledged", PAID, BOOKING, unknown)
+        self.breaks(rule, "forgotten", UNKNOWN, forgotten)
+        self.breaks(rule, "forgotten", SILENT, BOOKING, forgotten)
+        rule = gateway.unknown_outcomes_settle
+        self.holds(rule, UNKNOWN, last)
+        self.holds(rule, UNKNOWN, unknown, fault("kill", FIRST))
+        self.breaks(rule, "still unknown", UNKNOWN, unknown, fault("kill", SENDER))
 
     def test_deadlines(self) -> None:
         for rule in (gateway.applications_get_true_deadlines, gateway.gateways_keep_time):
             self.holds(rule, UNKNOWN, BOOKING)
             self.breaks(rule, "1.10 s", UNKNOWN, replace(BOOKING, deadline=109.1))
         self.breaks(rule, "the POST", UNKNOWN, replace(BOOKING, at=107.6))
-        self.breaks(rule, "the reply", replace(UNKNOWN, end=107.3))
-        self.breaks(rule, "ask_after", replace(UNKNOWN, ask_after=109.1))
+        self.breaks(rule, "the reply", replace(UNKNOWN, end=109.3))
+        self.breaks(rule, "the try", replace(UNKNOWN, deadline=107.1))
 
     def test_payments_get_through(self) -> None:
         rule, stops = gateway.payments_get_through, [fault("stop", n) for n in (FIRST, SECOND)]
@@ -130,19 +164,25 @@ class Gateways(RuleTest):
         self.breaks(rule, "not acknowledged", UNKNOWN, replace(stops[0], end=104.9))
 
     def test_audit_files_are_whole(self) -> None:
-        rule, moved = gateway.audit_files_are_whole, (PAID, BOOKING)
+        rule, moved = gateway.audit_files_are_whole, (PAID, BOOKING, *COPIES)
         self.holds(rule, *moved, SENT, RECEIVED)
+        self.breaks(rule, "copied 2 times", *moved, SENT, RECEIVED, COPIES[0])
+        self.breaks(rule, "copied 0 times", PAID, BOOKING, SENT, RECEIVED, COPIES[0])
         unread = replace(SENT, digest=None, size=None, outcome="not_sent", networks=[])
         self.holds(rule, REFUSED, unread)
         self.breaks(rule, "no line", REFUSED)
-        self.breaks(rule, "digest", REFUSED, replace(unread, digest="e", size=9))
+        other = replace(unread, digest="e", size=9)
+        self.breaks(rule, "digest", REFUSED, other, replace(other, is_copy=True))
         self.breaks(rule, "digest", *moved, RECEIVED, replace(SENT, digest=None, size=None))
         self.breaks(rule, "no line", *moved, SENT)
-        self.breaks(rule, "no line", SILENT, BOOKING, RECEIVED)
+        self.breaks(rule, "no line", SILENT, BOOKING, RECEIVED, *COPIES)
         self.breaks(rule, "two lines in", *moved, SENT, RECEIVED, replace(SENT, id="c"))
         self.breaks(rule, "this id", *moved, SENT, replace(RECEIVED, id="a"))
         self.breaks(rule, "digest", *moved, SENT, replace(RECEIVED, size=8))
-        self.breaks(rule, "not sent", *moved, SENT, replace(RECEIVED, outcome="not_sent"))
-        self.breaks(rule, "not booked", UNKNOWN, RECEIVED, replace(SENT, outcome="unknown"))
+        denied = replace(RECEIVED, outcome="not_sent")
+        self.breaks(rule, "not sent", *moved, SENT, denied, replace(denied, is_copy=True))
+        self.breaks(
+            rule, "not delivered", UNKNOWN, *COPIES, RECEIVED, replace(SENT, outcome="unknown")
+        )
         self.breaks(rule, "differs", *moved, RECEIVED, replace(SENT, outcome="unknown"))
         self.breaks(rule, "nobody sent", SENT)
