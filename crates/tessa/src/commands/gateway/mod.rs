@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clap::{ArgMatches, FromArgMatches, Subcommand};
 use tessa_endpoint::{EndpointOptions, IsdAs};
 use tessa_gateway::audit::AuditFile;
 use tessa_gateway::log::{Disk, Limits, Log, LogError, Owner, Setup, take_folder};
@@ -17,19 +18,39 @@ use tessa_gateway::{Gateway, Options, Station, Token};
 use super::host::block_on;
 use super::service::{ServiceArgs, Signals};
 
-#[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Option<operator::Command>,
-    #[command(flatten)]
-    serve: Option<Serve>,
-    #[command(flatten)]
-    service: Option<ServiceArgs>,
+/// clap cannot derive this, since options that are flattened twice form no group that it could test.
+pub enum Args {
+    Serve(Box<Serve>),
+    Operate(operator::Command),
+}
+
+impl clap::Args for Args {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        operator::Command::augment_subcommands(Serve::augment_args(command))
+            .args_conflicts_with_subcommands(true)
+            .subcommand_negates_reqs(true)
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        Args::augment_args(command)
+    }
+}
+
+impl FromArgMatches for Args {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Args, clap::Error> {
+        match matches.subcommand() {
+            Some(_) => operator::Command::from_arg_matches(matches).map(Args::Operate),
+            None => Box::from_arg_matches(matches).map(Args::Serve),
+        }
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Args::from_arg_matches(matches).map(|args| *self = args)
+    }
 }
 
 #[derive(clap::Args)]
-struct Serve {
+pub struct Serve {
     /// Where local programs POST. Port 0 picks a free one. Loopback only, unless there is a token.
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
@@ -57,19 +78,20 @@ struct Serve {
     /// Serve only clients that show the token in this file, as `Authorization: Bearer TOKEN`.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    #[command(flatten)]
+    service: ServiceArgs,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     match args {
-        Args { command: Some(command), .. } => operator::run(command),
-        Args { serve: Some(serve), service: Some(service), .. } => serve.run(&service),
-        _ => Err(anyhow!("give --net and --listen")),
+        Args::Serve(serve) => serve.run(),
+        Args::Operate(command) => operator::run(command),
     }
 }
 
 impl Serve {
-    fn run(self, service: &ServiceArgs) -> Result<ExitCode> {
-        let listen = self.listen;
+    fn run(&self) -> Result<ExitCode> {
+        let (listen, service) = (self.listen, &self.service);
         ensure!(
             listen.ip().is_loopback() || self.token_file.is_some(),
             "{listen} is not loopback, and whoever reaches it could pay; give a token with --token-file"
