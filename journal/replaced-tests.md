@@ -1,3 +1,46 @@
+# The gateway's tests that changed since 0.3
+
+They assumed that two POSTs are two messages, or that time makes a "no" final. Their author wrote this list; nobody else has checked it yet.
+The earlier forms are at 63e5cc97. In every test and script, a payment now has a key of its own; that alone is not listed.
+
+## In `tests/network/gateway`
+
+| Old | New | Why |
+| --- | --- | --- |
+| `nothing_is_posted_once_asking_the_receiver_is_safe` | `nothing_is_posted_after_its_time_and_every_unknown_settles` | The limit is the reply's `deadline` and 2 s, in place of `ask_after`. Stricter: all 401 keys must also settle, truly |
+| `a_request_that_outlives_its_timeout_in_a_stalled_gateway…`, `nothing_that_a_client_sends_later_restarts_the_timeout…` | `…outlives_its_deadline…`, `…moves_its_deadline…` | The same steps with `deadline`. **Less is promised:** a `timeout` runs from when the gateway reads the request. A client that gives up voids the key, as in GW-24 |
+| `each_request_behind_a_slow_one_is_dated_by_its_own_arrival` | `a_request_that_waits_behind_a_slow_one_is_not_sent_once_it_is_voided…` | The same reason |
+| `no_connection_is_kept_on_which_its_client_would_post_again…`, `a_client_that_would_post_again_has_a_byte…` | `a_repeat_joins_the_first_request…`, and the scripts of GW-53, GW-90 and PAY-1 | The rules on `User-Agent` are gone. A repeat is harmless from any client |
+| `a_2xx_counts_only_once_the_application_has_the_whole_body` | The same, by `wait=0` and GET | The unread body's POST would wait for 42 s |
+| `the_next_instance_is_tried_only_after_not_sent` | The payment that gets a 500 has a timeout of 3 s | Its reply now waits until 2 s after that |
+| Three tests of a stop expected 503 | 507. One names a receiver in place of `to=nobody` | A refusal is no outcome |
+| `each_message_has_one_line_at_each_end_even_after_a_crash` | `each_try_has_one_line_at_each_end…` | It judges the log and the copy. The line of a message that was under way at a kill must have the receiver's networks, but no longer two `paths` |
+| `known_issue_a_senders_line_has_its_networks_after_a_power_cut` | The same test | Nothing is kept in `/dev/shm`, so a kill shows what a power cut would |
+| `a_refused_request_has_its_line…`, `a_head_that_cannot_be_read_and_a_packed_body…` | `a_refused_request_is_counted…` | Refusals are counted, exactly, and have no line. The statuses are the same |
+| `no_message_moves_while_the_audit_file_cannot_be_written` | `a_copy_that_cannot_be_written_raises_an_alarm…`, and the script of PAY-7 | The file is a copy. That nothing moves without its record is asked of the log, at both ends |
+| `a_rotation_that_a_second_start_and_a_crash_interrupt…` | The same name | One line a key over both files. The crash follows a reply, since an open key's line is tested above |
+| `a_line_names_the_networks_of_attempts_that_were_declined` | The same name | The first instance's application answers 429. A gateway with no application is no longer offered the message |
+| `python_pays_java_across_a_cut_and_a_restart_of_the_receiver`, and its twin | `…_once_across_a_cut_and_a_crash_of_each_gateway` | Stricter: both gateways are killed, each with a payment in doubt. The receiving example is not killed any more |
+| `python_takes_only_what_it_books_or_waits_for`, and its twin | `…_goes_by_its_own_payments_status`, `…_keeps_a_ledger` | The steps on `.payments-sent` and on sending again are gone with those; the gateway refuses the correction. New: voids, encodings, reports of several payments, the answer's shape |
+
+## In `repro/` and `audit/`
+
+| Script | Change | Why |
+| --- | --- | --- |
+| GW-24a, 24b, 24c, 50, 59 | The client voids the key where it used to wait for 2 s. The void's outcome must be final and true. The outage hits that one connection, so that the void gets through | DELETE replaces `ask_after`. 24c, 50 and 59 were expected to fail, and now hold |
+| GW-38 | Every second payment has a deadline, and must not be late. All are voided, and each void and reply must be true | The same |
+| GW-2a | It gives a deadline in place of a timeout | A pause before the request is read now delays a timeout |
+| GW-5c | The outcome must settle and agree with the ledger. Still nothing may be booked late | No `ask_after` |
+| AS-3 | The key is also voided, and must settle truly | Stricter |
+| AS-3b, GW-17c | Still judge lateness, and are still expected to fail. AS-3c and GW-17d play the same faults and judge the outcome | No gateway can prevent that lateness |
+| AS-1 | The log is on the failing volume too, and must have every line | Stricter |
+| GW-35 | The gateway must answer 507, and run on | A refusal is no outcome |
+| GW-37 | It reads the log. Every delivered payment must have networks, and settle | Stricter |
+| GW-48 | The correction must be refused under the old name, and be settled under a new one | It was expected to fail, and now holds |
+| `repro/record/check.py` | It reads the log. A gateway's reply may come 2 s after the deadline, not 1 s. An `unknown` may have a final line | The reply waits for a late answer, and the gateway settles afterwards |
+| `gateways_keep_time` | The same 2 s. The reply's `deadline` stands for `ask_after` | The same |
+| `audit_files_are_whole` | It reads the log, and asks for one copy of each final line. A refusal has none | The log is the record |
+
 # Tests that changed since 0.2
 
 Every test, script and checker that was changed or deleted since 93bb1d1 was held against its earlier form, commit by commit up to d20b81a,
