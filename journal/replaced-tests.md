@@ -12,6 +12,7 @@ The earlier forms are at 63e5cc97. In every test and script, a payment now has a
 | `each_request_behind_a_slow_one_is_dated_by_its_own_arrival` | `a_request_that_waits_behind_a_slow_one_is_not_sent_once_it_is_voided…` | The same reason |
 | `no_connection_is_kept_on_which_its_client_would_post_again…`, `a_client_that_would_post_again_has_a_byte…` | `a_repeat_joins_the_first_request…`, and the scripts of GW-53, GW-90 and PAY-1 | The rules on `User-Agent` are gone. A repeat is harmless from any client |
 | `a_2xx_counts_only_once_the_application_has_the_whole_body` | The same, by `wait=0` and GET | The unread body's POST would wait for 42 s |
+| `a_message_that_waits_for_its_turn_is_not_posted_once_its_sender_is_revoked` | It counts the POSTs that are open at the revocation, in place of 256 | An application that has not answered yet is given fewer |
 | `the_next_instance_is_tried_only_after_not_sent` | The payment that gets a 500 has a timeout of 3 s | Its reply now waits until 2 s after that |
 | Three tests of a stop expected 503 | 507. One names a receiver in place of `to=nobody` | A refusal is no outcome |
 | `each_message_has_one_line_at_each_end_even_after_a_crash` | `each_try_has_one_line_at_each_end…` | It judges the log and the copy. The line of a message that was under way at a kill must have the receiver's networks, but no longer two `paths` |
@@ -30,6 +31,8 @@ The earlier forms are at 63e5cc97. In every test and script, a payment now has a
 | GW-24a, 24b, 24c, 50, 59 | The client voids the key where it used to wait for 2 s. The void's outcome must be final and true. The outage hits that one connection, so that the void gets through | DELETE replaces `ask_after`. 24c, 50 and 59 were expected to fail, and now hold |
 | GW-38 | Every second payment has a deadline, and must not be late. All are voided, and each void and reply must be true | The same |
 | GW-2a | It gives a deadline in place of a timeout | A pause before the request is read now delays a timeout |
+| GW-2a, 2b, 17b | Each round pauses at the next 40 or 50 readings of the clock, where all took the first | With a log, the message moves after those |
+| MSG-90 | Its control sends small files | No message lacks a key |
 | GW-5c | The outcome must settle and agree with the ledger. Still nothing may be booked late | No `ask_after` |
 | AS-3 | The key is also voided, and must settle truly | Stricter |
 | AS-3b, GW-17c | Still judge lateness, and are still expected to fail. AS-3c and GW-17d play the same faults and judge the outcome | No gateway can prevent that lateness |

@@ -23,7 +23,7 @@ def check():
     alice.command += ["--metrics", pages]
     alice.start()
     bob, carol = Gateway("bob", Application()), Gateway("carol", Application())
-    alice.pay(bob, "earlier"), alice.pay(carol, "earlier")
+    alice.warm(bob), alice.warm(carol)
     carol.stop()
     pool, began = [], time.monotonic()
     for n in range(POOL):
@@ -33,7 +33,7 @@ def check():
     need(all(read_reply(it, began).status == 503 for it in pool), "the waiting payments should have been refused")
     carol.start()
     time.sleep(20)
-    outcomes = Counter(alice.post(to, f"payment-{n}").outcome for n in range(50) for to in (bob, carol))
+    outcomes = Counter(alice.post(to, f"payment-{n}-{to.port}").outcome for n in range(50) for to in (bob, carol))
     words = (
         f"20 s later, with nothing under way, new connections got {dict(outcomes)}; /health: {fetch(pages, '/health')}"
     )

@@ -7,6 +7,7 @@ Control: the clocks do not step.
 import asyncio
 import random
 import time
+from functools import partial
 
 from bank import Bank, last_outcomes
 from harness import CONTROL, FULL, Gateway, Hook, Later, main, need
@@ -40,8 +41,9 @@ async def check():
             await asyncio.sleep(seconds)
             await ask(key)
 
-        lead = dice.uniform(-1, 1) * dice.choice([0.003, 0.05, PAUSE * 1.2])
-        await asyncio.gather(later(-lead, payer.post), later(lead, payer.void))
+        # The void meets the POST at the gateway, or at the end of the ledger's pause.
+        lead = dice.choice([0, PAUSE]) + dice.uniform(-1, 1) * dice.choice([0.003, 0.05, 1])
+        await asyncio.gather(later(-lead, partial(payer.post, timeout=3 * PAUSE)), later(lead, payer.void))
 
     stepping = Later(step)
     await asyncio.gather(*(await at_rate(RATE, KEYS, race)).values())
