@@ -1,7 +1,6 @@
 //! What the kernel knows of a TCP connection, and no safe wrapper asks for.
 
 use std::io::{self, Read};
-use std::mem::offset_of;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 
@@ -16,8 +15,6 @@ const SYN_RECEIVED: u8 = 3;
 pub(crate) const CLOSED: u8 = 7;
 const LISTENING: u8 = 10;
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
-const INET_DIAG_INFO: u8 = 2;
-const INET_DIAG_SHUTDOWN: u8 = 8;
 /// The length of an nlmsghdr and an inet_diag_msg, which attributes follow.
 const DIAGNOSIS_BYTES: usize = 88;
 
@@ -34,11 +31,6 @@ pub(crate) fn has_ended(socket: &impl AsFd) -> io::Result<bool> {
     has(socket, PollFlags::from_bits_retain(libc::POLLRDHUP))
 }
 
-/// Whether data, the other side's end or an error waits to be read.
-pub(crate) fn is_readable(socket: &impl AsFd) -> io::Result<bool> {
-    has(socket, PollFlags::POLLIN)
-}
-
 fn has(socket: &impl AsFd, event: PollFlags) -> io::Result<bool> {
     Ok(poll(&mut [PollFd::new(socket.as_fd(), event)], PollTimeout::ZERO)? > 0)
 }
@@ -47,14 +39,6 @@ fn has(socket: &impl AsFd, event: PollFlags) -> io::Result<bool> {
 pub(crate) fn info(socket: &impl AsFd) -> io::Result<libc::tcp_info> {
     // SAFETY: the structure holds only integers.
     unsafe { option(socket, libc::IPPROTO_TCP, libc::TCP_INFO) }
-}
-
-/// Whether so much is unread that the window may have been shut before the last read. The kernel does
-/// not shut it while half of the buffer is free.
-pub(crate) fn is_crowded(socket: &impl AsFd) -> io::Result<bool> {
-    // SAFETY: these are integers. They are the first two of `SK_MEMINFO_*`.
-    let [used, size]: [u32; 2] = unsafe { option(socket, libc::SOL_SOCKET, libc::SO_MEMINFO) }?;
-    Ok(used > size / 4)
 }
 
 /// # Safety
@@ -74,34 +58,6 @@ unsafe fn option<T>(socket: &impl AsFd, level: libc::c_int, name: libc::c_int) -
 pub(crate) fn unread_by_peer(socket: &impl AsFd) -> io::Result<u32> {
     const IDIAG_RQUEUE_AT: usize = 72;
     number_at(&peer(socket)?, IDIAG_RQUEUE_AT)
-}
-
-/// If the socket at the other end has bytes that it has not sent, the most that can be yet to come of
-/// all that it has been given. Fails as [`peer`] does.
-pub(crate) fn held_back_by_peer(socket: &impl AsFd) -> io::Result<Option<u32>> {
-    const IDIAG_WQUEUE_AT: usize = 76;
-    let reply = peer(socket)?;
-    let info = attribute(&reply, INET_DIAG_INFO)?;
-    let unsent = number_at(info, offset_of!(libc::tcp_info, tcpi_notsent_bytes))?;
-    Ok((unsent > 0).then_some(number_at(&reply, IDIAG_WQUEUE_AT)?))
-}
-
-/// Whether the socket at the other end is shut down both ways. Fails as [`peer`] does.
-pub(crate) fn is_shut_down_by_peer(socket: &impl AsFd) -> io::Result<bool> {
-    const BOTH_WAYS: u8 = 3;
-    Ok(attribute(&peer(socket)?, INET_DIAG_SHUTDOWN)?.first() == Some(&BOTH_WAYS))
-}
-
-/// The diagnosis from that attribute's value on.
-fn attribute(reply: &[u8], kind: u8) -> io::Result<&[u8]> {
-    let mut at = DIAGNOSIS_BYTES;
-    while let Some(&[a, b, c, d]) = reply.get(at..at + 4) {
-        if u16::from_ne_bytes([c, d]) == u16::from(kind) {
-            return Ok(&reply[at + 4..]);
-        }
-        at += usize::from(u16::from_ne_bytes([a, b])).max(4).next_multiple_of(4);
-    }
-    Err(io::ErrorKind::NotFound.into())
 }
 
 fn number_at(reply: &[u8], at: usize) -> io::Result<u32> {
@@ -151,7 +107,7 @@ fn diagnose(
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
         &((libc::NLM_F_REQUEST | flags) as u16).to_ne_bytes(),
         &[0; 8],
-        &[family as u8, libc::IPPROTO_TCP as u8, 1 << (INET_DIAG_INFO - 1), 0],
+        &[family as u8, libc::IPPROTO_TCP as u8, 0, 0],
         &states.to_ne_bytes(),
         &local.port().to_be_bytes(),
         &remote.port().to_be_bytes(),
