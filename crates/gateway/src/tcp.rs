@@ -127,14 +127,6 @@ fn diagnose(
 }
 
 #[cfg(test)]
-pub(crate) fn pace(socket: &impl AsFd, bytes_a_second: u32) {
-    let (fd, rate) = (socket.as_fd().as_raw_fd(), (&raw const bytes_a_second).cast());
-    // SAFETY: the kernel reads the four bytes of `rate`.
-    let set = unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate, 4) };
-    assert_eq!(set, 0);
-}
-
-#[cfg(test)]
 mod tests {
     use std::io::Write;
     use std::net::{TcpListener, TcpStream};

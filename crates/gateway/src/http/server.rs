@@ -80,7 +80,11 @@ pub(super) async fn answer(
     // Closing on unread bytes would reset the connection, and lose the reply.
     if !body.is_end_stream() && !head.headers.contains_key(EXPECT) {
         let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
-        tokio::spawn(timeout(BODY_TIMEOUT, discard));
+        let discarded = tokio::spawn(timeout(BODY_TIMEOUT, discard));
+        // A stop does not wait for a connection that has had its reply.
+        if log.is_some() && gateway.server.is_stopping.load(Relaxed) {
+            let _ = discarded.await;
+        }
     }
     // What follows a POST with no length is its body, and must not be read as a request.
     let is_endless = head.method == Method::POST

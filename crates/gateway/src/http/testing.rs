@@ -17,6 +17,8 @@ pub fn parse_as_each_input(bytes: &[u8]) {
     _ = (text.parse::<Application>(), Token::new(&text), Label::parse(bytes));
     _ = (wal::read(bytes), key_in(&text));
 
+    crate::log::read_as_each_file(bytes);
+
     let mut lines = bytes.split(|&byte| byte == b'\n');
     let Ok(request) = Request::post(lines.next().unwrap_or_default()).body(()) else { return };
     let head = request.into_parts().0;

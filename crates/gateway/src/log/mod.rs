@@ -26,6 +26,8 @@ mod segment;
 pub mod sim;
 mod summary;
 mod table;
+#[cfg(feature = "testing")]
+mod testing;
 #[cfg(test)]
 mod tests;
 mod threads;
@@ -54,6 +56,8 @@ pub use self::place::{Owner, default_folders, take_folder};
 use self::recover::{Recovered, recover};
 use self::segment::Scan;
 use self::table::{Known, Table};
+#[cfg(feature = "testing")]
+pub(crate) use self::testing::read_as_each_file;
 use self::waiters::Waiters;
 use self::writer::Committer;
 

@@ -3,7 +3,7 @@
 //! The file may have been renamed or copied since, and its inode given to another. So it is known by
 //! what follows the mark, and nothing is cut from any file that the log does not have.
 
-mod trail;
+pub(super) mod trail;
 pub(crate) mod wal;
 
 use std::collections::HashSet;
@@ -14,27 +14,33 @@ use std::path::Path;
 
 use self::wal::{Mark, id_of, pieces};
 use super::copy::{beside, locked};
-use crate::log::disk::{DiskFile, if_found};
+use crate::log::disk::{DiskFile, FILE_MODE, if_found};
 
 /// Adds the lines that only the log has to `file`, which is at `path`, and removes the log.
 pub(super) fn complete(path: &Path, mut file: &File) -> io::Result<()> {
     let [log, lock] = ["wal", "lock"].map(|ending| path.with_added_extension(ending));
     let Some(text) = if_found(fs::read(&log))? else { return Ok(()) };
     let _lock = if_found(File::open(&lock))?.map(locked).transpose()?;
-    let trails = trail::path_of(path)?;
-    let lines = trail::complete(missing_lines(path, file, &log, &text)?, &trails);
-    // A start that was cut short may have added some.
-    let tail = read_from(file, file.size()?.saturating_sub(lines.len() as u64))?;
-    let added = (0..=tail.len()).rev().find(|&len| tail.ends_with(&lines[..len])).unwrap_or(0);
-    if added == 0 && tail.last().is_some_and(|&byte| byte != b'\n') {
+    let lines = gather(path, file, &log, &text)?;
+    file.write_all(&lines)?;
+    file.sync_data()?;
+    tessa_disk::remove(&log)?;
+    _ = (fs::remove_file(trail::path_of(path)?), fs::remove_file(lock));
+    Ok(())
+}
+
+/// Returns the missing lines, and replaces the log by one that has only them and marks the end of
+/// `file`. So a start that is cut short leaves what such a release would have.
+pub(super) fn gather(path: &Path, mut file: &File, log: &Path, text: &[u8]) -> io::Result<Vec<u8>> {
+    let lines = trail::complete(missing_lines(path, file, log, text)?, &trail::path_of(path)?);
+    if read_from(file, file.size()?.saturating_sub(1))?.first().is_some_and(|&byte| byte != b'\n') {
         file.write_all(b"\n")?;
     }
-    file.write_all(&lines[added..])?;
     file.sync_data()?;
-    tessa_disk::sync_name(path)?;
-    tessa_disk::remove(&log)?;
-    _ = (fs::remove_file(trails), fs::remove_file(lock));
-    Ok(())
+    let (inode, len) = (file.metadata()?.ino(), file.size()?);
+    let mark = serde_json::json!({ "version": 2, "inode": inode, "len": len }).to_string();
+    tessa_disk::replace(log, &[mark.as_bytes(), b"\n", &lines].concat(), FILE_MODE)?;
+    Ok(lines)
 }
 
 fn read_from(file: &File, at: u64) -> io::Result<Vec<u8>> {

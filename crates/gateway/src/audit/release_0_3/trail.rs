@@ -21,7 +21,7 @@ const NO_PATHS: &str = r#""networks":null"#;
 
 /// Where the trails of the audit file at `audit` are. Containers may share `/dev/shm` and have different
 /// folders of one name, so the folder is known by its inode.
-pub(super) fn path_of(audit: &Path) -> io::Result<PathBuf> {
+pub(in crate::audit) fn path_of(audit: &Path) -> io::Result<PathBuf> {
     let audit = std::path::absolute(audit)?;
     let folder = fs::metadata(audit.parent().unwrap_or(&audit))?;
     let name = digest(&SHA256, audit.file_name().unwrap_or_default().as_bytes());
