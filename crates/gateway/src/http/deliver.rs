@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
+use bytes::Bytes;
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
 use hyper::{HeaderMap, Method, StatusCode};
-use tessa_endpoint::{Address, Deadline, HostError, Message, Pending, Permit, Reply};
+use tessa_endpoint::{Address, Deadline, HostError, IsdAs, Message, Pending, Permit, Reply};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
@@ -88,10 +89,10 @@ async fn take(gateway: Arc<Gateway>, pending: Pending) {
             let call = |receiver: &mut Receiver, now| receiver.call(request, pending, now);
             act(&gateway, gateway.receiver.feed(call).1);
         }
-        Ok(None) => reply(pending, gateway.receiver.look(Receiver::describe)),
+        Ok(None) => reply(pending, gateway.receiver.look(Receiver::describe), &[]),
         Err(why) => {
             count(&gateway, pending.message.from, Outcome::NotSent, Duration::ZERO, Some(why));
-            reply(pending, Word::Declined(Why::Unreadable));
+            reply(pending, Word::Declined(Why::Unreadable), &[]);
         }
     }
 }
@@ -139,17 +140,17 @@ fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Pending>>) {
                 let (thread, runtime) = gateway.threads.pick(gateway.receiver.turn());
                 runtime.spawn(ask(Arc::clone(gateway), thread, job, request, permit));
             }
-            Action::Reply(pending, word) => reply(pending, word),
+            Action::Reply(pending, word, networks) => reply(pending, word, &networks),
             Action::Count { from, outcome, took, why } => count(gateway, from, outcome, took, why),
         }
     }
 }
 
 /// The sender of a plain message has no word for "rejected".
-fn reply(pending: Pending, word: Word) {
+fn reply(pending: Pending, word: Word, networks: &[IsdAs]) {
     match word {
         _ if pending.is_call() => {
-            pending.reply(Reply::new(&word.to_bytes()).expect("a word has a few bytes"));
+            pending.reply(Reply::new(&word.to_bytes(networks)).expect("a word has a few bytes"));
         }
         Word::Decided(State::Acknowledged) => drop(pending.acknowledge()),
         Word::Decided(State::Void) | Word::Declined(_) => pending.decline(),
@@ -187,7 +188,7 @@ async fn ask(
     let headers = headers(&request, has_ledger, permit.hand_over_by);
     let (method, body) = match &request.message {
         Some(message) => (Method::POST, message.body.clone()),
-        None => (Method::DELETE, Default::default()),
+        None => (Method::DELETE, Bytes::new()),
     };
     let times = Times { permit, begin_by, late };
     let result = application.ask(thread, method, headers, body, &times).await;
@@ -217,8 +218,9 @@ fn headers(request: &Request, has_ledger: bool, limit: Deadline) -> HeaderMap {
         (KEY, key.map(str::to_owned)),
         (FINGERPRINT, request.fingerprint.map(hex::encode)),
     ];
-    let value =
-        |text| HeaderValue::try_from(text).expect("keys and types are checked as they come");
+    let value = |text: String| {
+        HeaderValue::from_maybe_shared(Bytes::from(text)).expect("values are checked as they come")
+    };
     values.into_iter().filter_map(|(name, text)| Some((name, value(text?)))).collect()
 }
 

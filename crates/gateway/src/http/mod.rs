@@ -195,6 +195,11 @@ impl Gateway {
         let (total, seconds) = ("tessa_messages_received_total", "tessa_delivery_delay_seconds");
         self.received.report(total, seconds, &mut snapshot);
         self.options.log.report(&mut snapshot);
+        let (sent, received) =
+            (self.sender.look(|it| it.open_keys()), self.receiver.look(|it| it.open_keys()));
+        for (direction, count) in [("sent", sent), ("received", received)] {
+            snapshot.gauge("tessa_gateway_open_keys", &[("direction", direction)], count as f64);
+        }
         self.server.report(&mut snapshot);
         if let Some(application) = &self.options.application {
             application.trouble().await.into_iter().for_each(|text| snapshot.alarm(text));

@@ -1,14 +1,15 @@
 //! Carries clients' requests to the sending side, and its calls over the network.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::{
-    Address, Deadline, MAX_LATENESS, NotSent, Refusal, Reply, Report, SendError, SharedPath, Terms,
+    Address, Deadline, IsdAs, MAX_LATENESS, NotSent, Refusal, Reply, Report, SendError, SharedPath,
+    Terms, Witness,
 };
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -18,6 +19,10 @@ use crate::settle::foreign::{self, Inquiry};
 use crate::settle::sender::{self, Action, Call, Heard, Sent};
 use crate::settle::wire::{Question, Word};
 use crate::settle::{Arbiter, Key, NoOutcome, Order, Route, State, Told};
+
+/// An offer that is still under way after so long has its paths recorded, in case of a crash. Quicker ones
+/// are spared that record: if they have arrived, the receiver gives their networks with its decision.
+const TRACE_AFTER: Duration = Duration::from_millis(20);
 
 type Waiter = oneshot::Sender<Told>;
 pub(super) type Sender = sender::Sender<Waiter>;
@@ -108,19 +113,24 @@ impl Gateway {
         told.await.unwrap_or_else(|_| Err(NoOutcome::NoRoom("the gateway is stopping".to_owned())))
     }
 
-    async fn transmit(&self, to: Address, sent: Sent, terms: Terms) -> (Heard, Vec<SharedPath>) {
+    /// Returns the call's end, with its own way, or for a void with what its reply says of the offer's.
+    async fn transmit(&self, to: Address, sent: Sent, terms: Terms) -> (Heard, Route) {
         let endpoint = &self.station.endpoint;
         match sent {
             Sent::Call(question, body) => {
                 let terms = Terms { label: question.to_bytes(), ..terms };
                 let Report { result, paths } = endpoint.call(to, body, terms).await;
-                (result.map_or_else(failed, replied), paths)
+                let (heard, networks) = result.map_or_else(|it| (failed(it), Vec::new()), replied);
+                match question {
+                    Question::Offer { .. } => (heard, route(&paths)),
+                    _ => (heard, Route { paths: Vec::new(), networks }),
+                }
             }
             Sent::Plain { key, kind, body } => {
                 let terms = Terms { label: Label::new(kind, key).to_bytes(), ..terms };
                 let Report { result, paths } = endpoint.send_by(to, body, terms).await;
                 let acknowledged = |_| Heard::Word(Word::Decided(State::Acknowledged));
-                (result.map_or_else(failed, acknowledged), paths)
+                (result.map_or_else(failed, acknowledged), route(&paths))
             }
         }
     }
@@ -150,23 +160,60 @@ fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Waiter>>) {
 
 async fn make(gateway: Arc<Gateway>, call: Box<Call>) {
     let at = |time: Mono| gateway.sender.clock.deadline(time);
-    let deadline = at(call.deadline);
+    let (deadline, trail) = (at(call.deadline), Arc::new(Trail::default()));
     // With any reserve, an instance that has been quiet for a second is asked first if it is there.
     let leave_by = at(call.leave_by).min(deadline - Duration::from_millis(1));
-    let terms = Terms { leave_by, protected: call.protected, ..Terms::by(deadline) };
-    let (heard, paths) = {
-        let _task = gateway.sender.task();
-        gateway.transmit(call.to, call.sent.clone(), terms).await
+    let is_offer = matches!(call.sent, Sent::Call(Question::Offer { .. }, _) | Sent::Plain { .. });
+    let witness = is_offer.then(|| Arc::clone(&trail) as _);
+    let terms = Terms { leave_by, protected: call.protected, witness, ..Terms::by(deadline) };
+    let tracing = async {
+        sleep(TRACE_AFTER).await;
+        loop {
+            trail.grown.notified().await;
+            let route = route(&trail.paths());
+            act(&gateway, gateway.sender.feed(|sender, now| sender.trace(&call, route, now)).1);
+        }
     };
-    let hops = paths.iter().flat_map(|path| path.hops());
-    let networks = hops.map(|hop| hop.isd_as).collect();
-    let route = Route { paths: paths.iter().map(|path| path.to_string()).collect(), networks };
+    let task = gateway.sender.task();
+    let (heard, route) = tokio::select! {
+        biased;
+        ended = gateway.transmit(call.to, call.sent.clone(), terms) => ended,
+        never = tracing => never,
+    };
+    drop(task);
     act(&gateway, gateway.sender.feed(|sender, now| sender.hear(&call, heard, route, now)).1);
 }
 
-fn replied(reply: Reply) -> Heard {
-    let foreign = || Heard::Lost("its reply is not a gateway's".to_owned());
-    Word::parse(&reply).map_or_else(foreign, Heard::Word)
+/// The paths of an offer that is under way.
+#[derive(Debug, Default)]
+struct Trail {
+    paths: Mutex<Vec<SharedPath>>,
+    grown: Notify,
+}
+
+impl Trail {
+    fn paths(&self) -> MutexGuard<'_, Vec<SharedPath>> {
+        self.paths.lock().expect("nothing panics while it holds the trail")
+    }
+}
+
+impl Witness for Trail {
+    fn before(&self, path: &SharedPath) {
+        self.paths().push(path.clone());
+        self.grown.notify_one();
+    }
+}
+
+fn route(paths: &[SharedPath]) -> Route {
+    let networks = paths.iter().flat_map(|path| path.hops()).map(|hop| hop.isd_as).collect();
+    Route { paths: paths.iter().map(|path| path.to_string()).collect(), networks }
+}
+
+fn replied(reply: Reply) -> (Heard, Vec<IsdAs>) {
+    match Word::parse(&reply) {
+        Some((word, networks)) => (Heard::Word(word), networks),
+        None => (Heard::Lost("its reply is not a gateway's".to_owned()), Vec::new()),
+    }
 }
 
 fn failed(error: SendError) -> Heard {

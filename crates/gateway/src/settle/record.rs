@@ -193,7 +193,7 @@ pub(crate) struct Record {
     /// `None` if only a void has named the key.
     pub content: Option<Content>,
     pub reason: Option<String>,
-    /// `None` while the try is open, and if a restart has lost it.
+    /// `None` if nothing is known of it yet, or a crash has lost it.
     pub route: Option<Route>,
 }
 

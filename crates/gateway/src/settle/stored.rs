@@ -49,7 +49,7 @@ impl Record {
                 bytes <= MAX_PATHS_BYTES
             });
             put_list(out, &route.paths[..fitting.count()], |out, path| put_text(out, path));
-            put_list(out, &route.networks, |out, network| out.put_u64(network.0));
+            put_networks(out, &route.networks);
         });
         out.into()
     }
@@ -75,8 +75,7 @@ impl Record {
             reason: option(bytes, |bytes| text(bytes).map(str::to_owned))?,
             route: option(bytes, |bytes| {
                 let paths = list(bytes, |bytes| text(bytes).map(str::to_owned))?;
-                let networks = list(bytes, |bytes| bytes.try_get_u64().ok().map(IsdAs))?;
-                Some(Route { paths, networks })
+                Some(Route { paths, networks: networks(bytes)? })
             })?,
         };
         bytes.is_empty().then_some(record)
@@ -147,6 +146,14 @@ fn address(bytes: &mut &[u8]) -> Option<Address> {
     };
     let host = SocketAddr::new(ip, bytes.try_get_u16().ok()?);
     Some(Address { isd_as, host, endpoint: bytes.try_get_u16().ok()? })
+}
+
+pub(super) fn put_networks(out: &mut Vec<u8>, networks: &[IsdAs]) {
+    put_list(out, networks, |out, network| out.put_u64(network.0));
+}
+
+pub(super) fn networks(bytes: &mut &[u8]) -> Option<Vec<IsdAs>> {
+    list(bytes, |bytes| bytes.try_get_u64().ok().map(IsdAs))
 }
 
 pub(super) fn put_text(out: &mut Vec<u8>, text: &str) {

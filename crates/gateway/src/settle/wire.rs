@@ -2,15 +2,19 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use tessa_clock::Wall;
+use tessa_endpoint::{IsdAs, MAX_REPLY};
 
 use super::stored::{
-    arbiter, array, option, put_arbiter, put_option, put_state, put_text, state, text, wall,
+    arbiter, array, networks, option, put_arbiter, put_networks, put_option, put_state, put_text,
+    state, text, wall,
 };
 use super::{Arbiter, Fingerprint, State};
 
 const VERSION: u8 = 2;
 /// The longest key or type.
 pub(crate) const MAX_VALUE_BYTES: usize = 255;
+/// As many as fit a reply, after the decision and their number.
+const MAX_NETWORKS: usize = (MAX_REPLY - 6) / 8;
 
 /// A call's label.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,12 +128,15 @@ impl Question {
 }
 
 impl Word {
-    pub fn to_bytes(self) -> Vec<u8> {
+    /// A decision comes with the `networks` that the try's message came by, for a sender that has lost them.
+    pub fn to_bytes(self, networks: &[IsdAs]) -> Vec<u8> {
         let mut out = Vec::with_capacity(18);
         match self {
             Word::Decided(state) => {
                 out.put_u8(1);
                 put_state(&mut out, state);
+                let networks = if networks.len() > MAX_NETWORKS { &[] } else { networks };
+                put_networks(&mut out, networks);
             }
             Word::Open => out.put_u8(2),
             Word::Forgotten => out.put_u8(3),
@@ -143,10 +150,13 @@ impl Word {
     }
 
     /// What follows the known fields is skipped.
-    pub fn parse(mut bytes: &[u8]) -> Option<Word> {
+    pub fn parse(mut bytes: &[u8]) -> Option<(Word, Vec<IsdAs>)> {
         let bytes = &mut bytes;
-        match bytes.try_get_u8().ok()? {
-            1 => state(bytes).filter(|it| it.is_verdict() || *it == State::Void).map(Word::Decided),
+        let word = match bytes.try_get_u8().ok()? {
+            1 => {
+                let state = state(bytes).filter(|it| it.is_verdict() || *it == State::Void)?;
+                return Some((Word::Decided(state), networks(bytes)?));
+            }
             2 => Some(Word::Open),
             3 => Some(Word::Forgotten),
             4 => {
@@ -156,7 +166,8 @@ impl Word {
             }
             5 => arbiter(bytes).map(Word::Arbiter),
             _ => None,
-        }
+        };
+        Some((word?, Vec::new()))
     }
 }
 
@@ -199,18 +210,22 @@ mod tests {
             assert_eq!(Question::parse(&bytes(&format!("{text}ff"))), Some(question));
         }
         for (word, text) in [
-            (Word::Decided(State::Void), "01 04 0000"),
-            (Word::Decided(State::Acknowledged), "01 05 0000"),
-            (Word::Decided(State::Rejected(409)), "01 06 0199"),
-            (Word::Decided(State::Conflict), "01 07 01a6"),
+            (Word::Decided(State::Void), "01 04 0000 0000"),
+            (Word::Decided(State::Acknowledged), "01 05 0000 0000"),
+            (Word::Decided(State::Rejected(409)), "01 06 0199 0000"),
+            (Word::Decided(State::Conflict), "01 07 01a6 0000"),
             (Word::Open, "02"),
             (Word::Forgotten, "03"),
             (Word::Declined(Why::NoTime), "04 04"),
             (Word::Arbiter(Arbiter::Log([0x11; 16])), "05 01 11111111111111111111111111111111"),
         ] {
-            assert_eq!(word.to_bytes(), bytes(text));
-            assert_eq!(Word::parse(&bytes(&format!("{text}ff"))), Some(word));
+            assert_eq!(word.to_bytes(&[]), bytes(text));
+            assert_eq!(Word::parse(&bytes(&format!("{text}ff"))), Some((word, vec![])));
         }
+        let (word, text) = (Word::Decided(State::Void), "01 04 0000 0001 0001000000000002");
+        assert_eq!(word.to_bytes(&[IsdAs::new(1, 2)]), bytes(text));
+        assert_eq!(Word::parse(&bytes(text)), Some((word, vec![IsdAs::new(1, 2)])));
+        assert!(word.to_bytes(&[IsdAs(1); 200]).len() <= MAX_REPLY);
     }
 
     #[test]

@@ -30,8 +30,10 @@ pub(super) struct Attempt {
     voiding: Option<UnderWay>,
     void_at: Mono,
     void_pause: Duration,
-    /// Of the offers that have ended. `None` if a restart has lost it.
-    route: Option<Route>,
+    /// Where its offers are known to have gone.
+    route: Route,
+    /// Whether a restart may have lost a part of that.
+    is_resumed: bool,
 }
 
 struct Message {
@@ -54,7 +56,7 @@ pub(super) enum Step {
     Wait(Option<Mono>),
     /// A record that names this arbiter.
     Bind(Address, Arbiter),
-    /// A record of where its offers went, since it may stay open for long.
+    /// A record of where its offers went, so that a crash does not lose that.
     KeepRoute,
     Call(Box<Call>),
     /// A turn to send a void to this instance.
@@ -71,7 +73,6 @@ impl Attempt {
         Attempt {
             message: Some(Message { kind, body, protected }),
             ends,
-            route: Some(Route::default()),
             ..Attempt::idle(instances)
         }
     }
@@ -83,8 +84,8 @@ impl Attempt {
         instances.add(record.bound.map(|(to, _)| to).as_slice(), &known);
         instances.add(&record.to, &known);
         let is_in_doubt = record.bound.is_some();
-        let route = if is_in_doubt { record.route.clone() } else { Some(Route::default()) };
-        Attempt { is_in_doubt, route, ..Attempt::idle(instances) }
+        let route = record.route.clone().unwrap_or_default();
+        Attempt { is_in_doubt, route, is_resumed: is_in_doubt, ..Attempt::idle(instances) }
     }
 
     fn idle(instances: Instances) -> Attempt {
@@ -97,7 +98,8 @@ impl Attempt {
             voiding: None,
             void_at: Mono::default(),
             void_pause: VOID_PAUSES.0,
-            route: None,
+            route: Route::default(),
+            is_resumed: false,
         }
     }
 
@@ -117,9 +119,20 @@ impl Attempt {
         self.message.is_some() || self.offering.is_some()
     }
 
-    /// Where its offers went, unless one is under way or a restart has lost that.
+    /// Where its offers went, unless one may have left of which nothing is known.
     pub fn route(&self) -> Option<Route> {
-        self.route.clone().filter(|_| self.offering.is_none_or(|call| call.is_describe))
+        (!self.may_lack_route() || !self.route.networks.is_empty()).then(|| self.route.clone())
+    }
+
+    /// Takes the way of an offer so far, if that is still under way.
+    pub fn trace(&mut self, id: u64, route: Route) {
+        if self.offering.is_some_and(|call| call.id == id) {
+            self.route.add(route);
+        }
+    }
+
+    fn may_lack_route(&self) -> bool {
+        self.is_resumed || self.offering.is_some_and(|call| !call.is_describe)
     }
 
     pub fn failures(&self, record: &Record) -> String {
@@ -135,6 +148,10 @@ impl Attempt {
         if now >= self.ends || record.voided == EVERY_TRY {
             self.message = None;
         }
+        let stays_open = self.message.is_some() || self.offering.is_some() || self.is_in_doubt;
+        if stays_open && record.route.as_ref().unwrap_or(&Route::default()) != &self.route {
+            return Step::KeepRoute;
+        }
         if self.message.is_some() {
             if self.offering.is_some() {
                 return Step::Wait(Some(self.ends));
@@ -149,7 +166,6 @@ impl Attempt {
         self.offering.take_if(|call| call.is_describe);
         match (self.offering, record.bound) {
             (None, _) if !self.is_in_doubt => Step::End,
-            (None, _) if record.route.is_none() && self.route.is_some() => Step::KeepRoute,
             (Some(_), _) if record.voided != EVERY_TRY => Step::Wait(None),
             (_, Some((_, Arbiter::Nobody))) => Step::Wait(None),
             _ if self.voiding.is_some() => Step::Wait(None),
@@ -201,7 +217,7 @@ impl Attempt {
         Call { id, key, to, sent, deadline, leave_by: deadline, protected: false }
     }
 
-    /// Takes the end of a call. Returns the arbiter's record, and who gave it, if that has come.
+    /// Takes the end of a call, with an offer's way or what a void's reply says of that. Returns the arbiter's record, and who gave it, if that has come.
     pub fn hear(
         &mut self,
         record: &Record,
@@ -213,8 +229,8 @@ impl Attempt {
         let UnderWay { to, began, is_describe, .. } =
             offer.or_else(|| self.voiding.take_if(|call| call.id == id))?;
         let is_offer = offer.is_some() && !is_describe;
-        if is_offer && let Some(used) = &mut self.route {
-            used.add(route);
+        if is_offer || offer.is_none() && self.may_lack_route() {
+            self.route.add(route);
         }
         let (why, may_pass, may_have_acted) = match heard {
             Heard::Word(Word::Decided(state)) if !is_describe => return Some((state, to)),

@@ -98,6 +98,7 @@ impl<W> Sender<W> {
             let (key, attempt) = (record.key.clone(), Attempt::resume(&record));
             let mut payment = Payment::new(record, seq, now.mono);
             payment.begin(attempt, now.mono, now.mono);
+            sender.shared.open_tries += 1;
             sender.payments.insert(key.clone(), payment);
             sender.advance(&key, now);
         }
@@ -134,7 +135,15 @@ impl<W> Sender<W> {
         );
     }
 
-    /// Takes the end of a call, which went by `route`.
+    /// Takes the way that an offer has gone so far.
+    pub fn trace(&mut self, call: &Call, route: Route, now: Now) {
+        if let Some(attempt) = self.payments.get_mut(&call.key).and_then(|it| it.attempt.as_mut()) {
+            attempt.trace(call.id, route);
+            self.advance(&call.key, now);
+        }
+    }
+
+    /// Takes the end of a call. `route` is its own, or for a void what its reply says of the offer's.
     pub fn hear(&mut self, call: &Call, heard: Heard, route: Route, now: Now) {
         if let Heard::Word(Word::Arbiter(arbiter)) = heard {
             self.shared.arbiters.learn(call.to, arbiter);
@@ -153,6 +162,11 @@ impl<W> Sender<W> {
             }
         }
         self.advance(&call.key, now);
+    }
+
+    /// How many keys have an open try.
+    pub fn open_keys(&self) -> usize {
+        self.shared.open_tries
     }
 
     /// Whether a stop would cut no try short.

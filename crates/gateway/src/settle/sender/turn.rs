@@ -27,6 +27,7 @@ pub(super) struct Shared<W> {
     pub arbiters: Arbiters,
     pub agenda: Agenda<Key>,
     pub actions: Vec<Action<W>>,
+    pub open_tries: usize,
     voids: HashMap<Address, Line>,
     last_call: u64,
 }
@@ -39,8 +40,17 @@ struct Line {
 
 impl<W> Shared<W> {
     pub fn new(book: Book, address: Address) -> Shared<W> {
-        let (arbiters, actions, voids) = Default::default();
-        Shared { book, address, arbiters, agenda: Agenda::new(), actions, voids, last_call: 0 }
+        let (arbiters, actions, open_tries, voids, last_call) = Default::default();
+        Shared {
+            book,
+            address,
+            arbiters,
+            agenda: Agenda::new(),
+            actions,
+            open_tries,
+            voids,
+            last_call,
+        }
     }
 
     /// Does all that the key can do now. Returns whether it is still in use.
@@ -74,8 +84,8 @@ impl<W> Shared<W> {
                     self.put(payment, Stage::Open, |record| record.bound = Some((to, arbiter)));
                 }
                 Step::KeepRoute => {
-                    let (route, why) = (attempt.route(), Some(attempt.failures(&payment.record)));
-                    self.put(payment, Stage::Open, |it| (it.route, it.reason) = (route, why));
+                    let route = attempt.route();
+                    self.put(payment, Stage::Open, |record| record.route = route);
                 }
                 Step::Call(call) => self.actions.push(Action::Call(call)),
                 Step::Void(_) if payment.is_in_line => return None,
@@ -149,6 +159,7 @@ impl<W> Shared<W> {
         let attempt = Attempt::new(order, ends, &self.arbiters);
         record.bound = attempt.first_choice(now.mono);
         let seq = self.book.put(&record, Stage::Open);
+        self.open_tries += 1;
         Ok((record, seq, attempt))
     }
 
@@ -192,7 +203,7 @@ impl<W> Shared<W> {
                 (record.voided, record.bound) = (record.voided.max(record.deadline), None);
             }
         });
-        payment.overdue = None;
+        (payment.overdue, self.open_tries) = (None, self.open_tries - 1);
         self.actions.push(Action::Count(state.outcome(), now.mono - payment.began));
     }
 

@@ -189,7 +189,7 @@ impl World {
             for action in self.receivers[at - 2].process.as_mut().unwrap().machine.actions() {
                 match action {
                     receiver::Action::Ask(job, request, ()) => self.ask(at - 2, job, request),
-                    receiver::Action::Reply(id, word) => self.reply(id, word),
+                    receiver::Action::Reply(id, word, _) => self.reply(id, word),
                     receiver::Action::Count { .. } => {}
                 }
             }
@@ -284,7 +284,7 @@ impl World {
     fn reply(&mut self, id: CallId, word: Word) {
         self.seen.insert(format!("word {}", variant(Ok::<_, ()>(word))));
         if !self.is_faulty() {
-            let (word, time) = (Word::parse(&word.to_bytes()).unwrap(), self.transit());
+            let (word, time) = (Word::parse(&word.to_bytes(&[])).unwrap().0, self.transit());
             self.after(time, move |world| world.end(id, Heard::Word(word)));
         }
     }

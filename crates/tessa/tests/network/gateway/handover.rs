@@ -146,16 +146,19 @@ fn a_message_that_waits_for_its_turn_is_not_posted_once_its_sender_is_revoked() 
         begin_post(socket, &query, 4);
         socket.write_all(b"hold").unwrap();
     }
-    eventually(20, "the first are under way", || !application.requests().is_empty());
+    eventually(20, "the first are under way", || application.requests().len() >= 10);
     thread::sleep(Duration::from_secs(1));
     lab.at(ALICE, &["pki", "host", "revoke"]).arg(host.with_extension("pub")).succeeds();
     // A revocation has 5 s to reach every host.
     thread::sleep(Duration::from_secs(8));
-    let under_way = application.requests().len();
-    assert!(under_way <= 256);
+    let handed = application.requests().len();
+    assert!(handed <= 256);
     drop(held);
-    eventually(20, "all have ended", || bob.metric("tessa_messages_received_total") == 300.0);
-    assert_eq!(application.requests().len(), under_way);
+    let acknowledged = || bob.metric("tessa_messages_received_total{outcome=\"acknowledged\"}");
+    eventually(20, "those have ended", || acknowledged() >= handed as f64);
+    // The others are offered again within this, and the application is free now.
+    thread::sleep(Duration::from_secs(2));
+    assert_eq!(application.requests().len(), handed);
 }
 
 #[test]

@@ -1,0 +1,191 @@
+//! One request to the application, from its wait for a slot to its answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now};
+
+use super::slots::Turn;
+use super::{Action, Answer, Caller, JobId, Receiver, Request, rules};
+use crate::log::{Seq, Stage};
+use crate::settle::wire::{Why, Word};
+use crate::settle::{Record, State};
+
+/// The longest wait for a slot, after which the sender may try another instance: the bound on a failover.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+/// A message whose sender's time is nearly up may still wait so long for a slot and the disk.
+const LEAST_WAIT: Duration = Duration::from_millis(100);
+
+pub(super) struct Job<C> {
+    request: Arc<Request>,
+    caller: C,
+    came: Mono,
+    phase: Phase,
+    /// When it is given up if the application has not been asked.
+    expires: Option<Mono>,
+    /// Whether an earlier POST of this try has its audit line already.
+    is_repeat: bool,
+    /// Further calls for its key. The endpoint's inbox bounds them.
+    parked: Vec<(Arc<Request>, C)>,
+}
+
+/// The last two hold a slot, and know how many were held when they took it.
+#[derive(Clone, Copy)]
+enum Phase {
+    Waiting,
+    Recording { seq: Seq, open: usize },
+    Asking { since: Mono, open: usize },
+}
+
+impl<C> Job<C> {
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.phase, Phase::Waiting)
+    }
+
+    /// Keeps a call until the job has ended. Returns earlier ones whose callers no longer listen.
+    pub fn park(&mut self, request: Arc<Request>, caller: C, now: Mono) -> Vec<C> {
+        let gone = self.parked.extract_if(.., |(it, _)| it.answer_by < now);
+        let gone = gone.map(|(_, caller)| caller).collect();
+        self.parked.push((request, caller));
+        gone
+    }
+}
+
+impl<C: Caller> Receiver<C> {
+    pub(super) fn add_job(&mut self, request: Arc<Request>, caller: C, now: Now) {
+        self.last_job += 1;
+        let (id, mut expires, is_void) = (self.last_job, None, request.message.is_none());
+        let wait = ((request.answer_by - now.mono) / 2).clamp(LEAST_WAIT, MAX_WAIT);
+        self.agenda.move_time(&id, &mut expires, Some(now.mono + wait));
+        self.slots[usize::from(is_void)].join(request.member(), id, request.answer_by);
+        self.busy.insert((request.key.clone(), is_void), id);
+        let (came, phase, parked) = (now.mono, Phase::Waiting, Vec::new());
+        let job = Job { request, caller, came, phase, expires, is_repeat: false, parked };
+        self.jobs.insert(id, job);
+    }
+
+    pub(super) fn fill_slots(&mut self, now: Now) {
+        while let Some(turn) = self.slots.iter_mut().find_map(|slots| slots.next(now.mono)) {
+            match turn {
+                Turn::Go(job, open) => self.begin(job, open, now),
+                Turn::TooLate(job) => self.expire(job, now),
+            }
+        }
+    }
+
+    /// Its record is durable, or its time has come.
+    pub(super) fn wake(&mut self, id: JobId, durable: Seq, now: Now) {
+        match self.jobs.get(&id).map(|job| job.phase) {
+            Some(Phase::Waiting) => self.expire(id, now),
+            Some(Phase::Recording { seq, open }) if seq <= durable => self.ask(id, open, now),
+            Some(Phase::Recording { .. }) => {
+                let why = "the log has not reached the disk in time".to_owned();
+                self.finish(id, Answer::NotTaken(Why::NoRoom, why), now);
+            }
+            Some(Phase::Asking { .. }) | None => {}
+        }
+    }
+
+    /// The job has got a slot.
+    fn begin(&mut self, id: JobId, open: usize, now: Now) {
+        let job = self.jobs.get_mut(&id).expect("whatever waits for a slot is a job");
+        let request = Arc::clone(&job.request);
+        if request.message.is_none() {
+            return self.ask(id, open, now);
+        }
+        match self.book.get(&request.key).map(|last| last.map(|(record, _)| record)) {
+            Ok(last) if last.as_ref().is_none_or(|last| request.decided_by(last).is_none()) => {
+                let handed = last.as_ref().filter(|it| it.state == State::Handed);
+                job.is_repeat = handed.is_some_and(|it| it.deadline == request.deadline);
+                let record = request.record(last.as_ref(), State::Handed, self.address, now.wall);
+                let seq = self.book.put(&record, Stage::Open);
+                job.phase = Phase::Recording { seq, open };
+                let expires = request.answer_by.max(now.mono + LEAST_WAIT);
+                self.agenda.move_time(&id, &mut job.expires, Some(expires));
+                self.agenda.after_sync(seq, &id);
+            }
+            // A void has overtaken it.
+            _ => {
+                self.slots[0].release(request.member(), None);
+                let Job { caller, parked, .. } = self.remove(id);
+                if let Some((caller, _)) = self.look_up(&request, caller) {
+                    self.refuse(&request, caller, Why::NoRoom, "the log could not be read".into());
+                }
+                self.take_all(parked, now);
+            }
+        }
+    }
+
+    fn ask(&mut self, id: JobId, open: usize, now: Now) {
+        let job = self.jobs.get_mut(&id).expect("only a job asks");
+        job.phase = Phase::Asking { since: now.mono, open };
+        self.agenda.move_time(&id, &mut job.expires, None);
+        self.actions.push(Action::Ask(id, Arc::clone(&job.request), job.caller.permit()));
+    }
+
+    /// The job's wait for a slot is over.
+    fn expire(&mut self, id: JobId, now: Now) {
+        let Job { request, caller, parked, .. } = self.remove(id);
+        self.slots[usize::from(request.message.is_none())].leave(request.member(), id);
+        let why = "the application could not have answered in time".to_owned();
+        self.refuse(&request, caller, Why::NoTime, why);
+        self.take_all(parked, now);
+    }
+
+    /// Ends a job that holds a slot.
+    pub(super) fn finish(&mut self, id: JobId, answer: Answer, now: Now) {
+        let Job { request, caller, came, phase, is_repeat, parked, .. } = self.remove(id);
+        let ((state, word), is_void) = (answer.meaning(), request.message.is_none());
+        let work = match phase {
+            Phase::Asking { since, open } if state != State::Returned => {
+                Some((now.mono - since, open))
+            }
+            _ => None,
+        };
+        self.slots[usize::from(is_void)].release(request.member(), work);
+        if !is_void {
+            let (from, outcome, took) = (request.from, state.outcome(), now.mono - came);
+            self.actions.push(Action::Count { from, outcome, took, why: answer.reason() });
+        }
+        // Where the log decides, the key is open, and so in memory. A ledger keeps its own marks.
+        let last = self.book.get(&request.key).ok().flatten();
+        let is_decided = matches!(word, Word::Decided(_));
+        // A ledger may have answered another request for the key meanwhile.
+        let is_known = |it: &Record| match request.decided_by(it) {
+            _ if is_decided && (it.state, it.deadline) == (state, request.deadline) => true,
+            decided => decided.is_some_and(|it| it == state || !is_decided),
+        };
+        let written = match last {
+            _ if is_void && !is_decided => None,
+            Some(last) if is_known(&last.0) => Some(last),
+            last => {
+                let last = last.as_ref().map(|(record, _)| record);
+                let mut record = request.record(last, state, self.address, now.wall);
+                record.reason = answer.reason();
+                let stage = match rules::stage_at_rest(&record) {
+                    Stage::Ended if is_repeat && state == State::Handed => Stage::Noted,
+                    stage => stage,
+                };
+                self.unanswered += usize::from(stage == Stage::Open);
+                let seq = self.book.put(&record, stage);
+                Some((record, seq))
+            }
+        };
+        match written.filter(|_| is_decided) {
+            Some(last) => self.reply_from(last, &request, caller, state),
+            None => self.reply(caller, word),
+        }
+        self.take_all(parked, now);
+    }
+
+    fn remove(&mut self, id: JobId) -> Job<C> {
+        let mut job = self.jobs.remove(&id).expect("a job ends once");
+        self.agenda.move_time(&id, &mut job.expires, None);
+        self.busy.remove(&(job.request.key.clone(), job.request.message.is_none()));
+        job
+    }
+
+    fn take_all(&mut self, parked: Vec<(Arc<Request>, C)>, now: Now) {
+        parked.into_iter().for_each(|(request, caller)| self.take(request, caller, now));
+    }
+}
