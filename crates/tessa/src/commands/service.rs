@@ -27,13 +27,7 @@ pub struct ServiceArgs {
 }
 
 impl ServiceArgs {
-    /// Opens an endpoint that admits the members in `allow`.
-    pub async fn open(&self, allow: Vec<IsdAs>) -> Result<Station> {
-        let (host, options) = self.host(allow)?;
-        Ok(Station::open(host, options).await?)
-    }
-
-    /// The host, and the options of such an endpoint.
+    /// The host, and the options of an endpoint that admits the members in `allow`.
     pub fn host(&self, allow: Vec<IsdAs>) -> Result<(Host, EndpointOptions)> {
         let options = EndpointOptions {
             policy: read_policy(self.policy.as_deref())?,
