@@ -9,12 +9,17 @@ use tessa_wire::notice::{Load, Share};
 
 /// A share speaks of so much of the recent past: a few batches, and less than most round trips.
 const WINDOW: Duration = Duration::from_millis(25);
+/// Stalls are added up over so long. It is several times what a healthy machine stalls for.
+const STALL_WINDOW: Duration = Duration::from_millis(500);
 
 /// A queue whose server's rate is not known: a socket's backlog, or an inbox.
 ///
 /// What has not been read cannot be counted. But a server that takes 2 ms to get through 1 ms of
 /// arrivals has a share of one half, so the times of arrival are enough. A stall spoils only the
 /// half window that it falls in, and the better of the last two counts.
+///
+/// A server that is short of a core goes from stall to stall, and catches up after each. So it is also
+/// held to the share of its time that it has spent stalled.
 #[derive(Clone, Copy, Debug)]
 pub struct Backlog {
     rests_until: Mono,
@@ -23,12 +28,24 @@ pub struct Backlog {
     front: Mono,
     work: Duration,
     shares: [Share; 2],
+    /// How much of the last [`STALL_WINDOW`] was stalls, as of the last half window's end.
+    stalled: Duration,
+    stalled_at: Mono,
+    share: Share,
 }
 
 impl Default for Backlog {
     fn default() -> Backlog {
-        let (start, work) = (Mono(0), Duration::ZERO);
-        Backlog { rests_until: start, taken_at: start, front: start, work, shares: [Share::MAX; 2] }
+        Backlog {
+            rests_until: Mono(0),
+            taken_at: Mono(0),
+            front: Mono(0),
+            work: Duration::ZERO,
+            shares: [Share::MAX; 2],
+            stalled: Duration::ZERO,
+            stalled_at: Mono(0),
+            share: Share::MAX,
+        }
     }
 }
 
@@ -41,21 +58,24 @@ impl Backlog {
     /// What work that `arrived` then has met, if it is taken up `now`.
     #[inline]
     pub fn load(&self, now: Mono, arrived: Mono) -> Load {
-        Load {
-            wait: now - arrived.max(self.rests_until),
-            share: self.shares[0].max(self.shares[1]),
-        }
+        Load { wait: now - arrived.max(self.rests_until), share: self.share }
     }
 
     /// Notes that the oldest work, which `arrived` then, is taken up `now`, and returns its
     /// [`load`](Self::load). A server of several queues calls this once a round.
     pub fn take(&mut self, now: Mono, arrived: Mono) -> Load {
-        self.work += now - arrived.max(self.rests_until).max(self.taken_at);
-        self.taken_at = now;
+        let step = now - arrived.max(self.rests_until).max(self.taken_at);
+        (self.work, self.taken_at) = (self.work + step, now);
         let time = arrived - self.front;
         if time.max(self.work) >= WINDOW / 2 {
+            let stall = if step >= WINDOW / 2 { step } else { Duration::ZERO };
+            self.stalled = self.stalled.mul_f64(kept(now - self.stalled_at, STALL_WINDOW))
+                + STALL_WINDOW.mul_f64(1.0 - kept(stall, STALL_WINDOW));
+            self.stalled_at = now;
             self.shares = [Share::of(time, std::mem::take(&mut self.work)), self.shares[0]];
             self.front = self.front.max(arrived);
+            self.share =
+                self.shares[0].max(self.shares[1]).min(Share::of(STALL_WINDOW, self.stalled));
         }
         self.load(now, arrived)
     }
@@ -89,7 +109,7 @@ impl LineQueue {
         let work = Duration::from_nanos((bytes as f64 * self.ns_per_byte) as u64);
         self.free_at = (self.free_at.max(now) + work).min(self.free_at.max(now + self.depth));
         let time = (now - self.sent_at).min(4 * WINDOW);
-        let kept = (-time.div_duration_f64(WINDOW)).exp();
+        let kept = kept(time, WINDOW);
         (self.time, self.work) = (self.time.mul_f64(kept) + time, self.work.mul_f64(kept) + work);
         self.sent_at = self.sent_at.max(now);
     }
@@ -106,13 +126,16 @@ impl LineQueue {
     }
 }
 
+/// How much is left after `time` of a sum that fades over `window`.
+fn kept(time: Duration, window: Duration) -> f64 {
+    (-time.div_duration_f64(window)).exp()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
-    /// Above this share, a sender takes a queue for a stall's.
-    const CALM: f64 = 1.25;
 
     /// The busy loads that a server meets, with their times. It takes 50 µs for each arrival, and
     /// `used` says what share of it they need. It stands still during `stall`.
@@ -139,7 +162,7 @@ mod tests {
         for long in [20, 100, 300] {
             let loads = serve(|_| 0.5, 200..200 + long);
             assert!(loads[0].1.wait.abs_diff(MS * long as u32) < MS);
-            assert!(loads.iter().all(|(_, load)| load.share.ratio() > CALM), "{long}: {loads:?}");
+            assert!(loads.iter().all(|(_, load)| load.share > Share::DRAINS), "{long}: {loads:?}");
         }
     }
 
@@ -153,6 +176,24 @@ mod tests {
                 assert!((0.7..1.6).contains(&(load.share.ratio() * used)), "{used}: {load:?}");
             }
         }
+    }
+
+    /// As a host on a full machine: each round reads all that came during the last, and takes long.
+    #[test]
+    fn a_server_that_goes_from_stall_to_stall_is_overloaded_until_it_gets_its_core() {
+        let (mut gauge, mut rng) = (Backlog::default(), fastrand::Rng::with_seed(1));
+        let mut now = Mono::START;
+        let mut round = |length| {
+            now += length;
+            gauge.take(now, now - length).share
+        };
+        let starved = Vec::from_iter((0..100).map(|_| round(rng.u32(50..400) * MS)));
+        assert!(starved[6..].iter().all(|share| *share <= Share::DRAINS), "{starved:?}");
+        for _ in 0..100 {
+            now += 2 * MS;
+            gauge.take(now, now);
+        }
+        assert!(gauge.load(now, now).share > Share::DRAINS);
     }
 
     #[test]
