@@ -164,7 +164,7 @@ fn listed(path: &Value) -> String {
     hops.map(|pair| format!("{}>{} ", end(&pair[0], "egress"), end(&pair[1], "ingress"))).collect()
 }
 
-fn host_socket(netdir: &Path) -> UdpSocket {
+pub fn host_socket(netdir: &Path) -> UdpSocket {
     let member = Member::load(netdir).unwrap();
     let socket = UdpSocket::bind((member.topology.replicas[0].addr.ip(), 0)).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(5))).unwrap();

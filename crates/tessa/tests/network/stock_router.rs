@@ -37,7 +37,7 @@ fn stock_ping_and_traceroute_are_answered() {
 }
 
 /// Starts the stock router as a network's `router-A`.
-fn stock_router(lab: &Lab, binaries: &Path, network: &str) -> Background {
+pub fn stock_router(lab: &Lab, binaries: &Path, network: &str) -> Background {
     let dir = lab.net(network);
     let config = format!(
         "[general]\nid = \"router-A\"\nconfig_dir = {dir:?}\n[log.console]\nlevel = \"error\"\n"
@@ -47,7 +47,7 @@ fn stock_router(lab: &Lab, binaries: &Path, network: &str) -> Background {
     }
     Command::new(binaries.join("router"))
         .arg("--config")
-        .arg(lab.file("router.toml", config))
+        .arg(lab.file(&format!("router-{network}.toml"), config))
         .background()
 }
 
