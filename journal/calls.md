@@ -41,6 +41,11 @@ and is made again, and only if the reply was also lost. So the member that holds
 - Behind more than 47 hop fields, a reply of 512 bytes exceeds the smallest MTU.
 - Replies are handled after the notes on packets. In a first draft they came before, and a call that arrived and was answered in one receipt would never have opened its session's turnstile.
 
+## Measured
+
+Two hosts on one heavily loaded machine, 256 tasks, bodies of 256 bytes and replies of 20, alternately: 163,000, 101,000 and 147,000 calls a second, against 152,000, 173,000 and 186,000 plain
+messages. The noise is as large as the difference, and a gateway needs 31,000. Against release 0.3's `tessa recv`, a call ended as `NoCalls` and only the plain message was printed; 0.3's `tessa send` reached an endpoint that answers calls.
+
 ## Tests
 
 `tests/sessions/calls.rs`; `every_outcome_and_reply_is_true_among_calls` (loss, replays, restarts into endpoints with and without calls); and one on real processes in `sessions.rs`.

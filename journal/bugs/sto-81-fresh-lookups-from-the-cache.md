@@ -18,3 +18,4 @@
 - **Not chosen.** The mark alone, with a script that accepts it. That would have passed without the first fix too.
 - **Cost.** `--fresh` takes 2 s while a source is dead.
 - **Tests.** `a_fresh_lookup_waits_a_little_for_more_than_a_cache_and_else_is_marked_partial`. The script is unchanged, and no longer expected to fail.
+- **Measured.** The script held in 17 runs of 17 on a loaded machine.
