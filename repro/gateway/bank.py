@@ -24,6 +24,7 @@ class Bank:
         self.port, self.has_ledger, self.pause = next(PORTS), ledger, pause
         self.file = WORK / f"books-{self.port}"
         self.file.touch()
+        self.overtaken = multiprocessing.Value("i")
         with socket.create_server(("127.0.0.1", self.port), backlog=4096) as listener:
             multiprocessing.Process(target=lambda: asyncio.run(self.serve(listener)), daemon=True).start()
 
@@ -58,7 +59,9 @@ class Bank:
         self.database.execute(self.insert, values)
         if self.database.execute(self.book if method == "POST" else self.void, values).rowcount and method == "POST":
             print(key, values["deadline"], file=self.books)
-        return f"Tessa-Outcome: {self.database.execute(self.select, values).fetchone()[0]}\r\n"
+        (outcome,) = self.database.execute(self.select, values).fetchone()
+        self.overtaken.value += (method, outcome) == ("POST", "not_sent")
+        return f"Tessa-Outcome: {outcome}\r\n"
 
     def booked(self):
         """The deadlines of each key's bookings."""

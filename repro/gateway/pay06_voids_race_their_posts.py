@@ -41,9 +41,9 @@ async def check():
             await asyncio.sleep(seconds)
             await ask(key)
 
-        # The void meets the POST at the gateway, or at the end of the ledger's pause.
-        lead = dice.choice([0, PAUSE]) + dice.uniform(-1, 1) * dice.choice([0.003, 0.05, 1])
-        await asyncio.gather(later(-lead, partial(payer.post, timeout=3 * PAUSE)), later(lead, payer.void))
+        # The void meets the POST at the gateway or in the ledger's pause, which may begin after a wait.
+        lead = dice.choice([0, PAUSE, 2 * PAUSE]) + dice.uniform(-1, 1) * dice.choice([0.003, 0.05, 1])
+        await asyncio.gather(later(-lead, partial(payer.post, timeout=4 * PAUSE)), later(lead, payer.void))
 
     stepping = Later(step)
     await asyncio.gather(*(await at_rate(RATE, KEYS, race)).values())
@@ -53,9 +53,10 @@ async def check():
     # A POST that a void has overtaken may still be in its pause.
     await asyncio.sleep(PAUSE)
     outcomes, flaws = last_outcomes(payer.told), bank.flaws(payer.told)
-    need(flaws or outcomes["acknowledged"] and outcomes["not_sent"], f"one side won every race: {dict(outcomes)}")
+    overtaken = bank.overtaken.value
+    need(flaws or outcomes["acknowledged"] and overtaken, f"one side won every race: {dict(outcomes)}")
     is_settled = outcomes["acknowledged"] + outcomes["not_sent"] == len(KEYS)
-    return bool(flaws) or not is_settled, f"{dict(outcomes)}; flaws: {flaws}"
+    return bool(flaws) or not is_settled, f"{dict(outcomes)}; {overtaken} POSTs found their void at the ledger; flaws: {flaws}"
 
 
 main(lambda: asyncio.run(check()))
