@@ -23,6 +23,7 @@ The earlier forms are at 63e5cc97. In every test and script, a payment now has a
 | `a_line_names_the_networks_of_attempts_that_were_declined` | The same name | The first instance's application answers 429. A gateway with no application is no longer offered the message |
 | `python_pays_java_across_a_cut_and_a_restart_of_the_receiver`, and its twin | `…_once_across_a_cut_and_a_crash_of_each_gateway` | Stricter: both gateways are killed, each with a payment in doubt. The receiving example is not killed any more |
 | `python_takes_only_what_it_books_or_waits_for`, and its twin | `…_goes_by_its_own_payments_status`, `…_keeps_a_ledger` | The steps on `.payments-sent` and on sending again are gone with those; the gateway refuses the correction. New: voids, encodings, reports of several payments, the answer's shape |
+| The unit tests of GW-15, GW-25, GW-26 and GW-19, which went with their code | The scripts of GW-15 and GW-26, and `a_silent_instance_is_tried_again…` | The same promises, on real processes. After a hung disk the sender answers 507, not 503 |
 
 ## In `repro/` and `audit/`
 

@@ -10,3 +10,4 @@
   its answer. The manual names this.
 - **Test.** The script as03, which hides ten seconds from a real process's CLOCK_MONOTONIC.
   The script as03b hides them from every clock, and is expected to fail.
+- **Since 0.3.** The payment can still be late, but its outcome is no longer inferred from time. The script as03c shows that.

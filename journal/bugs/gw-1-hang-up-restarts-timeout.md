@@ -12,3 +12,4 @@
   kept connection, late in a long stall, is dated from the stall's start, and may be "not sent" without need.
 - **Test.** `nothing_that_a_client_sends_later_restarts_the_timeout_in_a_stalled_gateway`;
   `a_request_on_a_kept_connection_has_its_whole_timeout` guards the other side.
+- **Since 0.3.** Requests are no longer dated, so that fix and its tests are gone. A client that gives up voids its key: see [GW-24](gw-24-request-held-up.md).

@@ -14,3 +14,4 @@
   after it has left. Only the application can close the gap, by the header.
 - **Test.** `a_call_after_a_pause_or_behind_a_full_pipe_fails_at_the_deadline`, and the scripts gw17a and gw17b.
   The script gw17c shows what is left, and is expected to fail.
+- **Since 0.3.** The request can still be late, but its outcome is no longer inferred from time. The script gw17d shows that.

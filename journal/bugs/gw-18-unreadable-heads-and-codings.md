@@ -8,3 +8,4 @@
   header is read, and all but `identity` and one `chunked` are refused.
 - **What is left.** The reply to such a head is still hyper's, with a true status and no JSON.
 - **Test.** `a_head_that_cannot_be_read_and_a_packed_body_are_refused_with_a_line`.
+- **Since 0.3.** Such requests are counted, and have no line. The test is `a_refused_request_is_counted_and_has_no_line_that_could_pass_for_an_outcome`.

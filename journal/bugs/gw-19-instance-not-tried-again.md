@@ -6,3 +6,4 @@
   final, even busy or partial ones.
 - **Fix.** Every failure that may pass is queued again, with a growing pause, while half a second is left.
 - **Test.** `an_instance_is_tried_again_unless_its_failure_is_final`.
+- **Since 0.3.** The test is `a_silent_instance_is_tried_again_after_the_others_have_refused`.

@@ -7,3 +7,4 @@
   the log has, whole or torn.
 - **What is left.** `copytruncate` itself loses what is written between its copy and its cut. Rotate by name.
 - **Test.** `a_file_that_is_emptied_or_deleted_behind_its_back_loses_no_later_line`.
+- **Since 0.3.** The record is the log, and the file a copy. The test is `a_file_that_is_deleted_or_written_to_by_others_loses_no_later_line`.

@@ -15,3 +15,5 @@
   same bytes at the same time as one that was just written; TCP stamps each resend anew. The second must be sent.
 - **Test.** `a_request_that_reaches_the_gateway_after_its_deadline_is_not_sent`, and the scripts gw24a and
   gw24b. The script gw24c shows what is left, and is expected to fail.
+- **Since 0.3.** Requests are no longer dated. A client that gives up sends DELETE, which is recorded, so a request that comes later finds its key void. One with only a
+  timeout can still be late, but nobody has been told otherwise. All three scripts hold.

@@ -8,3 +8,4 @@
   fails later.
 - **Test.** `an_idle_gateway_of_release_0_2_keeps_its_log_though_its_file_is_renamed`,
   `a_start_that_fails_leaves_no_log_for_an_earlier_release_to_refuse`.
+- **Since 0.3.** The second test is `a_start_that_fails_leaves_no_files_for_an_earlier_release_to_refuse`.

@@ -9,3 +9,4 @@
 - **Not taken.** Counting only final replies, the first idea, would have left pipelined requests out.
 - **Cost.** One more system call a request.
 - **Test.** `a_reply_that_the_client_did_not_take_makes_no_request_fresh`.
+- **Since 0.3.** Requests are no longer dated, so that fix and its tests are gone. A client that gives up voids its key: see [GW-24](gw-24-request-held-up.md).

@@ -10,3 +10,4 @@
   every client would tell, and that would split every reply and wait for a delayed acknowledgement.
 - **Tests.** `a_close_counts_that_takes_far_longer_than_the_round_trip`, `a_close_counts_that_waits_behind_the_next_request`. The tester's script for the race
   held on the old code too in the one run that we made, so only the first test shows that part of the fix.
+- **Since 0.3.** Requests are no longer dated, so that fix and its tests are gone. A client that gives up voids its key: see [GW-24](gw-24-request-held-up.md).

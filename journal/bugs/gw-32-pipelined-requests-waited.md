@@ -7,3 +7,4 @@
 - **A gap in that,** found by another tester (GW-33). A client that sent 2,500 requests before it read a reply had no room to acknowledge any, and most were
   refused. A full window now counts too: a client with unread data closes with a reset, which ends its requests.
 - **Tests.** `a_client_that_has_just_taken_a_reply_is_not_doubted_for_the_next_being_under_way`, `a_client_that_sends_more_before_it_reads_its_replies_has_not_left`.
+- **Since 0.3.** Requests are no longer dated, so that fix and its tests are gone. A client that gives up voids its key: see [GW-24](gw-24-request-held-up.md).

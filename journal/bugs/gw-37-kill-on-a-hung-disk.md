@@ -5,3 +5,4 @@
 - **Cause.** A message gave up its page once its client had been answered, though the log did not have its final line.
 - **Fix.** The final line holds the page until the log has it.
 - **Test.** `repro/gateway/gw37_*`.
+- **Since 0.3.** Nothing is kept in `/dev/shm`. The log has the networks, and a key that settles gets those that its receiver recorded.

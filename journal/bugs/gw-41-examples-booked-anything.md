@@ -6,3 +6,4 @@
 - **Fix.** A payment is a whole, well-formed pacs.008 or pacs.009 with a transaction and no DOCTYPE. The payer checks its files so before it sends any.
 - **Cost.** The examples carry no other bytes, and no payment in an envelope. They still check no schema.
 - **Test.** `python_takes_only_what_it_books_or_waits_for`, and its twin for Java.
+- **Since 0.3.** The tests are `python_keeps_a_ledger`, `python_goes_by_its_own_payments_status` and their twins.

@@ -7,3 +7,4 @@
 - **Not chosen.** A digest in the answer: the receivers of 0.2 send none.
 - **Cost.** A payment whose receipt is lost is sent again, although its answer has come.
 - **Test.** `python_takes_only_what_it_books_or_waits_for`, and its twin for Java.
+- **Since 0.3.** The tests are `python_keeps_a_ledger`, `python_goes_by_its_own_payments_status` and their twins.

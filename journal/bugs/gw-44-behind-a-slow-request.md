@@ -7,3 +7,4 @@
   a fresh request would share the date of an old one before it.
 - **Cost.** Ten looks a second at a connection whose request is under way, and about one read for each request of a pipeline.
 - **Test.** `each_request_behind_a_slow_one_is_dated_by_its_own_arrival`, which needs both halves of the fix.
+- **Since 0.3.** Requests are no longer dated, so that fix and its tests are gone. A client that gives up voids its key: see [GW-24](gw-24-request-held-up.md).

@@ -7,3 +7,4 @@
 - **Fix.** A client with a window of zero is not waited for, [unless its end has come](gw-51-shutdown-behind-a-shut-window.md). Only a reset is reported as a close; a request that waited in vain has timed out.
 - **What is left.** Once such a client reads, its pipeline waits for the kernel's next resend of the dropped reply, as its replies do. Until then nothing shows that it is still there.
 - **Test.** `a_client_whose_kernel_drops_replies_for_lack_of_room_is_not_waited_for`.
+- **Since 0.3.** Requests are no longer dated, so that fix and its tests are gone. A client that gives up voids its key: see [GW-24](gw-24-request-held-up.md).

@@ -6,3 +6,4 @@
 - **Cause.** `print` raises. And a repeat was written to a draft before the entry was looked for.
 - **Fix.** The log drops what it cannot write, and a repeat is only compared with its entry.
 - **Test.** `python_takes_only_what_it_books_or_waits_for`, and its twin for Java.
+- **Since 0.3.** The tests are `python_keeps_a_ledger`, `python_goes_by_its_own_payments_status` and their twins.

@@ -1,4 +1,4 @@
-# GW-48: The example payers call a settled payment rejected (partly fixed)
+# GW-48: The example payers call a settled payment rejected
 
 - **Found by** an independent model tester.
 - **Shows as** an earlier run's `RJCT` and exit 1, for a corrected payment under the same reference that the bank has settled. The example receivers never reject.
@@ -12,3 +12,4 @@
 - **Cost.** A payment that stays pending is sent again every 5 s, and ends with exit 1 after 60 s. A payer that cannot write its record sends nothing.
   A reference is used up even if its payment never left, and the folder only grows.
 - **Test.** `…_takes_only_what_it_books_or_waits_for`, whose new steps failed without the fixes. `repro/run GW-48` removes the record, and is expected to fail.
+- **Since 0.3.** Closed. The gateway refuses another payment under a key that it knows, whoever runs the payer, so `.payments-sent` is gone. `repro/run GW-48` holds.

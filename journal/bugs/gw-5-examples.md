@@ -10,3 +10,5 @@
 - **What is left.** A pause of a second or more between that check and the link still books late. The standard libraries
   have no way to close that; a bank's ledger can check the time within its transaction.
 - **Test.** `python_takes_only_what_it_books_or_waits_for` and its twin for Java; the script gw05c for the slow disk.
+- **Since 0.3.** With `--ledger`, a late booking is no wrong answer: the ledger decides between it and its void. The tests are `python_keeps_a_ledger`,
+  `python_goes_by_its_own_payments_status` and their twins.

@@ -8,3 +8,4 @@
 - **Cost.** Its requests wait that long. If it has half-closed, or crowds the socket, they wait until it reads, or time out.
 - **What it left** is [GW-59](gw-59-shutdown-behind-a-full-window.md).
 - **Test.** `a_shut_window_does_not_hide_that_the_client_has_shut_down`.
+- **Since 0.3.** Requests are no longer dated, so that fix and its tests are gone. A client that gives up voids its key: see [GW-24](gw-24-request-held-up.md).

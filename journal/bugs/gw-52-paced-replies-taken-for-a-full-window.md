@@ -8,3 +8,4 @@
 - **Fix.** A window is full only if not even one segment fits. The tester's script then paid none of 600.
 - **Cost.** A request in doubt may wait for that segment.
 - **Test.** `replies_that_wait_only_for_their_pace_do_not_show_that_the_client_is_there`.
+- **Since 0.3.** Requests are no longer dated, so that fix and its tests are gone. A client that gives up voids its key: see [GW-24](gw-24-request-held-up.md).

@@ -1,4 +1,4 @@
-# GW-53: curl and Go's client paid twice when a kept connection died (partly fixed)
+# GW-53: curl and Go's client paid twice when a kept connection died
 
 - **Found by** the project's own reading of those clients. The manual had only a warning.
 - **Shows as** two deliveries and one 200, when the connection dies between a payment and its reply.
@@ -18,3 +18,4 @@
 - **Cost.** A handshake for each of their payments. 16 Go senders made about 2,200 a second, against 3,900, in one run on a busy machine.
 - **Left.** Those libraries under another name or none, `HttpURLConnection`, and proxies. See also [GW-61](gw-61-go-repeats-on-a-spare-connection.md).
 - **Test.** `no_connection_is_kept_on_which_its_client_would_post_again_in_silence`. `repro/run GW-53` is expected to fail; its control is curl under its own name, which 0.2 paid twice.
+- **Since 0.3.** Closed for every client, since a repeat joins its key: see [GW-90](gw-90-repeat-told-not-sent.md). The rules on `User-Agent` and their tests are gone. `repro/run GW-53` holds.

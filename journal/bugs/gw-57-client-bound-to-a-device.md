@@ -6,3 +6,4 @@
 - **Fix.** If the peer has a loopback address or the gateway's own, and is not found, each device is tried.
 - **What is left,** by reading: a bound client that uses another of the machine's addresses counts as one on another machine.
 - **Test.** `a_local_peer_is_found_though_it_is_bound_to_a_device`.
+- **Since 0.3.** Requests are no longer dated, so that fix and its tests are gone. A client that gives up voids its key: see [GW-24](gw-24-request-held-up.md).

@@ -7,3 +7,4 @@
 - **Cost.** At most one more netlink query for each 16 KiB, also for distant clients. Its effect on the rate was not measured.
 - **What is left.** A backlog of which less than that has come is held up on its way ([GW-24](gw-24-request-held-up.md)).
 - **Test.** `what_a_local_kernel_paces_stays_old_though_it_never_crowds_the_socket`.
+- **Since 0.3.** Closed by voids, as [GW-24](gw-24-request-held-up.md) is; that fix and its unit test are gone. The scripts of GW-38, GW-50 and GW-59 hold.

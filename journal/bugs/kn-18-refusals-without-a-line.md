@@ -17,3 +17,5 @@
 - **Test.** `one_line_stands_for_the_refusals_that_the_backlog_had_no_room_for`,
   `each_message_has_one_line_at_each_end_even_after_a_crash` (which asked for null before), `a_line_gets_all_of_its_paths_or_none`.
   `known_issue_each_refusal_has_its_own_line_however_long_the_disk_is_full` and `known_issue_a_senders_line_has_its_networks_after_a_power_cut` are expected to fail.
+- **Since 0.3.** Refusals are counted, and owed no line. A try's networks are logged 20 ms into its offer and at each new path, and a key that settles after a crash
+  gets those that its receiver recorded. A path that was taken just before the crash, and brought nothing, can still be missing. The test is `each_try_has_one_line_at_each_end_even_after_a_crash`.

@@ -56,7 +56,9 @@ async def check():
     overtaken = bank.overtaken.value
     need(flaws or outcomes["acknowledged"] and overtaken, f"one side won every race: {dict(outcomes)}")
     is_settled = outcomes["acknowledged"] + outcomes["not_sent"] == len(KEYS)
-    return bool(flaws) or not is_settled, f"{dict(outcomes)}; {overtaken} POSTs found their void at the ledger; flaws: {flaws}"
+    return bool(
+        flaws
+    ) or not is_settled, f"{dict(outcomes)}; {overtaken} POSTs found their void at the ledger; flaws: {flaws}"
 
 
 main(lambda: asyncio.run(check()))

@@ -36,6 +36,19 @@ fn the_next_instance_is_tried_only_after_not_sent() {
 }
 
 #[test]
+fn a_silent_instance_is_tried_again_after_the_others_have_refused() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let ((first, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
+    let others = [(); 5].map(|()| Gateway::start(&lab, BOB, &[]));
+    let query = others.iter().fold(to, |query, it| format!("{query}&to={}", it.address));
+    first.process.signal(Signal::SIGSTOP);
+    assert_eq!(alice.pay("key", &format!("{query}&timeout=20&wait=0")).0, 202);
+    assert_eq!(alice.outcome("key", 3), "unknown");
+    first.process.signal(Signal::SIGCONT);
+    assert_eq!(alice.outcome("key", 20), "acknowledged");
+}
+
+#[test]
 fn a_crashed_first_instance_costs_only_the_messages_that_were_sent_to_it() {
     let (lab, application) = (Lab::up(SMALL), Application::willing());
     let [(first, first_to), (second, second_to)] = [(); 2].map(|()| bob(&lab, &application, &[]));

@@ -1,0 +1,45 @@
+"""The audit file is append-only, and its disk fills in the middle of a line. The gateway is then killed and started again.
+
+Once there is room, each payment must have one whole line. Control: the disk does not fill.
+"""
+
+import subprocess
+from collections import Counter
+
+from harness import CONTROL, Application, Gateway, Volume, audit_lines, main, need, sh, wait_for
+
+
+def check():
+    volume = Volume(16)
+    audit, filler = volume.path / "audit", volume.path / "filler"
+    audit.touch()
+    sh("chattr", "+a", audit)
+    alice, bob, keys = Gateway("alice", audit=audit), Gateway("bob", Application()), []
+
+    def pay(count):
+        for _ in range(count):
+            keys.append(f"payment-{len(keys)}")
+            alice.pay(bob, keys[-1])
+
+    for is_killed in False, True:
+        pay(5)
+        if not CONTROL:
+            subprocess.run(["dd", "if=/dev/zero", f"of={filler}", "bs=1k", "conv=fsync"], capture_output=True)
+        pay(200)
+        need(CONTROL or wait_for(lambda: alice.health()[0] != 200, 5), "the full disk raised no alarm")
+        if is_killed:
+            alice.kill()
+        filler.unlink(missing_ok=True)
+        if is_killed:
+            alice.start()
+        need(wait_for(lambda: alice.health()[0] == 200, 15), "the gateway did not recover")
+    alice.stop()
+    try:
+        lines = Counter(it["key"] for it in audit_lines(audit) if it["outcome"] == "acknowledged")
+    except ValueError as error:
+        return True, f"a line is torn: {error}"
+    times = Counter(lines[key] for key in keys)
+    return list(times) != [1], f"payments by their number of lines: {dict(times)}"
+
+
+main(check)
