@@ -68,8 +68,8 @@ pub enum Error {
     /// The folder would undo an administrative act.
     #[error(
         "the folder is from before an act that this replica has run with: {act}. In the member's \
-         own folder, run `tessa pki catch-up` with a copy of {}, and export again",
-        data_dir.join(tessa_trust::folder::ACTS_FILE).display()
+         own folder, run `tessa pki catch-up` with a copy of the folder {}, and export again",
+        data_dir.display()
     )]
     Behind {
         /// The last such act.

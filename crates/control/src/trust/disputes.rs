@@ -53,7 +53,9 @@ impl Disputes {
         domains.dedup();
         for isd in domains {
             snapshot.alarm(format!(
-                "a neighbour has a conflicting TRC for domain {isd}; compare `tessa pki trc digest`"
+                "a neighbour has a conflicting TRC for domain {isd}; compare `tessa pki trc digest`. \
+                 If this folder is from before a trust reset, get the new base from a voter, and run \
+                 `tessa pki trc publish --reset`"
             ));
         }
     }

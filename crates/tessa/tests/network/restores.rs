@@ -188,6 +188,24 @@ fn a_chain_that_was_edited_is_refused_and_one_with_other_line_ends_is_not() {
 }
 
 #[test]
+fn an_export_mends_a_machines_chain_that_is_cut_short() {
+    let desk = Desk::exported();
+    desk.shell("truncate -s -9 ca/certs/acts.txt");
+    desk.export();
+    assert_eq!(desk.read("ca/certs/acts.txt"), desk.read("a/certs/acts.txt"));
+}
+
+#[test]
+fn a_folder_that_replicas_run_from_is_behind_what_they_have_kept_in_it() {
+    let desk = Desk::exported();
+    desk.all("unenrol 7-20 --net a");
+    desk.shell("mkdir -p a/data/control-1; cp a/certs/acts.txt a/data/control-1; cp -r backup/. a");
+    desk.refuses("retire 7-20 --net a", "7-20 is unenrolled");
+    desk.all("catch-up --net a");
+    desk.refuses("retire 7-20 --net a", "not in this CA's register");
+}
+
+#[test]
 fn no_command_touches_or_copies_what_processes_keep_in_data() {
     let desk = Desk::exported();
     desk.shell("for it in a ca router; do mkdir -p $it/data/payments/0; echo $it > $it/data/payments/0/log; done");

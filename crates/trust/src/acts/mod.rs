@@ -120,6 +120,12 @@ impl Acts {
         self.ids.contains(id)
     }
 
+    /// Whether the last act in a chain's `file` is, and so all of them are.
+    pub fn has_last_of(&self, file: &str) -> bool {
+        let last = file.trim_end().lines().next_back().and_then(|line| line.split_once(' '));
+        last.is_some_and(|(id, _)| self.has(&ActId(id.to_owned())))
+    }
+
     /// Those of `other` that are not among them.
     pub fn lacks<'a>(&self, other: &'a Acts) -> impl Iterator<Item = &'a Act> {
         other.list.iter().filter(|act| !self.has(&act.id))

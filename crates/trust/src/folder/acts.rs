@@ -43,11 +43,17 @@ impl Folder {
         self.write(&format!("{CERTS}/{ACTS_FILE}"), &acts.encode()).map(drop)
     }
 
-    /// Its own chain, and those that replicas have kept in it. It may also be one replica's data folder.
+    /// Where chains may be: its own first, and then those that replicas have kept in it. It may also
+    /// be one replica's data folder. Other users' data is passed over.
+    fn chain_files(&self) -> Vec<PathBuf> {
+        let data = self.entries("data").unwrap_or_default().into_iter().chain([self.root.clone()]);
+        let kept = data.map(|place| place.join(ACTS_FILE)).filter(|path| path.exists());
+        [self.root.join(CERTS).join(ACTS_FILE)].into_iter().chain(kept).collect()
+    }
+
+    /// The chains in those files.
     pub(super) fn all_acts(&self) -> Result<Vec<Acts>, FolderError> {
-        let places = [self.root.join(CERTS), self.root.clone()].into_iter();
-        let data = self.entries("data").unwrap_or_default();
-        places.chain(data).map(|place| read_acts(&place.join(ACTS_FILE))).collect()
+        self.chain_files().iter().map(|path| read_acts(path)).collect()
     }
 
     /// Records what has changed by other means than a command, or before there was a chain. What is
@@ -126,7 +132,11 @@ impl Folder {
         if self.is_of_another_member(other) {
             return Ok(());
         }
-        let theirs = other.all_acts()?;
+        // Most are not read in full, and so an export mends one that is cut short.
+        let is_known = |path: &&PathBuf| read_text(path).is_ok_and(|text| own.has_last_of(&text));
+        let files = other.chain_files();
+        let theirs = files.iter().filter(|path| !is_known(path)).map(|path| read_acts(path));
+        let theirs = theirs.collect::<Result<Vec<_>, _>>()?;
         let lacking = theirs.iter().flat_map(|theirs| own.lacks(theirs));
         let Some(act) = lacking.max_by_key(|act| (act.change.is_some(), act.at)) else {
             return Ok(());
@@ -145,11 +155,14 @@ impl Folder {
         read_json::<Topology>(&NetDir::new(&self.root).topology()).ok().map(|it| it.isd_as)
     }
 
-    /// The folders that it has been exported to, as far as they are still at hand and still its member's.
-    pub fn exports(&self) -> Vec<Folder> {
-        let (own, folders) = (self.member(), self.export_paths().into_iter());
-        let folders = folders.map(|root| Folder { root, durable: self.durable });
-        folders.filter(|it| own.is_some() && it.member() == own).collect()
+    /// The folders that it has been exported to, as far as they are still at hand and still its
+    /// member's, and the data folders of the replicas that have run from it.
+    pub fn machines(&self) -> Vec<Folder> {
+        let (own, folder) = (self.member(), |root| Folder { root, durable: self.durable });
+        let exports = self.export_paths().into_iter().map(folder);
+        let data = self.entries("data").unwrap_or_default().into_iter();
+        let data = data.filter(|place| place.join(ACTS_FILE).exists()).map(folder);
+        exports.filter(|it| own.is_some() && it.member() == own).chain(data).collect()
     }
 
     /// The list only lets a command notice sooner what an export would, so it may be lost.
@@ -173,8 +186,8 @@ impl Folder {
         let as_forwarding = |kind| Change::Secret(SecretKind::Forwarding, self.fingerprint(kind));
         let [own, former] =
             [SecretKind::Forwarding, SecretKind::FormerForwarding].map(as_forwarding);
-        let mut chains = self.all_acts()?.split_off(1);
-        chains.extend(self.exports().iter().flat_map(|it| it.all_acts().unwrap_or_default()));
+        let machines = self.machines().into_iter();
+        let chains = Vec::from_iter(machines.flat_map(|it| it.all_acts().unwrap_or_default()));
         let is_used = |key| chains.iter().any(|acts| acts.latest(&topic) == Some(key));
         Ok(!self.acts()?.has_outdated(&own) && (is_used(&own) || !is_used(&former)))
     }

@@ -29,7 +29,7 @@ pub fn record_next(net: &Net, now: Wall, command: impl FnOnce() -> Result<()>) -
 /// Refuses if an earlier export, or a running replica, has an act that the folder's `own` lack.
 pub fn check_not_behind(net: &Net, own: &Acts) -> Result<()> {
     let (folder, dir) = (net.folder(), net.dir.display());
-    folder.exports().iter().try_for_each(|export| folder.check_not_behind(own, export))?;
+    folder.machines().iter().try_for_each(|machine| folder.check_not_behind(own, machine))?;
     let mut last_acts = replicas::last_acts(net)?.into_iter();
     if let Some((replica, _)) = last_acts.find(|(_, act)| !own.has(act)) {
         bail!(
@@ -55,7 +55,7 @@ pub fn catch_up(args: CatchUpArgs, now: Wall) -> Result<()> {
         ensure!(dir.is_dir(), "{} is no folder", dir.display());
     }
     let mut machines = Vec::from_iter(args.machines.iter().map(|dir| Folder::new(dir)));
-    machines.extend(folder.exports());
+    machines.extend(folder.machines());
     let CaughtUp { changes, void } = folder.catch_up(&machines, now)?;
     changes.iter().for_each(|change| say!("{change}"));
     for act in void {
