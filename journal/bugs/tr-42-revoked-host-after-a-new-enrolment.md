@@ -10,3 +10,4 @@
   That was not built. `a_revocation_that_a_relay_has_refused_holds_after_the_lift` is expected to fail.
 - **Cost.** That member's honest hosts wait those 3 s, as in 0.3.0.
 - **Test.** `no_grant_counts_just_after_a_banned_members_chain_has_come_back`, and `repro/run TR-42` for the commands.
+- **Since.** A revocation carries [the next keys' signatures](../lasting-revocations.md), so a relay that knows any of the member's keys takes it, and one that restarts keeps it. That does not help a relay that knows none.
