@@ -96,6 +96,14 @@ impl Entry {
 }
 
 impl Item {
+    /// What its frame takes at most.
+    pub(super) fn most_bytes(&self) -> usize {
+        64 + match self {
+            Item::Entry(entry, _) => entry.key.text.len() + entry.record.len(),
+            Item::Refusals(counts) => 10 * counts.len(),
+        }
+    }
+
     pub(super) fn encode(&self, written: SystemTime, out: &mut Vec<u8>) {
         out.put_u64(millis(written));
         match self {

@@ -16,8 +16,11 @@ use super::table::Queued;
 use super::{Now, Shared};
 
 const DRAFT: &str = "segment.new";
-/// The most records in a group. The longest then take 32 MiB, and the usual ones 150 KB.
-const MAX_GROUP: usize = 512;
+/// A group takes no more records once it is so long: 60 ms of 100,000 payments a second. So the last
+/// group that a start finds fits into its first.
+const GROUP_BYTES: usize = 4 << 20;
+/// A segment that cannot be ended in time, for lack of room, takes no group after this.
+const LAST_OFFSET: u64 = MAX_OFFSET - 2 * GROUP_BYTES as u64;
 /// A segment with records ends after so long at the latest, since only whole ones are forgotten, and
 /// since its successor records how long the gateway has run.
 const LONGEST_SEGMENT: Duration = Duration::from_secs(3600);
@@ -55,9 +58,12 @@ impl Committer {
 
     /// Commits one group, or else does what an idle log needs.
     pub fn step(&mut self, now: Now) -> io::Result<()> {
+        let mut bytes: usize = self.group.iter().map(|it| it.item.most_bytes()).sum();
         let mut table = self.shared.table();
-        let more = table.queue.len().min(MAX_GROUP - self.group.len());
-        self.group.extend(table.queue.drain(..more));
+        while let Some(queued) = table.queue.pop_front_if(|_| bytes < GROUP_BYTES) {
+            bytes += queued.item.most_bytes();
+            self.group.push(queued);
+        }
         let (next, needed) = (table.durable + 1, table.room_needed());
         drop(table);
 
@@ -107,7 +113,7 @@ impl Committer {
         let is_due = self.active.as_ref().is_none_or(|it| {
             let is_old = age >= it.header.began + LONGEST_SEGMENT.min(limits.keep / 10);
             let is_done = it.len >= limits.segment_bytes || is_old && next > it.header.first;
-            is_done && now.running >= self.ask_at || it.len > MAX_OFFSET - (33 << 20)
+            is_done && now.running >= self.ask_at || it.len > LAST_OFFSET
         });
         if is_due {
             match self.draft(next, needed, now) {
@@ -115,7 +121,7 @@ impl Committer {
                 Err(error) => {
                     let _ = self.shared.disk.remove(DRAFT);
                     // The present one may still have room, which a new one cannot get.
-                    if self.active.as_ref().is_none_or(|it| it.len > MAX_OFFSET - (33 << 20)) {
+                    if self.active.as_ref().is_none_or(|it| it.len > LAST_OFFSET) {
                         return Err(error);
                     }
                     self.ask_at = now.running + RETRY;
@@ -181,7 +187,7 @@ impl Committer {
 
 impl Active {
     fn append(&mut self, group: &[Queued], now: Now) -> io::Result<Vec<u64>> {
-        let mut bytes = Vec::with_capacity(512 * group.len());
+        let mut bytes = Vec::with_capacity(group.iter().map(|it| it.item.most_bytes()).sum());
         let frame = |Queued { seq, item, .. }: &Queued| {
             let at = self.len + bytes.len() as u64;
             self.header.frame(*seq, Some((item, now.wall)), &mut bytes);
