@@ -11,6 +11,9 @@ const KEYS: u32 = 40;
 struct Model {
     records: Vec<Item>,
     durable: Seq,
+    /// What earlier lives had written. A tail that one start did not see is ruled out only by the next
+    /// record that becomes durable; until then, nothing has been done on the strength of its absence.
+    earlier: Vec<Vec<Item>>,
 }
 
 impl Model {
@@ -23,7 +26,18 @@ impl Model {
             }
         }
         assert_eq!(table.last, self.records.len() as u64);
-        self.durable = self.durable.max(table.durable);
+        if table.durable > self.durable {
+            (self.durable, self.earlier) = (table.durable, Vec::new());
+        }
+    }
+
+    fn restart(&mut self, log: &Log, disk: &SimDisk) {
+        let found = all(History::of_folder(disk.clone()).unwrap()).unwrap();
+        let found: Vec<_> = found.into_iter().map(|stored| stored.item).collect();
+        assert!(found.len() as u64 >= self.durable, "a durable record is lost");
+        assert_eq!(log.0.table().last, found.len() as u64);
+        self.earlier.push(std::mem::replace(&mut self.records, found));
+        assert!(self.earlier.iter().any(|written| written.starts_with(&self.records)));
     }
 
     fn check(&self, log: &Log, disk: &SimDisk) {
@@ -54,12 +68,10 @@ fn trial(seed: u64) -> bool {
         (fastrand::Rng::with_seed(seed), SimDisk::new(seed), Model::default());
     let limits = Limits { keep: 10 * MINUTE, ..Limits::tiny() };
     let (mut wall, mut has_forgotten) = (epoch(), false);
-    for life in 0..12 {
+    for _ in 0..12 {
         let setup = Setup { limits: limits.clone(), ..Setup::seeded(seed) };
         let (log, mut writer) = Log::open(disk.clone(), setup).expect("a crash is no damage");
-        let last = log.0.table().last;
-        assert!(last >= model.durable, "life {life} lacks a durable record");
-        model.records.truncate(last as usize);
+        model.restart(&log, &disk);
         model.check(&log, &disk);
         let mut running = Duration::ZERO;
         let steps = if rng.bool() { rng.u32(..4) } else { rng.u32(..40) };
