@@ -20,6 +20,7 @@ pub mod folder;
 mod grant;
 mod key;
 mod material;
+pub mod news;
 mod register;
 mod roster;
 mod signed;

@@ -24,7 +24,7 @@ use super::edge::Edge;
 use super::fixed::Fixed;
 use super::listen::{Front, bind};
 use super::silence::Silence;
-use super::{Error, IsIsolated, Logic, acts, interfaces, load};
+use super::{Error, IsIsolated, Logic, acts, guests, interfaces, load};
 use crate::context::{Action, Sender};
 use crate::handle::{Handle, Input, Outbox};
 use crate::replica::Replica;
@@ -198,9 +198,14 @@ impl<L: Logic> Driver<L> {
         let (now, instant) = (self.clock.now(), Instant::now());
         let isolated = (self.front.is_isolated)();
         self.arrivals.clear();
+        let mut answers = Vec::new();
         let batch = self.socket.receive(|from, packet| {
             if isolated {
                 return;
+            } else if let Some(answer) =
+                guests::answer(&mut self.replica, self.front.index, packet, now)
+            {
+                return answers.push((from, answer));
             }
             if !is_status(packet) && !Packet::parse(&*packet).is_ok_and(|it| it.scmp().is_ok()) {
                 return self.mesh.on_packet(packet, from, instant);
@@ -210,6 +215,9 @@ impl<L: Logic> Driver<L> {
                 self.replica.on_router(router, packet, now);
             }
         })?;
+        answers
+            .into_iter()
+            .for_each(|(to, packet)| self.socket.queue(to, |out| out.extend(packet)));
         Ok(batch.more)
     }
 

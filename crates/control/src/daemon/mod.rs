@@ -12,6 +12,7 @@ mod complaints;
 mod driver;
 mod edge;
 mod fixed;
+mod guests;
 mod interfaces;
 mod listen;
 mod seats;

@@ -22,7 +22,7 @@ use tessa_rpc::Peer;
 use tessa_store::Event::Changed;
 use tessa_store::{Checks, Output, Record, Shelf, State, Store};
 use tessa_trust::{Chain, TrustStore};
-use tessa_wire::{HopKey, IfId, IsdAs};
+use tessa_wire::{HopKey, IfId, IsdAs, ScionAddr};
 
 use self::neighbours::Neighbours;
 use self::speaker::{Beat, Speaker};
@@ -241,6 +241,18 @@ impl Replica {
         self.cx.now = now;
         self.modules.links.on_router(&mut self.cx, router, datagram);
         self.settle();
+    }
+
+    /// Answers a [question](tessa_trust::news) of another member's host, which has come in by `link`.
+    pub fn answer_guest(
+        &mut self,
+        from: ScionAddr,
+        link: IfId,
+        question: &[u8],
+        now: Now,
+    ) -> Option<Vec<u8>> {
+        self.cx.now = now;
+        self.modules.trust.guests.answer(&self.cx, from, link, question)
     }
 
     /// The oldest outstanding [`Action::Disk`] has ended.

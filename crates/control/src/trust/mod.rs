@@ -9,6 +9,7 @@ mod disputes;
 mod far;
 mod flood;
 mod gathering;
+mod guests;
 mod health;
 mod issuer;
 pub(crate) mod missed;
@@ -41,6 +42,7 @@ use self::disputes::Disputes;
 use self::far::FarCores;
 use self::flood::Flood;
 use self::gathering::Gathering;
+use self::guests::Guests;
 use self::issuer::Issuer;
 use self::saving::Saving;
 use self::ways::Ways;
@@ -96,6 +98,7 @@ pub(crate) struct Trust {
     gathering: Gathering,
     far_cores: FarCores,
     pub ways: Ways,
+    pub guests: Guests,
     saving: Saving,
     /// Whether a decision was refused that a roster may yet attest.
     awaits_roster: bool,
@@ -129,6 +132,7 @@ impl Trust {
             gathering: Gathering::new(cx),
             far_cores: FarCores::default(),
             ways: Ways::default(),
+            guests: Guests::new(cx),
             saving: Saving::new(cx),
             awaits_roster: false,
             hosts: BTreeSet::new(),
@@ -182,6 +186,7 @@ impl Trust {
                 let id = self.own.last_act.as_ref().map(ToString::to_string);
                 send(cx, from.peer, Kind::LastAct(id.unwrap_or_default()))
             }
+            Some(Kind::WantWaysOut(tag)) if from_host => ways::give_to_host(cx, from.peer, tag),
             Some(Kind::Have(ids)) if !from_host => self.flood.on_have(cx, from, &ids),
             Some(Kind::Want(ids)) if !from_host => self.flood.on_want(cx, from, &ids),
             Some(Kind::Digest(digest)) if !from_host => self.flood.on_digest(cx, from, &digest),
@@ -458,6 +463,7 @@ impl Module for Trust {
     fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {
         health::report(cx, &self.own, snapshot);
         self.disputes.report(snapshot);
+        self.guests.report(snapshot);
         snapshot.counter("tessa_trust_refused_total", &[], self.refused);
         snapshot.counter("tessa_trust_over_budget_total", &[], self.flood.over_budget);
         if let Some(issuer) = &self.issuer {

@@ -6,7 +6,10 @@ use tessa_clock::Mono;
 use tessa_trust::feed::End;
 
 /// A revocation has this long to reach a host.
-const FRESH_FOR: Duration = Duration::from_secs(5);
+pub(super) const FRESH_FOR: Duration = Duration::from_secs(5);
+/// A quiet replica is called after 4 s. If it has not answered a quarter of a second later, other
+/// members' replicas have the rest of that time.
+pub(super) const DOUBTED_AFTER: Duration = Duration::from_millis(4_250);
 /// A replica that has been called and says nothing for this long counts as tried.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Nobody waits longer than this for replicas that keep talking.
@@ -16,6 +19,8 @@ pub(super) struct Currency {
     feeds: Vec<Feed>,
     /// When a replica that had sent all it held was last heard, or else the start.
     last_current: Mono,
+    /// The same for one that was sure of it.
+    last_sure: Option<Mono>,
     wait: Wait,
 }
 
@@ -40,7 +45,12 @@ enum Wait {
 
 impl Currency {
     pub fn new(replicas: usize, now: Mono) -> Currency {
-        Currency { feeds: vec![Feed::default(); replicas], last_current: now, wait: Wait::None }
+        Currency {
+            feeds: vec![Feed::default(); replicas],
+            last_current: now,
+            last_sure: None,
+            wait: Wait::None,
+        }
     }
 
     /// Other replicas deserve another try.
@@ -58,7 +68,7 @@ impl Currency {
             self.last_current = now;
         }
         if feed.end == Some(End::Complete) {
-            self.wait = Wait::None;
+            (self.wait, self.last_sure) = (Wait::None, Some(now));
         }
     }
 
@@ -74,6 +84,22 @@ impl Currency {
             feed.end == Some(End::Complete) && feed.heard.is_some_and(|at| now - at < FRESH_FOR)
         };
         self.wait == Wait::InVain || self.feeds.iter().any(is_fresh)
+    }
+
+    /// Whether a replica has sent all that its member knows, on the open connection.
+    pub fn is_sure(&self, replica: usize) -> bool {
+        self.feeds.get(replica).is_some_and(|feed| feed.end == Some(End::Complete))
+    }
+
+    /// Whether one had within the time that a revocation has.
+    pub fn was_sure_lately(&self, now: Mono) -> bool {
+        self.last_sure.is_some_and(|at| now - at < FRESH_FOR)
+    }
+
+    /// From when no replica can be relied on to pass news on, unless one is heard again.
+    pub fn doubted_from(&self) -> Mono {
+        let sure = self.feeds.iter().filter(|feed| feed.end == Some(End::Complete));
+        sure.filter_map(|feed| feed.heard).max().map_or(Mono(0), |at| at + DOUBTED_AFTER)
     }
 
     pub fn unsure_since(&self, replica: usize) -> Option<Mono> {

@@ -9,6 +9,7 @@ mod client;
 mod currency;
 mod detour;
 mod doubts;
+mod elsewhere;
 mod fetch;
 mod held;
 mod host;
@@ -39,11 +40,15 @@ use tessa_path::set::{Breadth, Need, Work};
 use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message};
+use tessa_proto::tessa::trust::TrustMessage;
+use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_trust::{Credentials, MaterialId, Trc, TrcId, TrustError, TrustStore, feed};
 use tessa_wire::{IfId, Isd, IsdAs};
 
 pub use self::client::Client;
 use self::doubts::Doubts;
+use self::elsewhere::Elsewhere;
+pub use self::elsewhere::{Asker, Question};
 use self::fetch::{Fetcher, Owner};
 use self::host::Host;
 pub use self::news::{
@@ -123,6 +128,7 @@ pub struct Directory {
     refused_base: Option<TrcId>,
     replicas: Vec<SocketAddr>,
     doubts: Doubts,
+    elsewhere: Elsewhere,
     reminders: Reminders,
     /// When a ban was last lifted, as far as routes have been told.
     lifting: Option<Wall>,
@@ -180,6 +186,7 @@ impl Directory {
             may_resubscribe_from: now.mono,
             generation,
             doubts,
+            elsewhere: Elsewhere::new(seed),
             reminders: Reminders::default(),
             lifting: None,
             links_news: None,
@@ -235,10 +242,12 @@ impl Directory {
         trust.trc(trc.id()) == Some(trc)
     }
 
-    /// Whether a replica has lately confirmed what the host trusts, or all have been tried in vain.
+    /// Whether a replica of any member has lately confirmed what the host trusts, or all have been tried in vain.
     /// Until then, a peer may have been revoked long ago.
     pub fn has_caught_up(&self, now: Now) -> bool {
-        self.fetcher.replicas.currency.is_settled(now.mono)
+        let (own, others, now) = (&self.fetcher.replicas.currency, &self.elsewhere, now.mono);
+        own.is_settled(now) && (own.was_sure_lately(now) || !others.is_awaited(now))
+            || others.confirmed_by(now).is_some()
     }
 
     /// Calls one replica after another until [`Directory::has_caught_up`]. Returns whether it must
@@ -251,10 +260,11 @@ impl Directory {
     pub fn alarms(&self, now: Now) -> impl Iterator<Item = String> + use<> {
         let behind = self.fetcher.replicas.currency.behind_for(now.mono);
         let cut_off = (behind >= ALARM_AFTER).then(|| {
-            format!(
-                "no replica has been heard for {} s, so revocations are missed",
-                behind.as_secs()
-            )
+            let so = match self.elsewhere.confirmed_by(now.mono) {
+                Some(member) => format!("no path can be looked up; revocations come from {member}"),
+                None => "revocations are missed".to_owned(),
+            };
+            format!("no replica has been heard for {} s, so {so}", behind.as_secs())
         });
         let is_behind =
             |id: &TrcId| self.trust().trcs(id.isd).iter().all(|it| it.id().base < id.base);
@@ -368,6 +378,7 @@ impl Directory {
         self.fetcher.replicas.currency.on_heard(replica, end, now.mono);
         match body {
             Body::Lookup(message) => self.fetcher.on_answers(replica, message.answers, now.mono),
+            Body::Trust(TrustMessage { kind: Some(Kind::Ways(ways)) }) => self.on_ways(&ways),
             Body::Trust(message) => {
                 for error in feed::receive(&mut self.host.trust, message, now.wall) {
                     tracing::debug!(replica, %error, "trust material was refused");
@@ -439,6 +450,7 @@ impl Directory {
             deadline = deadline.min(self.start_routes(queue, now));
         }
         deadline = deadline.min(self.start_uncached(now)).min(self.top_up(now));
+        deadline = deadline.min(self.keep_ways(now));
         self.fetcher.flush(&self.host.trust, now.mono);
         deadline = deadline.min(self.fetcher.check_patience(now.mono));
         deadline = deadline.min(self.fetcher.replicas.poll(&self.host.trust, now.mono));

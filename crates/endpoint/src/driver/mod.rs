@@ -1,5 +1,6 @@
 //! Runs an [`Engine`] over real sockets, on the caller's thread.
 
+mod asker;
 mod keeper;
 mod membership;
 mod pinger;
@@ -20,6 +21,7 @@ use tessa_clock::{Clock, Mono, Now};
 use tessa_path::{Path, PeerPolicy, Policy};
 use tessa_underlay::{Batch, HostSocket, Pacer, Poller};
 
+use self::asker::HostAsker;
 use self::membership::Membership;
 use crate::directory::{self, Client, RouteId};
 use crate::engine::Recalled;
@@ -369,10 +371,14 @@ impl Driver {
         self.admit_handshakes(now);
         // Timers are judged as of a moment at which everything earlier had been read, so that a
         // stall of this process is never taken for loss.
-        let mut packets = 0;
+        let (mut packets, mut answers) = (0, Vec::new());
         let is_drained = loop {
             let (engine, trust) = (&mut self.engine, self.directory.trust());
             let batch = self.socket.receive_together(|via, packets| {
+                if self.directory.asks_elsewhere() {
+                    let others = asker::sift(packets, &mut answers);
+                    return engine.receive_all(via, &others, trust, self.clock.now());
+                }
                 engine.receive_all(via, packets, trust, self.clock.now())
             })?;
             self.round.1 += batch;
@@ -383,6 +389,10 @@ impl Driver {
             }
             now = self.clock.now();
         };
+        for answer in answers {
+            self.directory.on_answer_from_elsewhere(&answer, now);
+            self.directory_due = now.mono;
+        }
         self.engine.answer_inquiries(|member| self.directory.link_state(member));
         while let Some(state) = self.engine.next_link_state() {
             self.directory.on_peers_link_state(&state, now);
@@ -401,7 +411,9 @@ impl Driver {
     /// Sends what is queued, as before the host is dropped.
     pub fn flush(&mut self) {
         let now = self.catch_up(self.clock.now());
-        self.inquiry_due = self.engine.inquire(now);
+        let (engine, membership, socket) = (&self.engine, &self.membership, &mut self.socket);
+        let asks = self.directory.ask_elsewhere(&mut HostAsker { engine, membership, socket }, now);
+        self.inquiry_due = self.engine.inquire(now).min(asks);
         self.engine.return_untaken(now);
         let socket = &mut self.socket;
         self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));

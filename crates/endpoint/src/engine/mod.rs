@@ -202,6 +202,12 @@ impl Engine {
         self.sender.reroute(number);
     }
 
+    /// Whether the host may send its own questions over `path`: it has endpoints, and each one's policy allows that.
+    pub(crate) fn allows(&self, path: &Path) -> bool {
+        let endpoints = &self.sender.cx.endpoints;
+        !endpoints.is_empty() && endpoints.values().all(|it| it.policy.check(path.hops()).is_ok())
+    }
+
     /// Takes the member's present signer, as after a renewal or a rollover.
     pub fn set_signer(&mut self, signer: Signer, now: Now) {
         let is_new_key =

@@ -115,6 +115,9 @@ pub(super) enum Input {
     Message(ConnectionId, Peer, Box<Body>),
     Closed(ConnectionId, Peer),
     Router(usize, Vec<u8>),
+    /// From another member's host, with the link ends that it has left by.
+    Question(NodeId, Vec<usize>, Vec<u8>),
+    Answer(Vec<u8>),
     Written(bool),
 }
 
@@ -319,6 +322,12 @@ impl World {
                 self.replica_mut(node)
                     .into_iter()
                     .for_each(|replica| replica.on_router(router, &datagram, now));
+            }
+            Input::Question(host, route, payload) => {
+                self.answer_guest(node, host, &route, &payload)
+            }
+            Input::Answer(payload) => {
+                self.directory(node).0.on_answer_from_elsewhere(&payload, now)
             }
             Input::Written(succeeded) => {
                 let outcome =

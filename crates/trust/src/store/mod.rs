@@ -293,6 +293,11 @@ impl TrustStore {
         self.next_change.unwrap_or(Wall::NEVER)
     }
 
+    /// The generation at which a held piece was added.
+    pub(crate) fn position(&self, id: MaterialId) -> Option<u64> {
+        self.log.position(id)
+    }
+
     /// The held piece with this id.
     pub(crate) fn piece(&self, id: MaterialId) -> Option<&Material> {
         self.log.get(id)

@@ -1,17 +1,24 @@
-//! Which ways a core gives.
+//! Which ways a core gives, and which a replica gives to its hosts.
 
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+
+use foldhash::fast::FixedState;
 use tessa_path::{Hop, Segment, Verified};
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{Ends, Ways as Message};
+use tessa_rpc::Peer;
 use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
-use super::{HUBS, MAX_WAYS, NEAR_CORES, is_core, is_lasting, is_usable};
+use super::{HUBS, MAX_WAYS, NEAR_CORES, is_core, is_lasting, is_usable, leading_to, near_ends};
 use crate::context::{Cx, Sender};
 use crate::trust::send;
 
 /// So many of the ends that one question names are looked for.
 const MAX_ENDS: usize = 4096;
+/// A host gets so many up segments at most.
+const MAX_UPS: usize = 8;
 
 type Way<'a> = &'a Verified<Segment>;
 
@@ -35,8 +42,43 @@ pub fn give_to(cx: &mut Cx, to: Sender, ends: &Ends) {
     }
 }
 
+/// Those by which a host reaches other members' replicas, unless it `holds` these already: to the
+/// members above its own, and to the near ends.
+pub fn give_to_host(cx: &mut Cx, host: Peer, holds: u64) {
+    let mut ways = ups(cx);
+    match cx.member.topology.core {
+        true => ways.extend(to_near_cores(cx).into_iter().chain(to_hubs(cx, cx.me))),
+        false => {
+            ways.extend(near_ends(cx).into_iter().filter_map(|it| shortest(cx, leading_to(cx, it))))
+        }
+    }
+    let tag = FixedState::default()
+        .hash_one(Vec::from_iter(ways.iter().map(|it| (it.id(), it.version()))));
+    if tag != holds && !ways.is_empty() {
+        let answer = Kind::Ways(Message { tag, ..message(ways) });
+        send(cx, host, answer);
+    }
+}
+
+/// The shortest up segments that each bring another member, or leave by another link.
+fn ups(cx: &Cx) -> Vec<Way<'_>> {
+    let (mut ups, mut seen) = (Vec::from_iter(cx.store.segments(Shelf::Up)), BTreeSet::new());
+    ups.sort_by_key(|up| up.hops().len());
+    let adds = |up: &Way| {
+        let ends =
+            up.hops().iter().map(|it| (it.isd_as, if it.isd_as == cx.me { it.ingress } else { 0 }));
+        let new = Vec::from_iter(ends.filter(|end| !seen.contains(end)));
+        (!new.is_empty() && is_usable(cx, up)).then(|| seen.extend(new)).is_some()
+    };
+    ups.into_iter().filter(adds).take(MAX_UPS).collect()
+}
+
 fn answer(ways: Vec<Way>) -> Kind {
-    Kind::Ways(Message { segments: ways.into_iter().map(|way| way.bytes().clone()).collect() })
+    Kind::Ways(message(ways))
+}
+
+fn message(ways: Vec<Way>) -> Message {
+    Message { segments: ways.into_iter().map(|way| way.bytes().clone()).collect(), tag: 0 }
 }
 
 fn to_end(cx: &Cx, end: IsdAs) -> Option<Way<'_>> {

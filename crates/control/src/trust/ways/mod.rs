@@ -24,7 +24,7 @@ use tessa_store::{Record, Shelf};
 use tessa_wire::IsdAs;
 
 use self::further::Further;
-pub use self::give::{give_near, give_to};
+pub use self::give::{give_near, give_to, give_to_host};
 use super::send;
 use crate::context::{Cx, Sender};
 use crate::links;

@@ -3,6 +3,7 @@
 mod alarms;
 mod clocks;
 mod detours;
+mod elsewhere;
 mod expiry;
 mod known_seeds;
 mod lifts;

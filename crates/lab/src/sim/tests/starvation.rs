@@ -140,7 +140,6 @@ fn kn_7_routes_have_their_20_paths_again_22_s_after_new_keys_on_a_starved_machin
 }
 
 #[test]
-#[should_panic = "paths under replaced keys"]
 fn kn_3_a_host_whose_replicas_are_not_run_drops_its_old_paths_in_time() {
     let mut script = Script::new();
     let route = script.want(D, Y);

@@ -1,0 +1,195 @@
+//! The questions to one replica of another member: for its lists of ids, and for the pieces that are lacking.
+//!
+//! Nothing that it says is believed. Its lists only say what to ask for, and an answer counts only if it
+//! repeats the random number of a question that is open.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tessa_clock::Mono;
+use tessa_trust::news::{Answer, Asks, List, Part, Question};
+use tessa_trust::{Material, MaterialId, TrustStore};
+
+/// The most questions that are open at once.
+const WINDOW: usize = 8;
+/// The most in one round. That fetches a domain's new chains in a second, and bounds what a liar can cost.
+const PER_ROUND: usize = 256;
+/// The largest TRC, and its wrapping.
+const MAX_PIECE: usize = 257 << 10;
+
+#[derive(Default)]
+pub(super) struct Source {
+    /// Names the start of the replica that the places in `lists` are of.
+    run: u64,
+    /// The place of the last piece that it has.
+    last: u64,
+    /// The urgent pieces, and the others.
+    lists: [Listing; 2],
+    open: Vec<Open>,
+    pub ticket: Bytes,
+    /// How many new questions this round still allows.
+    allowance: usize,
+}
+
+#[derive(Default)]
+struct Listing {
+    /// The place up to which it has been listed.
+    up_to: u64,
+    /// Whether its next page is to be asked for in this round.
+    is_due: bool,
+    /// The last page's ids that have yet to be asked for.
+    ids: VecDeque<MaterialId>,
+    /// When the question left whose answer reached its end, until all of that has come.
+    ended: Option<Mono>,
+}
+
+struct Open {
+    number: u64,
+    list: usize,
+    /// A piece, and what has come of it. Otherwise a page is asked for.
+    piece: Option<(MaterialId, Vec<u8>)>,
+    /// When it first left.
+    asked: Mono,
+    is_due: bool,
+}
+
+const URGENT: usize = 0;
+
+impl Source {
+    /// Has it ask for the next pages, and again for whatever has had no answer.
+    pub fn begin_round(&mut self) {
+        self.allowance = PER_ROUND;
+        self.open.iter_mut().for_each(|open| open.is_due = true);
+        self.lists.iter_mut().for_each(|list| list.is_due = true);
+    }
+
+    /// The next question, and whether its answer needs a whole packet. Unless it is to `hurry`, the pieces
+    /// that are not urgent are listed at a page a round.
+    pub fn next_question(
+        &mut self,
+        trust: &TrustStore,
+        hurry: bool,
+        rng: &mut fastrand::Rng,
+        now: Mono,
+    ) -> Option<(Question, bool)> {
+        if !self.open.iter().any(|open| open.is_due) {
+            let (list, id) =
+                (0..2).find_map(|list| Some((list, self.next_in(list, trust, hurry)?)))?;
+            let piece = id.map(|id| (id, Vec::new()));
+            self.open.push(Open { number: rng.u64(..), list, piece, asked: now, is_due: true });
+            self.allowance -= 1;
+        }
+        let open = self.open.iter_mut().find(|open| open.is_due)?;
+        let after = self.lists[open.list].up_to;
+        let asks = match &open.piece {
+            Some((id, part)) => {
+                Asks::Part(Part { id: id.0.to_vec().into(), offset: part.len() as u32 })
+            }
+            None => Asks::List(List { run: self.run, after, urgent: open.list == URGENT }),
+        };
+        open.is_due = false;
+        let (number, ticket) = (open.number, self.ticket.clone());
+        let question = Question { number, ticket, asks: Some(asks), ..Question::default() };
+        Some((question, open.piece.is_some() || after < self.last))
+    }
+
+    /// What to ask next about one list: for a piece, or else for a page.
+    fn next_in(
+        &mut self,
+        list: usize,
+        trust: &TrustStore,
+        hurry: bool,
+    ) -> Option<Option<MaterialId>> {
+        // The last place is kept for what is urgent.
+        if self.allowance == 0 || self.open.len() + list >= WINDOW {
+            return None;
+        }
+        let listing = &mut self.lists[list];
+        if let Some(id) =
+            std::iter::from_fn(|| listing.ids.pop_front()).find(|&id| !trust.holds(id))
+        {
+            return Some(Some(id));
+        }
+        let (is_urgent, is_behind) = (list == URGENT, listing.up_to < self.last);
+        let is_asked = self.open.iter().any(|open| open.list == list && open.piece.is_none());
+        let is_due = match is_behind {
+            true => listing.is_due || is_urgent || hurry,
+            false => listing.is_due && is_urgent,
+        };
+        (is_due && !is_asked).then(|| listing.is_due = false).map(|()| None)
+    }
+
+    pub fn awaits(&self, answer: &Answer) -> bool {
+        self.open.iter().any(|open| open.number == answer.number)
+    }
+
+    /// Takes an answer that it [`awaits`](Self::awaits). Returns the piece that this completes, unverified.
+    pub fn on_answer(&mut self, answer: Answer, trust: &TrustStore) -> Option<Material> {
+        let mut open =
+            self.open.remove(self.open.iter().position(|it| it.number == answer.number)?);
+        (self.ticket, self.last) =
+            (answer.ticket.slice(..answer.ticket.len().min(32)), answer.last);
+        if std::mem::replace(&mut self.run, answer.run) != answer.run {
+            self.open.clear();
+            self.lists.iter_mut().for_each(|list| (list.up_to, list.is_due) = (0, true));
+        }
+        let Some((_, part)) = &mut open.piece else {
+            let listing = &mut self.lists[open.list];
+            listing.ids.extend(MaterialId::split(&answer.content).filter(|&id| !trust.holds(id)));
+            listing.ended = (answer.up_to == answer.last).then_some(open.asked);
+            (listing.up_to, listing.is_due) = (answer.up_to, false);
+            return None;
+        };
+        part.extend_from_slice(&answer.content);
+        if part.len() >= answer.length as usize {
+            return Material::decode_beside(part, trust).ok();
+        } else if !answer.content.is_empty() && answer.length as usize <= MAX_PIECE {
+            // A repeat of this answer must not be taken for the next part.
+            (open.number, open.is_due) = (open.number.wrapping_add(1), self.allowance > 0);
+            self.allowance = self.allowance.saturating_sub(1);
+            self.open.push(open);
+        }
+        None
+    }
+
+    /// The time as of which all urgent pieces that it has have come, if that is news.
+    pub fn take_confirmation(&mut self) -> Option<Mono> {
+        let listing = &mut self.lists[URGENT];
+        let is_fetching = self.open.iter().any(|it| it.list == URGENT && it.piece.is_some());
+        listing.ended.take_if(|_| listing.ids.is_empty() && !is_fetching)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many questions a round brings if each gets this answer.
+    fn questions_in_a_round(answer: impl Fn(&mut fastrand::Rng) -> Answer) -> usize {
+        let (mut source, trust) = (Source::default(), TrustStore::new());
+        let (mut rng, mut count) = (fastrand::Rng::with_seed(1), 0);
+        source.begin_round();
+        while let Some((question, _)) = source.next_question(&trust, true, &mut rng, Mono::START) {
+            let answer = answer(&mut rng);
+            source.on_answer(Answer { number: question.number, ..answer }, &trust);
+            assert_eq!(source.take_confirmation(), None);
+            count += 1;
+        }
+        count
+    }
+
+    #[test]
+    fn a_replica_whose_lists_or_pieces_never_end_costs_a_bounded_number_of_questions() {
+        for (is_restarting, length) in [(true, 0), (false, 0), (false, 200_000), (false, u32::MAX)]
+        {
+            let count = questions_in_a_round(|rng| Answer {
+                run: if is_restarting { rng.u64(..) } else { 1 },
+                last: u64::MAX,
+                content: (0..160).map(|_| rng.u8(..)).collect(),
+                length,
+                ..Answer::default()
+            });
+            assert_eq!(count, PER_ROUND);
+        }
+    }
+}

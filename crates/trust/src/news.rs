@@ -1,0 +1,106 @@
+//! How a host gets trust material from another member's replica, while its own are down.
+//!
+//! Every piece verifies on its own, so it may come from anybody. A question and its answer are one
+//! packet each, and the replica keeps nothing between them. The host asks for a list of ids, and then
+//! for the pieces that it lacks. No answer is longer than its question, so none can flood a third party.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use tessa_clock::Wall;
+use tessa_proto::proto::crypto::v1::SignedMessage;
+pub use tessa_proto::tessa::trust::question::Asks;
+pub use tessa_proto::tessa::trust::{Answer, List, Part, Question};
+use tessa_wire::IsdAs;
+
+use crate::{Material, MaterialId, Signer, TrustStore};
+
+/// The first byte of both. It is none that hosts use among themselves, or replicas, so release 0.3 skips it.
+const MARK: u8 = 0x2e;
+const PROOF: &[u8] = b"tessa news 1";
+/// How far a proof's date may be from the replica's time: the clocks' skew, and a slow way.
+const PROOF_LIFE: Duration = Duration::from_secs(5);
+/// The most that an answer takes beside its ticket and its content.
+const ANSWER_BYTES: usize = 64;
+
+/// Whether a UDP payload is a question or an answer.
+pub fn is_news(payload: &[u8]) -> bool {
+    payload.first() == Some(&MARK)
+}
+
+/// The payload for a question or an answer, padded to `size` if it is shorter.
+pub fn write(message: &impl Message, size: usize) -> Vec<u8> {
+    let mut payload = [vec![MARK], message.encode_length_delimited_to_vec()].concat();
+    payload.resize(payload.len().max(size), 0);
+    payload
+}
+
+/// Reads what [`write`] made.
+pub fn read<M: Message + Default>(payload: &[u8]) -> Option<M> {
+    M::decode_length_delimited(payload.strip_prefix(&[MARK])?).ok()
+}
+
+/// Whether a piece can take trust away. Those are listed apart, so that they never wait behind chains.
+pub fn is_urgent(piece: &Material) -> bool {
+    matches!(piece, Material::Trc(_) | Material::Decision(_))
+}
+
+/// Shows the member `asked` that the signer is a host of its own member.
+pub fn proof(signer: &Signer, asked: IsdAs, now: Wall) -> Bytes {
+    signer.sign(PROOF, &[&asked.0.to_be_bytes()], now).encode_to_vec().into()
+}
+
+impl TrustStore {
+    /// Whether `proof` was lately made for the member `asked`, by the host of `member` at `ip`.
+    pub fn proves(
+        &self,
+        proof: &[u8],
+        (member, ip): (IsdAs, IpAddr),
+        asked: IsdAs,
+        now: Wall,
+    ) -> bool {
+        let Ok(message) = SignedMessage::decode(proof) else { return false };
+        self.verify_for_host(ip, &message, &[&asked.0.to_be_bytes()], now).is_ok_and(|signed| {
+            (signed.isd_as, &signed.body[..]) == (member, PROOF)
+                && (now - PROOF_LIFE..now + PROOF_LIFE).contains(&signed.timestamp)
+        })
+    }
+
+    /// Completes `answer`, which has its number, run and ticket, so that it is written in `size` bytes at
+    /// most. Only pieces that are `worth_listing` are listed.
+    pub fn answer(
+        &self,
+        asks: &Asks,
+        mut answer: Answer,
+        size: usize,
+        worth_listing: impl Fn(&Material) -> bool,
+    ) -> Option<Vec<u8>> {
+        let room = size.checked_sub(ANSWER_BYTES + answer.ticket.len())?;
+        answer.last = self.generation();
+        match asks {
+            Asks::List(List { run, after, urgent }) => {
+                let after = if *run == answer.run { *after } else { 0 };
+                let is_asked = |piece| is_urgent(piece) == *urgent && worth_listing(piece);
+                let mut ids = self.since(after).filter(|it| is_asked(it.1)).map(|it| it.0);
+                let page = Vec::from_iter(ids.by_ref().take(room / size_of::<MaterialId>()));
+                answer.up_to = match ids.next() {
+                    Some(_) => self.position(*page.last()?)?,
+                    None => answer.last,
+                };
+                answer.content = MaterialId::join(page);
+            }
+            Asks::Part(Part { id, offset }) => {
+                let piece = self.piece(MaterialId::split(id).next()?);
+                let whole = piece.map(Material::encode).unwrap_or_default();
+                let rest = whole.get(*offset as usize..).unwrap_or_default();
+                answer.content = whole.slice_ref(&rest[..rest.len().min(room)]);
+                answer.length = whole.len() as u32;
+            }
+        }
+        let payload = write(&answer, 0);
+        debug_assert!(payload.len() <= size);
+        Some(payload)
+    }
+}
