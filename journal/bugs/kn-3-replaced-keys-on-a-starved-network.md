@@ -7,7 +7,7 @@
   ([TR-2](tr-2-news-stopped-at-a-dead-parent.md)), so replicas in between no longer matter. A process that is not run, or whose
   cores are not, still cannot hear of it. Eight collapsed runs at full size have kept the promise since. It broke in two small runs that had
   the hosts of 93bb1d1, one of them with the far connections switched off.
-- **No fix is possible for the rest.** A host whose replicas are not run gets the same input, none, whether or not a root was replaced. If it dropped its
-  paths in the one case it would in the other, and held paths must work with every replica down. A further source of news only moves the case to where that is not run either.
+- **The rest.** A host whose replicas are not run now [asks those of other members](../news-from-other-members.md). We had argued that no fix is possible, since a further
+  source only moves the case to where that is not run either. That is true, and the case is far rarer there: one member's machines stall together, and a dozen members' do not.
 - **Tests.** `new_roots_pass_a_parent_whose_replicas_do_not_run` and `new_roots_pass_a_core_whose_replicas_do_not_run`.
-  `kn_3_a_host_whose_replicas_are_not_run_drops_its_old_paths_in_time` shows what is left, and is expected to fail.
+  `kn_3_a_host_whose_replicas_are_not_run_drops_its_old_paths_in_time` was expected to fail, and passes now.

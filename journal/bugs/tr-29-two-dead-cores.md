@@ -15,6 +15,7 @@
   On a starved machine, where silence proves little, cores are dialled after 10 s, hubs after 20 and the others not at all.
   Neither has a small fix, and none was tried: a spare for each way doubles the cost below, and faster dialling adds handshakes just when a network is starved.
   `a_revocation_is_in_time_although_ninety_members_die_at_that_moment` and `a_revocation_takes_second_links_past_a_dead_core_and_dead_hubs` are expected to fail.
+  [News from other members](../news-from-other-members.md) serves hosts whose own replicas are down. It does nothing for these two, whose replicas run and are sure.
 - **Cost.** One stored segment for each member of the network, in every replica: by estimate 0.7 MB of memory at 420 members, and as many checks in a segment's life
   and after new keys. Not measured at full size. One new message, which 0.2 skips.
 - **Test.** `a_revocation_reaches_the_only_other_member_that_runs`, `a_revocation_reaches_every_member_while_no_core_has_a_replica`,

@@ -1,4 +1,4 @@
-# TR-46, TR-48: A thief moves a member to its next key, and that outlasts the runbook (open)
+# TR-46, TR-48: A thief moves a member to its next key, and that outlasts the runbook
 
 - **Found by** independent model testers: with a root's key (TR-46), and with a CA replica's folder (TR-48). 0.2 does the same.
 - **Shows as** a member that cannot pay once the root is replaced or the CA's key revoked, and raises an alarm. With an export and a reload it paid again.
@@ -6,6 +6,19 @@
 - **Cause.** A CA leaves behind the keys ahead of any that has a chain, since another CA may have retired them. The thief needs only the next key's public half.
 - **Tried, and undone.** At a TRC with no grace the CA went back to its register as it was read, for each member whose listed key still had a chain.
   That ended TR-46 and caused [TR-47](tr-47-ca-went-back-to-retired-keys.md), which is worse.
-- **Why it stays.** The CA holds the same register and chains after a theft as after its own restore, or after the member has heeded its alarm, and the right key differs.
-  Certifying both was not built: it would revive a retired key, which the root's replacement is meant to end. Only the member knows, and it has no way to tell a CA.
-- **Tests.** `a_stolen_root_moves_no_member_on_to_its_next_key` and `a_stolen_ca_key_moves_no_member_on_to_its_next_key` are expected to fail.
+- **Why no rule of the CA alone can do.** It holds the same register and chains after a theft as after its own restore, and the right key differs.
+  Certifying both would revive a retired key, which the root's replacement is meant to end. Only the member knows.
+- **Fix.** A member announces the key that it uses, signed by that key, and neighbours pass that up to the CAs. A CA notes which chains moved it on. Once those
+  are discredited, and for 3 s no later key is announced and no other CA stands by one, it goes back. A member of 0.3 announces nothing, and is treated as before.
+- **Not chosen.**
+  - To move on only by announcements, never by chains. A CA that was not told of a `retire` would then go on renewing the retired key of every member on 0.3.
+  - To make announcements trust material that floods and is stored. Neighbours on 0.3 would never reach equal digests, and every host would hold 420 more pieces.
+  - To let a CA's newest chain decide, with no announcement. A restored CA that issued once while cut off would then keep a retired key alive for good.
+  - To issue nothing for the later key while waiting. The domain's new roots are held back until every member has a chain, so everybody would wait for each member of 0.3.
+- **Failed first.** The unit tests passed and TR-48's script did not: the runbook reloads the CA just after the revocation, the forged chain was gone by then, and
+  the CA's own chain for the next key looked like good evidence. What it has noted now outlasts a reload.
+- **Measured.** Three members on real processes: the bank paid 5 s after the new TRC, and 5 s after the revocation. With 0.3 it had not after 24 s.
+- **Left.** A CA that is restarted within those 3 s stays on the next key, and so does one behind a parent on 0.3; the alarm and `export` then work as before.
+  Where a CA's register is behind, its root is replaced with no grace, and the member is silent, whoever has the member's retired and unrevoked key can have it certified until the member announces.
+- **Test.** `repro/run TR-46 TR-48`, which fail on 0.3, and `a_stolen_root_or_ca_key_moves_no_member_on_to_its_next_key`, which replaces the two expected failures.
+  `a_ca_whose_register_is_behind_revives_no_retired_key` now also has the retired key announce itself.

@@ -5,5 +5,5 @@
   had answered its alarm with `export --next` during a theft.
 - **Cause.** That fix took a chain for the listed key to mean that the key was in use. Such a chain lasts for three days after any move.
 - **Fix.** It is undone.
-- **Cost.** TR-46 is open again.
+- **Cost.** TR-46 was open again, until members announced their keys.
 - **Test.** `a_ca_whose_register_is_behind_revives_no_retired_key`, which failed before.

@@ -7,6 +7,7 @@
 //! Only [`folder`] touches the disk, and nothing reads a clock.
 
 mod acts;
+mod announcement;
 mod asn1;
 mod authority;
 mod cert;
@@ -30,6 +31,7 @@ mod trc;
 mod validity;
 
 pub use acts::{Act, ActId, Acts, BrokenChain, Change, SecretKind, Topic};
+pub use announcement::Announcement;
 pub use authority::{Authority, BACKDATE, CannotIssue, LONGEST_LIFE};
 pub use cert::{Certificate, Identity, Kind};
 pub use chain::Chain;

@@ -6,12 +6,13 @@ use std::time::Duration;
 use tessa_clock::{Now, Wall};
 use tessa_ops::Snapshot;
 use tessa_trust::{
-    Authority, Certificate, Chain, Decision, Enrolment, Kind, PublicKey, Roster, Trc, TrcId,
-    TrustStore, Validity,
+    Announcement, Authority, Certificate, Chain, Decision, Enrolment, Kind, PublicKey, Roster, Trc,
+    TrcId, TrustStore, Validity,
 };
 use tessa_wire::IsdAs;
 
 use super::health::NOTICE;
+use super::moves::{Moves, PATIENCE};
 
 /// How long each CA in line gives the one before it, once a member's chain is outdated.
 const TURN: Duration = Duration::from_secs(1);
@@ -29,6 +30,8 @@ pub struct Issuer {
     /// Chains with keys newer than the register. They are kept until a reload, since they lapse
     /// if no other CA renews them.
     outdated: BTreeMap<IsdAs, Chain>,
+    /// Why it has gone on to later keys than the register has.
+    moves: BTreeMap<IsdAs, Moves>,
     /// Since when a member has had no chain under it.
     lacking_since: BTreeMap<IsdAs, Wall>,
     /// Until when a member that was just tried is left alone.
@@ -53,6 +56,7 @@ impl Issuer {
             authority,
             trc_since: Wall(0),
             outdated: BTreeMap::new(),
+            moves: BTreeMap::new(),
             trc: TrcId::default(),
             lacking_since: BTreeMap::new(),
             resting: BTreeMap::new(),
@@ -66,8 +70,29 @@ impl Issuer {
         }
     }
 
+    /// The same after a reload. The runbooks have one follow a revocation, which takes away the chains
+    /// that show why the `former` had moved on.
+    pub fn after(former: Option<Issuer>, mut authority: Authority) -> Issuer {
+        let mut moves = former.map(|it| it.moves).unwrap_or_default();
+        moves.retain(|member, it| {
+            authority.register.get_mut(member).map(|entry| it.resume(entry)).is_some()
+        });
+        Issuer { moves, ..Issuer::new(authority) }
+    }
+
     pub fn set_standby(&mut self, is_standby: bool) {
         if std::mem::replace(&mut self.is_standby, is_standby) != is_standby {
+            self.next = Wall(0);
+        }
+    }
+
+    /// A member, or anybody, says which key it uses.
+    pub fn on_announcement(&mut self, announcement: &Announcement, now: Wall) {
+        let member = announcement.member();
+        if let Some((moves, entry)) =
+            self.moves.get_mut(&member).zip(self.authority.register.get(&member))
+            && moves.on_announcement(entry, announcement, now)
+        {
             self.next = Wall(0);
         }
     }
@@ -112,14 +137,24 @@ impl Issuer {
         self.next
     }
 
-    /// When this CA is to issue the member's next chain.
+    /// Settles which key to certify, and says when this CA is to issue the member's next chain or to look again.
     fn due(&mut self, member: IsdAs, trust: &TrustStore, now: Wall) -> Wall {
         let Some(entry) = self.authority.register.get_mut(&member) else { return Wall::NEVER };
         let (chains, first) = (trust.chains(member), entry.keys.first().cloned());
-        entry.catch_up(chains, |key| trust.is_revoked(member.isd(), key));
+        let moves = self.moves.entry(member).or_default();
+        moves.catch_up(entry, chains, |key| trust.is_revoked(member.isd(), key));
+        let is_doubtful =
+            |it: &Chain| trust.rests_on_revoked(it) || may_be_forged(it, self.trc, trust);
+        let ca = (self.authority.isd_as, &mut *entry, chains);
+        let goes_back = moves.go_back(ca, is_doubtful, PATIENCE + self.allowance, now);
         if entry.keys.first() != first.as_ref() {
             self.resting.remove(&member);
         }
+        self.chain_due(member, trust, now).min(goes_back)
+    }
+
+    fn chain_due(&mut self, member: IsdAs, trust: &TrustStore, now: Wall) -> Wall {
+        let chains = trust.chains(member);
         if let Some(newer) = self.outdated_by(member, trust).cloned() {
             self.outdated.insert(member, newer);
             return Wall::NEVER;
@@ -151,15 +186,10 @@ impl Issuer {
     fn outdated_by<'a>(&'a self, member: IsdAs, trust: &'a TrustStore) -> Option<&'a Chain> {
         let roots = |trc: &'a Trc| trc.payload().of_kind(Kind::Root);
         let entry = &self.authority.register[&member];
-        let may_be_forged = |chain: &Chain| {
-            let trcs = trust.trcs(self.trc.isd).iter().rev().filter(|trc| trc.id() <= self.trc);
-            let has_root = |trc| roots(trc).any(|root| chain.ca().names_as_issuer(root));
-            trcs.take_while(|trc| !has_root(*trc)).any(|trc| trc.payload().grace.is_zero())
-        };
         let counts = |chain: &&Chain| {
             let mut roots = trust.trc(self.trc).into_iter().flat_map(roots);
             !trust.rests_on_revoked(chain)
-                && (entry.keys.contains(chain.key()) || !may_be_forged(chain))
+                && (entry.keys.contains(chain.key()) || !may_be_forged(chain, self.trc, trust))
                 && roots.any(|root| root.isd_as() == chain.ca().isd_as())
         };
         let chains = trust.chains(member).iter().chain(self.outdated.get(&member));
@@ -291,6 +321,14 @@ impl Issuer {
             ));
         }
     }
+}
+
+/// Whether a TRC up to `latest` has dropped the root above `chain` with no grace, as is done with a stolen one.
+fn may_be_forged(chain: &Chain, latest: TrcId, trust: &TrustStore) -> bool {
+    let trcs = trust.trcs(latest.isd).iter().rev().filter(|trc| trc.id() <= latest);
+    let has_root =
+        |trc: &Trc| trc.payload().of_kind(Kind::Root).any(|it| chain.ca().names_as_issuer(it));
+    trcs.take_while(|trc| !has_root(trc)).any(|trc| trc.payload().grace.is_zero())
 }
 
 /// The first CA renews at a random point between 40% and 60% of a chain's life, so that renewals

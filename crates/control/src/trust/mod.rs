@@ -5,6 +5,7 @@
 //! of its own. An issuing member's CA ([`issuer`]) certifies the keys in its register when they
 //! are due, and each member picks its own chain out of the flood.
 
+mod announcing;
 mod disputes;
 mod far;
 mod flood;
@@ -15,6 +16,7 @@ mod issuer;
 pub(crate) mod missed;
 #[cfg(test)]
 mod model;
+mod moves;
 mod saving;
 #[cfg(test)]
 mod tests;
@@ -34,10 +36,12 @@ use tessa_store::Event::Removed;
 use tessa_store::{Record, Shelf, State};
 use tessa_trust::folder::{Folder, FolderError};
 use tessa_trust::{
-    Authority, Decision, Material, MaterialId, Signer, Subject, TrustError, TrustStore, feed,
+    Announcement, Authority, Decision, Material, MaterialId, Signer, Subject, TrustError,
+    TrustStore, feed,
 };
 use tessa_wire::Isd;
 
+use self::announcing::Announcing;
 use self::disputes::Disputes;
 use self::far::FarCores;
 use self::flood::Flood;
@@ -94,6 +98,7 @@ pub(crate) struct Trust {
     /// Whether the member had a trusted chain when the signer was last chosen.
     is_certified: bool,
     issuer: Option<Issuer>,
+    announcing: Announcing,
     flood: Flood,
     gathering: Gathering,
     far_cores: FarCores,
@@ -128,6 +133,7 @@ impl Trust {
             issuer: authority.map(Issuer::new),
             own,
             is_certified: cx.trust.is_certified(cx.me, cx.now.wall),
+            announcing: Announcing::new(cx),
             flood: Flood::new(cx),
             gathering: Gathering::new(cx),
             far_cores: FarCores::default(),
@@ -152,7 +158,8 @@ impl Trust {
         let before = cx.trust.generation();
         credentials.install(&mut cx.trust, cx.now.wall);
         self.own = credentials.member;
-        self.issuer = credentials.authority.map(Issuer::new);
+        let former = self.issuer.take();
+        self.issuer = credentials.authority.map(|authority| Issuer::after(former, authority));
         // A new TRC leaves together with the chains under it.
         self.issue(cx);
         self.flood.push(cx, before, self.gathering.domain(cx));
@@ -166,6 +173,10 @@ impl Trust {
     }
 
     pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: TrustMessage) {
+        if let Some(Kind::KeyInUse(bytes)) = &message.kind {
+            let announcement = self.announcing.on_announcement(cx, from, bytes);
+            return announcement.into_iter().for_each(|it| self.tell_issuer(cx, &it));
+        }
         let from_host = matches!(from.peer, Peer::Host(_));
         // Anybody can claim to be a member, so only a link or our own call stands in for a proof.
         let is_known = match from.peer {
@@ -186,7 +197,7 @@ impl Trust {
                 let id = self.own.last_act.as_ref().map(ToString::to_string);
                 send(cx, from.peer, Kind::LastAct(id.unwrap_or_default()))
             }
-            Some(Kind::WantWaysOut(tag)) if from_host => ways::give_to_host(cx, from.peer, tag),
+            Some(Kind::WantWaysOut(tag)) if from_host => self.ways.on_host_asks(cx, from.peer, tag),
             Some(Kind::Have(ids)) if !from_host => self.flood.on_have(cx, from, &ids),
             Some(Kind::Want(ids)) if !from_host => self.flood.on_want(cx, from, &ids),
             Some(Kind::Digest(digest)) if !from_host => self.flood.on_digest(cx, from, &digest),
@@ -196,6 +207,12 @@ impl Trust {
                 self.ways.on_ways(cx, from, &ways)
             }
             _ => {}
+        }
+    }
+
+    fn tell_issuer(&mut self, cx: &Cx, announcement: &Announcement) {
+        if let Some(issuer) = &mut self.issuer {
+            issuer.on_announcement(announcement, cx.now.wall);
         }
     }
 
@@ -402,7 +419,7 @@ impl Module for Trust {
                 self.hosts.remove(&peer);
                 self.waiting.remove(&peer);
                 self.flood.on_gone(cx, peer);
-                self.ways.look_again();
+                self.ways.on_gone(peer);
             }
             Event::Connected(sender) => {
                 self.flood.on_proven(cx, sender);
@@ -418,7 +435,10 @@ impl Module for Trust {
             Event::Store(Removed(Record::Segment(Shelf::Beacon, _))) => {
                 self.ways.on_removed(cx.now.mono)
             }
-            Event::Store(ref event) => self.saving.on_store(cx, event),
+            Event::Store(ref event) => {
+                self.saving.on_store(cx, event);
+                self.ways.on_store_changed(cx);
+            }
             _ => {}
         }
     }
@@ -453,10 +473,11 @@ impl Module for Trust {
         }
         self.pass_on(cx);
         self.confirm(cx);
+        let announced = self.announcing.poll(cx, &self.own).map(|it| self.tell_issuer(cx, &it));
         let waits = self.waiting.values().map(|waiting| waiting.until);
         let due = self.flood.poll(cx, self.gathering.domain(cx)).min(self.gathering.ends_by());
         let due = due.min(self.far_cores.poll(cx)).min(self.ways.poll(cx));
-        let due = due.min(self.disputes.poll(cx));
+        let due = due.min(self.disputes.poll(cx)).min(announced.err().unwrap_or(cx.now.mono));
         waits.fold(due, Mono::min).min(cx.now.mono + (next - cx.now.wall))
     }
 

@@ -139,52 +139,167 @@ fn what_a_stolen_root_certified_holds_nobody_up_once_it_is_replaced() {
     }
 }
 
-/// Has `ME`'s next key certified behind the CA's back, by a thief or before the CA's restore. Then
-/// replaces the roots with no grace, or else the CA's key, which is revoked. Returns the places in the
-/// register of the keys that are trusted after that.
-fn keys_after_a_move(replaces_roots: bool) -> Vec<usize> {
-    let ((mut domain, mut trust), now) = (founded(), START + SECOND);
-    let mut other = domain.authority(NEIGHBOURS[0]).unwrap().clone();
-    let enrolled = other.register[&ME].keys.clone();
-    assert!(other.register.get_mut(&ME).unwrap().retire_key());
-    trust.add_chain(other.issue(ME, domain.trc(), now).unwrap(), now).unwrap();
-    let news = if replaces_roots {
-        domain.roll_over(Duration::ZERO, false, now).unwrap();
-        Material::Trc(domain.trc().clone())
-    } else {
-        let key = Subject::Key(NEIGHBOURS[0], other.key.public().clone());
-        Material::Decision(other.decide(&key, false, now, domain.trc()).unwrap())
-    };
-    let mut ca = domain.authority(NEIGHBOURS[0]).unwrap().clone();
-    ca.root_keys.extend(other.root_keys);
-    // As in the runbooks, it is reloaded before the news comes.
-    let mut issuer = Issuer::new(Authority { key: PrivateKey::generate(), ..ca });
-    issuer.poll(&mut trust, at(now));
-    trust.learn(news, now).unwrap();
-    issuer.poll(&mut trust, at(now));
-    let trusted = trusted_keys(&trust, now + 4 * SECOND);
-    assert!(!trusted.is_empty());
-    (0..enrolled.len()).filter(|&at| trusted.contains(&enrolled[at])).collect()
+/// `ME`'s next key has been certified behind its CA's back, by a thief or before the CA's restore.
+struct Moved {
+    domain: Domain,
+    trust: TrustStore,
+    now: Wall,
+    /// The CA's folder, and the CA.
+    folder: Authority,
+    issuer: Issuer,
 }
 
-/// TR-47.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Cure {
+    None,
+    /// With no grace.
+    NewRoots,
+    /// The old one is revoked.
+    NewCaKey,
+}
+
+impl Moved {
+    fn new(cure: Cure) -> Moved {
+        let ((mut domain, mut trust), now) = (founded(), START + SECOND);
+        let mut other = domain.authority(NEIGHBOURS[0]).unwrap().clone();
+        assert!(other.register.get_mut(&ME).unwrap().retire_key());
+        trust.add_chain(other.issue(ME, domain.trc(), now).unwrap(), now).unwrap();
+        let key = Subject::Key(NEIGHBOURS[0], other.key.public().clone());
+        let revocation = other.decide(&key, false, now, domain.trc()).unwrap();
+        if cure == Cure::NewRoots {
+            domain.roll_over(Duration::ZERO, false, now).unwrap();
+        }
+        let mut folder = domain.authority(NEIGHBOURS[0]).unwrap().clone();
+        folder.root_keys.extend(other.root_keys);
+        folder.key = PrivateKey::generate();
+        // As in the runbooks, it is reloaded before the news comes.
+        let mut issuer = Issuer::new(folder.clone());
+        issuer.poll(&mut trust, at(now));
+        trust.learn(Material::Trc(domain.trc().clone()), now).unwrap();
+        if cure == Cure::NewCaKey {
+            trust.add_decision(revocation, now).unwrap();
+        }
+        issuer.poll(&mut trust, at(now));
+        Moved { domain, trust, now, folder, issuer }
+    }
+
+    /// Somebody has the key at this place in the register say that it is in use.
+    fn announce(&mut self, place: usize) {
+        let key = &self.domain.credentials(ME).keys()[place].clone();
+        let bytes = Announcement::sign(ME, key, self.domain.trc().id(), self.now);
+        self.issuer.on_announcement(&Announcement::parse(&bytes).unwrap(), self.now);
+    }
+
+    /// The places of the keys that are trusted after so many seconds. The CA is polled only when it asks to be.
+    fn trusted_after(&mut self, seconds: u32) -> Vec<usize> {
+        let end = self.now + seconds * SECOND;
+        while self.now < end {
+            self.trust.tick(self.now);
+            let next = self.issuer.poll(&mut self.trust, at(self.now));
+            self.now = next.clamp(self.now + SECOND / 10, end.max(self.now + SECOND / 10));
+        }
+        let (trusted, enrolled) =
+            (trusted_keys(&self.trust, self.now), &self.folder.register[&ME].keys);
+        (0..enrolled.len()).filter(|&at| trusted.contains(&enrolled[at])).collect()
+    }
+}
+
+const CURES: [Cure; 2] = [Cure::NewRoots, Cure::NewCaKey];
+const WEEK_S: u32 = 7 * 86_400;
+
+/// TR-47. The member uses its next key, and says so or runs a release that cannot. Its old key may be stolen.
 #[test]
 fn a_ca_whose_register_is_behind_revives_no_retired_key() {
-    assert_eq!([true, false].map(keys_after_a_move), [[1], [1]]);
+    for announced in [&[][..], &[1], &[0, 1], &[1, 0], &[0, 1, 0]] {
+        for mut moved in CURES.map(Moved::new) {
+            for &place in announced {
+                moved.announce(place);
+                assert!(moved.trusted_after(2).contains(&1));
+            }
+            assert_eq!(moved.trusted_after(4), [1], "{announced:?}");
+            assert_eq!(moved.trusted_after(WEEK_S), [1], "{announced:?}");
+        }
+    }
 }
 
-/// TR-46. The CA sees the same as in the test above, and nothing that tells the two apart.
+/// TR-46 and TR-48.
 #[test]
-#[should_panic(expected = "the key in use has no chain")]
-fn a_stolen_root_moves_no_member_on_to_its_next_key() {
-    assert!(keys_after_a_move(true).contains(&0), "the key in use has no chain");
+fn a_stolen_root_or_ca_key_moves_no_member_on_to_its_next_key() {
+    for cure in CURES {
+        for restart_after_s in [None, Some(10), Some(3_600)] {
+            let mut moved = Moved::new(cure);
+            moved.issuer = Issuer::after(Some(moved.issuer), moved.folder.clone());
+            moved.announce(0);
+            assert!(moved.trusted_after(4).contains(&0), "{cure:?}: the key in use has no chain");
+            if let Some(seconds) = restart_after_s {
+                moved.trusted_after(seconds);
+                moved.issuer = Issuer::new(moved.folder.clone());
+                // A member goes on announcing while a key that it lacks is certified.
+                moved.trusted_after(60);
+                moved.announce(0);
+            }
+            assert_eq!(moved.trusted_after(WEEK_S), [0], "{cure:?} {restart_after_s:?}");
+        }
+    }
 }
 
-/// TR-48.
 #[test]
-#[should_panic(expected = "the key in use has no chain")]
-fn a_stolen_ca_key_moves_no_member_on_to_its_next_key() {
-    assert!(keys_after_a_move(false).contains(&0), "the key in use has no chain");
+fn no_announcement_undoes_a_move_that_can_be_believed() {
+    let mut moved = Moved::new(Cure::None);
+    moved.announce(0);
+    assert_eq!(moved.trusted_after(WEEK_S), [1]);
+
+    // Its own operator retires the key before it has gone back.
+    let mut moved = Moved::new(Cure::NewRoots);
+    let mut told = moved.folder.clone();
+    assert!(told.register.get_mut(&ME).unwrap().retire_key());
+    moved.announce(0);
+    moved.issuer = Issuer::after(Some(moved.issuer), told);
+    moved.announce(0);
+    assert_eq!(moved.trusted_after(10), [1]);
+
+    // Another CA, which has been told to retire the key, certifies the next one under the new roots.
+    let mut moved = Moved::new(Cure::NewRoots);
+    let mut told = moved.domain.authority(NEIGHBOURS[1]).unwrap().clone();
+    assert!(told.register.get_mut(&ME).unwrap().retire_key());
+    moved
+        .trust
+        .add_chain(told.issue(ME, moved.domain.trc(), moved.now).unwrap(), moved.now)
+        .unwrap();
+    moved.announce(0);
+    assert_eq!(moved.trusted_after(10), [1]);
+}
+
+#[test]
+fn an_announcement_moves_no_ca_on_and_one_by_another_key_counts_for_nothing() {
+    let mut moved = Moved::new(Cure::NewRoots);
+    let forged =
+        Announcement::sign(ME, &PrivateKey::generate(), moved.domain.trc().id(), moved.now);
+    moved.issuer.on_announcement(&Announcement::parse(&forged).unwrap(), moved.now);
+    assert_eq!(moved.trusted_after(10), [1]);
+    moved.announce(2);
+    assert_eq!(moved.trusted_after(WEEK_S), [1]);
+}
+
+#[test]
+fn an_announcement_is_passed_up_once_and_a_link_has_a_bound() {
+    let mut bench = Bench::new();
+    for (isd_as, id) in NEIGHBOURS.into_iter().zip(1..) {
+        let sender = Sender { peer: Peer::Neighbour(id), isd_as, interface: Some(id) };
+        bench.replica.on_opened(sender, Some(bench.chain(isd_as)), bench.now);
+    }
+    let (key, trc) = (PrivateKey::generate(), bench.domain.trc().id());
+    let mut passed_on = |announcements: &[bytes::Bytes]| {
+        announcements.iter().for_each(|it| bench.hear(3, Kind::KeyInUse(it.clone())));
+        let sent = bench.sent_after(Duration::ZERO).into_iter();
+        Vec::from_iter(sent.filter(|it| matches!(it.1, Kind::KeyInUse(_))).map(|it| it.0))
+    };
+    let sign = |member, at| Announcement::sign(member, &key, trc, at);
+    let first = sign(NEIGHBOURS[2], START);
+    assert_eq!(passed_on(&[first.clone(), first]), [1, 2].map(Peer::Neighbour));
+    assert_eq!(passed_on(&[sign(ME, START - 60 * SECOND), sign(IsdAs::new(2, 1), START)]), []);
+    let flood = Vec::from_iter((0..1_000).map(|n| sign(IsdAs::new(1, n), START)));
+    assert_eq!(passed_on(&flood).len(), 2 * 749);
 }
 
 #[test]

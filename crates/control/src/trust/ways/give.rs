@@ -7,7 +7,6 @@ use foldhash::fast::FixedState;
 use tessa_path::{Hop, Segment, Verified};
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{Ends, Ways as Message};
-use tessa_rpc::Peer;
 use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
@@ -42,22 +41,24 @@ pub fn give_to(cx: &mut Cx, to: Sender, ends: &Ends) {
     }
 }
 
-/// Those by which a host reaches other members' replicas, unless it `holds` these already: to the
-/// members above its own, and to the near ends.
-pub fn give_to_host(cx: &mut Cx, host: Peer, holds: u64) {
+/// Those by which a host reaches other members' replicas: to the members above its own, and to the
+/// near ends. A replica that has just started may have none.
+pub fn for_hosts(cx: &Cx) -> Option<Message> {
     let mut ways = ups(cx);
     match cx.member.topology.core {
-        true => ways.extend(to_near_cores(cx).into_iter().chain(to_hubs(cx, cx.me))),
+        true => {
+            let below = cx.store.segments(Shelf::Down).map(|way| way.last());
+            let below = BTreeSet::from_iter(below).into_iter();
+            let below = below.filter_map(|it| shortest(cx, cx.store.ending_at(Shelf::Down, it)));
+            ways.extend(to_near_cores(cx).into_iter().chain(below.take(HUBS)));
+        }
         false => {
             ways.extend(near_ends(cx).into_iter().filter_map(|it| shortest(cx, leading_to(cx, it))))
         }
     }
     let tag = FixedState::default()
         .hash_one(Vec::from_iter(ways.iter().map(|it| (it.id(), it.version()))));
-    if tag != holds && !ways.is_empty() {
-        let answer = Kind::Ways(Message { tag, ..message(ways) });
-        send(cx, host, answer);
-    }
+    (!ways.is_empty()).then(|| Message { tag, ..message(ways) })
 }
 
 /// The shortest up segments that each bring another member, or leave by another link.

@@ -24,7 +24,7 @@ use tessa_store::{Record, Shelf};
 use tessa_wire::IsdAs;
 
 use self::further::Further;
-pub use self::give::{give_near, give_to, give_to_host};
+pub use self::give::{give_near, give_to};
 use super::send;
 use crate::context::{Cx, Sender};
 use crate::links;
@@ -59,6 +59,8 @@ pub struct Ways {
     /// How many near ones crossed a link that is down, at the last look.
     blocked: usize,
     further: Further,
+    /// The hosts that asked for ways while there were none.
+    wayless: BTreeSet<Peer>,
 }
 
 impl Ways {
@@ -92,6 +94,30 @@ impl Ways {
         }
         self.further.ask_soon(cx.now.mono);
         self.look_again();
+    }
+
+    /// A host asks for ways, unless they still have the tag that it `holds`.
+    pub fn on_host_asks(&mut self, cx: &mut Cx, host: Peer, holds: u64) {
+        match give::for_hosts(cx) {
+            Some(ways) if ways.tag == holds => {}
+            Some(ways) => send(cx, host, Kind::Ways(ways)),
+            None => drop(self.wayless.insert(host)),
+        }
+    }
+
+    pub fn on_gone(&mut self, peer: Peer) {
+        self.wayless.remove(&peer);
+        self.look_again();
+    }
+
+    /// A host can be paid as soon as its member has a segment, so it gets its first ways then.
+    pub fn on_store_changed(&mut self, cx: &mut Cx) {
+        if !self.wayless.is_empty()
+            && let Some(ways) = give::for_hosts(cx)
+        {
+            let hosts = std::mem::take(&mut self.wayless);
+            hosts.into_iter().for_each(|host| send(cx, host, Kind::Ways(ways.clone())));
+        }
     }
 
     /// A core has answered.

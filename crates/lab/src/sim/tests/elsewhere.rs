@@ -1,6 +1,8 @@
 //! A host whose own replicas are down gets trust news from those of other members.
 
 use tessa_path::Policy;
+use tessa_rpc::Peer;
+use tessa_store::Shelf;
 use tessa_trust::news::{self, Answer, Asks, List, Question};
 use tessa_trust::{MaterialId, Subject};
 use tessa_wire::ScionAddr;
@@ -30,21 +32,57 @@ impl Script {
 }
 
 /// None of these hosts has looked up a path. The fault comes at each phase of their calls to a quiet replica.
-/// Replicas that are cut off go on vouching for their news until they have noticed, which takes up to 6 s.
 #[test]
 fn a_revocation_reaches_a_host_in_time_however_its_replicas_fail_at_that_moment() {
     for (member, by) in [(D, Y), (A, E), (Y, D)] {
-        for (fault, unnoticed_s) in [(KILL, 0), (Fault::Pause, 0), (Fault::Isolate, 6)] {
+        for fault in [KILL, Fault::Pause] {
             for phase in [0, 1_300, 2_600, 3_900] {
                 let mut script = Script::new();
                 script.run_ms(20_000 + phase);
                 script.each_replica(member, fault);
                 let revocation = script.world.revoke_a_host(ia(by));
-                script.world.run_for(Duration::from_secs(5.max(unnoticed_s + 1)));
+                script.world.run_for(Duration::from_secs(5));
                 assert!(script.host_holds(member, revocation), "{member} {:?} {phase}", fault(0));
             }
         }
     }
+}
+
+/// They go on vouching for their news until their connections to each other have timed out.
+#[test]
+fn a_revocation_reaches_a_host_as_soon_as_its_replicas_notice_that_they_are_cut_off() {
+    for (member, by) in [(D, Y), (A, E), (Y, D)] {
+        let mut script = Script::new();
+        script.run_ms(20_000);
+        script.each_replica(member, Fault::Isolate);
+        let revocation = script.world.revoke_a_host(ia(by));
+        let has_siblings = |world: &World| {
+            let mut peers =
+                world.replicas_of(ia(member)).flat_map(|it| world.nodes[it].connections.keys());
+            peers.any(|peer| matches!(peer, Peer::Sibling(_)))
+        };
+        while has_siblings(&script.world) {
+            script.world.run_for(Duration::from_millis(100));
+        }
+        script.world.run_for(Duration::from_millis(750));
+        assert!(script.host_holds(member, revocation), "{member}");
+    }
+}
+
+#[test]
+fn a_host_has_its_ways_as_soon_as_its_member_has_a_segment() {
+    let mut script = Script::cold(21_600);
+    let replicas = script.world.replicas_of(ia(D));
+    let has_segment = |script: &Script, node| {
+        script.world.replica(node).is_some_and(|it| it.store().segments(Shelf::Up).next().is_some())
+    };
+    while !replicas.clone().all(|node| has_segment(&script, node)) {
+        script.run_ms(10);
+    }
+    script.each_replica(D, KILL);
+    let revocation = script.world.revoke_a_host(ia(A));
+    script.world.run_for(Duration::from_secs(5));
+    assert!(script.host_holds(D, revocation));
 }
 
 #[test]
