@@ -1,6 +1,6 @@
 """Each of 10,000 keys (1,000 without --full) is POSTed three times at once, and must be handed over once.
 
-Then a changed body must get 422, and another gateway 421. Control: each is POSTed once.
+Then a changed body must get 422, another gateway 421, and /v1/outcomes list each key once. Control: each is POSTed once.
 """
 
 import asyncio
@@ -23,7 +23,10 @@ async def check():
     misled = await for_each(KEYS, lambda key: stray.post(key, log=payer.log))
     seen = [dict(Counter(it)) for it in (sum(copies.values(), []), changed.values(), misled.values())]
     is_right = [list(it) for it in seen] == [[(200, "acknowledged")], [(422, None)], [(421, None)]]
-    flaws = bank.flaws(payer.told)
+    flaws, listed, page = bank.flaws(payer.told), [], {"next": 0}
+    while (page := alice.ask("GET", f"/v1/outcomes?after={page['next']}").body).get("outcomes"):
+        listed += [it["key"] for it in page["outcomes"]]
+    flaws += [f"{len(listed)} outcomes are listed"] * (sorted(listed[1:]) != sorted(KEYS))
     return bool(flaws) or not is_right, f"copies, changed bodies and another gateway got {seen}; flaws: {flaws}"
 
 

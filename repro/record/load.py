@@ -191,7 +191,7 @@ class Gateway(Host):
             return writer.close()
         reply["ask_after"] = unix(reply["deadline"]) + check.LATENESS_S if "deadline" in reply else None
         reply.setdefault("outcome", "refused")
-        note("ended", id=number, status=int(head[""].split()[1]), **reply)
+        note("ended", id=number, **reply | {"status": int(head[""].split()[1])})
         if head.get("connection") == "close" or len(self.pool) > 20:
             return writer.close()
         self.pool.append((reader, writer))

@@ -234,3 +234,32 @@ fn outcomes_outlive_a_crash_of_both_gateways_and_can_be_followed() {
     assert_eq!(["paid", "voided", "hold"].map(|key| alice.pay(key, &to).0), [200, 503, 200]);
     assert_eq!(application.texts(), ["paid", "hold"]);
 }
+
+#[test]
+fn a_key_whose_arbiter_has_gone_stays_unknown_until_its_senders_operator_settles_it() {
+    let (lab, application) = (Lab::up(SMALL), Application::start("127.0.0.1:0", |_| 500));
+    let (socket, mut alice) = (fixed_socket(&lab, BOB), Gateway::start(&lab, ALICE, &[]));
+    let start_bob = |state: &str, more: &[&str]| {
+        let state = lab.scratch(state).display().to_string();
+        bob(&lab, &application, &[&["--bind", &socket, "--state", &state], more].concat())
+    };
+    let (first, to) = start_bob("lost", &[]);
+    assert_eq!(alice.pay("key", &format!("{to}&timeout=30&wait=0")).0, 202);
+    eventually(20, "it arrives", || !application.requests().is_empty());
+    drop(first);
+    // Neither a new log nor a new ledger knows what the application did with it.
+    for (state, more) in [("new", &[][..]), ("lost", &["--ledger", "books"])] {
+        let _successor = start_bob(state, more);
+        assert_eq!(alice.void("key?wait=3"), "unknown");
+    }
+    let listen = alice.listen.to_string();
+    tessa(&["gateway", "settle", "--at", &listen, "key", "acknowledged"]).succeeds();
+    assert_eq!(alice.pay("key", &to).0, 200);
+    assert_eq!(application.requests().len(), 1);
+
+    // A key that waits does not hold up a stop.
+    let _bob = start_bob("new", &[]);
+    assert_eq!(alice.pay("open", &format!("{to}&timeout=1")).1["key"], "open");
+    alice.process.signal(Signal::SIGTERM);
+    assert!(alice.process.finish().0.success());
+}
