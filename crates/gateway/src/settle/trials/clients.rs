@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessa_clock::Wall;
+use tessa_clock::{Mono, Wall};
 use tessa_endpoint::Address;
 
 use super::books::{Asked, Payment};
@@ -20,6 +20,7 @@ pub struct Client {
     pub log: Option<Id>,
     pub to: Vec<Address>,
     pub last: Option<Told>,
+    pub told_at: Mono,
     /// The deadline of the try that last went to a peer without calls.
     pub plain_try: Wall,
     deadline: Option<Wall>,

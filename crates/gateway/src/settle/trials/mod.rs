@@ -5,6 +5,7 @@
 
 mod books;
 mod clients;
+mod load;
 mod node;
 mod world;
 

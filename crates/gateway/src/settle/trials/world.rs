@@ -12,6 +12,7 @@ use tessa_endpoint::Address;
 
 use super::books::{Asked, Books, Payment};
 use super::clients::{Client, payment_of};
+use super::load::Workers;
 use super::node::{Node, Process};
 use crate::settle::receiver::{self, Answer, Caller, JobId, Offered, Receiver, Request};
 use crate::settle::sender::{self, Call, Heard, Sender, Sent};
@@ -36,6 +37,8 @@ pub struct World {
     pub senders: [Node<Sender<(Payment, Asked)>>; 2],
     pub receivers: [Node<Receiver<CallId>>; 2],
     pub books: Books,
+    /// Without these, the application works on any number of requests at once.
+    pub workers: Option<Workers>,
     pub clients: BTreeMap<Payment, Client>,
     /// What has happened at least once.
     pub seen: BTreeSet<String>,
@@ -79,7 +82,7 @@ impl World {
             .map(|address| Node::new(address, rng.u64(..), Duration::from_secs(86_400)));
         let receivers = ["1-2,10.0.1.1:1/0", "1-2,10.0.1.2:1/0"]
             .map(|address| Node::new(address, rng.u64(..), keep));
-        let (books, clients, seen, fault, events, endings, count) = Default::default();
+        let (books, workers, clients, seen, fault, events, endings, count) = Default::default();
         let (now, has_old_peer, faults) = (Mono::START, false, 0);
         World {
             rng,
@@ -90,6 +93,7 @@ impl World {
             senders,
             receivers,
             books,
+            workers,
             clients,
             seen,
             fault,
@@ -199,7 +203,8 @@ impl World {
     pub fn tell(&mut self, payment: Payment, asked: Asked, told: Told) {
         self.seen.insert(format!("told {}", variant(told.as_ref().map(|record| record.state))));
         told.iter().for_each(|record| self.books.note(payment, asked, record));
-        self.clients.get_mut(&payment).unwrap().last = Some(told);
+        let client = self.clients.get_mut(&payment).unwrap();
+        (client.last, client.told_at) = (Some(told), self.now);
     }
 
     fn place(&mut self, at: usize, call: Box<Call>) {
@@ -232,7 +237,9 @@ impl World {
             let heard = Heard::Unsent { why: "no path".to_owned(), may_pass: self.rng.u8(..8) > 0 };
             return self.after(time.min(left), move |world| world.end(id, heard));
         }
-        self.after(left, move |world| world.end(id, Heard::Lost("no answer".to_owned())));
+        // A session can end at any time, and leave the call on its way.
+        let lost_in = if self.is_faulty() { left.min(time) } else { left };
+        self.after(lost_in, move |world| world.end(id, Heard::Lost("no answer".to_owned())));
         let copies = match (fault, &sent) {
             (Some(1), _) => vec![],
             (Some(_), Sent::Call(..)) => vec![CallId(0); 2],
@@ -310,9 +317,10 @@ impl World {
             Some(_) => answer(self, Answer::Unanswered("500".to_owned())),
             None => {}
         }
-        let time = self.transit();
+        let payment = payment_of(&request.key.name, request.from);
+        let (now, random, transit) = (self.now, self.rng.f64(), self.transit());
+        let time = self.workers.as_mut().map_or(transit, |it| it.take(now, random, payment.1));
         self.after(time, move |world| {
-            let payment = payment_of(&request.key.name, request.from);
             let verdict = [State::Rejected(409), State::Acknowledged][world.rng.usize(..5).min(1)];
             let (deadline, verdict) = (request.deadline, request.message.as_ref().map(|_| verdict));
             let state = match verdict {

@@ -1,0 +1,148 @@
+//! Both state machines before an application with few workers, which is offered more than it can book.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessa_clock::Mono;
+
+use super::books::Asked;
+use super::clients::Client;
+use super::world::{NODES, World};
+use crate::settle::{Content, Key, Order, State};
+
+/// They take requests in the order of arrival, and finish each even if nobody waits for it.
+pub struct Workers {
+    pub free_at: Vec<Mono>,
+    /// How long one takes, by a random number below 1 and by its sender.
+    pub service: fn(f64, usize) -> f64,
+}
+
+impl Workers {
+    /// How long a request that comes `now` takes.
+    pub fn take(&mut self, now: Mono, random: f64, sender: usize) -> Duration {
+        let first = self.free_at.iter_mut().min().unwrap();
+        *first = now.max(*first) + Duration::from_secs_f64((self.service)(random, sender));
+        *first - now
+    }
+}
+
+/// One member's payments.
+struct Flow {
+    rate: f64,
+    timeout: f64,
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct Ends {
+    in_time: usize,
+    /// Acknowledged after the deadline, while the request still waited.
+    late: usize,
+    not_sent: usize,
+    unknown: usize,
+}
+
+/// Offers the flows for the `seconds`, and counts by flow how those ended that began within them.
+fn run(
+    (workers, service): (usize, fn(f64, usize) -> f64),
+    flows: &[Flow],
+    seconds: Range<f64>,
+    stall: Option<Range<f64>>,
+) -> Vec<Ends> {
+    let (mut world, time) =
+        (World::new(1, false, Duration::from_secs(86_400)), Duration::from_secs_f64);
+    world.senders[1].address.isd_as = "1-3".parse().unwrap();
+    world.workers = Some(Workers { free_at: vec![Mono::START; workers], service });
+    (0..NODES).try_for_each(|at| world.start(at)).unwrap();
+    let mut judged = BTreeMap::new();
+    for (at, &Flow { rate, timeout }) in flows.iter().enumerate() {
+        for n in 0..(rate * seconds.end) as usize {
+            let (payment, begins) = ((n, at), (n as f64 + world.rng.f64()) / rate);
+            let ends = Mono::START + time(begins + timeout);
+            judged.extend(seconds.contains(&begins).then_some((payment, ends)));
+            world.clients.insert(payment, Client::default());
+            world.after(time(begins), move |world| {
+                let (key, to) = (Key::sent(&n.to_string()), vec![world.receivers[0].address]);
+                let (kind, body, content) = (String::new(), Bytes::new(), Content::of("", b""));
+                let order =
+                    Order { key, to, deadline: None, protected: false, kind, content, body };
+                let (who, until) = ((payment, Asked::Post(None)), ends + time(2.0));
+                world.send(at, |sender, now| sender.offer(who, order, ends, until, now));
+            });
+        }
+    }
+    if let Some(Range { start, end }) = stall {
+        let until = Mono::START + time(end);
+        world.after(time(start), move |world| world.workers.as_mut().unwrap().free_at.fill(until));
+    }
+    world.run_for(time(seconds.end + 65.0));
+    world.books.judge().unwrap();
+    let mut all: Vec<_> = flows.iter().map(|_| Ends::default()).collect();
+    for (payment, deadline) in judged {
+        let (client, ends) = (&world.clients[&payment], &mut all[payment.1]);
+        *match client.last.clone().unwrap().unwrap().state {
+            State::Bound => &mut ends.unknown,
+            State::Void => &mut ends.not_sent,
+            _ if client.told_at > deadline => &mut ends.late,
+            _ => &mut ends.in_time,
+        } += 1;
+    }
+    println!("ends: {all:?}");
+    all
+}
+
+fn usual(rate: f64) -> Flow {
+    Flow { rate, timeout: 5.0 }
+}
+
+#[test]
+fn an_overloaded_application_is_kept_busy_and_leaves_nothing_unknown() {
+    let ends = &run((4, |_, _| 0.1), &[usual(60.0)], 0.0..30.0, None)[0];
+    assert!(ends.in_time >= 40 * 30 && (ends.late, ends.unknown) == (0, 0), "{ends:?}");
+}
+
+#[test]
+fn so_is_one_whose_answers_take_very_different_times() {
+    let uneven = |random, _| if random < 0.8 { 0.005 } else { 0.48 };
+    let ends = &run((4, uneven), &[usual(60.0)], 0.0..30.0, None)[0];
+    assert!(ends.in_time >= 36 * 30 && ends.late < 20 && ends.unknown == 0, "{ends:?}");
+}
+
+#[test]
+fn one_with_many_workers_gets_a_members_whole_share() {
+    let ends = &run((1000, |_, _| 0.5), &[usual(800.0)], 0.0..10.0, None)[0];
+    assert!(ends.in_time >= 480 * 10 && ends.unknown == 0, "{ends:?}");
+}
+
+#[test]
+fn one_that_needs_most_of_the_timeout_comes_to_use_its_workers() {
+    let ends = &run((1000, |_, _| 3.0), &[usual(20.0)], 30.0..60.0, None)[0];
+    assert_eq!(ends, &Ends { in_time: 20 * 30, ..Ends::default() });
+}
+
+#[test]
+fn one_that_has_a_single_slow_worker_is_seldom_late() {
+    let ends = &run((1, |_, _| 3.0), &[usual(2.0)], 30.0..330.0, None)[0];
+    assert!(ends.in_time >= 60 && ends.late + ends.unknown <= 25, "{ends:?}");
+}
+
+#[test]
+fn all_is_in_time_again_soon_after_a_stall() {
+    let ends = &run((4, |_, _| 0.02), &[usual(140.0)], 14.0..20.0, Some(2.0..10.0))[0];
+    assert_eq!(ends, &Ends { in_time: 140 * 6, ..Ends::default() });
+}
+
+#[test]
+fn a_flood_with_long_timeouts_leaves_another_member_its_share() {
+    let flows = [Flow { rate: 20.0, timeout: 60.0 }, usual(0.5)];
+    let ends = &run((1, |_, _| 0.1), &flows, 0.0..40.0, None)[1];
+    assert_eq!(ends, &Ends { in_time: 20, ..Ends::default() });
+}
+
+#[test]
+fn so_do_payments_on_which_the_application_hangs() {
+    let hanging = |_, sender| if sender == 0 { 50.0 } else { 0.01 };
+    let ends = &run((1000, hanging), &[usual(20.0), usual(5.0)], 0.0..80.0, None)[1];
+    assert_eq!(ends, &Ends { in_time: 5 * 80, ..Ends::default() });
+}
