@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 
+use super::pace::Sample;
 use super::slots::Turn;
 use super::{Action, Answer, Caller, JobId, Receiver, Request, rules};
 use crate::log::{Seq, Stage};
@@ -71,6 +72,7 @@ impl<C: Caller> Receiver<C> {
                 Turn::TooLate(job) => self.expire(job, now),
             }
         }
+        self.fills_at = self.slots.iter().filter_map(|slots| slots.wakes_at(now.mono)).min();
     }
 
     /// Its record is durable, or its time has come.
@@ -136,13 +138,13 @@ impl<C: Caller> Receiver<C> {
     pub(super) fn finish(&mut self, id: JobId, answer: Answer, now: Now) {
         let Job { request, caller, came, phase, is_repeat, parked, .. } = self.remove(id);
         let ((state, word), is_void) = (answer.meaning(), request.message.is_none());
-        let work = match phase {
+        let sample = match phase {
             Phase::Asking { since, open } if state != State::Returned => {
-                Some((now.mono - since, open))
+                Some(Sample { took: now.mono - since, had: request.answer_by - since, open })
             }
             _ => None,
         };
-        self.slots[usize::from(is_void)].release(request.member(), work);
+        self.slots[usize::from(is_void)].release(request.member(), sample);
         if !is_void {
             let (from, outcome, took) = (request.from, state.outcome(), now.mono - came);
             self.actions.push(Action::Count { from, outcome, took, why: answer.reason() });

@@ -68,6 +68,7 @@ pub(crate) struct Receiver<C: Caller> {
     unanswered: usize,
     /// For POSTs, and for DELETEs.
     slots: [Slots; 2],
+    fills_at: Option<Mono>,
     agenda: Agenda<JobId>,
     /// Replies that wait for their record.
     unsynced: BTreeMap<Seq, Vec<Action<C>>>,
@@ -100,6 +101,7 @@ impl<C: Caller> Receiver<C> {
             last_job: 0,
             unanswered,
             slots: MAX_REQUESTS.map(Slots::new),
+            fills_at: None,
             agenda: Agenda::new(),
             unsynced: BTreeMap::new(),
             actions: Vec::new(),
@@ -263,6 +265,7 @@ impl<C: Caller> Machine for Receiver<C> {
 
     fn wanted(&self) -> (Option<Mono>, Option<Seq>) {
         let (time, seq) = self.agenda.wanted();
+        let time = time.into_iter().chain(self.fills_at).min();
         (time, seq.into_iter().chain(self.unsynced.keys().next().copied()).min())
     }
 }

@@ -1,8 +1,9 @@
-//! How long the application would take over one more request, going by its last answers.
+//! Whether the application would answer one more request in time, going by its answers so far.
 //!
 //! A server with W workers that each take S answers the Nth request at once in `max(S, N * S / W)`. An
-//! answer that took T, with N open at its start, shows that S is at most T, and S / W at most T / N. So the
-//! estimates err on the slow side, and come down as more is tried. `journal/handing-over-in-time.md`.
+//! answer that took T, with N open at its start, shows that S / W is at most T / N. That bound is safe, and
+//! a quick application soon improves it. A slow one would need many rounds, so it is trusted to have workers
+//! until its answers show a queue. `journal/handing-over-in-time.md` has the figures.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,60 +12,115 @@ use tessa_endpoint::DEFAULT_TIMEOUT;
 
 /// Enough for a median that ignores a few odd answers, and few enough to forget a stall at once.
 const SAMPLES: usize = 9;
-/// What is handed over before the first answer, to messages with the usual timeout: TCP's initial
-/// window (RFC 6928).
+/// What is handed over at once before any answer, to messages with the usual timeout: TCP's initial window
+/// (RFC 6928).
 const FIRST_WINDOW: u32 = 10;
 /// A queue within the application is not shared out by member, so it stays short enough for a message with
 /// the usual timeout, however long its own messages may wait.
 const MOST_QUEUE: Duration = Duration::from_millis(DEFAULT_TIMEOUT.as_millis() as u64 / 2);
+/// An application that is quicker than this raises the safe bound over fourfold with each answer's time, and
+/// so reaches a member's whole share within the second that a message waits.
+pub(super) const SLOW: Duration = Duration::from_millis(500);
+/// Each timely answer raises the ceiling by this, so a single worker is given too much once in eight times.
+const GROWTH: f64 = 1.1;
+
+/// One answer.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    pub took: Duration,
+    /// How long it could have taken.
+    pub had: Duration,
+    /// How many were open at its start, itself included.
+    pub open: usize,
+}
 
 pub(super) struct Pace {
-    /// How long each took, and that divided by how many were open at its start.
-    answers: VecDeque<(Duration, Duration)>,
+    answers: VecDeque<Sample>,
     quickest: Duration,
-    slowest: Duration,
-    /// What each open request adds to the wait of the next.
+    /// The median of their times, and of what each open request added to that.
+    usual: Duration,
     each: Duration,
+    /// The times of the last two requests that had the application to themselves, newest first.
+    alone: [Duration; 2],
+    /// What a request takes with no queue.
+    unqueued: Duration,
+    /// How many a slow application is trusted with.
+    ceiling: f64,
+}
+
+impl Sample {
+    /// Whether this answer alone vouches for a request behind `open` others.
+    pub fn has_time(&self, open: usize, left: Duration) -> bool {
+        self.took.max(self.took / self.open as u32 * (open as u32 + 1)) <= left / 2
+    }
 }
 
 impl Pace {
     pub fn new() -> Pace {
-        let (answers, quickest, slowest) = Default::default();
-        Pace { answers, quickest, slowest, each: MOST_QUEUE / FIRST_WINDOW }
+        let (answers, quickest, usual, alone) = Default::default();
+        let (each, unqueued, ceiling) = (MOST_QUEUE / FIRST_WINDOW, Duration::MAX, f64::INFINITY);
+        Pace { answers, quickest, usual, each, alone, unqueued, ceiling }
     }
 
-    /// `open` counts the request itself.
-    pub fn observe(&mut self, took: Duration, open: usize) {
+    pub fn has_answers(&self) -> bool {
+        !self.answers.is_empty()
+    }
+
+    pub fn observe(&mut self, sample: Sample) {
+        let Sample { took, had, open } = sample;
         if self.answers.len() == SAMPLES {
             self.answers.pop_front();
         }
-        self.answers.push_back((took, took / open as u32));
-        let times = self.answers.iter().map(|&(took, _)| took);
-        (self.quickest, self.slowest) =
-            (times.clone().fold(took, Duration::min), times.fold(took, Duration::max));
-        let mut shares = [Duration::MAX; SAMPLES];
-        shares.iter_mut().zip(&self.answers).for_each(|(place, &(_, share))| *place = share);
-        shares.sort_unstable();
-        self.each = shares[(self.answers.len() - 1) / 2];
+        self.answers.push_back(sample);
+        self.quickest = self.answers.iter().map(|it| it.took).fold(took, Duration::min);
+        self.usual = self.median(|it| it.took);
+        self.each = self.median(|it| it.took / it.open as u32);
+        if open == 1 {
+            (self.alone, self.unqueued) = ([took, self.alone[0]], took);
+        } else {
+            self.unqueued = self.unqueued.min(self.usual);
+        }
+        if took > had && open > 1 {
+            self.ceiling =
+                self.ceiling.min(open as f64 * had.div_duration_f64(took)).floor().max(1.0);
+        } else if took <= had && 2.0 * open as f64 > self.ceiling {
+            self.ceiling *= GROWTH;
+        }
     }
 
     /// When so many requests should all have been answered.
     pub fn drained_in(&self, open: usize) -> Duration {
-        self.quickest.max(self.each * open as u32)
+        if open == 0 { Duration::ZERO } else { self.usual.max(self.each * open as u32) }
     }
 
-    /// Whether not even the quickest answer would come within `left`.
-    pub fn is_hopeless(&self, left: Duration) -> bool {
-        self.quickest > left
+    /// What even a request that is alone takes. One slow answer may be chance, so it goes by two.
+    pub fn least(&self) -> Duration {
+        self.alone[0].min(self.alone[1]).min(self.quickest)
     }
 
-    /// Whether a request behind `open` others would be answered within `left`. Half of that is kept for
-    /// what the estimate misses.
-    pub fn has_time(&self, open: usize, left: Duration) -> bool {
-        let wait = self.each * open as u32;
-        let is_safe = wait <= (left / 2).min(MOST_QUEUE.max(4 * self.quickest));
-        // An application that needs most of the time for one request shows its workers only if it is given
-        // more than it has proven. So while all answers come in time, it gets half as much again.
-        is_safe || self.slowest <= left && wait <= self.quickest * 3 / 2
+    /// Whether a request behind `open` others would be answered within `left`, even by a single worker. Half
+    /// of the time is kept for what the estimate misses.
+    pub fn is_safe(&self, open: usize, left: Duration) -> bool {
+        self.each * (open as u32 + 1) <= (left / 2).min(MOST_QUEUE) && self.quickest <= left
+    }
+
+    /// Whether a slow application is trusted with it. Until it has been late it gets all, unless its answers
+    /// show a queue. After that it gets half as much again as they vouch for.
+    pub fn is_trusted(&self, open: usize, left: Duration) -> bool {
+        if self.unqueued < SLOW || self.quickest > left {
+            return false;
+        }
+        if self.ceiling.is_infinite() {
+            return self.usual <= left.min(self.unqueued.saturating_mul(2));
+        }
+        let may_wait = left.min(self.unqueued * 3 / 2);
+        (open + 1) as f64 <= self.ceiling && self.each * open as u32 <= may_wait
+    }
+
+    fn median(&self, of: impl Fn(&Sample) -> Duration) -> Duration {
+        let mut all = [Duration::MAX; SAMPLES];
+        all.iter_mut().zip(&self.answers).for_each(|(place, sample)| *place = of(sample));
+        all.sort_unstable();
+        all[(self.answers.len() - 1) / 2]
     }
 }

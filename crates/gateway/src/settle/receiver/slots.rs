@@ -1,20 +1,23 @@
 //! The requests that are open at the application, shared out by member.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_endpoint::IsdAs;
 
 use super::JobId;
-use super::pace::Pace;
+use super::pace::{Pace, SLOW, Sample};
 
 pub(super) struct Slots {
     /// One member gets a quarter.
     most: usize,
     held: usize,
     last_taken: Mono,
+    /// When the first request since it was last idle has shown the application to be slow.
+    slow_at: Option<Mono>,
     pace: Pace,
+    /// One for each proven member that has sent.
+    last_answers: BTreeMap<IsdAs, Sample>,
     shares: BTreeMap<IsdAs, Share>,
     /// The members that wait, by how many they hold, and then by who has waited longest.
     turns: BTreeSet<(usize, JobId, IsdAs)>,
@@ -36,8 +39,8 @@ pub(super) enum Turn {
 
 impl Slots {
     pub fn new(most: usize) -> Slots {
-        let (last_taken, shares, turns) = Default::default();
-        Slots { most, held: 0, last_taken, pace: Pace::new(), shares, turns }
+        let (last_taken, slow_at, last_answers, shares, turns) = Default::default();
+        Slots { most, held: 0, last_taken, slow_at, pace: Pace::new(), last_answers, shares, turns }
     }
 
     pub fn held(&self) -> usize {
@@ -56,16 +59,25 @@ impl Slots {
     pub fn next(&mut self, now: Mono) -> Option<Turn> {
         let &(own, job, member) = self.turns.first()?;
         let left = self.shares[&member].waiting[&job] - now;
-        // Only an answer can correct the estimate, so an application that should be idle gets one request.
-        let is_idle = self.held == 0 || now >= self.last_taken + self.pace.drained_in(self.held);
-        if !is_idle && self.pace.is_hopeless(left) {
+        let (pace, quiet) = (&self.pace, now - self.last_taken);
+        // Only an answer can correct an estimate, so now and then a request goes whatever that says.
+        if left < pace.least() && quiet < 2 * pace.least() {
             self.leave(member, job);
             return Some(Turn::TooLate(job));
         }
-        // A member that holds none may use the margin, so that others' hung requests do not shut it out.
-        let ahead = if own == 0 { self.held / 2 } else { self.held };
-        let has_room = self.held < self.most && own < self.most / 4;
-        (has_room && (is_idle || self.pace.has_time(ahead, left))).then(|| {
+        let is_idle = quiet >= 2 * pace.drained_in(self.held);
+        // Before the first answer, silence must show that the application is slow.
+        let may_trust = pace.has_answers() || self.slow_at.is_some_and(|at| at <= now);
+        // The application may hang on some members' messages only, which must not shut the others out.
+        let last = self.last_answers.get(&member).filter(|_| own == 0);
+        let has_time = is_idle
+            || pace.is_safe(self.held, left)
+            || may_trust && pace.is_trusted(self.held, left)
+            || last.is_some_and(|it| it.has_time(self.held, left));
+        (has_time && self.held < self.most && own < self.most / 4).then(|| {
+            if self.held == 0 {
+                self.slow_at = Some(now + SLOW);
+            }
             (self.held, self.last_taken) = (self.held + 1, now);
             self.change(member, |share| {
                 share.waiting.remove(&job);
@@ -75,11 +87,19 @@ impl Slots {
         })
     }
 
-    /// `work` is how long the application worked on it, if it did, and what [`Turn::Go`] said.
-    pub fn release(&mut self, member: IsdAs, work: Option<(Duration, usize)>) {
+    /// When a job that waits may get its turn although nothing else has happened.
+    pub fn wakes_at(&self, now: Mono) -> Option<Mono> {
+        self.slow_at.filter(|&at| at > now && !self.pace.has_answers() && !self.turns.is_empty())
+    }
+
+    /// There is a `sample` if the application has worked on it.
+    pub fn release(&mut self, member: IsdAs, sample: Option<Sample>) {
         self.held -= 1;
         self.change(member, |share| share.held -= 1);
-        work.into_iter().for_each(|(took, open)| self.pace.observe(took, open));
+        if let Some(sample) = sample {
+            self.pace.observe(sample);
+            self.last_answers.insert(member, sample);
+        }
     }
 
     fn change(&mut self, member: IsdAs, change: impl FnOnce(&mut Share)) {

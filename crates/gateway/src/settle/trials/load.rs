@@ -116,9 +116,24 @@ fn one_with_many_workers_gets_a_members_whole_share() {
 }
 
 #[test]
-fn one_that_needs_most_of_the_timeout_comes_to_use_its_workers() {
-    let ends = &run((1000, |_, _| 3.0), &[usual(20.0)], 30.0..60.0, None)[0];
-    assert_eq!(ends, &Ends { in_time: 20 * 30, ..Ends::default() });
+fn a_slow_one_with_workers_to_spare_gets_all_from_the_start() {
+    let services: [fn(_, _) -> _; 3] = [|_, _| 1.0, |_, _| 3.0, |random, _| 1.0 + 2.0 * random];
+    for service in services {
+        let ends = &run((1000, service), &[usual(50.0)], 0.0..20.0, None)[0];
+        assert_eq!(ends, &Ends { in_time: 50 * 20, ..Ends::default() });
+    }
+}
+
+#[test]
+fn a_burst_does_not_swamp_one_that_has_never_answered() {
+    let ends = &run((1, |_, _| 0.1), &[usual(4000.0)], 0.0..0.05, None)[0];
+    assert!(ends.in_time >= 35 && (ends.late, ends.unknown) == (0, 0), "{ends:?}");
+}
+
+#[test]
+fn a_slow_one_with_few_workers_is_soon_found_out() {
+    let ends = &run((4, |_, _| 1.0), &[usual(8.0)], 20.0..120.0, None)[0];
+    assert!(ends.in_time >= 360 && ends.late <= 20 && ends.unknown == 0, "{ends:?}");
 }
 
 #[test]
@@ -131,6 +146,12 @@ fn one_that_has_a_single_slow_worker_is_seldom_late() {
 fn all_is_in_time_again_soon_after_a_stall() {
     let ends = &run((4, |_, _| 0.02), &[usual(140.0)], 14.0..20.0, Some(2.0..10.0))[0];
     assert_eq!(ends, &Ends { in_time: 140 * 6, ..Ends::default() });
+}
+
+#[test]
+fn so_it_is_with_a_slow_application() {
+    let ends = &run((1000, |_, _| 2.0), &[usual(50.0)], 25.0..35.0, Some(5.0..13.0))[0];
+    assert_eq!(ends, &Ends { in_time: 50 * 10, ..Ends::default() });
 }
 
 #[test]
