@@ -6,10 +6,16 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
+use rustix::fs::{XattrFlags, flistxattr, fremovexattr, fsetxattr};
+
 use super::LogError;
 
 /// Payments' keys and parties are for the gateway's user, and for auditors in its group.
 pub(crate) const FILE_MODE: u32 = 0o640;
+/// How the names of the extended attributes start that stand for tags.
+const TAG: &str = "user.tessa.";
+/// The longest list of their names (xattr(7)).
+const MAX_LIST_BYTES: usize = 64 << 10;
 
 /// What a copy of a file does not share with it: its inode, and its birth in nanoseconds (0 where the file
 /// system keeps none). Devices are numbered anew at each boot, so they are left out.
@@ -35,6 +41,10 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Waits until the folder's names would survive a power cut.
     fn sync_names(&self) -> io::Result<()>;
+    /// Words on the folder itself, which copying files into it does not take away. There are none on
+    /// a file system that cannot keep them, and a power cut may undo the last changes.
+    fn tags(&self) -> Vec<String>;
+    fn set_tag(&self, tag: &str, is_set: bool);
 }
 
 /// An open file.
@@ -86,6 +96,9 @@ impl Folder {
     /// Makes the folder if need be, and takes it for this process.
     pub fn lock(path: &Path) -> Result<Folder, LogError> {
         let failed = |cause| LogError::Io { file: path.to_owned(), cause };
+        if path.exists() && !path.is_dir() {
+            return Err(failed(ErrorKind::NotADirectory.into()));
+        }
         tessa_disk::create_folder(path).map_err(failed)?;
         let folder = Folder::unlocked(path)?;
         match tessa_disk::try_lock(&folder.handle).map_err(failed)? {
@@ -132,6 +145,20 @@ impl Disk for Folder {
 
     fn sync_names(&self) -> io::Result<()> {
         self.handle.sync_all()
+    }
+
+    fn tags(&self) -> Vec<String> {
+        let mut list = vec![0; MAX_LIST_BYTES];
+        let len = flistxattr(&self.handle, &mut list[..]).unwrap_or(0);
+        let names = String::from_utf8_lossy(&list[..len]);
+        names.split('\0').filter_map(|name| Some(name.strip_prefix(TAG)?.to_owned())).collect()
+    }
+
+    fn set_tag(&self, tag: &str, is_set: bool) {
+        let _ = match is_set {
+            true => fsetxattr(&self.handle, [TAG, tag].concat(), &[], XattrFlags::empty()),
+            false => fremovexattr(&self.handle, [TAG, tag].concat()),
+        };
     }
 }
 

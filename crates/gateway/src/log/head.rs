@@ -100,6 +100,18 @@ impl Head {
     }
 }
 
+/// The tag that says how far a log is durable. It is moved at each commit, and the number is in its name,
+/// so a backup that is written over the very same files is noticed however recent it is.
+pub(super) fn tag(id: LogId, durable: Seq) -> String {
+    format!("{id}.{durable}")
+}
+
+/// The most that a tag says of this log.
+pub(super) fn tagged(disk: &dyn Disk, id: LogId) -> Seq {
+    let number = |tag: &String| tag.strip_prefix(&format!("{id}."))?.parse().ok();
+    disk.tags().iter().filter_map(number).max().unwrap_or(0)
+}
+
 fn with_checksum(line: &[u8]) -> Vec<u8> {
     [line, format!("{:08x}\n", crc32fast::hash(line)).as_bytes()].concat()
 }

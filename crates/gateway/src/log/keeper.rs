@@ -11,8 +11,8 @@ use super::segment::{self, Header, Scan};
 use super::summary::{self, Summary};
 use super::{LogError, Now, Shared};
 
-/// How often the head of a log in use is written. A backup that is older is noticed even if it is
-/// restored into the same files.
+/// How often the head of a log in use is written. Even where there are no tags, a backup that is older
+/// is then noticed if it is restored into the same files.
 const HEAD_PERIOD: Duration = Duration::from_secs(5);
 /// How often the counts of refused requests are recorded, at most: 100 KB a day.
 const REFUSALS_PERIOD: Duration = Duration::from_secs(60);
@@ -26,6 +26,7 @@ pub(super) struct Keeper {
     head: Head,
     head_at: Duration,
     refusals_at: Duration,
+    count_at: Duration,
     /// Segments before this one have a summary.
     summarised_before: u64,
 }
@@ -33,8 +34,8 @@ pub(super) struct Keeper {
 impl Keeper {
     pub fn new(shared: Arc<Shared>, head: Head) -> Keeper {
         let summarised_before = shared.table().segments.back().map_or(0, |last| last.number);
-        let (head_at, refusals_at) = Default::default();
-        Keeper { shared, head, head_at, refusals_at, summarised_before }
+        let (head_at, refusals_at, count_at) = Default::default();
+        Keeper { shared, head, head_at, refusals_at, count_at, summarised_before }
     }
 
     pub fn step(&mut self, now: Now) -> Result<(), LogError> {
@@ -42,6 +43,10 @@ impl Keeper {
         if now.running >= self.refusals_at && self.shared.table().disk_trouble().is_none() {
             self.refusals_at = now.running + REFUSALS_PERIOD;
             self.note_refusals();
+        }
+        if now.running >= self.count_at {
+            self.count_at = now.running + HEAD_PERIOD;
+            self.count_segments()?;
         }
         // Neither holds the other up.
         let head = if now.running >= self.head_at { self.write_head(now) } else { Ok(()) };
@@ -61,6 +66,18 @@ impl Keeper {
                 table.enqueue_refusals(counts.into_iter().collect());
             }
         });
+    }
+
+    /// A cleaner of `*.log` would leave keys that cannot be answered.
+    fn count_segments(&self) -> Result<(), LogError> {
+        let needed: Vec<_> = self.shared.table().segments.iter().map(|it| it.number).collect();
+        let found = segment::numbers(&*self.shared.disk, &["log"])?;
+        // The last may be replaced while the folder is listed, and the writer looks after it.
+        let mut ended = needed.iter().rev().skip(1);
+        if let Some(&gone) = ended.find(|number| found.binary_search(number).is_err()) {
+            self.shared.table().tampered = Some(segment::name(gone));
+        }
+        Ok(())
     }
 
     pub fn write_head(&mut self, now: Now) -> Result<(), LogError> {

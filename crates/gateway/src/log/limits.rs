@@ -72,6 +72,8 @@ pub enum NoRoom {
     Stalled,
     #[error("the log cannot be written: {0}")]
     Failing(String),
+    #[error("the log's file {0} was removed or replaced while the gateway ran")]
+    Tampered(String),
     #[error("the log is closed")]
     Closed,
 }

@@ -117,6 +117,8 @@ pub enum LogError {
         folder.display()
     )]
     Missing { folder: PathBuf, from: Seq },
+    #[error("{} is missing from the log; put it back, or start with an empty folder", .0.display())]
+    Gone(PathBuf),
     #[error(
         "the log in {} lacks its last {records} records, since {why}; nothing was done on the \
          strength of them, and the next start settles their keys",

@@ -1,6 +1,5 @@
 //! Reads a log at a start.
 
-use std::io::ErrorKind::NotFound;
 use std::time::Duration;
 
 use super::disk::Disk;
@@ -32,7 +31,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
             let head = Head::new(LogId(setup.random[0]), setup.random[1]);
             head.write(disk).map(|()| head)?
         }
-        None => return Err(disk.failed(head::NAME)(NotFound.into())),
+        None => return Err(LogError::Gone(disk.path().join(head::NAME))),
     };
     let headers = numbers.iter().map(|&number| Ok(Scan::of(disk, number)?.header));
     let mut headers = headers.collect::<Result<Vec<_>, LogError>>()?;
@@ -52,7 +51,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         Table::new(Index::new(records as usize / 2), head.horizons.iter().copied().collect());
     for pair in headers.windows(2) {
         if pair[1].number != pair[0].number + 1 {
-            return Err(disk.failed(&segment::name(pair[0].number + 1))(NotFound.into()));
+            return Err(LogError::Gone(disk.path().join(segment::name(pair[0].number + 1))));
         }
         let scan = Scan::of(disk, pair[0].number)?;
         remember(&mut table, Summary::of(disk, scan, pair[1].first, &head.secret)?);
@@ -87,11 +86,14 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
     }
 
     if setup.new_id {
+        tracing::warn!(old = %head.id, new = %LogId(setup.random[0]), "the log takes a new id; leave --new-id out at the next start");
         (head.id, head.durable, head.inherited) =
             (LogId(setup.random[0]), table.durable, table.last);
         head.write(disk)?;
     } else if table.last < head.durable {
         return Err(missing(table.last + 1));
+    } else if table.last < head::tagged(disk, head.id) {
+        return Err(LogError::Copied(disk.path().to_owned()));
     }
     Ok(Recovered { head, table, age, end })
 }

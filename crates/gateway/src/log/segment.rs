@@ -161,7 +161,7 @@ impl Scan {
 
     /// Opens one that must be there.
     pub fn of(disk: &dyn Disk, number: u64) -> Result<Scan, LogError> {
-        let gone = || disk.failed(&name(number))(std::io::ErrorKind::NotFound.into());
+        let gone = || LogError::Gone(disk.path().join(name(number)));
         Scan::open(disk, number)?.ok_or_else(gone)
     }
 

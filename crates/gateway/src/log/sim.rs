@@ -24,6 +24,7 @@ struct State {
     names: Names,
     /// The names on the disk, and after each change since. A power cut leaves one of these.
     past_names: Vec<Names>,
+    tags: BTreeSet<String>,
     is_full: bool,
     failing_syncs: u32,
     calls_left: Option<u32>,
@@ -50,6 +51,7 @@ impl SimDisk {
             files: Vec::new(),
             names: Names::new(),
             past_names: vec![Names::new()],
+            tags: BTreeSet::new(),
             is_full: false,
             failing_syncs: 0,
             calls_left: None,
@@ -193,6 +195,15 @@ impl Disk for SimDisk {
         state.names.remove(name).ok_or(ErrorKind::NotFound)?;
         state.names_changed();
         Ok(())
+    }
+
+    fn tags(&self) -> Vec<String> {
+        self.state().tags.iter().cloned().collect()
+    }
+
+    fn set_tag(&self, tag: &str, is_set: bool) {
+        let tags = &mut self.state().tags;
+        _ = if is_set { tags.insert(tag.to_owned()) } else { tags.remove(tag) };
     }
 
     fn sync_names(&self) -> io::Result<()> {

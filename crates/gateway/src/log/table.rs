@@ -59,6 +59,8 @@ pub(super) struct Table {
     /// What the disk has set aside, if it has refused more.
     pub scarce_room: Option<u64>,
     pub failure: Option<String>,
+    /// A file that is not as it was written. What follows it would be of no use to the next start.
+    pub tampered: Option<String>,
     pub is_stalled: bool,
     pub is_closed: bool,
     /// The writer waits for work, and has not been woken.
@@ -82,6 +84,7 @@ impl Table {
             kept: Shares::default(),
             scarce_room: None,
             failure: None,
+            tampered: None,
             is_stalled: false,
             is_closed: false,
             is_idle: false,
@@ -112,6 +115,7 @@ impl Table {
         let is_full = self.scarce_room.is_some_and(|it| it < self.room_needed() + ROOM_FOR_A_KEY);
         match &self.failure {
             _ if self.is_closed => Some(NoRoom::Closed),
+            _ if self.tampered.is_some() => self.tampered.clone().map(NoRoom::Tampered),
             _ if self.is_stalled => Some(NoRoom::Stalled),
             Some(why) => Some(NoRoom::Failing(why.clone())),
             None if is_full => Some(NoRoom::Full),

@@ -95,7 +95,7 @@ fn write(shared: &Shared, mut committer: Committer, steps: &AtomicU64, now: impl
                 return drop(committer.step(now()));
             }
             table.is_idle = true;
-            let patience = if committer.has_chores() { RETRY } else { 10 * BEAT };
+            let patience = if committer.has_chores() { RETRY } else { 2 * BEAT };
             table = shared.work.wait_timeout(table, patience).expect("nothing panics here").0;
             table.is_idle = false;
         }

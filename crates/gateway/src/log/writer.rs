@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 
-use super::disk::{Access, DiskFile};
+use super::disk::{Access, DiskFile, if_found};
 use super::index::MAX_OFFSET;
 use super::segment::{self, HEADER_BYTES, Header};
 use super::table::Queued;
-use super::{Now, Shared};
+use super::{Disk, Now, Shared, head};
 
 const DRAFT: &str = "segment.new";
 /// A group takes no more records once it is so long: 60 ms of 100,000 payments a second. So the last
@@ -39,6 +39,8 @@ pub(super) struct Committer {
     group: Vec<Queued>,
     /// On a full disk, nothing is asked of it before.
     ask_at: Duration,
+    /// Those on the folder.
+    tags: Vec<String>,
 }
 
 struct Active {
@@ -48,12 +50,15 @@ struct Active {
     reserved: u64,
     /// The last group has no frame after it to say that it was synced.
     is_unmarked: bool,
+    /// Where the last group, or else the header, starts, and its first bytes.
+    sample: (u64, Vec<u8>),
 }
 
 impl Committer {
     pub fn new(shared: Arc<Shared>, end: Option<u64>) -> Committer {
         let ended = shared.table().segments.back().map(|it| it.number).zip(end);
-        Committer { shared, active: None, ended, group: Vec::new(), ask_at: Duration::ZERO }
+        let tags = shared.disk.tags();
+        Committer { tags, shared, active: None, ended, group: Vec::new(), ask_at: Duration::ZERO }
     }
 
     /// Commits one group, or else does what an idle log needs.
@@ -74,6 +79,14 @@ impl Committer {
             self.ended = Some((active.header.number, active.len));
         }
         let shared = Arc::clone(&self.shared);
+        if let (Ok(_), Some(last)) = (&result, self.group.last()) {
+            let tag = head::tag(shared.id, last.seq);
+            shared.disk.set_tag(&tag, true);
+            let old = std::mem::replace(&mut self.tags, vec![tag]);
+            old.iter()
+                .filter(|it| **it != self.tags[0])
+                .for_each(|it| shared.disk.set_tag(it, false));
+        }
         let mut table = shared.table();
         table.failure = result.as_ref().err().map(io::Error::to_string);
         let offsets = result?;
@@ -110,6 +123,12 @@ impl Committer {
     /// Puts the group on the disk, and returns where each record starts.
     fn write(&mut self, next: u64, needed: u64, now: Now) -> io::Result<Vec<u64>> {
         let (limits, age) = (&self.shared.limits, self.shared.age + now.running);
+        if let Some(active) = &self.active
+            && !active.is_in_place(&*self.shared.disk)
+        {
+            let name = segment::name(active.header.number);
+            (self.active, self.shared.table().tampered) = (None, Some(name));
+        }
         let is_due = self.active.as_ref().is_none_or(|it| {
             let is_old = age >= it.header.began + LONGEST_SEGMENT.min(limits.keep / 10);
             let is_done = it.len >= limits.segment_bytes || is_old && next > it.header.first;
@@ -154,7 +173,8 @@ impl Committer {
         let header = Header { id: shared.id, salt, number, first, began };
         let file = shared.disk.create(DRAFT)?;
         file.write(0, &header.encode())?;
-        let mut draft = Active { header, file, len: HEADER_BYTES, reserved: 0, is_unmarked: false };
+        let (len, sample) = (HEADER_BYTES, (0, header.encode()));
+        let mut draft = Active { header, file, len, reserved: 0, is_unmarked: false, sample };
         if self.active.is_some() {
             draft.reserved = draft.len + needed + shared.limits.slack_bytes;
             draft.file.reserve(0, draft.reserved)?;
@@ -196,8 +216,23 @@ impl Active {
         let offsets = group.iter().map(frame).collect();
         self.file.write(self.len, &bytes)?;
         self.file.sync()?;
+        if let Some(checksum) = bytes.first_chunk::<8>() {
+            self.sample = (self.len, checksum.to_vec());
+        }
         (self.len, self.is_unmarked) = (self.len + bytes.len() as u64, !group.is_empty());
         Ok(offsets)
+    }
+
+    /// Whether its name still leads to what was written. A file that cannot be read now may be.
+    fn is_in_place(&self, disk: &dyn Disk) -> bool {
+        let look = || {
+            let named = if_found(disk.open(&segment::name(self.header.number), Access::Read))?;
+            let (Some(named), (at, bytes)) = (named, &self.sample) else { return Ok(false) };
+            io::Result::Ok(
+                named.stamp()? == self.file.stamp()? && named.read(*at, bytes.len())? == *bytes,
+            )
+        };
+        look().unwrap_or(true)
     }
 
     fn room(&self) -> u64 {

@@ -126,7 +126,7 @@ fn a_segment_that_was_removed_is_missed() {
         rig.run_for(MINUTE);
         disk.remove(&segment::name(number)).unwrap();
         let error = refusal(&disk).to_string();
-        assert!(error.contains("lacks records") || error.contains("2.log: entity not"), "{error}");
+        assert!(error.contains("lacks records") || error.contains("2.log is missing"), "{error}");
     }
 }
 
@@ -157,6 +157,36 @@ fn a_backup_is_noticed_when_it_is_written_over_the_real_files() {
     backup.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
     let opened = Rig::open(Folder::unlocked(folder.path()).unwrap(), setup());
     assert!(matches!(opened, Err(LogError::Copied(_))));
+}
+
+#[test]
+fn so_is_one_that_is_only_a_record_behind() {
+    let disk = SimDisk::new(1);
+    let mut rig = Rig::on(&disk);
+    rig.pay([0]);
+    let backup = disk.backup();
+    rig.commit(entry(1, Stage::Open));
+    for name in backup.list().unwrap() {
+        let bytes = (&backup as &dyn Disk).read_whole(&name).unwrap();
+        disk.open(&name, disk::Access::Write).unwrap().write(0, &bytes).unwrap();
+    }
+    assert!(matches!(refusal(&disk), LogError::Copied(_)));
+}
+
+#[test]
+fn a_log_whose_files_are_taken_from_under_it_takes_no_new_key() {
+    for (number, is_removed) in [(1, true), (2, true), (2, false)] {
+        let (disk, name) = (SimDisk::new(1), segment::name(number));
+        let mut rig = Rig::on(&disk);
+        rig.pay(0..12);
+        match is_removed {
+            true => disk.remove(&name).unwrap(),
+            false => disk.open(&name, disk::Access::Write).unwrap().cut(100).unwrap(),
+        }
+        rig.run_for(if number == 1 { MINUTE } else { Duration::ZERO });
+        assert_eq!(rig.log.admit(BANK), Err(NoRoom::Tampered(name)));
+        rig.commit(entry(12, Stage::Ended));
+    }
 }
 
 #[test]
