@@ -53,6 +53,7 @@ Four members on one busy machine, a debug build against 0.3's release build, one
 | New, avoids the fast core | New, the same | 135 | 43, 43 |
 | New, no policy | 0.3, avoids the fast core | 67 | 36, 36 |
 
+With 4,092 entries at both ends, in a release build, it was 154 ms and then 43 and 48.
 The way round the fast core has a round trip of 20 ms. The last row is faster partly because its answers take the forbidden way.
 
 ## Left

@@ -55,4 +55,4 @@ I looked for special cases that this makes needless, and found none. The further
 A host's saved decisions serve a start with no replica, when it has no ways.
 
 A host misses news if it reaches no replica at all: if it started with none, if its policies allow no path to any of those members (a `sequence` that fixes the last hop may not), or if
-all that it asks withhold. It also does if its only replica runs and is cut off. Against replicas of 0.3 it has no ways and gets no answers.
+all that it asks withhold. It also does if its only replica runs and is cut off. A replica of 0.3 gives no ways and answers no questions; with the only core on 0.3, a host got a revocation within 5 s from a member below it.

@@ -7,6 +7,8 @@
 - **Fix.** The rule that applies must forbid all that every replaced one does, or the file is refused. The special case is gone. Both comparisons are exact now.
   Two access lists are compared at the overlap of each denial with each permission. Two sequences are followed together over one hop of each sort,
   which gives the shortest run of hops that would be let through; after 200,000 steps the file is refused as too intricate.
+- **Speed.** Two lists in which 2,040 permissions each cross 2,040 denials took 4.1 s to compare, and a reload waits for that. Skipping the denials behind the first entry that
+  covers a permission made it 0.1 s. Lists that cross in the other order can still take seconds.
 - **The same kind elsewhere.** A YAML merge (`<<: *base` beside an own `acl`) dropped the rule in the same way, also in the lab's scenarios, and is refused.
   So is an entry of a scenario's `policies` that earlier ones hide from one of its networks. `options` was refused already.
 - **Not chosen.** To join the rules: the same file would then mean one thing here and another in stock SCION. To demand equal sequences, as between two

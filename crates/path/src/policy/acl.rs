@@ -88,9 +88,7 @@ impl Acl {
 
     /// The first entry in `index` that matches all of `scope`.
     fn first(&self, index: &BTreeMap<Scope, usize>, scope: Scope) -> &Entry {
-        let wider = (0..8).map(|any| [0, 1, 2].map(|at| scope[at] * (any >> at & 1)));
-        let place = wider.filter_map(|it| index.get(&it)).min();
-        &self.entries[*place.expect("the default matches everything")]
+        &self.entries[first_place(index, scope)]
     }
 
     /// A denial of `inherited`, and the permission of this list that lets some of it through.
@@ -98,17 +96,24 @@ impl Acl {
     /// If two entries decide some interface, they also decide the one in their overlap that no
     /// narrower entry names. So only the overlaps need to be tried.
     pub fn lifts<'a>(&'a self, inherited: &'a Acl) -> Option<[&'a str; 2]> {
-        let permissions = Vec::from_iter(self.entries.iter().filter(|it| it.allows));
-        let mut pairs = denials(&inherited.entries)
-            .flat_map(|(_, denial)| permissions.iter().map(move |it| (denial, it)))
-            .flat_map(|(denial, permission)| DIRECTIONS.map(|way| (denial, permission, way)));
-        pairs.find_map(|(denial, permission, way)| {
-            let overlap = denial.predicate.overlap(&permission.predicate, way)?;
-            let decides = |acl: &'a Acl| acl.first(&acl.by_scope[way as usize], overlap);
-            let now = Some(decides(self)).filter(|it| it.allows)?;
-            Some([decides(inherited).denial()?, &now.text])
+        DIRECTIONS.into_iter().find_map(|way| {
+            let [own, theirs] = [self, inherited].map(|acl| &acl.by_scope[way as usize]);
+            // Past the first entry that covers a permission, no denial decides any of it.
+            let reach = |it: &Entry| first_place(theirs, it.predicate.scope(way));
+            self.entries.iter().filter(|it| it.allows).find_map(|permission| {
+                denials(&inherited.entries[..=reach(permission)]).find_map(|(_, denial)| {
+                    let overlap = denial.predicate.overlap(&permission.predicate, way)?;
+                    let now = Some(self.first(own, overlap)).filter(|it| it.allows)?;
+                    Some([inherited.first(theirs, overlap).denial()?, &now.text])
+                })
+            })
         })
     }
+}
+
+fn first_place(index: &BTreeMap<Scope, usize>, scope: Scope) -> usize {
+    let wider = (0..8).map(|any| [0, 1, 2].map(|at| scope[at] * (any >> at & 1)));
+    *wider.filter_map(|it| index.get(&it)).min().expect("the default matches everything")
 }
 
 /// Each denial, with the entries before it.
