@@ -28,7 +28,7 @@ impl Host {
         if !round.extra_wait.is_zero() {
             self.engine.set_extra_wait(round.extra_wait);
         }
-        for packet in &round.packets {
+        for (packet, _) in &round.packets {
             self.engine.receive(packet.route.remote, &packet.bytes, trust, now);
         }
         if round.is_drained || now.mono - self.advanced > TIMERS_WAIT {

@@ -6,6 +6,7 @@
 
 mod bound;
 mod crowd;
+mod directory;
 mod host;
 mod network;
 mod node;
@@ -28,6 +29,7 @@ use tessa_path::Policy;
 use tessa_trust::{Domain, TrustStore};
 use tessa_wire::{IfId, IsdAs};
 
+use self::directory::Directory;
 use self::host::Host;
 use self::network::Network;
 pub use self::network::{Fault, Line, Link};
@@ -71,6 +73,8 @@ pub struct World {
     pub pleas: Vec<Mono>,
     network: Network,
     domains: BTreeMap<u16, Domain>,
+    /// Where real routers run.
+    directory: Option<Directory>,
     nodes: Nodes,
     /// By node: its network, and what it runs.
     programs: Vec<(IsdAs, Program)>,
@@ -175,6 +179,7 @@ impl World {
             pleas: Vec::new(),
             network: Network::new(links, seed),
             domains,
+            directory: None,
             nodes: Nodes::default(),
             programs: Vec::new(),
             addresses: BTreeMap::new(),
@@ -211,6 +216,7 @@ impl World {
     /// all need them.
     pub fn start_routers(&mut self, network: IsdAs, make: Make) {
         self.network.has_routers = true;
+        self.directory.get_or_insert_with(|| Directory::new(&self.network));
         for router in Router::of(network, &self.network.links, make, self.now) {
             self.launch(network, router.addr, Program::Router(router.into()));
         }
@@ -286,7 +292,7 @@ impl World {
         self.network.stubs.insert(network);
     }
 
-    /// The fastest paths between two networks that `policy` allows.
+    /// The fastest paths between two networks that `policy` allows, where no real routers run.
     pub fn paths(&self, src: IsdAs, dst: IsdAs, policy: &Policy) -> Vec<crate::Path> {
         self.network.paths(src, dst, |hops| policy.check(hops).is_ok())
     }

@@ -6,12 +6,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_wire::{IfId, IsdAs, Packet, ScionPath, protocol};
+use tessa_wire::{IfId, IsdAs, LinkTo, Packet, ScionPath, protocol};
 
 use crate::Prefix;
 
 /// What IPv4 and UDP add to a packet between real routers.
-const UNDERLAY_HEADERS: usize = 28;
+pub(super) const UNDERLAY_HEADERS: usize = 28;
 
 /// A link between two networks. Its number, counted from 1, is the interface at both ends.
 #[derive(Clone, Debug)]
@@ -24,6 +24,8 @@ pub struct Link {
     pub faults: [Fault; 2],
     /// Its faults spare keepalives and notices, so that it looks healthy.
     pub is_hostile: bool,
+    /// What the second end is to the first.
+    pub kind: LinkTo,
     /// The number of each end's router, within its network.
     pub routers: [u8; 2],
     /// The bytes of receipts that it has carried.
@@ -54,6 +56,7 @@ impl Link {
             latency,
             faults: Default::default(),
             is_hostile: false,
+            kind: LinkTo::Core,
             routers: [0; 2],
             returned_bytes: 0,
             packets: 0,
@@ -182,12 +185,14 @@ impl Network {
         };
         link.packets += 1;
         link.sessions.extend(prefix.filter(|it| !it.kind.is_returning()).map(|it| it.session));
-        let (each, longest_queue) = link.capacity.unwrap_or_default();
-        if link.free_at - now > longest_queue {
-            return;
+        let mut sent = now;
+        if let Some((each, longest_queue)) = link.capacity {
+            if link.free_at - now > longest_queue {
+                return;
+            }
+            link.free_at = link.free_at.max(now) + each;
+            sent = link.free_at;
         }
-        link.free_at = link.free_at.max(now) + each;
-        let mut sent = link.free_at;
         if let Some(line) = link.line {
             let free_at = &mut link.line_free_at[side];
             if *free_at - now > line.queue {

@@ -5,14 +5,17 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_underlay::SocketPair;
+use tessa_underlay::{Backlog, SocketPair};
+use tessa_wire::notice::Load;
 
 use super::processor::Processor;
 
 /// The packets that a socket of 4 MiB holds, at the kernel's 2 KiB each. More are dropped.
 const SOCKET_PACKETS: usize = 2048;
-/// The longest that one round reads, and that it spends on other work.
+/// The longest that one round reads.
 const READ_FOR: Duration = Duration::from_millis(10);
+/// The longest that it spends on other work: Linux's time slice.
+const SLICE: Duration = Duration::from_millis(3);
 
 pub(super) type NodeId = usize;
 
@@ -45,9 +48,12 @@ pub(super) struct Node {
     /// Other work that it has yet to do.
     pub chores: Duration,
     socket: VecDeque<Datagram>,
+    gauge: Backlog,
     /// It lets packets gather until then.
     paced_until: Mono,
     state: State,
+    /// Its time on a shared core.
+    had: Duration,
     /// Its entry in the agenda that counts.
     planned: Option<Mono>,
 }
@@ -63,12 +69,14 @@ enum State {
 
 /// What a node finds when it wakes.
 pub(super) struct Round {
-    pub packets: Vec<Datagram>,
+    /// Each with what it has met in the socket.
+    pub packets: Vec<(Datagram, Load)>,
     /// No more wait in its socket.
     pub is_drained: bool,
     /// How much later than it meant to it has woken.
     pub late: Duration,
-    /// How much longer than usual it lets packets gather, for lack of a free core.
+    /// How long it lets packets gather, and how much of that is for lack of a free core.
+    pub wait: Duration,
     pub extra_wait: Duration,
 }
 
@@ -139,7 +147,9 @@ impl Nodes {
                     node.state = State::Asleep;
                     self.plan(id);
                 }
-                (Some(processor), _) => processor.queue.push_back(id),
+                (Some(processor), _) => {
+                    processor.enqueue(id, (!node.is_router).then_some(&mut node.had), now)
+                }
             }
         }
         for processor in &mut self.processors {
@@ -149,33 +159,48 @@ impl Nodes {
     }
 
     pub fn begin(&mut self, id: NodeId, now: Mono) -> Round {
-        let each_packet = self.pace(id).each_packet;
+        let Pace { wait, each_packet } = self.pace(id);
         let extra_wait = self.processor_of(id).map_or(Duration::ZERO, Processor::extra_wait);
         let node = &mut self.all[id];
         let late = now - node.wanted();
         let most = READ_FOR.as_nanos().div_ceil(each_packet.as_nanos().max(1));
-        let packets = node.socket.drain(..node.socket.len().min(most as usize)).collect();
-        Round { packets, is_drained: node.socket.is_empty(), late, extra_wait }
+        if let Some(oldest) = node.socket.front() {
+            node.gauge.take(now, oldest.arrived);
+        }
+        let read = node.socket.drain(..node.socket.len().min(most as usize));
+        let meet = |packet: Datagram| {
+            let load = node.gauge.load(now, packet.arrived);
+            (packet, load)
+        };
+        let packets = read.map(meet).collect();
+        Round { packets, is_drained: node.socket.is_empty(), late, wait, extra_wait }
     }
 
     /// Ends a round that has `read` and `made` so many packets, after which the node is next `due`
     /// then. Returns when its packets leave.
     pub fn end(&mut self, id: NodeId, [read, made]: [usize; 2], due: Mono, now: Mono) -> Mono {
         let (pace, node) = (self.pace(id), &mut self.all[id]);
-        let chore = node.chores.min(READ_FOR);
+        let chore = node.chores.min(SLICE);
         node.chores -= chore;
         node.due = if node.chores.is_zero() { due } else { now };
         let Some(processor) = node.processor.map(|it| &mut self.processors[it]) else {
             node.paced_until = now + (pace.each_packet * read as u32 + chore).max(pace.wait);
             node.state = State::Asleep;
+            if node.socket.is_empty() {
+                node.gauge.rest(now + pace.wait);
+            }
             self.plan(id);
             return now;
         };
         let work = pace.each_packet * (read + made) as u32;
         let cost = processor.machine.each_round + work + chore;
         processor.packet_work += work;
+        node.had += cost;
         let gathers = read + made > 0 && node.socket.is_empty();
         node.paced_until = now + if gathers { pace.wait.max(cost) } else { cost };
+        if gathers {
+            node.gauge.rest(now + pace.wait);
+        }
         (node.state, node.planned) = (State::Running(cost), Some(now + cost));
         self.agenda.push(Reverse((now + cost, id)));
         now + cost

@@ -92,6 +92,7 @@ impl World {
         let read = round.packets.len();
         let (sent, due) = router.play(round, self.now);
         let leaves = self.nodes.end(id, [read, 0], due, self.now.mono);
+        router.note_sent(&sent, leaves);
         for (route, packet) in sent {
             match route.socket.checked_sub(1) {
                 Some(link) => self.network.cross(network, router.interfaces[link], packet, leaves),
@@ -118,7 +119,11 @@ impl World {
         while let Some(request) = engine.next_request() {
             self.pleas.extend(matches!(request, Request::More { .. }).then_some(now.mono));
             let Request::Want { route, dst, policy } = request else { continue };
-            let found = match (policy.check_ends(network, dst), self.paths(network, dst, &policy)) {
+            let paths = match &mut self.directory {
+                Some(directory) => directory.paths(&self.network, [network, dst], &policy),
+                None => self.paths(network, dst, &policy),
+            };
+            let found = match (policy.check_ends(network, dst), paths) {
                 (Err(rejection), _) => Err(NoPaths::Policy(rejection)),
                 (_, paths) if paths.is_empty() => Err(NoPaths::NoneExists(dst)),
                 (_, paths) => Ok(paths.into()),

@@ -1,6 +1,6 @@
 //! Cores that several processes share, what their work costs, and how long they batch for it.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -15,7 +15,8 @@ const IDLE: (f64, f64) = (0.36, 0.03);
 const LOOK_EVERY: Duration = Duration::from_millis(150);
 const SETTLES_IN: (Duration, Duration) = (Duration::from_millis(375), Duration::from_millis(700));
 
-/// A machine, on which processes take turns at the cores. The lab comes near that by giving busy nodes more weight.
+/// A machine, on which processes wait for a core. Routers go first, and then whichever process has had
+/// least. So an overload queues in the busiest hosts, as it does in the lab.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Machine {
     /// How many rounds run at a time.
@@ -35,23 +36,35 @@ pub(super) struct Processor {
     /// All that it has spent on packets.
     pub packet_work: Duration,
     running: usize,
-    /// The processes that wait for a core.
-    pub queue: VecDeque<NodeId>,
+    /// The processes that wait for a core, each with the time that it has had, and that of the last to
+    /// get one. Sleep earns nothing beyond that.
+    queue: BTreeSet<(Duration, Mono, NodeId)>,
+    floor: Duration,
     /// When the wait last changed, and the work since.
     looked: (Mono, Duration),
 }
 
 impl Processor {
     pub fn new(machine: Machine, now: Mono) -> Processor {
-        let (packet_work, running, queue) = Default::default();
+        let (packet_work, running, queue, floor) = Default::default();
         let (wait, looked) = ((machine.waits[0] + machine.waits[1]) / 2, (now, Duration::ZERO));
-        Processor { machine, wait, packet_work, running, queue, looked }
+        Processor { machine, wait, packet_work, running, queue, floor, looked }
+    }
+
+    /// Puts a node in line. One that is no router has `had` so much.
+    pub fn enqueue(&mut self, node: NodeId, had: Option<&mut Duration>, now: Mono) {
+        let had = had.map_or(Duration::ZERO, |had| {
+            *had = self.floor.max(*had);
+            *had
+        });
+        self.queue.insert((had, now, node));
     }
 
     /// The next node to get a core, if one is free.
     pub fn dispatch(&mut self) -> Option<NodeId> {
-        let node = self.queue.pop_front_if(|_| self.running < self.machine.cores)?;
-        self.running += 1;
+        let (had, _, node) =
+            (self.running < self.machine.cores).then(|| self.queue.pop_first())??;
+        (self.running, self.floor) = (self.running + 1, self.floor.max(had));
         Some(node)
     }
 

@@ -22,6 +22,11 @@ fn hostile_trunks_are_left_one_after_another() {
 }
 
 #[test]
+fn a_liar_holds_no_flow_on_its_links_and_has_nothing_refused() {
+    assert_reaches_its_targets(Workload::Liar);
+}
+
+#[test]
 fn large_messages_fill_a_long_line_and_payments_pass_them() {
     assert_reaches_its_targets(Workload::LongLine);
 }

@@ -8,7 +8,7 @@ use tessa_wire::IfId;
 use super::Setting;
 use super::run::{Flow, Run, Sizes};
 use super::topology::Topology;
-use crate::sim::{Fault, HOST, Machine, Program, World};
+use crate::sim::{Fault, HOST, Machine, Make, Program, World};
 
 /// The sizes of the full-size scenarios, and of those on lines.
 const PEAK_SIZES: Sizes = &[(256, 0.75), (1028, 0.15), (2425, 0.0995), (21_345, 0.0005)];
@@ -18,18 +18,17 @@ const ENDPOINTS: u16 = 10;
 const EACH_ENDPOINT: f64 = 20.0;
 /// The longest trunk of the full-size network, in milliseconds.
 const SPAN: f64 = 48.0;
-/// The costs are such that the peak takes the same shares of this machine as of the lab's: a fifth for
-/// packets, and two fifths for waking up at a wait of 8 ms.
+/// With these costs the peak has the median delay that it has in the lab, at about the same batching wait.
 const MACHINE: Machine = Machine {
     cores: 6,
-    each_round: Duration::from_micros(200),
-    each_packet: Duration::from_micros(12),
+    each_round: Duration::from_micros(330),
+    each_packet: Duration::from_micros(14),
     waits: [Duration::from_millis(4), Duration::from_millis(32)],
 };
-/// Its packets alone fill it at so many times the peak.
-const MACHINE_CARRIES: f64 = 3.5;
-/// The link states of one cut then add a quarter to the machine's work for a second, as in the lab.
-const LINK_STATE_COST: Duration = Duration::from_millis(7);
+/// It carries so many times the peak, if nothing goes twice.
+const MACHINE_CARRIES: f64 = 3.4;
+/// The link states of one cut then raise the mean delay by half for a second, as in the lab.
+const LINK_STATE_COST: Duration = Duration::from_millis(12);
 
 fn mesh(span: f64, setting: Setting, seed: u64) -> Run {
     let mut random = Rng::with_seed(seed);
@@ -191,6 +190,29 @@ pub(super) fn hostile_links(setting: Setting, seed: u64) -> Run {
         run.damage(trunk, fault);
         run.load(3.0, 1.0);
     }
+    run
+}
+
+pub(super) fn liar(setting: Setting, seed: u64) -> Run {
+    let mut run = mesh(SPAN, setting, seed);
+    run.warm_up(3.0);
+    let busiest = run.busiest_trunks()[0];
+    let liar = run.world.link(busiest).ends[0];
+    for (network, program) in &mut run.world.programs {
+        if let (true, Program::Router(router)) = (*network == liar, program) {
+            router.make = Make::Lying;
+        }
+    }
+    let mut trunks = run.trunks.clone();
+    trunks.retain(|&id| run.world.link(id).ends.contains(&liar));
+    for &trunk in &trunks {
+        let link = run.world.link(trunk);
+        link.is_hostile = true;
+        link.faults = [Fault { delay: Duration::from_millis(20), ..Fault::default() }; 2];
+    }
+    run.load(3.0, 1.0);
+    trunks.into_iter().for_each(|trunk| run.cut(trunk));
+    run.load(3.0, 1.0);
     run
 }
 

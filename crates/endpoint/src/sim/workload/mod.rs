@@ -33,6 +33,8 @@ pub enum Workload {
     OverloadCut,
     /// Three trunks turn hostile, one after another, and go on passing keepalives.
     HostileLinks,
+    /// A core network lies about its queues and its neighbours', and delays its trunks. Then they turn hostile.
+    Liar,
     /// Large messages fill a long line, and payments go beside them.
     LongLine,
     /// The spare of a protected flow is cut, and repaired.
@@ -56,7 +58,7 @@ impl Default for Setting {
 
 impl Workload {
     /// Every one.
-    pub const ALL: [Workload; 12] = [
+    pub const ALL: [Workload; 13] = [
         Self::PeakCut,
         Self::Continents,
         Self::Stalls,
@@ -67,6 +69,7 @@ impl Workload {
         Self::Spares,
         Self::OverloadCut,
         Self::HostileLinks,
+        Self::Liar,
         Self::LongLine,
         Self::SpareReturns,
     ];
@@ -84,6 +87,7 @@ impl Workload {
             Self::Spares => cases::spares,
             Self::OverloadCut => cases::overload_cut,
             Self::HostileLinks => cases::hostile_links,
+            Self::Liar => cases::liar,
             Self::LongLine => cases::long_line,
             Self::SpareReturns => cases::spare_returns,
         };
@@ -100,7 +104,7 @@ impl Workload {
             Self::Stampede => none_refused(600.0),
             Self::CarrierOutage => none_refused(700.0),
             Self::Stalls => none_refused(800.0),
-            Self::Continents | Self::HostileLinks => none_refused(1000.0),
+            Self::Continents | Self::HostileLinks | Self::Liar => none_refused(1000.0),
             Self::TwiceCapacity | Self::SlowRouters => vec![(Goodput, 85.0), (NormalMs, 2000.0)],
             Self::OverloadCut => vec![(WorstMs, 1500.0), (Goodput, 90.0), (NormalMs, 2000.0)],
             Self::LongLine => vec![(WorstMs, 400.0), (Goodput, 85.0)],

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use tessa_wire::{IfId, IsdAs};
+use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use crate::sim::{Line, Link};
 
@@ -51,7 +51,8 @@ impl Topology {
                 let first = random.u64(..3);
                 for router in 0..2 {
                     let parent = (core(isd, first + u64::from(router)), random.u8(..2));
-                    mesh.join([parent, (member, router)], 1.5 + 2.0 * random.f64());
+                    mesh.join([parent, (member, router)], 1.5 + 2.0 * random.f64()).kind =
+                        LinkTo::Child;
                 }
                 mesh.members.push(member);
             }
@@ -73,8 +74,9 @@ impl Topology {
         for isd in [1, 2] {
             lines.join([(core(isd, 1), 0), (core(isd, 2), 0)], 0.8);
             for (member, step) in (3..=8).map(|asn| (IsdAs::new(isd, asn), (asn - 3) as f64)) {
-                lines.join([(core(isd, 1), 1), (member, 0)], 0.8 + 0.14 * step);
-                lines.join([(core(isd, 2), 0), (member, 1)], 1.5 - 0.1 * step);
+                lines.join([(core(isd, 1), 1), (member, 0)], 0.8 + 0.14 * step).kind =
+                    LinkTo::Child;
+                lines.join([(core(isd, 2), 0), (member, 1)], 1.5 - 0.1 * step).kind = LinkTo::Child;
                 lines.members.push(member);
             }
         }
@@ -98,7 +100,8 @@ impl Topology {
         for (asn, router) in [(1, 0), (2, 1)] {
             ladder.join([1, 2].map(|isd| (IsdAs::new(isd, asn), 0)), 5.0 * asn as f64);
             for &member in &members {
-                ladder.join([(IsdAs::new(member.isd(), asn), 0), (member, router)], 1.0);
+                ladder.join([(IsdAs::new(member.isd(), asn), 0), (member, router)], 1.0).kind =
+                    LinkTo::Child;
             }
         }
         for isd in [1, 2] {
