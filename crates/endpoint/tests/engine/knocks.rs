@@ -205,3 +205,40 @@ fn a_short_pause_of_the_sender_does_not_pass_for_a_path_too_long_to_knock_on() {
     world.run(6 * SECOND);
     assert!(matches!(outcome(&world, message), Outcome::NotSent(_)));
 }
+
+/// Alice sends 500 messages a second to Near, and has one for Bob, 100 ms away, after 20 s.
+fn a_busy_host_and_a_quiet_peer(halfway: impl FnOnce(&mut World)) -> (World, usize) {
+    let mut world = warmed(&[(ALICE, NEAR, 5), (NEAR, BOB, 45)]);
+    world.start(NEAR, Default::default());
+    let load = |world: &mut World| {
+        for _ in 0..5000 {
+            world.send(ALICE, NEAR, 100);
+            world.run(ms(2));
+        }
+    };
+    load(&mut world);
+    halfway(&mut world);
+    load(&mut world);
+    let message = world.send(ALICE, BOB, 100);
+    (world, message)
+}
+
+#[test]
+fn a_busy_host_keeps_a_quiet_peers_lease_so_that_its_message_needs_no_knock() {
+    let (mut world, message) = a_busy_host_and_a_quiet_peer(|_| {});
+    world.run(SECOND);
+    assert_eq!(world.messages[message].delay(), Some(ms(50)));
+    assert!(world.host(ALICE).stats().probes <= 11);
+}
+
+#[test]
+fn a_kept_lease_ends_with_its_peer_and_two_probes() {
+    let mut before = 0;
+    let (mut world, message) = a_busy_host_and_a_quiet_peer(|world| {
+        world.stop(BOB);
+        before = world.host(ALICE).stats().probes;
+    });
+    assert_eq!(world.host(ALICE).stats().probes - before, 2);
+    world.run(6 * SECOND);
+    assert!(matches!(outcome(&world, message), Outcome::NotSent(_)));
+}

@@ -19,6 +19,7 @@ mod handshake;
 mod intake;
 mod knock;
 mod ladder;
+mod lease;
 mod links;
 mod losses;
 mod message;
@@ -38,6 +39,7 @@ mod stranded;
 mod timers;
 mod transmit;
 mod trial;
+mod tuning;
 mod turnstile;
 mod warm;
 mod window;
@@ -52,6 +54,7 @@ use tessa_clock::{Budget, Mono, Now};
 use tessa_path::Path;
 
 use self::backlog::SMALL;
+use self::lease::Renewals;
 use self::links::Links;
 use self::message::{Message, charge};
 use self::peer::Peer;
@@ -99,6 +102,7 @@ pub(super) struct Sender {
     submitted: Vec<(Submission, Mono)>,
     /// A link has been reported down since the last flush.
     has_reports: bool,
+    renewals: Renewals,
     random: fastrand::Rng,
 }
 
@@ -185,6 +189,7 @@ impl Sender {
             flows,
             submitted,
             has_reports: false,
+            renewals: Renewals::default(),
             random: fastrand::Rng::with_seed(seed),
         }
     }
@@ -206,10 +211,12 @@ impl Sender {
             self.act_on_reports();
             let mut submitted = std::mem::take(&mut self.submitted);
             self.prefetch_flows(&submitted);
+            let count = submitted.len();
             submitted
                 .drain(..)
                 .for_each(|(submission, deadline)| self.start_message(submission, deadline));
             self.submitted = submitted;
+            self.renew_leases(count);
         }
     }
 
@@ -272,6 +279,7 @@ impl Sender {
         {
             return Err(NotSent::NoPaths(lack.clone()));
         }
+        peer.upkeep.want(now);
         let Some(len) = len else { return Ok(key) };
         let is_backed_up =
             peer.choice.current.filter(|_| !peer.backlog.is_empty()).is_some_and(|path| {

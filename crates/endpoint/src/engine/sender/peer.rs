@@ -11,6 +11,7 @@ use super::choice::Choice;
 use super::evidence::Answer;
 use super::flight::{Cargo, Flight, REMEMBER, Sent};
 use super::ladder::{Ladder, RETRY};
+use super::lease::Upkeep;
 use super::losses::GRACE;
 use super::rank::Ranking;
 use super::rate::Rate;
@@ -39,6 +40,7 @@ pub(super) struct Peer {
     /// The last answer in any of its sessions. `at` is forgotten when a goodbye or a farewell could let
     /// it stop at once.
     pub answered: Answered,
+    pub upkeep: Upkeep,
     /// Its path has been reported down since, or left for a new policy, so a goodbye may have been lost.
     pub was_cut_off: bool,
     /// When the knock that went with that report is overdue.
@@ -83,6 +85,7 @@ impl Peer {
             prober: SessionKey::default(),
             run: None,
             answered: Answered::default(),
+            upkeep: Upkeep::default(),
             was_cut_off: false,
             early_knock: None,
             held: 0,

@@ -1,0 +1,128 @@
+//! A busy host renews its quiet peers' leases before they end, so that their messages need no
+//! [`knock`](super::knock).
+//!
+//! A knock triples a message's delay. A probe ahead of time proves the same, and delays nothing. Messages
+//! pay for these probes, so an idle host sends none.
+
+use tessa_clock::Mono;
+
+use super::tuning::{DEAR_KNOCK, EXPECTED_FOR, MESSAGES_PER_RENEWAL, RENEW_AT, RENEW_EVERY, RENEW_TRIES};
+use super::{Sender, SessionKey};
+
+/// What a host may spend on renewals.
+#[derive(Default)]
+pub(super) struct Renewals {
+    /// The new messages since the leases were last looked at.
+    messages: usize,
+    looked_at: Mono,
+}
+
+impl Renewals {
+    /// Takes new `messages`. Returns how many probes may leave now. Nothing is saved up, so neither a
+    /// trickle of messages nor a burst after a pause pays for any.
+    #[inline]
+    fn earn(&mut self, messages: usize, now: Mono) -> usize {
+        self.messages += messages;
+        let lasted = now - self.looked_at;
+        if lasted < RENEW_EVERY {
+            return 0;
+        }
+        let messages = std::mem::replace(self, Renewals { messages: 0, looked_at: now }).messages;
+        if lasted < 2 * RENEW_EVERY { messages / MESSAGES_PER_RENEWAL } else { 0 }
+    }
+}
+
+/// The upkeep of one peer's lease.
+#[derive(Default)]
+pub(super) struct Upkeep {
+    wanted_until: Mono,
+    /// When the last probe left, and how many have since an answer came.
+    tried: (Mono, u8),
+}
+
+impl Upkeep {
+    /// The peer has been given a message, or a session has been opened ahead of one.
+    #[inline]
+    pub fn want(&mut self, now: Mono) {
+        self.wanted_until = now + EXPECTED_FOR;
+    }
+
+    fn tries(&self, answered: Mono) -> u8 {
+        if answered >= self.tried.0 { 0 } else { self.tried.1 }
+    }
+
+    /// Whether a peer that last `answered` then should be probed.
+    fn is_due(&self, answered: Mono, now: Mono) -> bool {
+        now >= answered + RENEW_AT && now < self.wanted_until && self.tries(answered) < RENEW_TRIES
+    }
+
+    fn note_try(&mut self, answered: Mono, now: Mono) {
+        self.tried = (now, self.tries(answered) + 1);
+    }
+}
+
+impl Sender {
+    /// Probes the idle peers whose leases are about to end, as far as so many new `messages` pay for it.
+    pub(super) fn renew_leases(&mut self, messages: usize) {
+        let (now, cx) = (self.cx.now.mono, &mut self.cx);
+        let mut left = self.renewals.earn(messages, now);
+        if left == 0 {
+            return;
+        }
+        for peer in self.peers.values_mut().filter(|it| it.upkeep.is_due(it.answered.at, now)) {
+            // A session that has had its goodbye is worn, and must not hold up its peer's stop.
+            let is_live = |key: &SessionKey| {
+                let session = &cx.sessions[*key];
+                !session.is_disowned && session.channel().is_some_and(|it| !it.is_worn(now))
+            };
+            let is_idle = peer.held == 0 && peer.flight.len() == 0 && peer.ladder.rung == 0;
+            let is_dear = |path| cx.paths[path].rtt.smoothed(&cx.rtt) > DEAR_KNOCK;
+            let is_worth_it = is_idle && peer.choice.current.is_some_and(is_dear) && !peer.is_overloaded(cx);
+            let Some(session) = peer.sessions.iter().copied().find(is_live).filter(|_| is_worth_it)
+            else {
+                continue;
+            };
+            peer.upkeep.note_try(peer.answered.at, now);
+            peer.probe_in(session, cx);
+            peer.settle(cx);
+            left -= 1;
+            if left == 0 {
+                return;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const START: Mono = Mono::START;
+
+    #[test]
+    fn only_a_steady_stream_of_messages_pays_for_renewals() {
+        let mut renewals = Renewals::default();
+        assert_eq!(renewals.earn(1000, START), 0, "a burst after a pause");
+        assert_eq!(renewals.earn(40, START + RENEW_EVERY / 2), 0, "it is not time yet");
+        assert_eq!(renewals.earn(10, START + RENEW_EVERY), 3);
+        assert!((2..100).all(|step| renewals.earn(15, START + RENEW_EVERY * step) == 0));
+    }
+
+    #[test]
+    fn a_wanted_peer_is_tried_twice_and_then_only_after_an_answer() {
+        let (mut upkeep, due) = (Upkeep::default(), START + RENEW_AT);
+        assert!(!upkeep.is_due(START, due));
+        upkeep.want(START);
+        assert!(!upkeep.is_due(START, due - Duration::from_millis(1)));
+        for now in [due, due + RENEW_EVERY] {
+            assert!(upkeep.is_due(START, now));
+            upkeep.note_try(START, now);
+        }
+        let later = due + 10 * RENEW_AT;
+        assert!(!upkeep.is_due(START, later));
+        assert!(upkeep.is_due(due + RENEW_AT, later));
+        assert!(!upkeep.is_due(due + RENEW_AT, START + EXPECTED_FOR));
+    }
+}
