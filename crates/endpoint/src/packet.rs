@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
+use tessa_wire::notice::Load;
 
 use crate::Reply;
 
@@ -218,12 +219,27 @@ pub(crate) enum Verdict {
     Dropped = 6,
     /// The session takes no more. Every message from the first on is returned.
     Closed = 7,
+    /// The receiver's socket has a queue. The note holds a [`Load`], and names nothing.
+    SocketWait = 8,
+    /// Its application is slow to answer. Likewise.
+    InboxWait = 9,
 }
 
 impl Verdict {
-    const ALL: [Verdict; 8] = {
+    const ALL: [Verdict; 10] = {
         use Verdict::*;
-        [Arrived, Marked, NoRoom, Acknowledged, Returned, Declined, Dropped, Closed]
+        [
+            Arrived,
+            Marked,
+            NoRoom,
+            Acknowledged,
+            Returned,
+            Declined,
+            Dropped,
+            Closed,
+            SocketWait,
+            InboxWait,
+        ]
     };
 }
 
@@ -243,6 +259,18 @@ impl Note {
     /// The note on a run of messages, or on as many of them as one can name.
     pub fn on((verdict, run): (Verdict, Range<u32>)) -> Note {
         Note { verdict, first: run.start, count: run.len().try_into().unwrap_or(u16::MAX) }
+    }
+
+    /// The note on one of the receiver's queues, if that is worth one.
+    pub fn on_queue(verdict: Verdict, load: Load) -> Option<Note> {
+        let [a, b, c] = load.to_bytes();
+        load.is_busy().then(|| Note { verdict, first: u32::from_be_bytes([0, a, b, c]), count: 0 })
+    }
+
+    /// What such a note says.
+    pub fn load(self) -> Load {
+        let [_, load @ ..] = self.first.to_be_bytes();
+        Load::from_bytes(load)
     }
 
     pub fn numbers(self) -> Range<u32> {

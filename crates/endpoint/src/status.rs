@@ -65,7 +65,9 @@ pub struct Stats {
     pub rescued: u64,
     /// SCMP notices that were taken as hints.
     pub hints: u64,
-    /// SCMP notices that matched nothing that this host sent.
+    /// Routers' notices of a queue that were taken.
+    pub busy_notices: u64,
+    /// Notices of either kind that matched nothing that this host sent.
     pub hints_ignored: u64,
     /// Packets that were malformed, damaged or forged.
     pub rejected: u64,

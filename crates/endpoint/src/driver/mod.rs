@@ -19,7 +19,8 @@ use nix::poll::{PollFd, PollFlags};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use tessa_clock::{Clock, Mono, Now};
 use tessa_path::{Path, PeerPolicy, Policy};
-use tessa_underlay::{Batch, HostSocket, Pacer, Poller};
+use tessa_underlay::{Backlog, Batch, HostSocket, Pacer, Poller};
+use tessa_wire::notice::Load;
 
 use self::asker::HostAsker;
 use self::membership::Membership;
@@ -100,6 +101,8 @@ pub struct Driver {
     directory_due: Mono,
     inquiry_due: Mono,
     pacer: Pacer,
+    /// How long packets wait in the socket.
+    backlog: Backlog,
     poller: Poller,
     /// When this round of work began, and what it has moved.
     round: (Mono, Batch),
@@ -154,6 +157,7 @@ impl Driver {
             directory_due: now.mono,
             inquiry_due: Mono::NEVER,
             pacer,
+            backlog: Backlog::default(),
             poller: Poller::default(),
             round: (now.mono, Batch::default()),
             advanced: now.mono,
@@ -352,6 +356,7 @@ impl Driver {
         let due = until.min(self.engine.deadline()).min(self.directory_due).min(self.inquiry_due);
         let due = if has_events || batch.more { Mono(0) } else { due };
         if let Some(next) = self.pacer.next_round(began, batch) {
+            self.backlog.rest(next);
             self.pacer.nap(next, &self.clock);
         }
         self.engine.set_extra_wait(self.pacer.extra_wait());
@@ -374,12 +379,14 @@ impl Driver {
         let (mut packets, mut answers) = (0, Vec::new());
         let is_drained = loop {
             let (engine, trust) = (&mut self.engine, self.directory.trust());
-            let batch = self.socket.receive_together(|via, packets| {
+            let batch = self.socket.receive_timed(|via, waited, packets| {
+                let now = self.clock.now();
+                engine.set_backlog(self.backlog.take(now.mono, now.mono - waited));
                 if self.directory.asks_elsewhere() {
                     let others = asker::sift(packets, &mut answers);
-                    return engine.receive_all(via, &others, trust, self.clock.now());
+                    return engine.receive_all(via, &others, trust, now);
                 }
-                engine.receive_all(via, packets, trust, self.clock.now())
+                engine.receive_all(via, packets, trust, now)
             })?;
             self.round.1 += batch;
             self.round.1.more = batch.more;
@@ -392,6 +399,9 @@ impl Driver {
         for answer in answers {
             self.directory.on_answer_from_elsewhere(&answer, now);
             self.directory_due = now.mono;
+        }
+        if is_drained {
+            self.engine.set_backlog(Load::IDLE);
         }
         self.engine.answer_inquiries(|member| self.directory.link_state(member));
         while let Some(state) = self.engine.next_link_state() {

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use tessa_clock::{MAX_SKEW, Mono, Now};
 use tessa_path::{Path, PeerPolicy, Policy};
 use tessa_trust::{Signer, TrustStore};
+use tessa_wire::notice::{Load, Notice, is_from_router};
 use tessa_wire::scmp::ScmpError;
 use tessa_wire::{IfId, IsdAs, Packet, ScionAddr, Scmp, protocol};
 
@@ -337,6 +338,14 @@ impl Engine {
         self.sender(now).set_link(isd_as, interface, down);
     }
 
+    /// The packets that it is given from now on have met this in the host's socket. Their senders are told,
+    /// and its own timers wait as long. Say [`Load::IDLE`] once the socket is empty.
+    #[inline]
+    pub fn set_backlog(&mut self, load: Load) {
+        self.receiver.backlog = load;
+        self.sender.cx.waits.unread = load.wait;
+    }
+
     /// Takes a SCION packet that came from the underlay address `via`. `now` must have been read
     /// after it came, since the bound on late delivery rests on that.
     pub fn receive(&mut self, via: SocketAddr, bytes: &[u8], trust: &TrustStore, now: Now) {
@@ -489,6 +498,7 @@ impl Engine {
     fn dispatch(&mut self, packet: &Parsed, trust: &TrustStore) -> Option<()> {
         let (version, arrival @ Arrival { prefix, body, .. }) = match packet {
             Parsed::Message(version, arrival) => (*version, arrival),
+            Parsed::Other(packet) if is_from_router(packet) => return self.on_notice(packet),
             Parsed::Other(packet) => return self.on_scmp(packet.scmp().ok()?),
         };
         let Engine { sender, receiver, authorities, scratch, .. } = self;
@@ -511,6 +521,13 @@ impl Engine {
             Kind::Inquiry => self.inquiries.on_inquiry(arrival),
             Kind::LinkStates => self.inquiries.on_answer(*prefix, body),
         }
+    }
+
+    fn on_notice(&mut self, packet: &Packet<&[u8]>) -> Option<()> {
+        let counts = self.sender.on_busy(packet, &Notice::parse(packet)?).is_some();
+        let stats = &mut self.sender.cx.out.stats;
+        *if counts { &mut stats.busy_notices } else { &mut stats.hints_ignored } += 1;
+        Some(())
     }
 
     /// A notice that quotes a receipt is ignored: the peer chose that path, and may have made it up.
@@ -540,7 +557,9 @@ enum Parsed<'a> {
 impl<'a> Parsed<'a> {
     fn new(via: SocketAddr, bytes: &'a [u8]) -> Option<Parsed<'a>> {
         let packet = Packet::parse(bytes).ok()?;
-        let Ok(udp) = packet.udp() else { return Some(Parsed::Other(packet)) };
+        let Some(udp) = packet.udp().ok().filter(|it| it.src.port != 0) else {
+            return Some(Parsed::Other(packet));
+        };
         let (version, prefix, body) = Prefix::parse_any(udp.payload)?;
         Some(Parsed::Message(version, Arrival { packet, via, src: udp.src, prefix, body }))
     }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use tessa_wire::notice::WANTS_NOTICES;
 use tessa_wire::{Header, RawPath, ScionAddr};
 
 use crate::packet::{Kind, Prefix};
@@ -56,7 +57,8 @@ impl Outbox {
         key: Option<&Key>,
         fill: impl FnOnce(&mut Vec<u8>),
     ) -> u16 {
-        self.send_raw(way, |out| {
+        let class = if prefix.kind == Kind::Data { WANTS_NOTICES } else { 0 };
+        self.send_in_class(way, class, |out| {
             let clear = prefix.to_bytes();
             out.extend_from_slice(&clear);
             let start = out.len();
@@ -76,8 +78,18 @@ impl Outbox {
 
     /// Queues a packet whose whole payload `fill` appends. Returns its size.
     pub fn send_raw(&mut self, way: Way<'_>, fill: impl FnOnce(&mut Vec<u8>)) -> u16 {
+        self.send_in_class(way, 0, fill)
+    }
+
+    fn send_in_class(
+        &mut self,
+        way: Way<'_>,
+        traffic_class: u8,
+        fill: impl FnOnce(&mut Vec<u8>),
+    ) -> u16 {
         let before = self.bytes.len();
-        Header::new(self.local, way.dst, way.path).write_udp_with(&mut self.bytes, fill);
+        let header = Header { traffic_class, ..Header::new(self.local, way.dst, way.path) };
+        header.write_udp_with(&mut self.bytes, fill);
         let size = self.bytes.len() - before;
         self.packets.push((way.next_hop, size, None));
         self.stats.packets_sent += 1;

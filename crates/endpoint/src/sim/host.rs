@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 use tessa_trust::TrustStore;
+use tessa_wire::notice::Load;
 
 use super::node::Round;
 use crate::{Engine, Submission};
@@ -28,8 +29,12 @@ impl Host {
         if !round.extra_wait.is_zero() {
             self.engine.set_extra_wait(round.extra_wait);
         }
-        for (packet, _) in &round.packets {
+        for (packet, load) in &round.packets {
+            self.engine.set_backlog(*load);
             self.engine.receive(packet.route.remote, &packet.bytes, trust, now);
+        }
+        if round.is_drained {
+            self.engine.set_backlog(Load::IDLE)
         }
         if round.is_drained || now.mono - self.advanced > TIMERS_WAIT {
             self.advanced = now.mono;

@@ -20,6 +20,7 @@ mod routers;
 mod search;
 mod seeded;
 mod silence;
+mod waits;
 mod workloads;
 
 use std::time::Duration;

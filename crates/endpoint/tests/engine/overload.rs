@@ -333,10 +333,9 @@ fn a_queue_on_one_uplink_is_left_and_holds_nothing_back_afterwards() {
     }
 }
 
-/// A known fault (KN-5). A stampede takes the processors, so every link's routers run only now and then.
-/// A host's timeouts then prove false by the hundred, and it is slow to believe those of the cut.
+/// A stampede takes the processors, so every link's routers run only now and then, and a host's timeouts
+/// prove false by the hundred.
 #[test]
-#[should_panic(expected = "broke the second")]
 fn a_cut_with_a_stampede_keeps_the_second() {
     let peers: Vec<_> = (10..110).map(|asn| IsdAs::new(1, asn)).collect();
     let mut links = vec![(ALICE, NEAR, 30), (ALICE, FAR, 40), (NEAR, BOB, 10)];

@@ -47,9 +47,7 @@ fn three_routers_that_fall_silent_at_once_keep_the_promises() {
 #[test]
 #[should_panic(expected = "took 1.")]
 fn no_message_is_late_among_three_hostile_links() {
-    for seed in [4_002_812, 4_009_190] {
-        trial_of(Trouble::Tangle, seed).unwrap();
-    }
+    trial_of(Trouble::Tangle, 4_000_578).unwrap();
 }
 
 /// A known fault, of one seed in 2,500: a few packets do not always show which link of a path is hostile.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessa_clock::Mono;
+use tessa_wire::notice::Load;
 use tessa_wire::{IsdAs, PathType, RawPath};
 
 use super::Arrival;
@@ -54,9 +55,18 @@ pub(super) struct Incoming {
     via: SocketAddr,
     pub networks: Networks,
     earlier: Vec<(Box<[u8]>, Networks)>,
+    /// The longest wait in each [`Queue`] since its last receipt.
+    waits: [Load; 2],
     notes: SmallVec<[Note; 2]>,
     answers: Vec<Answer>,
     receipts_sent: u32,
+}
+
+/// Where a receiver keeps a sender waiting.
+#[derive(Clone, Copy)]
+pub(super) enum Queue {
+    Socket,
+    Inbox,
 }
 
 impl Incoming {
@@ -87,6 +97,7 @@ impl Incoming {
             via: hello.via,
             networks: Networks::new(),
             earlier: Vec::new(),
+            waits: [Load::IDLE; 2],
             notes: SmallVec::new(),
             answers: Vec::new(),
             receipts_sent: 0,
@@ -136,6 +147,13 @@ impl Incoming {
         self.answers.push(Answer { call, reply });
     }
 
+    #[inline]
+    pub fn note_wait(&mut self, queue: Queue, load: Load) {
+        if load.wait > self.waits[queue as usize].wait {
+            self.waits[queue as usize] = load;
+        }
+    }
+
     pub fn note(&mut self, verdict: Verdict, number: u32) {
         let continues = |note: &&mut Note| {
             note.verdict == verdict && note.numbers().end == number && note.count < u16::MAX
@@ -170,6 +188,9 @@ impl Incoming {
         if !self.owes_receipt() {
             return;
         }
+        let [socket, inbox] = std::mem::replace(&mut self.waits, [Load::IDLE; 2]);
+        self.notes.extend(Note::on_queue(Verdict::SocketWait, socket));
+        self.notes.extend(Note::on_queue(Verdict::InboxWait, inbox));
         if std::mem::take(&mut self.is_asked) {
             let room = Note::PER_PACKET.saturating_sub(self.notes.len());
             self.notes.extend(self.inbox.ended().map(Note::on).take(room));

@@ -18,12 +18,13 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use slotmap::SlotMap;
 use tessa_clock::{Budget, Mono, Now};
-use tessa_underlay::prefetch;
+use tessa_underlay::{Backlog, prefetch};
+use tessa_wire::notice::Load;
 use tessa_wire::{IsdAs, Packet, ScionAddr};
 
 use self::assembly::{Assemblies, Assembly, Name};
 use self::inbox::State;
-use self::incoming::Incoming;
+use self::incoming::{Incoming, Queue};
 use self::kept::Kept;
 pub(crate) use self::recalled::Recalled;
 use self::room::{Claim, Rooms};
@@ -61,6 +62,9 @@ pub(super) struct Receiver {
     looked_at: Mono,
     /// Those whose senders have lost trust since, for an application that queues deliveries.
     pub recalled: Recalled,
+    /// What the packets at hand have met in the socket, and how long deliveries wait for their answers.
+    pub backlog: Load,
+    inbox_gauge: Backlog,
     /// Sessions with notes to send.
     to_answer: Vec<u64>,
     /// How long receipts may wait for the application's answers, so as to share their packet.
@@ -74,6 +78,7 @@ pub(super) struct Receiver {
 }
 
 struct Handed {
+    at: Mono,
     name: Name,
     claim: Claim,
     kept_until: Mono,
@@ -114,6 +119,8 @@ impl Receiver {
             kept: Kept::default(),
             looked_at: Mono(0),
             recalled: Recalled::default(),
+            backlog: Load::IDLE,
+            inbox_gauge: Backlog::default(),
             to_answer: Vec::new(),
             hold: Duration::ZERO,
             awaited: (0, Mono::NEVER),
@@ -177,6 +184,7 @@ impl Receiver {
             self.close(id, cx);
             session = self.sessions.get_mut(&id)?;
         }
+        session.note_wait(Queue::Socket, self.backlog);
         let is_marked = it.packet.traffic_class() & CONGESTION_MARK == CONGESTION_MARK;
         let arrived = if is_marked { Verdict::Marked } else { Verdict::Arrived };
         if frame == Frame::Farewell {
@@ -264,7 +272,7 @@ impl Receiver {
         assert_eq!(body.len(), claim.len as usize, "a message is whole, and holds what it claimed");
         session.inbox.see(chunk.message);
         let label = if chunk.label > 0 { body.split_to(chunk.label.into()) } else { Bytes::new() };
-        let token = self.handed.insert(Handed { name, claim, kept_until: now, is_call });
+        let token = self.handed.insert(Handed { at: now, name, claim, kept_until: now, is_call });
         let delivery = Delivery { to, from, body, label, limit, networks, is_call, token };
         self.handed[token].kept_until = delivery.kept_until(now);
         self.awaited = (self.awaited.0 + 1, self.awaited.1.min(now + self.hold));
@@ -351,7 +359,13 @@ impl Receiver {
 
     /// Takes the application's answer to a delivery. Only the first one counts.
     pub fn settle(&mut self, token: Token, verdict: Verdict, cx: &mut Context) {
-        if let Some(Handed { name, claim, .. }) = self.handed.remove(token) {
+        if let Some(Handed { at, name, claim, .. }) = self.handed.remove(token) {
+            let load = self.inbox_gauge.take(cx.now.mono, at);
+            if load.is_busy()
+                && let Some(session) = self.sessions.get_mut(&name.0)
+            {
+                session.note_wait(Queue::Inbox, load);
+            }
             self.recalled.remove(token);
             self.awaited.0 = self.awaited.0.saturating_sub(1);
             self.rooms.release(claim);

@@ -111,10 +111,14 @@ impl Peer {
         let (now, current, is_held) = (cx.now.mono, self.choice.current, self.ladder.rung > 1);
         let is_congested = self.rate.is_congested(&cx.rate, now);
         let (in_flight, mut dropped) = (self.flight.bytes, None);
-        let mut last = (PathKey::default(), Duration::ZERO);
+        let mut last = (PathKey::default(), Duration::ZERO, Duration::ZERO);
         let overdue = self.flight.expire(now, |sent| {
             if last.0 != sent.path {
-                last = (sent.path, cx.paths[sent.path].rtt.rto(&cx.rtt, now));
+                let state = &cx.paths[sent.path];
+                let routers = state.place.map(|it| cx.routes.all[self.choice.route].routers(it));
+                let on_the_way = cx.waits.on(routers.unwrap_or_default(), now) + state.wait.at(now);
+                let allowed = cx.waits.allowance(on_the_way, self.socket_wait.at(now));
+                last = (sent.path, state.rtt.rto(&cx.rtt, now), allowed);
             }
             // Sending a message again while nothing answers would gain nothing.
             let is_recent = |piece: Piece| {
@@ -123,8 +127,8 @@ impl Peer {
             };
             match is_held && matches!(sent.cargo, Cargo::Lead(piece) if is_recent(piece)) {
                 true => Mono::NEVER,
-                false if is_congested => sent.at + last.1,
-                false => cx.paths[sent.path].rtt.due(sent.at, last.1, &cx.rtt),
+                false if is_congested => sent.at + last.1 + last.2,
+                false => cx.paths[sent.path].rtt.due(sent.at, last.1, &cx.rtt) + last.2,
             }
         });
         self.flight.due = self.flight.due.max(now + TIMER_GRAIN);

@@ -6,7 +6,9 @@
 
 use tessa_clock::Mono;
 
-use super::tuning::{DEAR_KNOCK, EXPECTED_FOR, MESSAGES_PER_RENEWAL, RENEW_AT, RENEW_EVERY, RENEW_TRIES};
+use super::tuning::{
+    DEAR_KNOCK, EXPECTED_FOR, MESSAGES_PER_RENEWAL, RENEW_AT, RENEW_EVERY, RENEW_TRIES,
+};
 use super::{Sender, SessionKey};
 
 /// What a host may spend on renewals.
@@ -77,7 +79,8 @@ impl Sender {
             };
             let is_idle = peer.held == 0 && peer.flight.len() == 0 && peer.ladder.rung == 0;
             let is_dear = |path| cx.paths[path].rtt.smoothed(&cx.rtt) > DEAR_KNOCK;
-            let is_worth_it = is_idle && peer.choice.current.is_some_and(is_dear) && !peer.is_overloaded(cx);
+            let is_worth_it =
+                is_idle && peer.choice.current.is_some_and(is_dear) && !peer.is_overloaded(cx);
             let Some(session) = peer.sessions.iter().copied().find(is_live).filter(|_| is_worth_it)
             else {
                 continue;

@@ -41,6 +41,7 @@ mod transmit;
 mod trial;
 mod tuning;
 mod turnstile;
+mod waits;
 mod warm;
 mod window;
 
@@ -65,6 +66,7 @@ pub use self::route::{Request, RouteKey};
 use self::rtt::HostRtt;
 use self::session::{Session, Stage};
 use self::timers::Timers;
+use self::waits::Waits;
 use super::channel::Content;
 use super::outbox::Outbox;
 use super::{Endpoint, FETCHED_TOGETHER, MAX_SESSION_BYTES};
@@ -123,6 +125,7 @@ pub(super) struct Context {
     routes: Routes,
     paths: SlotMap<PathKey, PathState>,
     links: Links,
+    pub waits: Waits,
     /// Room for one peer at a time to compare paths in, by part.
     marks: Vec<Mark>,
     rtt: HostRtt,
@@ -170,6 +173,7 @@ impl Sender {
             routes: Routes::default(),
             paths: SlotMap::default(),
             links: Links::default(),
+            waits: Waits::new(),
             marks: Vec::new(),
             rtt: HostRtt::new(),
             rate: HostRate::new(),

@@ -21,6 +21,7 @@ use super::rtt::LEAST_MARGIN;
 use super::session::Answered;
 use super::timers::TimerKey;
 use super::trial::{Trials, gap};
+use super::waits::Longest;
 use super::{Context, PROMISE, PeerKey, SessionKey};
 use crate::engine::channel::Run;
 
@@ -41,6 +42,9 @@ pub(super) struct Peer {
     /// it stop at once.
     pub answered: Answered,
     pub upkeep: Upkeep,
+    /// What it has said of its socket, and of its application.
+    pub socket_wait: Longest,
+    pub inbox_wait: Longest,
     /// Its path has been reported down since, or left for a new policy, so a goodbye may have been lost.
     pub was_cut_off: bool,
     /// When the knock that went with that report is overdue.
@@ -86,6 +90,8 @@ impl Peer {
             run: None,
             answered: Answered::default(),
             upkeep: Upkeep::default(),
+            socket_wait: Longest::default(),
+            inbox_wait: Longest::default(),
             was_cut_off: false,
             early_knock: None,
             held: 0,

@@ -49,6 +49,14 @@ impl Sender {
                 Verdict::Declined => End::Declined,
                 Verdict::Dropped => End::Dropped,
                 Verdict::Returned | Verdict::Closed => continue,
+                Verdict::SocketWait => {
+                    peer.socket_wait.note(note.load(), now);
+                    continue;
+                }
+                Verdict::InboxWait => {
+                    peer.inbox_wait.note(note.load(), now);
+                    continue;
+                }
             };
             for message in cx.named_by(key, note) {
                 peer.held -= cx.conclude(message, end.clone());
@@ -158,7 +166,9 @@ impl Peer {
                     session.parked.push(piece);
                     cx.wake_by(key, now + GRAIN);
                 }
-            } else if !piece.is_ask && message.note_arrived(&piece, now + RETRY) {
+            } else if !piece.is_ask
+                && message.note_arrived(&piece, now + RETRY + self.inbox_wait.at(now))
+            {
                 if let Some(turnstile) = &mut session.turnstiles[usize::from(piece.is_large)] {
                     turnstile.on_kept();
                     std::iter::from_fn(|| turnstile.next()).for_each(|it| self.backlog.push(it));

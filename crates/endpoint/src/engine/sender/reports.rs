@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tessa_clock::Mono;
 use tessa_path::{Link, Path};
-use tessa_wire::{IfId, IsdAs};
+use tessa_wire::notice::{Notice, Part};
+use tessa_wire::{IfId, IsdAs, Packet};
 
-use super::Sender;
 use super::backlog::SMALL;
 use super::links::{Name, PartId};
-use super::route::RouteKey;
+use super::route::{PathKey, RouteKey};
+use super::{Context, Sender};
 use crate::directory::NoPaths;
 use crate::packet::Prefix;
 use crate::{AvoidedLink, NotSent, RouteStatus, Status, Unknown};
@@ -81,19 +83,53 @@ impl Sender {
     /// Takes a router's unsigned word that a link is down. It counts only if it quotes a packet of
     /// ours that took a path over that link, which nobody off that path can do.
     pub fn notice(&mut self, quoted: Prefix, isd_as: IsdAs, interface: IfId) -> Option<()> {
+        let named = self.cx.links.find((isd_as, interface));
+        let (_, paths) =
+            self.paths_of(quoted.session, quoted.number).filter(|_| !quoted.kind.is_returning())?;
         let cx = &mut self.cx;
-        let key = cx.by_id.get(&quoted.session).filter(|_| !quoted.kind.is_returning())?;
-        let (session, named) = (&cx.sessions[*key], cx.links.find((isd_as, interface)));
-        let (peer, number) = (&self.peers[session.peer], session.at_peer(quoted.number));
-        // A router warns those who have just used a link too, whose packets have been answered.
-        let may_have_taken = |&&path: &&_| match peer.flight.get(number) {
-            Some(sent) => sent.path == path,
-            None => cx.paths[path].numbers.contains(&number),
-        };
-        let paths = peer.choice.known.iter().filter(may_have_taken);
-        let link = *paths.flat_map(|&path| &cx.paths[path].links).find(|id| named.contains(id))?;
+        let link =
+            *paths.iter().flat_map(|&path| &cx.paths[path].links).find(|id| named.contains(id))?;
         self.has_reports |= cx.links.notice(link, cx.now.mono);
         Some(())
+    }
+
+    /// Takes a router's word on a queue. It counts only if it came back along the path of the packet
+    /// that it quotes, which then holds whoever wrote it. For other paths it must be signed too.
+    pub fn on_busy(&mut self, packet: &Packet<&[u8]>, notice: &Notice) -> Option<()> {
+        let (session, number) = notice.quote.split_first_chunk()?;
+        let number = u32::from_be_bytes(*number.first_chunk()?);
+        let (route, paths) = self.paths_of(u64::from_be_bytes(*session), number)?;
+        let (Context { paths: states, routes, links, waits, now, .. }, report) =
+            (&mut self.cx, notice.report);
+        let came_by = |&key: &PathKey| Notice::came_back_along(packet, states[key].path.raw());
+        let key = paths.into_iter().find(came_by)?;
+        let state = &mut states[key];
+        state.path.hops().iter().find(|hop| hop.isd_as == report.isd_as)?;
+        // A link's queue is steady enough for round trips to show it, and one that is full drops packets.
+        let Part::Router(tag) = report.part else { return Some(()) };
+        let is_it = |&&id: &&PartId| links[id].name == Name::FarRouter(report.isd_as, tag);
+        let part = routes.all[route].routers(state.place?).iter().find(is_it);
+        let is_signed =
+            || state.path.notice_keys(report.isd_as).any(|key| notice.is_signed_by(&key));
+        if !part.is_some_and(|&part| waits.take(part, &report, is_signed, *now)) {
+            state.wait.note(report.load, now.mono);
+        }
+        Some(())
+    }
+
+    /// The route of a packet of ours, and the paths that it may have taken. A router also warns those
+    /// who have just used a link, whose packets have been answered.
+    fn paths_of(&self, session: u64, number: u32) -> Option<(RouteKey, SmallVec<[PathKey; 2]>)> {
+        let session = &self.cx.sessions[*self.cx.by_id.get(&session)?];
+        let (peer, number) = (&self.peers[session.peer], session.at_peer(number));
+        let may_have_taken = |&path: &PathKey| match peer.flight.get(number) {
+            Some(sent) => sent.path == path,
+            None => self.cx.paths[path].numbers.contains(&number),
+        };
+        Some((
+            peer.choice.route,
+            peer.choice.known.iter().copied().filter(may_have_taken).collect(),
+        ))
     }
 
     /// The links that keep losing packets, and since when. One failed trial may be bad luck.

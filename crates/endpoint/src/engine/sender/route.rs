@@ -16,6 +16,7 @@ use super::PeerKey;
 use super::links::{Links, Name, PartId};
 use super::record::{Record, Timeouts};
 use super::rtt::PathRtt;
+use super::waits::Longest;
 use crate::SharedPath;
 use crate::directory::NoPaths;
 
@@ -97,6 +98,8 @@ pub(super) struct Candidate {
     /// and the far routers.
     parts: Range<u32>,
     links: u8,
+    /// So many more follow them: the other routers, which count only for their queues.
+    other_routers: u8,
 }
 
 /// A path that one peer has used or probed.
@@ -110,6 +113,8 @@ pub(super) struct PathState {
     /// Its first router and its links.
     pub links: SmallVec<[PartId; 8]>,
     pub rtt: PathRtt,
+    /// The longest wait that is believed of this path alone.
+    pub wait: Longest,
     /// How many of its packets are neither answered nor overdue.
     pub awaited: u32,
     /// From the first to the last packet number that took it.
@@ -193,13 +198,16 @@ impl Routes {
             let links = (route.parts.len() - first) as u8;
             let transit = hops.iter().filter(|hop| hop.ingress != 0 && hop.egress != 0);
             route.parts.extend(transit.map(|hop| known.id(Name::Network(hop.isd_as), now)));
-            for risk in path.risks() {
-                if let Risk::Router(isd_as, tag) = risk
-                    && bottlenecks.contains(&isd_as)
-                {
-                    let id = known.id(Name::FarRouter(isd_as, tag), now);
-                    let is_new = !route.parts[first..].contains(&id);
-                    route.parts.extend(is_new.then_some(id));
+            let (mut others, risks) = (SmallVec::<[PartId; 8]>::new(), path.risks());
+            for risk in risks {
+                let Risk::Router(isd_as, tag) = risk else { continue };
+                let id = known.id(Name::FarRouter(isd_as, tag), now);
+                if !route.parts[first..].contains(&id) && !others.contains(&id) {
+                    if bottlenecks.contains(&isd_as) {
+                        route.parts.push(id)
+                    } else {
+                        others.push(id)
+                    }
                 }
             }
             route.candidates.push(Candidate {
@@ -209,7 +217,9 @@ impl Routes {
                 index,
                 parts: first as u32..route.parts.len() as u32,
                 links,
+                other_routers: others.len() as u8,
             });
+            route.parts.extend(others);
         }
         route.parts.shrink_to_fit();
         let all = || (0..route.candidates.len()).map(|place| route.parts(place));
@@ -232,6 +242,7 @@ impl Routes {
             place: Some(place),
             links: route.links(place).into(),
             rtt: PathRtt::new(candidate.announced, candidate.nodes, route.parts(place), route.dst),
+            wait: Longest::default(),
             awaited: 0,
             numbers: 0..0,
             used_at: now,
@@ -268,6 +279,14 @@ impl Route {
     pub fn parts(&self, place: usize) -> &[PartId] {
         let range = &self.candidates[place].parts;
         &self.parts[range.start as usize..range.end as usize]
+    }
+
+    /// All routers that a candidate's segments name, among the networks that it crosses.
+    pub fn routers(&self, place: usize) -> &[PartId] {
+        let Candidate { parts, links, other_routers, .. } = &self.candidates[place];
+        let all =
+            &self.parts[parts.start as usize..parts.end as usize + usize::from(*other_routers)];
+        &all[usize::from(*links)..]
     }
 
     /// How many parts two candidates have in common.

@@ -1,6 +1,8 @@
-//! The constants of [`lease`](super::lease), and where each comes from.
+//! The constants of [`lease`](super::lease) and [`waits`](super::waits), and where each comes from.
 
 use std::time::Duration;
+
+use tessa_clock::Budget;
 
 use super::PROMISE;
 use crate::engine::LEASE;
@@ -17,3 +19,15 @@ pub(super) const EXPECTED_FOR: Duration = Duration::from_secs(60);
 pub(super) const MESSAGES_PER_RENEWAL: usize = 16;
 /// A knock on a shorter round trip costs less than it takes to notice a cut, so it is not worth a probe.
 pub(super) const DEAR_KNOCK: Duration = Duration::from_millis(50);
+
+/// The most that routers' reports add to a timer, which is all that a liar can gain.
+pub(super) const MOST_FOR_ROUTERS: Duration = Duration::from_millis(200);
+/// The most that all reports add. A link that loses packets is still left within promise 4's second.
+pub(super) const MOST_FOR_ALL: Duration = Duration::from_millis(600);
+/// A report holds for this long beyond its wait. A router repeats it every 100 ms, so two may be lost.
+pub(super) const REPORT_LASTS: Duration = Duration::from_millis(300);
+/// It holds for this long if its queue does not drain by itself. A starved host's next stall, of which it
+/// can say nothing beforehand, comes within about that time (journal/reported-waits.md).
+pub(super) const OVERLOAD_LASTS: Duration = Duration::from_secs(2);
+/// The reports whose signatures a host checks, at 35 µs each: a five-hundredth of a core.
+pub(super) const CHECKS: Budget = Budget::new(50, 50);

@@ -238,6 +238,7 @@ impl Host<'_> {
             ("probes", stats.probes),
             ("timeouts", stats.timeouts),
             ("false_alarms", stats.false_alarms),
+            ("busy_notices", stats.busy_notices),
             ("packets_rejected", stats.rejected),
             ("link_down_hints", stats.hints),
             ("sessions_opened", stats.sessions_opened),

@@ -1,0 +1,139 @@
+//! Timers count in the waits that routers and receivers report, and no further.
+
+use tessa_endpoint::sim::{Make, Pace};
+use tessa_wire::notice::{Load, Notice, Part, Report, Share};
+use tessa_wire::{HopKey, ScionAddr};
+
+use super::*;
+
+/// In a domain of their own, since no real path returns to a domain that it has left.
+const DAVE: IsdAs = IsdAs::new(4, 1);
+const CAROL: IsdAs = IsdAs::new(4, 2);
+
+/// Has `member` say, with the key of `signer`, that its router is a minute behind. It quotes Alice's last
+/// packet, and comes back along the path of `came_by`.
+fn tell(world: &mut World, [member, signer]: [IsdAs; 2], came_by: &[u8]) {
+    let quoted = world.last_packets[&ALICE].clone();
+    let udp = Packet::parse(&*quoted).unwrap();
+    let udp = udp.udp().unwrap();
+    let router = tessa_config::Router {
+        name: "router-0".into(),
+        internal_addr: World::address(member).host,
+        interfaces: Vec::new(),
+    };
+    let load = Load { wait: 60 * SECOND, share: Share(1) };
+    let report =
+        Report { isd_as: member, part: Part::Router(router.tag()), load, at: world.now.wall };
+    let signature = HopKey::new(u128::from(signer.0).to_be_bytes()).notices().sign(report);
+    let notice = Notice { quote: *udp.payload[1..].first_chunk().unwrap(), report, signature };
+    let back = Packet::parse(came_by).unwrap().reply_path().unwrap();
+    let mut packet = Vec::new();
+    Header::new(ScionAddr { isd_as: member, port: 0, ..udp.dst }, udp.src, &back)
+        .write_udp_with(&mut packet, |out| notice.write(out));
+    world.inject(ALICE, &packet);
+}
+
+/// Alice reaches Dave and Carol by Near in 20 ms, and by Far in 60 ms. Her last packet went to Dave.
+fn behind_real_routers() -> World {
+    let ends = [ALICE, DAVE, CAROL].into_iter();
+    let mut world =
+        World::new(&Vec::from_iter(ends.flat_map(|it| [(it, NEAR, 10), (it, FAR, 30)])), 1);
+    [ALICE, DAVE, CAROL, NEAR, FAR]
+        .into_iter()
+        .for_each(|it| world.start_routers(it, Make::Present));
+    [ALICE, DAVE, CAROL].into_iter().for_each(|it| world.start(it, Default::default()));
+    world.run(2 * SECOND);
+    for to in [CAROL, DAVE].repeat(20) {
+        world.send(ALICE, to, 100);
+        world.run(ms(50));
+    }
+    world
+}
+
+/// How much later a message to `to` gets round a hostile link after `lie`, which gets Alice's last packet.
+fn held_back(to: IsdAs, lie: impl Fn(&mut World, &[u8])) -> Duration {
+    let [honest, lying] = [false, true].map(|lies| {
+        let mut world = behind_real_routers();
+        let last = world.last_packets[&ALICE].clone();
+        if lies {
+            lie(&mut world, &last);
+        }
+        (world.link(1).is_hostile, world.link(1).faults) = (true, [Fault::CUT; 2]);
+        let message = world.send(ALICE, to, 100);
+        world.run(2 * SECOND);
+        world.messages[message].delay().unwrap()
+    });
+    lying - honest
+}
+
+#[test]
+fn a_signed_report_counts_for_every_flow_through_its_router_and_for_200_ms_at_most() {
+    for to in [DAVE, CAROL] {
+        assert_eq!(held_back(to, |world, last| tell(world, [NEAR; 2], last)), ms(200));
+    }
+}
+
+#[test]
+fn a_forged_one_counts_only_on_the_path_that_holds_its_forger() {
+    let held = [DAVE, CAROL].map(|to| held_back(to, |world, last| tell(world, [NEAR, DAVE], last)));
+    assert_eq!(held, [ms(200), Duration::ZERO]);
+}
+
+#[test]
+fn one_from_off_the_path_counts_for_nothing() {
+    assert_eq!(held_back(DAVE, |world, last| tell(world, [FAR; 2], last)), Duration::ZERO);
+    let by_another_way = |world: &mut World, _: &[u8]| {
+        let other = world.last_packets[&CAROL].clone();
+        tell(world, [NEAR; 2], &other);
+        assert_eq!(world.host(ALICE).stats().hints_ignored, 1);
+    };
+    assert_eq!(held_back(DAVE, by_another_way), Duration::ZERO);
+}
+
+#[test]
+fn a_starved_receiver_says_so_and_is_sent_nothing_twice() {
+    let mut world = diamond();
+    for round in 0..30 {
+        world.stall(BOB, ms(120 + 50 * (round % 3)));
+        stream(&mut world, 100, ms(10), ms(250));
+    }
+    world.run(SECOND);
+    assert_all_delivered(&world, ms(300));
+    let resent = world.messages[100..].iter().filter(|it| it.resent_at.is_some()).count();
+    assert_eq!(resent, 0);
+}
+
+#[test]
+fn a_receipt_that_lies_unread_is_not_taken_for_lost() {
+    let mut world = diamond();
+    stream(&mut world, 100, ms(10), SECOND);
+    // Bob's burst keeps Alice reading for 600 ms, and the receipt for her message lies behind it.
+    world.send(BOB, ALICE, 100);
+    world.run(SECOND);
+    world.set_pace(ALICE, Pace { each_packet: ms(6), ..Pace::default() });
+    (0..100).for_each(|_| _ = world.send(BOB, ALICE, 100));
+    let message = world.send(ALICE, BOB, 100);
+    world.run(3 * SECOND);
+    assert_eq!(outcome(&world, message), Outcome::Acknowledged);
+    assert_eq!(world.messages[message].resent_at, None);
+}
+
+#[test]
+fn a_slow_application_is_asked_less_often() {
+    let mut world = diamond();
+    world.prompt = false;
+    let mut packets = Vec::new();
+    for _ in 0..3 {
+        let before = world.host(ALICE).stats().packets_sent;
+        world.send(ALICE, BOB, 100);
+        world.run(ms(600));
+        let now = world.now;
+        world.host(BOB).advance(now);
+        for (_, token) in std::mem::take(&mut world.unacknowledged) {
+            world.host(BOB).acknowledge(token);
+        }
+        world.run(ms(50));
+        packets.push(world.host(ALICE).stats().packets_sent - before);
+    }
+    assert_eq!(packets, [3, 1, 1]);
+}
