@@ -173,7 +173,11 @@ public final class Payments {
         // Another log would not know the key. With this header it refuses the repeat.
         if (log == null) {
           var question = request.copy().uri(base.resolve("log")).GET().build();
-          log = field(CLIENT.send(question, BodyHandlers.ofString()).body(), "log");
+          String said = CLIENT.send(question, BodyHandlers.ofString()).body();
+          log = field(said, "log");
+          if (log.isEmpty()) {
+            return "the gateway names no log, so nothing was sent: " + said;
+          }
         }
         // A restart of the gateway voids a try, and only a later deadline opens another.
         request.uri(base.resolve(target + stamp(Instant.now().plusSeconds(PATIENCE_S))));
@@ -358,6 +362,9 @@ public final class Payments {
         unsettled.remove(key);
       }
     }
+    // An exit before the reply to the last answer would leave that unknown to its sender.
+    THREADS.shutdown();
+    THREADS.awaitTermination(5, TimeUnit.SECONDS);
     if (!unsettled.isEmpty()) {
       fail("not known to be settled: " + String.join(" ", unsettled));
     }

@@ -109,7 +109,9 @@ def send(gateway: str, to: str, key: str, body: bytes) -> dict[str, Any]:
         try:
             # Another log would not know the key. With this header it refuses the repeat.
             if "Tessa-Log" not in headers:
-                headers["Tessa-Log"] = ask("GET", "/v1/log")[1].get("log", "")
+                if "log" not in (reply := ask("GET", "/v1/log")[1]):
+                    return {"reason": f"the gateway names no log, so nothing was sent: {reply}"}
+                headers["Tessa-Log"] = reply["log"]
             status, reply = ask("POST", f"/v1/messages?{query}", body)
         except (OSError, HTTPException, ValueError) as error:
             status, reply = 504, {"outcome": "unknown", "reason": str(error)}
@@ -258,7 +260,10 @@ def pay(gateway: str, address: str, to: str, files: list[Path]) -> bool:
         log(f"{key}: {answer.decode(errors='replace')}", sys.stdout)
         return status != "RJCT"
 
-    Thread(target=listen(address, take).serve_forever, daemon=True).start()
+    server = listen(address, take)
+    # An exit before the reply to the last answer would leave that unknown to its sender.
+    server.daemon_threads = False
+    Thread(target=server.serve_forever, daemon=True).start()
     unsettled = [key for key in payments if not settle(key)]
     if unsettled:
         log(f"not known to be settled: {' '.join(unsettled)}")

@@ -11,5 +11,5 @@
 
 - **Decided.** An answer's key ends with the payment's. It cannot be the same: a member's keys are one set, so that would clash with the receiver's own payments, with
   another payer's, and with a second report. Matching by content alone would take a late `RJCT` for that of a correction that kept its `MsgId`.
-- **Cost.** The example payer of 0.3 refuses these answers. A payer that is run again hears `acknowledged`, but no second status.
+- **Cost.** The example payer of 0.3 refuses these answers, so payers are replaced before receivers. A payer that is run again hears `acknowledged`, but no second status.
 - **Test.** `python_goes_by_its_own_payments_status`, `python_keeps_a_ledger` and their twins. The tester's three scripts failed on 0.3 and pass, that of P-75 once its bank gives each report a key.

@@ -6,7 +6,7 @@ It needs that release as `tessa-0.3` in TESSA_BIN, so it has no id: repro/run re
 import time
 
 from bank import Bank
-from harness import BIN, TESSA, WORK, Application, Gateway, Later, audit_lines, main, need, wait_for
+from harness import BIN, PORTS, TESSA, WORK, Application, Gateway, Later, audit_lines, example, main, need, wait_for
 
 OLD = str(BIN / "tessa-0.3")
 
@@ -39,6 +39,12 @@ def check():
     expect("deliveries at 0.3", len(olds.deliveries), 201)
     expect("repeats to a ledger", {old.post(with_ledger, "twice").outcome for _ in range(2)}, {"acknowledged"})
     expect("the ledger's flaws", bank.flaws({"twice": [("acknowledged", "")]}), [])
+
+    # Its repeats would pay twice there.
+    sample = BIN / "checkout" / "examples" / "payment-0001.xml"
+    for language in "python", "java":
+        payer = example(language, "pay", f"127.0.0.1:{old.port}", f"127.0.0.1:{next(PORTS)}", new.address, sample)
+        expect(f"the {language} payer at 0.3", (payer.wait(), news.got("payment-0001")), (1, None))
 
     Later(old.post, new, "hang", timeout=30)
     need(wait_for(lambda: news.got("hang"), 10), "the last payment did not arrive")

@@ -120,6 +120,7 @@ fn pays(payer: &Language, payee: &Language, ip: &str) {
         receive.signal(Signal::SIGCONT);
     }
     assert!(pay.finish().0.success());
+    eventually(20, "no answer is left unknown", || bob.metric("tessa_gateway_open_keys") == 0.0);
     let names = fs::read_dir(&ledger).unwrap().map(|entry| entry.unwrap().file_name());
     assert_eq!(names.filter(|name| !name.to_string_lossy().starts_with('.')).count(), PAYMENTS);
     for key in &keys {
@@ -195,14 +196,7 @@ fn goes_by_its_own_status(language: &Language, ip: &str) {
         assert_eq!(answer(&bob.address, "other", &wrong), "422 rejected");
         let disguised = format!("{payment}<!-- {REPORT} -->");
         assert_eq!(answer(&bob.address, key, &disguised), "422 rejected");
-        // The payer may end before it has replied.
-        let headers = [
-            format!("Tessa-From: {}", bob.address),
-            format!("Idempotency-Key: status of {key}"),
-            format!("Content-Length: {}", last.len()),
-        ];
-        let headers = headers.each_ref().map(String::as_str);
-        let _ = exchange(paying.parse().unwrap(), "POST /", &headers, last.as_bytes());
+        assert_eq!(answer(&bob.address, &format!("status of {key}"), &last), "204 acknowledged");
         let (status, said) = payer.finish();
         assert_eq!((status.success(), said), (is_settled, format!("{key}: {last}\n")));
     }
