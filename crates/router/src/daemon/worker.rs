@@ -100,8 +100,8 @@ impl Worker<'_> {
             unresolved.update(&mut forwarder.unresolved, &self.sockets[INTERNAL], now.mono);
             let (mut batch, mut last_sent) = (Batch::default(), now.mono);
             let mut handle = |arrival: Arrival, packets: &mut [&mut [u8]], out: &mut Outbox| {
-                let Arrival { route, at, .. } = arrival;
-                forwarder.set_backlog(waits.meet(at));
+                let route = arrival.route;
+                forwarder.set_backlog(waits.meet(arrival));
                 packets.iter_mut().for_each(|packet| forwarder.handle(now, route, packet, out));
             };
             batch += underlay.receive_held(&mut handle);
