@@ -18,7 +18,8 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
 /// From one round of calls that has failed to the next.
 pub(crate) const PAUSE: Duration = Duration::from_millis(250);
 
-/// It goes in rounds: all instances are described, and then one that has answered gets the void.
+/// It goes in rounds: all instances are described, and then all get the void, since each may have
+/// decided the key in its own log before there was a ledger.
 pub(crate) struct Inquiry {
     /// The answer, but for its state.
     record: Record,
@@ -31,23 +32,31 @@ impl Inquiry {
 
     /// Those of the next round.
     pub fn calls(&self) -> Vec<(Address, Question)> {
-        let Some((to, arbiter)) = self.record.bound else {
-            return self.record.to.iter().map(|&to| (to, Question::Describe)).collect();
-        };
-        let key = self.record.key.name.to_string();
-        let about = About { arbiter, opened: self.record.opened, deadline: EVERY_TRY, key };
-        vec![(to, Question::Void { about, fingerprint: None })]
+        let question = self.record.bound.map_or(Question::Describe, |(_, arbiter)| {
+            let key = self.record.key.name.to_string();
+            let about = About { arbiter, opened: self.record.opened, deadline: EVERY_TRY, key };
+            Question::Void { about, fingerprint: None }
+        });
+        self.record.to.iter().map(|&to| (to, question.clone())).collect()
     }
 
     /// Takes the ends of a round's calls. Returns the answer, if they give one.
     pub fn hear(&mut self, heard: Vec<(Address, Heard)>) -> Option<Told> {
-        if let Some(bound) = self.record.bound.take() {
-            let [(_, Heard::Word(Word::Decided(state)))] = heard[..] else { return None };
-            let record = self.record.clone();
-            return Some(Ok(Arc::new(match state {
-                State::Void => record,
-                _ => Record { state, bound: Some(bound), reason: state.reason(), ..record },
-            })));
+        if let Some((_, ledger)) = self.record.bound.take() {
+            let decided = heard.iter().filter_map(|(to, heard)| match heard {
+                Heard::Word(Word::Decided(state)) => Some((*to, *state)),
+                _ => None,
+            });
+            let mut record = self.record.clone();
+            match decided.clone().find(|(_, state)| state.is_verdict()) {
+                Some((to, state)) => {
+                    (record.state, record.reason) = (state, state.reason());
+                    record.bound = Some((to, ledger));
+                }
+                None if decided.count() == heard.len() => {}
+                None => return None,
+            }
+            return Some(Ok(Arc::new(record)));
         }
         let described = heard.iter().filter_map(|(to, heard)| match heard {
             Heard::Word(Word::Arbiter(arbiter)) => Some((*to, *arbiter)),
@@ -62,7 +71,8 @@ impl Inquiry {
             let why = "the key is another log's, and the instances in `to` share no ledger to ask";
             return Some(Err(NoOutcome::NoLedger(why.to_owned())));
         }
-        self.record.bound = Some((first, ledger));
+        // One that is silent may have had no ledger, and have booked the key.
+        self.record.bound = (described.len() == heard.len()).then_some((first, ledger));
         None
     }
 
@@ -72,7 +82,7 @@ impl Inquiry {
     }
 
     pub fn unknown(self) -> Arc<Record> {
-        let reason = Some("the receiver's ledger has not answered".to_owned());
+        let reason = Some("an instance in `to`, or its ledger, has not answered".to_owned());
         Arc::new(Record { state: State::Bound, reason, ..self.record })
     }
 }

@@ -182,7 +182,8 @@ impl<C: Caller> Receiver<C> {
             let gone = job.park(request, caller, now.mono);
             return gone.into_iter().for_each(|caller| self.reply(caller, Word::Open));
         }
-        if !request.is_for_ledger() && last.as_ref().is_some_and(|it| it.state == State::Handed) {
+        let handed = last.as_ref().filter(|it| it.state == State::Handed);
+        if handed.is_some_and(|it| !request.is_for_ledger() || rules::is_of_log(it)) {
             return self.reply(caller, Word::Open);
         }
         if (last.is_none() || !is_void)

@@ -58,7 +58,7 @@ impl Request {
         match last.state.is_verdict() {
             true if recorded.is_some() && recorded == self.fingerprint => Some(last.state),
             // A ledger's verdicts are only copied here, and it knows which message it decided.
-            true if self.is_for_ledger() => None,
+            true if self.is_for_ledger() && !is_of_log(last) => None,
             true if self.fingerprint.is_none() => Some(last.state),
             true => Some(State::Conflict),
             false => (self.deadline <= last.voided).then_some(State::Void),
@@ -116,13 +116,18 @@ impl Answer {
     }
 }
 
+/// Whether the log was the arbiter of this record. That holds also once the application has a ledger.
+pub(super) fn is_of_log(record: &Record) -> bool {
+    matches!(record.bound, Some((_, Arbiter::Log(_))))
+}
+
 /// The stage of a record that is written once the application is no longer being asked. Only where the log
 /// decides does a message without an answer wait here, for the operator.
 pub(super) fn stage_at_rest(record: &Record) -> Stage {
-    match (record.state, record.bound) {
-        (State::Handed, Some((_, Arbiter::Log(_)))) => Stage::Open,
+    match record.state {
+        State::Handed if is_of_log(record) => Stage::Open,
         // It may be offered again within the same try.
-        (State::Returned, _) if !record.key.is_plain() => Stage::Noted,
+        State::Returned if !record.key.is_plain() => Stage::Noted,
         _ => Stage::Ended,
     }
 }

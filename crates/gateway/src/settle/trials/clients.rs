@@ -23,7 +23,7 @@ pub struct Client {
     pub told_at: Mono,
     /// The deadline of the try that last went to a peer without calls.
     pub plain_try: Wall,
-    deadline: Option<Wall>,
+    pub deadline: Option<Wall>,
 }
 
 pub fn payment_of(key: &str, from: Address) -> Payment {

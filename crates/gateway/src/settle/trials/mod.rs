@@ -7,6 +7,7 @@ mod books;
 mod clients;
 mod load;
 mod node;
+mod rollout;
 mod world;
 
 use std::collections::BTreeSet;

@@ -325,7 +325,7 @@ impl World {
             let (deadline, verdict) = (request.deadline, request.message.as_ref().map(|_| verdict));
             let state = match verdict {
                 _ if fault == Some(2) => return,
-                _ if world.has_ledger => {
+                _ if matches!(request.arbiter, Arbiter::Ledger(_)) => {
                     world.books.transact(payment, deadline, request.fingerprint, verdict)
                 }
                 Some(verdict) => {
