@@ -194,10 +194,6 @@ impl<C: Caller> Receiver<C> {
         if !is_ours_to_void {
             return self.add_job(request, caller, now);
         }
-        let knows_try = last.as_ref().is_some_and(|it| it.deadline == request.deadline);
-        if !knows_try && self.book.may_have_forgotten(&request.key, request.opened) {
-            return self.reply(caller, Word::Forgotten);
-        }
         let record = request.record(last.as_ref(), State::Void, self.address, now.wall);
         let seq = self.book.put(&record, Stage::Ended);
         self.reply_from((record, seq), &request, caller, State::Void);
@@ -212,6 +208,16 @@ impl<C: Caller> Receiver<C> {
                 return None;
             }
         };
+        // A key that was forgotten may have a new record, such as the void of another gateway's try.
+        let knows_try = |(it, _): &Last| it.deadline == request.deadline;
+        if request.message.is_none()
+            && !request.is_for_ledger()
+            && !last.as_ref().is_some_and(knows_try)
+            && self.book.may_have_forgotten(&request.key, request.opened)
+        {
+            self.reply(caller, Word::Forgotten);
+            return None;
+        }
         let Some(last) = last else { return Some((caller, None)) };
         match request.decided_by(&last.0) {
             Some(state) => self.reply_from(last, request, caller, state),

@@ -130,6 +130,11 @@ fn ask_for_all(world: &mut World, forgets: bool) -> Option<String> {
 }
 
 #[test]
+fn a_void_of_a_forgotten_key_is_not_answered_from_a_later_record() {
+    [4545, 4849, 5809].into_iter().for_each(|seed| _ = trial(seed).unwrap());
+}
+
+#[test]
 fn no_outcome_is_false_and_all_settles_that_can() {
     let seeds = std::env::var("TRIAL_SEEDS").unwrap_or_else(|_| "0..400".to_owned());
     let (first, end) = seeds.split_once("..").expect("TRIAL_SEEDS is FIRST..END");
