@@ -56,7 +56,9 @@ impl<C: Caller> Receiver<C> {
     pub(super) fn add_job(&mut self, request: Arc<Request>, caller: C, now: Now) {
         self.last_job += 1;
         let (id, mut expires, is_void) = (self.last_job, None, request.message.is_none());
-        let wait = ((request.answer_by - now.mono) / 2).clamp(LEAST_WAIT, MAX_WAIT);
+        // A plain message that is declined does not come again.
+        let most = if request.key.is_plain() { Duration::MAX } else { MAX_WAIT };
+        let wait = ((request.answer_by - now.mono) / 2).clamp(LEAST_WAIT, most);
         self.agenda.move_time(&id, &mut expires, Some(now.mono + wait));
         self.slots[usize::from(is_void)].join(request.member(), id, request.answer_by);
         self.busy.insert((request.key.clone(), is_void), id);

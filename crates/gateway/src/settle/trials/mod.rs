@@ -7,6 +7,7 @@ mod books;
 mod clients;
 mod load;
 mod node;
+mod plain;
 mod rollout;
 mod world;
 

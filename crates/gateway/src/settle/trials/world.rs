@@ -49,7 +49,7 @@ pub struct World {
 }
 
 #[derive(Clone, Copy)]
-pub struct CallId(u64);
+pub struct CallId(pub u64);
 
 impl Caller for CallId {
     type Permit = ();
