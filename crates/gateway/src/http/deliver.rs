@@ -239,6 +239,9 @@ fn meaning(status: StatusCode, headers: &HeaderMap, has_ledger: bool) -> Answer 
         Some(b"conflict") => Answer::Decided(State::Conflict),
         Some(_) => Answer::Unanswered(answered() + ", with a Tessa-Outcome that is no outcome"),
         None if is_not_taken => Answer::NotTaken(Why::NotTaken, answered()),
+        None if has_ledger && status.is_success() => {
+            Answer::Taken(answered() + ", with no Tessa-Outcome")
+        }
         None if has_ledger => Answer::Unanswered(answered() + ", with no Tessa-Outcome"),
         None if status.is_success() => Answer::Decided(State::Acknowledged),
         None => match refusal {
@@ -260,7 +263,7 @@ mod tests {
             match meaning(status, &headers.into_iter().collect(), has_ledger) {
                 Answer::Decided(state) => state,
                 Answer::NotTaken(..) => State::Returned,
-                Answer::Unanswered(_) => State::Handed,
+                Answer::Unanswered(_) | Answer::Taken(_) => State::Handed,
             }
         };
         for (status, header, by_log, by_ledger) in [

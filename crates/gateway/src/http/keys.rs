@@ -26,7 +26,10 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
     let (gateway, wait) = (call.gateway, query.wait.unwrap_or(DELETE_WAIT));
     call.seat.set(Doing::Busy(query.to.first().map(|to| to.isd_as)), call.began);
     let told = match call.check_log() {
-        Ok(()) => call.waiting(wait, |wait| gateway.void(key.clone(), query.deadline, wait)).await,
+        Ok(()) => {
+            call.waiting(wait, |wait| gateway.void(key.clone(), &query.to, query.deadline, wait))
+                .await
+        }
         Err(refusal) if query.to.is_empty() => return Err(refusal),
         Err(_) => call.waiting(wait, |it| gateway.void_at_ledger(key.clone(), &query.to, it)).await,
     };

@@ -200,6 +200,12 @@ impl Gateway {
         for (direction, count) in [("sent", sent), ("received", received)] {
             snapshot.gauge("tessa_gateway_open_keys", &[("direction", direction)], count as f64);
         }
+        if self.receiver.look(|it| it.lacks_ledger()) {
+            snapshot.alarm(
+                "the application answers 2xx with no Tessa-Outcome, so no payment to it settles; \
+                 give --ledger only to one that keeps a ledger",
+            );
+        }
         self.server.report(&mut snapshot);
         if let Some(application) = &self.options.application {
             application.trouble().await.into_iter().for_each(|text| snapshot.alarm(text));

@@ -52,11 +52,13 @@ impl Gateway {
     pub(super) async fn void(
         self: &Arc<Self>,
         key: Key,
+        to: &[Address],
         deadline: Option<Wall>,
         wait: Duration,
     ) -> Told {
         self.request(&key, |sender, who, now| {
-            sender.void(who, &key, deadline, now.mono + wait, now)
+            sender.widen(&key, to);
+            sender.void(who, &key, deadline, now.mono + wait, now);
         })
         .await
     }

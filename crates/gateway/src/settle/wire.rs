@@ -44,6 +44,8 @@ pub(crate) enum Word {
     Decided(State),
     /// The application may have it, and has not said.
     Open,
+    /// The same, and another offer might be booked too, since it took this one as if it had no ledger.
+    Taken,
     /// The arbiter may have forgotten the key, so it cannot void it.
     Forgotten,
     /// This call did nothing. An earlier one may have.
@@ -140,6 +142,7 @@ impl Word {
             }
             Word::Open => out.put_u8(2),
             Word::Forgotten => out.put_u8(3),
+            Word::Taken => out.put_u8(6),
             Word::Declined(why) => out.extend([4, why as u8]),
             Word::Arbiter(arbiter) => {
                 out.put_u8(5);
@@ -165,6 +168,7 @@ impl Word {
                 Some(Word::Declined(why.unwrap_or(Why::NotTaken)))
             }
             5 => arbiter(bytes).map(Word::Arbiter),
+            6 => Some(Word::Taken),
             _ => None,
         };
         Some((word?, Vec::new()))
@@ -215,6 +219,7 @@ mod tests {
             (Word::Decided(State::Rejected(409)), "01 06 0199 0000"),
             (Word::Decided(State::Conflict), "01 07 01a6 0000"),
             (Word::Open, "02"),
+            (Word::Taken, "06"),
             (Word::Forgotten, "03"),
             (Word::Declined(Why::NoTime), "04 04"),
             (Word::Arbiter(Arbiter::Log([0x11; 16])), "05 01 11111111111111111111111111111111"),

@@ -140,6 +140,11 @@ impl<C: Caller> Receiver<C> {
     pub(super) fn finish(&mut self, id: JobId, answer: Answer, now: Now) {
         let Job { request, caller, came, phase, is_repeat, parked, .. } = self.remove(id);
         let ((state, word), is_void) = (answer.meaning(), request.message.is_none());
+        match answer {
+            Answer::Taken(_) => self.lacks_ledger = true,
+            Answer::Decided(_) => self.lacks_ledger = false,
+            _ => {}
+        }
         let sample = match phase {
             Phase::Asking { since, open } if state != State::Returned => {
                 Some(Sample { took: now.mono - since, had: request.answer_by - since, open })

@@ -66,6 +66,7 @@ pub(crate) struct Receiver<C: Caller> {
     last_job: JobId,
     /// The keys that wait for the operator.
     unanswered: usize,
+    lacks_ledger: bool,
     /// For POSTs, and for DELETEs.
     slots: [Slots; 2],
     fills_at: Option<Mono>,
@@ -100,6 +101,7 @@ impl<C: Caller> Receiver<C> {
             busy: HashMap::new(),
             last_job: 0,
             unanswered,
+            lacks_ledger: false,
             slots: MAX_REQUESTS.map(Slots::new),
             fills_at: None,
             agenda: Agenda::new(),
@@ -149,6 +151,11 @@ impl<C: Caller> Receiver<C> {
     /// How many keys the application may have, and has not decided.
     pub fn open_keys(&self) -> usize {
         self.unanswered + self.slots[0].held()
+    }
+
+    /// Whether the application has answered as if it had no ledger, and not as one since.
+    pub fn lacks_ledger(&self) -> bool {
+        self.lacks_ledger
     }
 
     pub fn has_jobs(&self) -> bool {

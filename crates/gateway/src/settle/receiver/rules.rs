@@ -41,6 +41,8 @@ pub(crate) enum Answer {
     NotTaken(Why, String),
     /// It may have acted.
     Unanswered(String),
+    /// It has answered 2xx without its ledger's word.
+    Taken(String),
 }
 
 impl Request {
@@ -105,13 +107,16 @@ impl Answer {
             Answer::Decided(state) => (state, Word::Decided(state)),
             Answer::NotTaken(why, _) => (State::Returned, Word::Declined(why)),
             Answer::Unanswered(_) => (State::Handed, Word::Open),
+            Answer::Taken(_) => (State::Handed, Word::Taken),
         }
     }
 
     pub(super) fn reason(&self) -> Option<String> {
         match self {
             Answer::Decided(state) => state.reason(),
-            Answer::NotTaken(_, why) | Answer::Unanswered(why) => Some(why.clone()),
+            Answer::NotTaken(_, why) | Answer::Unanswered(why) | Answer::Taken(why) => {
+                Some(why.clone())
+            }
         }
     }
 }

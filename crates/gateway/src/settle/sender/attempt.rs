@@ -251,6 +251,10 @@ impl Attempt {
                 let is_ledger = matches!(record.bound, Some((_, Arbiter::Ledger(_))));
                 ("its application has given no final answer".to_owned(), is_ledger, true)
             }
+            Heard::Word(Word::Taken) => {
+                self.message = None;
+                ("its application answers as if it had no ledger".to_owned(), false, true)
+            }
             Heard::Lost(why) => (why, true, true),
         };
         self.instances.fail(to, why, may_pass, began);

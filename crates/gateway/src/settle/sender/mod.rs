@@ -123,6 +123,11 @@ impl<W> Sender<W> {
         self.answer(who, key, taken.map(|()| EVERY_TRY), until, now);
     }
 
+    /// Names further instances through which the key's open try may settle.
+    pub fn widen(&mut self, key: &Key, to: &[Address]) {
+        self.payments.get_mut(key).into_iter().for_each(|payment| self.shared.widen(payment, to));
+    }
+
     /// Ends a try with the operator's word.
     pub fn settle(&mut self, who: W, key: &Key, state: State, now: Now) {
         let settled = self.take_word(key, state, now);
@@ -200,10 +205,7 @@ impl<W> Sender<W> {
         if !payment.record.matches(&order.to, &order.content) {
             return Err(NoOutcome::Conflict);
         }
-        let widen = |attempt: &mut Attempt| attempt.widen(&order.to, &shared.arbiters);
-        if let Some(to) = payment.attempt.as_mut().and_then(widen) {
-            shared.put(payment, Stage::Open, |record| record.to = to);
-        }
+        shared.widen(payment, &order.to);
         let waiting = payment.next.as_ref().and_then(|(next, _)| next.deadline);
         let latest = payment.record.deadline.max(payment.record.voided);
         if order.deadline > waiting.max(Some(latest)) && !payment.record.state.is_verdict() {

@@ -163,6 +163,15 @@ impl<W> Shared<W> {
         Ok((record, seq, attempt))
     }
 
+    /// Adds those of `to` to an open try that are of its receiving members.
+    pub fn widen(&self, payment: &mut Payment<W>, to: &[Address]) {
+        let is_member = |new: &Address| payment.record.to.iter().any(|it| it.isd_as == new.isd_as);
+        let to: Vec<_> = to.iter().copied().filter(is_member).collect();
+        if let Some(all) = payment.attempt.as_mut().and_then(|it| it.widen(&to, &self.arbiters)) {
+            self.put(payment, Stage::Open, |record| record.to = all);
+        }
+    }
+
     /// Opens the try that waits, if the one before it has been voided.
     pub fn open_next(&mut self, payment: &mut Payment<W>, now: Now) -> Result<(), NoOutcome> {
         if payment.attempt.is_none()

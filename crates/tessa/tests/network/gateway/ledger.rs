@@ -123,3 +123,26 @@ fn a_delete_for_a_lost_log_asks_the_ledger() {
     assert_eq!(lost.pay("unpaid", &to).0, 503);
     assert_eq!(alice.post(&to, &["Idempotency-Key: paid"], b"other").0, 422);
 }
+
+#[test]
+fn an_application_that_lacks_its_ledger_gets_a_payment_once_and_raises_an_alarm() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let ((bob, to), alice) = (bob(&lab, &application, LEDGER), Gateway::start(&lab, ALICE, &[]));
+    assert_eq!(alice.pay("key", &format!("{to}&timeout=2")).0, 504);
+    let requests = application.requests();
+    assert_eq!(requests.iter().filter(|it| it.first_line.starts_with("POST")).count(), 1);
+    assert!(bob.page("/health").1.contains("Tessa-Outcome"));
+}
+
+#[test]
+fn a_delete_may_name_another_instance_of_the_ledger() {
+    let (lab, books) = (Lab::up(SMALL), Books::default());
+    let (working, failing) = (books.application(), |_: &Http| "500 X".to_owned());
+    let failing = Application::with_heads("127.0.0.1:0", failing);
+    let [(_first, first_to), (_second, second_to)] =
+        [&failing, &working].map(|application| bob(&lab, application, LEDGER));
+    let alice = Gateway::start(&lab, ALICE, &[]);
+    assert_eq!(alice.pay("key", &format!("{first_to}&timeout=30&wait=0")).0, 202);
+    eventually(10, "it is in doubt", || !failing.requests().is_empty());
+    assert_eq!(alice.void(&format!("key?{second_to}&wait=20")), "not_sent");
+}
