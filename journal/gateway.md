@@ -1,5 +1,8 @@
 # The HTTP gateway
 
+[Keys that settle](keys-that-settle.md) has since replaced the dating of requests, the audit file's write-ahead log and the meaning of a 4xx. The threads, the label of plain
+messages and the socket that refuses to write late still stand. The figures are from before.
+
 ## The problem
 
 A bank's payment engine is in Java or Python, and had only the TCP tunnel. That turns "not sent" and

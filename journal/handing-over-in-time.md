@@ -1,0 +1,54 @@
+# Handing over only what can be answered in time
+
+## The problem
+
+The gateway kept up to 256 POSTs of a member open, and handed each over until just before its deadline. An application with few workers queues them, so every answer came late, and every
+outcome was unknown although it was booked ([GW-91](bugs/gw-91-overloaded-application.md)). Late answers now count, but a payment that is booked a minute late is no good either.
+
+The gateway cannot see the application's workers. One with a single worker and one with a thousand answer a lone request alike.
+
+## What is known from an answer
+
+An answer that took T, with N open at its start, shows that each open request costs at most T / N. Handing over only what fits half of the time at that cost is safe for any server
+that works in order. With S for one request and 4.4 s left, the bound grows by 2.2 s / S with each answer's time: a hundredfold at 20 ms, and not at all past 2.2 s.
+So a slow application needs trust, and all the trouble was in that.
+
+## Options
+
+`settle/trials/load.rs` runs both real machines before simulated workers, with timeouts of 5 s. Each cell is **in time / late / not sent / unknown**. "Late" is acknowledged within the 2 s that a request waits on.
+
+| Workers × time, and load | A fixed share | First design | Safe bound alone | Chosen |
+| --- | --- | --- | --- | --- |
+| 4 × 100 ms, 60/s | 581 / 239 / 236 / 744 | 982 / 472 / 346 / 0 | 1,336 / 0 / 464 / 0 | 1,336 / 0 / 464 / 0 |
+| 4 × 5 or 480 ms, 60/s | 703 / 467 / 178 / 452 | 961 / 342 / 497 / 0 | 1,264 / 11 / 525 / 0 | 1,264 / 11 / 525 / 0 |
+| 1 × 100 ms, a first burst of 200 | 49 / 20 / 0 / 131 | | 47 / 0 / 153 / 0 | 47 / 0 / 153 / 0 |
+| 4 × 1 s, 8/s | 0 / 0 / 213 / 587 | | 403 / 0 / 397 / 0 | 404 / 2 / 394 / 0 |
+| 1 × 3 s, 2/s | 0 / 0 / 293 / 307 | 38 / 35 / 499 / 28 | 93 / 6 / 501 / 0 | 80 / 9 / 502 / 9 |
+| 1,000 × 500 ms, 800/s | 6,307 / 5 / 1,688 / 0 | 5,743 / 0 / 2,257 / 0 | 5,685 / 0 / 2,315 / 0 | 6,143 / 8 / 1,849 / 0 |
+| 1,000 × 1 s, 50/s from cold | 1,000 / 0 / 0 / 0 | | 900 / 0 / 100 / 0 | 1,000 / 0 / 0 / 0 |
+| 1,000 × 2 s, 12 s after a stall | 500 / 0 / 0 / 0 | | 11 / 0 / 489 / 0 | 500 / 0 / 0 / 0 |
+| A member's 0.5/s beside a flood with timeouts of 60 s | 2 / 2 / 0 / 16 | 2 / 0 / 17 / 1 | 20 / 0 / 0 / 0 | 20 / 0 / 0 / 0 |
+| A member's 5/s beside payments that hang for 50 s | 400 / 0 / 0 / 0 | 251 / 0 / 149 / 0 | 400 / 0 / 0 / 0 | 400 / 0 / 0 / 0 |
+
+The fixed share here also declines after a wait of 1 s, which 0.3 did not. "Safe bound alone" is the chosen design without `is_trusted`. Without a member's own last answer, the last row is 251 / 0 / 149 / 0 again.
+
+**The first design** (52e4c34e) let every application have half as much again as its quickest recent answer vouched for. It passed the scripts for GW-91, and was wrong twice. A standing queue slows the quickest answer too, so
+the allowance fed on itself until answers were late. And it refused what 0.3 had delivered: on real processes, 127 of a burst of 200 to an application with many workers that takes 1 s (GW-93). The time with no queue now comes only from
+requests that had the application to themselves.
+
+**The chosen design** keeps the safe bound for quick applications, and trusts slow ones until they show a queue or are late. Each step, by itself:
+
+| Step | Gain |
+| --- | --- |
+| After lateness, trust only half as much again as answers vouch for | 4 × 1 s: 73 late, then 2. Vouching with the whole time left still gave 54 |
+| Judge "too slow for this message" by the quickest recent answer, not the median | After a stall, 52 of 500 in time, then all. The median took five lone requests to forget it. Made together with the row above |
+| Wait twice the expected time before a request goes regardless | 1 × 3 s: 38 late or unknown, then 18. Made together with the rows above |
+
+## What it costs
+
+- A slow application with few workers, or one that hangs from its start, is given a member's whole share once before it is found out. Those payments are unknown until it answers.
+- A single slow worker is given too much once in about ten payments, since only trying shows whether it has gained workers.
+- A burst to an application that has never answered waits 0.5 s for its first answers.
+- An offer that is declined for lack of time comes again, so overload costs the network each message about four times.
+
+On real processes, 800 a second to a 500 ms application for 60 s gave 496 booked a second and none unknown. A member's 256 slots allow 512.
