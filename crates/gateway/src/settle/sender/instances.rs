@@ -140,3 +140,35 @@ impl Instances {
         self.0.iter().position(|it| it.address == address).expect("only instances are called")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each instance fails at once the first time, for good unless it `may_pass`, and then takes the message.
+    fn offers(may_pass: &[bool], timeout: Duration) -> Vec<u16> {
+        let address = |at| format!("1-1,127.0.0.1:4000/{at}").parse().unwrap();
+        let (mut instances, mut now, mut tried) = (Instances::default(), Mono::START, Vec::new());
+        instances.add(&(0..may_pass.len()).map(address).collect::<Vec<_>>(), &Arbiters::default());
+        while let Some((next, leave_by)) = instances.for_offer(None, now, Mono::START + timeout) {
+            let (to, at) = (next.address, next.address.endpoint);
+            assert!(leave_by <= now + next.patience || leave_by == Mono::START + timeout);
+            now = now.max(next.not_before);
+            tried.push(at);
+            if instances.has_failed(to) {
+                break;
+            }
+            instances.fail(to, String::new(), may_pass[usize::from(at)], now);
+        }
+        tried
+    }
+
+    #[test]
+    fn an_instance_is_tried_again_unless_its_failure_is_final_or_time_is_short() {
+        // With eight, an instance's share of the timeout is under its patience.
+        let (eight, timeout) = ([&[true][..], &[false; 7]].concat(), Duration::from_secs(7));
+        assert_eq!(offers(&eight, timeout), [0, 1, 2, 3, 4, 5, 6, 7, 0]);
+        assert_eq!(offers(&[false, false], timeout), [0, 1]);
+        assert_eq!(offers(&[true, true], LAST_OFFER), [0, 1]);
+    }
+}
