@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tessa_clock::{Mono, Wall};
 use tessa_endpoint::MAX_LATENESS;
 
@@ -66,6 +67,16 @@ impl<W> Payment<W> {
     pub fn wait(&mut self, who: W, deadline: Wall, now: Mono, until: Mono) {
         let gives_up = until.max(now + SYNC_PATIENCE);
         self.waiters.push(Waiter { who, until, gives_up, needs: self.seq, deadline });
+    }
+
+    /// The open try may stay unknown for days, so the next gives up its body once that could not be offered.
+    /// Returns when that is, if it is still to come.
+    pub fn expire_next(&mut self, now: Mono) -> Option<Mono> {
+        let (order, ends) = self.next.as_mut()?;
+        if *ends <= now {
+            order.body = Bytes::new();
+        }
+        Some(*ends).filter(|&ends| ends > now)
     }
 
     pub fn is_awaited(&self) -> bool {

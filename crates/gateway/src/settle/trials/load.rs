@@ -167,3 +167,24 @@ fn so_do_payments_on_which_the_application_hangs() {
     let ends = &run((1000, hanging), &[usual(20.0), usual(5.0)], 0.0..80.0, None)[1];
     assert_eq!(ends, &Ends { in_time: 5 * 80, ..Ends::default() });
 }
+
+#[test]
+fn a_try_that_waits_behind_an_unknown_one_keeps_no_body_past_its_time() {
+    let (mut world, time) =
+        (World::new(1, false, Duration::from_secs(86_400)), Duration::from_secs);
+    world.workers = Some(Workers { free_at: vec![Mono::START], service: |_, _| 1000.0 });
+    (0..NODES).try_for_each(|at| world.start(at)).unwrap();
+    world.clients.insert((0, 0), Client::default());
+    let bodies = [(); 2].map(|()| Bytes::from(vec![1]));
+    for body in &bodies {
+        let (key, to) = (Key::sent("0"), vec![world.receivers[0].address]);
+        let (kind, body, content) = (String::new(), body.clone(), Content::of("", body));
+        world.send(0, |sender, now| {
+            let deadline = Some(now.wall + time(5));
+            let order = Order { key, to, deadline, protected: false, kind, content, body };
+            sender.offer(((0, 0), Asked::Post(deadline)), order, now.mono + time(5), now.mono, now);
+        });
+        world.run_for(time(10));
+    }
+    assert!(bodies[1].is_unique());
+}
