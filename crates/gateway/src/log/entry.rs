@@ -38,7 +38,7 @@ pub struct Entry {
     /// Whose share of the log it counts against.
     pub member: IsdAs,
     /// An open try is overdue after it, and a final one raises the horizon to it once it is forgotten.
-    /// It is stored in milliseconds.
+    /// A sent key is not forgotten before it. It is stored in milliseconds.
     pub deadline: SystemTime,
     pub stage: Stage,
     /// The log does not look inside.
@@ -128,6 +128,14 @@ impl Item {
 }
 
 impl Stored {
+    /// The entry of a sent key that is final, if its deadline was still far off. Its client may repeat
+    /// the request until then. Another member's deadline could keep a key for ever, so it does not count.
+    pub(super) fn early_final(&self) -> Option<&Entry> {
+        let Item::Entry(entry, _) = &self.item else { return None };
+        let is_early = entry.deadline > self.written + LONGEST_TRY;
+        (is_early && entry.key.from.is_none() && entry.stage != Stage::Open).then_some(entry)
+    }
+
     pub(super) fn decode(seq: Seq, mut bytes: Bytes) -> Option<Stored> {
         let written = time(bytes.try_get_u64().ok()?);
         let item = match bytes.try_get_u8().ok()? {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::disk::{Disk, if_found};
 use super::entry::{LONGEST_TRY, raise};
 use super::head::Head;
-use super::index::MAX_SEGMENTS;
+use super::index::{KeyId, MAX_SEGMENTS, Place};
 use super::segment::{self, Header, Scan};
 use super::summary::{self, Summary};
 use super::{LogError, Now, Shared};
@@ -18,6 +18,9 @@ const HEAD_PERIOD: Duration = Duration::from_secs(5);
 const REFUSALS_PERIOD: Duration = Duration::from_secs(60);
 /// A request waits 2 s past its deadline, and is then told `unknown`.
 const OVERDUE_AFTER: Duration = Duration::from_secs(2);
+/// Forgetting pauses so long for each key that it writes again, so that a crowded log of keys which
+/// must all stay grows by under half a megabyte a second.
+const CARRY_PAUSE: Duration = Duration::from_millis(1);
 /// Keys that are forgotten at one go, which holds payments up for about 0.1 ms.
 const CHUNK: usize = 1024;
 
@@ -27,6 +30,7 @@ pub(super) struct Keeper {
     head_at: Duration,
     refusals_at: Duration,
     count_at: Duration,
+    forget_at: Duration,
     /// Segments before this one have a summary.
     summarised_before: u64,
 }
@@ -34,8 +38,8 @@ pub(super) struct Keeper {
 impl Keeper {
     pub fn new(shared: Arc<Shared>, head: Head) -> Keeper {
         let summarised_before = shared.table().segments.back().map_or(0, |last| last.number);
-        let (head_at, refusals_at, count_at) = Default::default();
-        Keeper { shared, head, head_at, refusals_at, count_at, summarised_before }
+        let (head_at, refusals_at, count_at, forget_at) = Default::default();
+        Keeper { shared, head, head_at, refusals_at, count_at, forget_at, summarised_before }
     }
 
     pub fn step(&mut self, now: Now) -> Result<(), LogError> {
@@ -111,7 +115,9 @@ impl Keeper {
     }
 
     fn forget(&mut self, now: Now) -> Result<(), LogError> {
-        while let Some([oldest, next]) = self.ended_from(0) {
+        while let Some([oldest, next]) =
+            self.ended_from(0).filter(|_| now.running >= self.forget_at)
+        {
             let (limits, table) = (&self.shared.limits, self.shared.table());
             let is_crowded =
                 table.kept.total > limits.kept || table.segments.len() as u64 > MAX_SEGMENTS / 2;
@@ -121,7 +127,12 @@ impl Keeper {
                 break;
             }
             let summary = self.summary([oldest, next])?;
-            if !self.carry_forward(&summary) {
+            let mut needed = self.carry_open(&summary);
+            if summary.has_early_finals {
+                needed += self.carry_finals([oldest, next])?;
+            }
+            if needed > 0 {
+                self.forget_at = now.running + CARRY_PAUSE * needed;
                 break;
             }
             let mut raised = summary.horizons.clone();
@@ -145,21 +156,38 @@ impl Keeper {
         Ok(())
     }
 
-    /// Whether no open key needs the segment. Those that do are written again.
-    fn carry_forward(&self, summary: &Summary) -> bool {
+    /// How many open keys need the segment. They are written again.
+    fn carry_open(&self, summary: &Summary) -> u32 {
         let open: Vec<_> = summary.places.iter().filter(|(_, place)| place.is_open()).collect();
-        let mut is_free = true;
+        let mut needed = 0;
         for open in open.chunks(CHUNK) {
             self.shared.change(|table| {
                 for &&(id, place) in open {
                     if table.index.get(id) == Some(place) {
                         table.carry_forward(id);
-                        is_free = false;
+                        needed += 1;
                     }
                 }
             });
         }
-        is_free
+        needed
+    }
+
+    /// The same for final keys whose deadline was still far off when they were written.
+    fn carry_finals(&self, [segment, next]: [Header; 2]) -> Result<u32, LogError> {
+        let (mut scan, mut needed) = (Scan::of(&*self.shared.disk, segment.number)?, 0);
+        while scan.next < next.first {
+            let (at, stored) = scan.next_synced()?;
+            let Some(entry) = stored.early_final() else { continue };
+            let id = KeyId::of(&entry.key, &self.shared.secret);
+            self.shared.change(|table| {
+                if table.index.get(id) == Some(Place::new(segment.number, at, false)) {
+                    table.carry_final(id, entry.clone().detached());
+                    needed += 1;
+                }
+            });
+        }
+        Ok(needed)
     }
 }
 

@@ -42,6 +42,20 @@ enum Fit {
 }
 
 impl Owner {
+    /// Notes in a folder that it has taken over from `last`.
+    pub fn claim(self, folder: &Folder, last: Option<Owner>) -> Result<(), LogError> {
+        if last == Some(self) {
+            return Ok(());
+        }
+        let file = folder.path().join(NAME);
+        let text = serde_json::to_string(&self).expect("an owner is plain data") + "\n";
+        match tessa_disk::replace(&file, text.as_bytes(), FILE_MODE) {
+            // A full disk must not keep a gateway from its log, if it will find that again.
+            Err(_) if last.is_some_and(|last| self.fit(&last).is_some()) => Ok(()),
+            written => written.map_err(|cause| LogError::Io { file, cause }),
+        }
+    }
+
     fn of(folder: &Path) -> Result<Option<Owner>, LogError> {
         let file = folder.join(NAME);
         match if_found(fs::read(&file)) {
@@ -118,19 +132,16 @@ impl Owner {
     }
 }
 
-/// Takes the folder `state` for `owner`, or else its own in the folder of its `host`.
-pub fn take_folder(host: &Path, state: Option<&Path>, owner: Owner) -> Result<Folder, LogError> {
+/// Takes the folder `state` for `owner`, or else its own in the folder of its `host`. Returns its last
+/// owner too.
+pub fn take_folder(
+    host: &Path,
+    state: Option<&Path>,
+    owner: Owner,
+) -> Result<(Folder, Option<Owner>), LogError> {
     let folder = state.map_or_else(|| owner.choose(host), |state| owner.wait_for(state))?;
-    let (file, last) = (folder.path().join(NAME), Owner::of(folder.path()).ok().flatten());
-    if last != Some(owner) {
-        let text = serde_json::to_string(&owner).expect("an owner is plain data") + "\n";
-        match tessa_disk::replace(&file, text.as_bytes(), FILE_MODE) {
-            // A full disk must not keep a gateway from its log, if it will find that again.
-            Err(_) if last.is_some_and(|last| owner.fit(&last).is_some()) => {}
-            written => written.map_err(|cause| LogError::Io { file, cause })?,
-        }
-    }
-    Ok(folder)
+    let last = Owner::of(folder.path()).ok().flatten();
+    Ok((folder, last))
 }
 
 /// The logs in a host's folder, oldest first.
@@ -156,7 +167,8 @@ mod tests {
         let (is_listen_fixed, is_bind_fixed) = (listen >= 100, bind >= 100);
         let [listen, bind] = [listen, bind].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
         let owner = Owner { listen, is_listen_fixed, bind, is_bind_fixed };
-        let folder = take_folder(host, None, owner).unwrap();
+        let (folder, last) = take_folder(host, None, owner).unwrap();
+        owner.claim(&folder, last).unwrap();
         (folder.path().file_name().unwrap().to_str().unwrap().parse().unwrap(), folder)
     }
 

@@ -12,13 +12,18 @@ use super::index::{KeyId, Place};
 use super::segment::Scan;
 use super::{LogError, Seq, Stage};
 
+/// A file with another is made again.
+const LAYOUT: u8 = 1;
+
 pub(super) fn name(number: u64) -> String {
     format!("{number:010}.keys")
 }
 
 #[derive(Default)]
 pub(super) struct Summary {
-    /// Of its final records.
+    /// Whether some final records are to outlast it.
+    pub has_early_finals: bool,
+    /// Of the others.
     pub horizons: Horizons,
     /// How many final records each member has in it.
     pub finals: BTreeMap<IsdAs, u64>,
@@ -35,7 +40,7 @@ impl Summary {
         secret: &[u8; 16],
     ) -> Result<Summary, LogError> {
         let (name, size) = (name(scan.header.number), scan.size()?);
-        let mut out = [&scan.header.encode()[..], &end.to_be_bytes()].concat();
+        let mut out = [&[LAYOUT], &scan.header.encode()[..], &end.to_be_bytes()].concat();
         let found = disk.read_whole(&name).unwrap_or_default();
         if let Some(summary) = Summary::decode(&found, &out, scan.header.number, size) {
             return Ok(summary);
@@ -59,16 +64,17 @@ impl Summary {
         let place = Place::new(segment, at, entry.stage == Stage::Open);
         self.places.push((KeyId::of(&entry.key, secret), place));
         if !place.is_open() {
-            // One client's far deadline must not put all of this gateway's keys past the horizon.
-            let from = entry.key.from;
-            let deadline = from.map_or(entry.over_by(stored.written), |_| entry.deadline);
-            raise(&mut self.horizons, from, millis(deadline));
+            match stored.early_final() {
+                Some(_) => self.has_early_finals = true,
+                None => raise(&mut self.horizons, entry.key.from, millis(entry.deadline)),
+            }
             *self.finals.entry(entry.member).or_default() += 1;
         }
     }
 
     fn encode(&self, segment_bytes: u64, out: &mut Vec<u8>) {
         out.put_u64(segment_bytes);
+        out.put_u64(self.has_early_finals.into());
         out.put_u64(self.horizons.len() as u64);
         for (from, horizon) in &self.horizons {
             for number in [from.is_some().into(), from.unwrap_or_default().0, *horizon] {
@@ -93,6 +99,7 @@ impl Summary {
         let mut rest = bytes.strip_prefix(start).filter(|_| is_whole)?;
         let mut number = || rest.try_get_u64().ok();
         number().filter(|&len| len <= size)?;
+        let has_early_finals = number()? != 0;
         let horizons =
             (0..number()?).map(|_| Some(((number()? != 0).then_some(IsdAs(number()?)), number()?)));
         let horizons = horizons.collect::<Option<_>>()?;
@@ -102,6 +109,11 @@ impl Summary {
             let both = u128::from_be_bytes(*bytes);
             (KeyId(both >> 32 & ((1 << KeyId::BITS) - 1)), Place::within(segment, both as u32))
         };
-        Some(Summary { horizons, finals, places: rest.as_chunks().0.iter().map(place).collect() })
+        Some(Summary {
+            has_early_finals,
+            horizons,
+            finals,
+            places: rest.as_chunks().0.iter().map(place).collect(),
+        })
     }
 }

@@ -194,6 +194,13 @@ impl Table {
         }
     }
 
+    /// The same for a final one, which ends no try a second time.
+    pub fn carry_final(&mut self, id: KeyId, entry: Entry) {
+        if !self.recent.contains_key(&id) && !self.overdue.contains_key(&id) {
+            self.put(id, Entry { stage: Stage::Noted, ..entry });
+        }
+    }
+
     /// Records, once for each, the open tries that were over by `before`.
     pub fn note_overdue(&mut self, now: SystemTime, before: SystemTime) {
         let open = self.recent.iter_mut().filter(|(_, live)| live.entry.stage == Stage::Open);

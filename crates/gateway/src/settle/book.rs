@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tessa_clock::Wall;
 use tessa_endpoint::IsdAs;
 
-use super::{Id, Key, Record, system_time};
+use super::{EVERY_TRY, Id, Key, Record, system_time};
 use crate::log::{self, Entry, Log, Seq, Stage};
 
 /// The longest that a try is offered.
@@ -43,6 +43,12 @@ impl Book {
             // For an open key the log wants to know when it is overdue, by this machine's clock.
             _ if stage == Stage::Open => {
                 system_time(record.time + (record.deadline - record.opened).min(MAX_OFFERING))
+            }
+            // "Not sent" holds up to its deadline, so the log must not forget it before.
+            None if record.deadline != EVERY_TRY
+                && record.deadline > record.time + MAX_OFFERING =>
+            {
+                system_time(record.deadline)
             }
             _ if !record.state.is_verdict() || record.key.is_plain() => SystemTime::UNIX_EPOCH,
             Some(_) => system_time(record.opened),

@@ -55,7 +55,10 @@ impl Rig {
     /// Lets the gateway run, with its wall clock standing still.
     fn run_for(&mut self, time: Duration) {
         self.now.running += time;
-        (0..3).for_each(|_| self.step());
+        for _ in 0..4 {
+            self.step();
+            self.now.running += Duration::from_millis(100);
+        }
     }
 
     fn commit(&mut self, entry: Entry) {
@@ -235,7 +238,7 @@ fn old_keys_are_forgotten_but_not_open_ones_nor_any_record() {
     let far = epoch() + 1000 * MINUTE;
     let received = Key { from: Some(OTHER_BANK), ..key(0) };
     rig.commit(Entry { deadline: far, key: received, ..entry(0, Stage::Ended) });
-    rig.commit(Entry { deadline: far, ..entry(30, Stage::Ended) });
+    rig.pay([30]);
     let before = all(History::of_folder(disk.clone()).unwrap()).unwrap();
 
     rig.now.wall += 1000 * 60 * MINUTE;
@@ -245,7 +248,7 @@ fn old_keys_are_forgotten_but_not_open_ones_nor_any_record() {
     for rig in [rig, Rig::on(&disk)] {
         assert_eq!([0, 30, 100].map(|it| rig.stage(it)), [None, None, Some(Stage::Open)]);
         let horizons = [None, Some(BANK), Some(OTHER_BANK)].map(|from| rig.log.horizon(from));
-        assert_eq!(horizons, [epoch() + entry::LONGEST_TRY, UNIX_EPOCH, far]);
+        assert_eq!(horizons, [epoch() + MINUTE, UNIX_EPOCH, far]);
     }
     assert!(all(History::of_folder(disk.clone()).unwrap()).unwrap().starts_with(&before));
 
@@ -254,6 +257,24 @@ fn old_keys_are_forgotten_but_not_open_ones_nor_any_record() {
     let rig = Rig::on(&disk);
     assert_eq!(rig.stage(100), Some(Stage::Open));
     assert!(History::after(&rig.log, 0).unwrap().start() > before.len() as u64);
+}
+
+#[test]
+fn a_sent_key_is_not_forgotten_before_its_deadline() {
+    let disk = SimDisk::new(1);
+    let mut rig = Rig::with(&disk, Limits { keep: 10 * MINUTE, ..Limits::tiny() });
+    let deadline = epoch() + 60 * MINUTE;
+    rig.commit(Entry { deadline, ..entry(0, Stage::Ended) });
+    for minute in 1..=100 {
+        rig.now.wall += MINUTE;
+        rig.run_for(MINUTE);
+        let is_known = rig.stage(0).is_some();
+        assert!(is_known || minute > 70, "after {minute} minutes");
+        assert_eq!(rig.log.horizon(None), if is_known { UNIX_EPOCH } else { deadline });
+    }
+    let items = all(History::of_folder(disk).unwrap()).unwrap().into_iter().map(|it| it.item);
+    let ends = items.filter(|it| matches!(it, Item::Entry(it, _) if it.stage == Stage::Ended));
+    assert_eq!((rig.stage(0), ends.count()), (None, 1));
 }
 
 #[test]

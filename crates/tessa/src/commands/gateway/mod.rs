@@ -6,17 +6,20 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
-use tessa_endpoint::{EndpointOptions, IsdAs};
+use tessa_endpoint::{EndpointOptions, Host, HostOptions, IsdAs};
 use tessa_gateway::audit::AuditFile;
-use tessa_gateway::log::{Disk, Limits, Log, LogError, Owner, Setup, take_folder};
+use tessa_gateway::log::{Disk, Folder, Limits, Log, LogError, Owner, Setup, take_folder};
 use tessa_gateway::{Gateway, Options, Station, Token};
 
 use super::host::block_on;
 use super::service::{ServiceArgs, Signals};
+
+/// How long the last gateway may hold its socket after it has let go of its log.
+const LAST_BREATH: Duration = Duration::from_secs(1);
 
 /// clap cannot derive this, since options that are flattened twice form no group that it could test.
 pub enum Args {
@@ -109,16 +112,28 @@ impl Serve {
             let listener =
                 Gateway::listen(listen).with_context(|| format!("cannot listen on {listen}"))?;
             let (host, options) = service.host(self.allow.clone())?;
-            let station =
-                Station::open(host, EndpointOptions { answers_calls: true, ..options }).await?;
-            let owner = Owner {
+            let options = EndpointOptions { answers_calls: true, ..options };
+            let station = Station::open(host, options.clone()).await?;
+            let mut owner = Owner {
                 listen: listener.local_addr()?,
                 is_listen_fixed: listen.port() != 0,
                 bind: station.address().host,
                 is_bind_fixed: service.host.bind.is_some_and(|bind| bind.port() != 0),
             };
             // Last, so that a start which fails for another cause leaves the files as they are.
-            let (log, audit) = self.open_files(&service.host.net, owner, limits)?;
+            let taken = take_folder(&service.host.net, self.state.as_deref(), owner);
+            let (folder, last) = taken.map_err(|error| self.advise(error))?;
+            let is_wanted = |last: &SocketAddr| {
+                let is_allowed = |bind: SocketAddr| bind.port() == 0 && bind.ip() == last.ip();
+                *last != owner.bind && service.host.bind.is_none_or(is_allowed)
+            };
+            let station = match last.map(|last| last.bind).filter(is_wanted) {
+                Some(last) => self.station_at(last, options).await.unwrap_or(station),
+                None => station,
+            };
+            owner.bind = station.address().host;
+            owner.claim(&folder, last).map_err(|error| self.advise(error))?;
+            let (log, audit) = self.open_files(folder, limits)?;
             let ledger = self.ledger.clone();
             let options = Options { application, token, ledger, log, audit: audit.clone() };
             let gateway = Gateway::new(station, options)?;
@@ -139,21 +154,32 @@ impl Serve {
         })
     }
 
-    fn open_files(
-        &self,
-        host: &Path,
-        owner: Owner,
-        limits: Limits,
-    ) -> Result<(Log, Option<AuditFile>)> {
-        let folder =
-            take_folder(host, self.state.as_deref(), owner).map_err(|error| match error {
-                LogError::Io { .. } if self.state.is_none() => {
-                    anyhow!(
-                        "{error}; a gateway needs a folder for its log, so give one with --state"
-                    )
-                }
-                error => error.into(),
-            })?;
+    /// Peers settle open keys at the address that they know, so a gateway keeps its log's last one.
+    async fn station_at(&self, bind: SocketAddr, options: EndpointOptions) -> Option<Station> {
+        let began = Instant::now();
+        let opened = loop {
+            let at_last = HostOptions { bind: Some(bind), ..Default::default() };
+            match Host::open_with(&self.service.host.net, at_last) {
+                Ok(host) => break Station::open(host, options).await.map_err(|it| it.to_string()),
+                Err(error) if began.elapsed() > LAST_BREATH => break Err(error.to_string()),
+                Err(_) => tokio::time::sleep(LAST_BREATH / 20).await,
+            }
+        };
+        let warning =
+            "taking a new Tessa address; keys that peers have open at the last cannot settle";
+        opened.inspect_err(|error| tracing::warn!(last = %bind, error, "{warning}")).ok()
+    }
+
+    fn advise(&self, error: LogError) -> anyhow::Error {
+        match error {
+            LogError::Io { .. } if self.state.is_none() => {
+                anyhow!("{error}; a gateway needs a folder for its log, so give one with --state")
+            }
+            error => error.into(),
+        }
+    }
+
+    fn open_files(&self, folder: Folder, limits: Limits) -> Result<(Log, Option<AuditFile>)> {
         let path = folder.path().to_owned();
         let (log, writer) = Log::open(folder, Setup::new(limits, self.new_id))?;
         writer.start()?;

@@ -7,6 +7,7 @@ mod input;
 mod keys;
 mod ledger;
 mod outcomes;
+mod restarts;
 mod stopping;
 mod watching;
 
