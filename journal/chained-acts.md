@@ -58,10 +58,15 @@ any other act, a key that either side has retired stays so, and a secret that ei
 | --- | --- | --- |
 | 0.3 | 20 | 18: 7 retired keys enrolled again, 4 replaced secrets back, 2 unenrolments undone, a ban and a key's revocation lost, a revoked host paying, and 2 exports refused with no command to run |
 | With the chain | 60 | 2 |
-| With those mended | 300 | 0 |
+| With those mended | 1,000 | 3 |
 
 One of the two was a fault: after `retire` and `unenrol`, approving the member's old request enrolled the retired key again, unless a chain for the next one was still about. The other was
 the test's, which published an update through a replica that had not yet heard of the one before. At first an order also ended with members still banned, which hid what their hosts could do. It now ends by letting everybody back in.
+
+The three had one shape: an act, SIGHUP, a kill within milliseconds, and a stale folder copied over the machine's. We first took that for the test's fault alone.
+With each `fsync` delayed by 200 ms there were two causes. The replica ran with a new act while a thread was still saving it; it now waits for that, for a second at most.
+And the test could kill a replica that had yet to read its folder, so that nothing knew the act; it now waits for the replica's verdict on the reload. With that wait and the slow disk,
+8 runs of 8 failed before the replica's fix, and none after it.
 
 ## Cost
 

@@ -3,13 +3,17 @@
 //! A folder from a backup may be copied over the machine's own without any command seeing both.
 
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Mutex, mpsc};
+use std::time::Duration;
 
 use tessa_config::Member;
 use tessa_trust::Acts;
 use tessa_trust::folder::{ACTS_FILE, Folder, read_acts};
 
 use super::Error;
+
+/// The replica does nothing else meanwhile. Hosts give a silent replica as long before they turn to the next.
+const SAVE_WAIT: Duration = Duration::from_secs(1);
 
 /// What an earlier run has saved. A replica must run with a damaged disk too.
 pub(super) fn recall(data_dir: &Path) -> Acts {
@@ -37,10 +41,38 @@ pub(super) fn save(acts: &Acts, data_dir: &Path) {
     }
 }
 
-/// The same on a thread of its own, since the disk may hang.
-pub(super) fn save_later(acts: &Acts, data_dir: &Path) {
+/// The same on a thread of its own, since the disk may hang. Acts that are not `known` are waited
+/// for, so that a crash does not forget one that the replica has run with.
+pub(super) fn save_before_reload(known: &Acts, acts: &Acts, data_dir: &Path) {
+    let (has_news, (done, ended)) = (known.lacks(acts).next().is_some(), mpsc::channel());
     let (acts, data_dir) = (acts.clone(), data_dir.to_owned());
-    if let Err(error) = std::thread::Builder::new().spawn(move || save(&acts, &data_dir)) {
+    let work = move || {
+        save(&acts, &data_dir);
+        done.send(()).ok();
+    };
+    if let Err(error) = std::thread::Builder::new().spawn(work) {
         tracing::error!(%error, "a folder from a backup may go unnoticed");
+    } else if has_news && ended.recv_timeout(SAVE_WAIT).is_err() {
+        tracing::warn!(
+            "the disk is slow: after a crash now, a folder from a backup may go unnoticed"
+        );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use tessa_trust::Change;
+
+    use super::*;
+
+    #[test]
+    fn a_new_act_is_on_disk_before_the_replica_runs_with_it() {
+        let (dir, mut acts, began) =
+            (tempfile::tempdir().unwrap(), Acts::default(), Instant::now());
+        acts.record(&Change::Base(2, String::new()), None);
+        save_before_reload(&Acts::default(), &acts, dir.path());
+        assert!(recall(dir.path()) == acts || began.elapsed() >= SAVE_WAIT);
     }
 }

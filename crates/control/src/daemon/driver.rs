@@ -182,9 +182,9 @@ impl<L: Logic> Driver<L> {
         let acts = acts::follow(&self.acts, &setup.member, &self.data_dir)?;
         setup.credentials.check(self.replica.trust(), self.clock.now().wall)?;
         self.front.tls.replace(SiblingTls::new(setup.internal_key.as_bytes())?);
-        self.replica.on_reload(setup, self.clock.now());
-        acts::save_later(&acts, &self.data_dir);
+        acts::save_before_reload(&self.acts, &acts, &self.data_dir);
         self.acts = acts;
+        self.replica.on_reload(setup, self.clock.now());
         interfaces::note_later(
             &self.data_dir,
             &self.replica.member().topology,

@@ -175,11 +175,16 @@ impl Desk {
         }
     }
 
+    /// Sends SIGHUP, and waits for the replica's verdict: one that is killed first has never had the folder.
     pub fn reload(&self, who: Who) {
-        for role in ROLES {
-            if let Some(child) = self.running.get(&(who, role)) {
-                kill(Pid::from_raw(child.id().cast_signed()), Signal::SIGHUP).unwrap();
-            }
+        let log = self.machine(who, "replica").with_extension("log");
+        let verdicts = || fs::read_to_string(&log).unwrap_or_default().matches("reloaded").count();
+        let before = verdicts();
+        for child in ROLES.iter().filter_map(|&role| self.running.get(&(who, role))) {
+            kill(Pid::from_raw(child.id().cast_signed()), Signal::SIGHUP).unwrap();
+        }
+        if self.running.contains_key(&(who, "replica")) {
+            eventually(20, "the replica reads its folder", || verdicts() > before);
         }
     }
 
