@@ -37,7 +37,7 @@ async def crash_under_load(ledger):
     async def pay(key):
         lives[key] = time.time()
         while (await payer.post(key, deadline=lives[key] + 5))[1] is None:
-            await asyncio.sleep(0.2)
+            await payer.before_a_repeat()
 
     crashing = Later(crash)
     keys = takewhile(lambda _: crashing.is_alive(), (f"payment-{n}" for n in count()))

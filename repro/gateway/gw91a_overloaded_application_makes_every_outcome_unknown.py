@@ -5,11 +5,13 @@ is 5 s long, each payment is booked and none is acknowledged.
 Control: 150 a second are offered.
 """
 
+import asyncio
 import threading
 import time
 from collections import Counter
 
-from harness import CONTROL, Application, Gateway, Later, main, need, sleep_until
+from harness import CONTROL, Application, Gateway, main, need, sleep_until
+from payer import Payer, at_rate, numbered
 
 RATE, SECONDS, JUDGED = 150 if CONTROL else 300, 20, 6
 
@@ -28,20 +30,18 @@ class Workers:
         return 204
 
 
-def check():
+async def check():
     busy, idle = Application(Workers()), Application()
     alice, instances = Gateway("alice"), [Gateway("bob", busy), Gateway("bob", idle)]
     alice.pay(instances, "earlier")
-    began, posts = time.time(), {}
-    for n in range(RATE * SECONDS):
-        sleep_until(began + n / RATE)
-        posts[f"payment-{n}"] = Later(alice.post, instances, f"payment-{n}")
+    began, payer = time.time(), Payer(alice, instances)
+    posts = await at_rate(RATE, numbered(RATE * SECONDS), lambda key: payer.post(key, b"pay 100"))
     need(time.time() < began + SECONDS + 1, "the client fell behind")
-    last = {key: post.result().outcome for key, post in list(posts.items())[-RATE * JUDGED :]}
+    last = {key: (await post)[1] for key, post in list(posts.items())[-RATE * JUDGED :]}
     time.sleep(2)
     outcomes, booked = Counter(last.values()), sum(it.key in last for it in busy.deliveries)
     words = f"in the last {JUDGED} s: {dict(outcomes)}; {booked} were booked, and the idle instance got {len(idle.deliveries)}"
-    return outcomes["unknown"] > 0.05 * len(last), words
+    return outcomes["unknown"] + outcomes[None] > 0.05 * len(last), words
 
 
-main(check)
+main(lambda: asyncio.run(check()))

@@ -52,7 +52,7 @@ async def check():
                 misled.add(key)
                 if (await payer.void(key, log))[1] not in (None, "unknown"):
                     break
-            await asyncio.sleep(0.2)
+            await payer.before_a_repeat()
         took[key] = began, time.time()
 
     harming = Later(harm)

@@ -1,10 +1,12 @@
 """A client that loads a gateway, and notes every outcome that it is told."""
 
 import asyncio
+import gc
 import json
 import resource
 import time
 from collections import defaultdict
+from contextlib import suppress
 
 from bank import read_message
 
@@ -15,7 +17,22 @@ class Payer:
     def __init__(self, gateway, to):
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         self.gateway, self.to, self.log = gateway, to, gateway.log_id()
-        self.idle, self.told = [], defaultdict(list)
+        self.idle, self.told, self.probe = [], defaultdict(list), None
+        # A collection would stop this process for longer than the gateway takes.
+        gc.disable()
+
+    async def before_a_repeat(self):
+        """Waits a moment, and until the gateway listens. If each repeat tried for itself, they would swamp this process."""
+
+        async def probe():
+            while True:
+                await asyncio.sleep(0.2)
+                with suppress(OSError):
+                    return self.idle.append(await asyncio.open_connection("127.0.0.1", self.gateway.port))
+
+        if not self.probe or self.probe.done():
+            self.probe = asyncio.create_task(probe())
+        await self.probe
 
     async def ask(self, method, target, key, body=b"", log=None):
         """The status, which is None if no reply came, and the outcome."""

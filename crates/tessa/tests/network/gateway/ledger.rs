@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
+use nix::sys::signal::Signal;
 use serde_json::json;
 
 use super::{EVERY_TRY, after, bob};
@@ -91,12 +92,15 @@ fn a_key_settles_through_another_instance_of_the_ledger() {
             std::thread::park();
         }
     });
-    let [(first, first_to), (_second, second_to)] =
+    let [(first, first_to), (second, second_to)] =
         [&hanging, &working].map(|application| bob(&lab, application, LEDGER));
     let alice = Gateway::start(&lab, ALICE, &[]);
+    // Else a first instance that is slow to start is passed over.
+    second.process.signal(Signal::SIGSTOP);
     assert_eq!(alice.pay("key", &format!("{first_to}&{second_to}&wait=0")).0, 202);
     eventually(10, "it is booked", || !hanging.requests().is_empty());
     drop(first);
+    second.process.signal(Signal::SIGCONT);
     assert_eq!(alice.outcome("key", 30), "acknowledged");
 }
 
