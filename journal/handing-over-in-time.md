@@ -44,6 +44,15 @@ requests that had the application to themselves.
 | Judge "too slow for this message" by the quickest recent answer, not the median | After a stall, 52 of 500 in time, then all. The median took five lone requests to forget it. Made together with the row above |
 | Wait twice the expected time before a request goes regardless | 1 × 3 s: 38 late or unknown, then 18. Made together with the rows above |
 
+An independent model tester then found two more faults on real processes:
+
+- **One in ten answers took 8 s, and after a lull 8 of 1,000 payments were taken.** The slow answers end last, so they were all that the gateway remembered. The quickest answer now comes from the requests that *began* last: 177 refused
+  of 2,000 in the simulation, then none. Taking the medians from those too was tried, and is wrong the other way, since under load they are the ones that skip the queue. With a fifth of 80/s doing so, it left 850 unknown.
+  That test showed that the median of the last nine answers had the same fault (291 unknown): a run of instant answers opened the window. The cost of an open request is now a ratio of two sums that fade over a whole window (none unknown).
+  With it the table's second row is 1,342 / 0 / 458 / 0, and its fifth 76 / 13 / 501 / 10; the others are within 1.
+- **68 booked payments stayed unknown for good,** since a batch of 200 was trusted to 2 workers of 1 s, and the gateway hung up 60 s after the deadline. It now waits while the queue before a request moves.
+  Trusting no more than one worker would drain in 60 s was not built: it would refuse all but 20 of a batch to an application with many workers of 3 s.
+
 ## What it costs
 
 - A slow application with few workers, or one that hangs from its start, is given a member's whole share once before it is found out. Those payments are unknown until it answers.

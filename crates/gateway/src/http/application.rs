@@ -18,6 +18,7 @@ use hyper::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use tessa_endpoint::{Deadline, Permit};
 use tokio::sync::Semaphore;
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::gate::Gate;
@@ -48,6 +49,8 @@ pub struct Application {
     path: Uri,
     /// By the thread that opened them, and oldest first.
     idle: [Mutex<VecDeque<(Deadline, Connection)>>; MAX_THREADS],
+    /// When the request began that was last answered late, and when that was.
+    last_late: Mutex<Option<(Instant, Instant)>>,
     /// For each reply whose body is still being read.
     finishing: Semaphore,
     /// Why the last attempt to connect failed, if it did.
@@ -83,7 +86,7 @@ pub(super) struct Times {
     pub permit: Permit,
     /// No wait before its first byte lasts past this.
     pub begin_by: Deadline,
-    /// If it has arrived whole, its answer is waited for until so long after the permit's end.
+    /// If it has arrived whole, its answer is waited for until so long after the permit's end, at least.
     pub late: Duration,
 }
 
@@ -117,6 +120,7 @@ impl FromStr for Application {
                 .parse()
                 .map_err(|_| BadUrl("its path is bad"))?,
             idle: Default::default(),
+            last_late: Mutex::default(),
             finishing: Semaphore::new(MAX_FINISHING),
             failure: Mutex::default(),
         })
@@ -161,14 +165,14 @@ impl Application {
                 continue;
             }
             connection.gate.open(permit.clone());
-            let mut is_written = false;
+            let (began, mut is_written) = (Instant::now(), false);
             let sending = drive(&mut connection.io, connection.sender.try_send_request(request));
             let answered = async {
                 let mut sending = pin!(sending);
                 match timeout_at(limit, &mut sending).await {
                     Err(_) if connection.gate.close_after(len).is_ok_and(|it| it) => {
                         is_written = true;
-                        timeout_at(limit + *late, sending).await
+                        self.wait_on(sending, began, limit, *late).await
                     }
                     answered => answered,
                 }
@@ -188,6 +192,31 @@ impl Application {
                 Some(request) if !is_new => request,
                 _ => return Err(lapse(permit).unwrap_or(Failure::Unseen(why))),
             };
+        }
+    }
+
+    /// Waits for an answer past its `limit`, for `late`. That starts anew with each late answer to a request that
+    /// may have stood before it in the application's queue, since hanging up would leave it unknown for good.
+    async fn wait_on<T>(
+        &self,
+        mut answer: Pin<&mut impl Future<Output = T>>,
+        began: Instant,
+        limit: Instant,
+        late: Duration,
+    ) -> Result<T, Elapsed> {
+        let mut since = limit;
+        loop {
+            let answered = timeout_at(since + late, &mut answer).await;
+            let mut last = lock(&self.last_late);
+            match *last {
+                _ if answered.is_ok() => *last = Some((began, Instant::now())),
+                Some((other, at)) if other <= limit && at > since && !late.is_zero() => {
+                    since = at;
+                    continue;
+                }
+                _ => {}
+            }
+            return answered;
         }
     }
 
@@ -319,6 +348,26 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_answer_is_waited_for_while_the_queue_before_it_moves() {
+        let (application, start) =
+            ("http://localhost".parse::<Application>().unwrap(), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let is_heard = async |began, answered| {
+            let (answer, late) = (pin!(tokio::time::sleep_until(at(answered))), at(60) - start);
+            application.wait_on(answer, at(began), at(began + 5), late).await.is_ok()
+        };
+        // The last is no further on for the answer to a request that began long after it.
+        let heard = tokio::join!(
+            is_heard(0, 50),
+            is_heard(0, 100),
+            is_heard(0, 150),
+            is_heard(150, 200),
+            is_heard(0, 250),
+        );
+        assert_eq!(heard, (true, true, true, true, false));
+    }
 
     #[test]
     fn urls_are_read_or_refused_with_a_cause() {

@@ -21,7 +21,7 @@ use crate::settle::{
     Arbiter, Content, Key, NoOutcome, SETTLE_WAIT, State, Told, deadline_at, deadline_text,
 };
 
-/// How long after its limit a request's answer is still waited for. It bounds how long a stop takes.
+/// How long an answer is waited for past its limit, once no earlier one comes. A stop waits for it.
 const MAX_LATE_ANSWER: Duration = Duration::from_secs(60);
 /// A message whose sender's time is nearly up may still wait so long for a connection.
 const LEAST_WAIT: Duration = Duration::from_millis(100);

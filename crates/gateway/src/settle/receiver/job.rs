@@ -147,7 +147,8 @@ impl<C: Caller> Receiver<C> {
         }
         let sample = match phase {
             Phase::Asking { since, open } if state != State::Returned => {
-                Some(Sample { took: now.mono - since, had: request.answer_by - since, open })
+                let (took, had) = (now.mono - since, request.answer_by - since);
+                Some(Sample { began: since, took, had, open })
             }
             _ => None,
         };

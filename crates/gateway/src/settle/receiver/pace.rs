@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tessa_clock::Mono;
 use tessa_endpoint::DEFAULT_TIMEOUT;
 
 /// Enough for a median that ignores a few odd answers, and few enough to forget a stall at once.
@@ -27,6 +28,7 @@ const GROWTH: f64 = 1.1;
 /// One answer.
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
+    pub began: Mono,
     pub took: Duration,
     /// How long it could have taken.
     pub had: Duration,
@@ -35,11 +37,18 @@ pub(super) struct Sample {
 }
 
 pub(super) struct Pace {
+    /// Those that came last. After a lull they are the slow ones.
     answers: VecDeque<Sample>,
+    /// Those whose requests began last. Under load they are the quick ones.
+    begun: VecDeque<Sample>,
     quickest: Duration,
-    /// The median of their times, and of what each open request added to that.
+    /// The median of the last answers' times.
     usual: Duration,
+    /// What each open request adds to an answer's time: by Little's law, the ratio of the sums of the two.
     each: Duration,
+    /// In seconds, and in requests. They fade over as many answers as are open, so that a run of requests which
+    /// need no worker cannot speak for a whole queue.
+    sums: (f64, f64),
     /// The times of the last two requests that had the application to themselves, newest first.
     alone: [Duration; 2],
     /// What a request takes with no queue.
@@ -57,9 +66,9 @@ impl Sample {
 
 impl Pace {
     pub fn new() -> Pace {
-        let (answers, quickest, usual, alone) = Default::default();
+        let (answers, begun, sums, quickest, usual, alone) = Default::default();
         let (each, unqueued, ceiling) = (MOST_QUEUE / FIRST_WINDOW, Duration::MAX, f64::INFINITY);
-        Pace { answers, quickest, usual, each, alone, unqueued, ceiling }
+        Pace { answers, begun, sums, quickest, usual, each, alone, unqueued, ceiling }
     }
 
     pub fn has_answers(&self) -> bool {
@@ -67,14 +76,18 @@ impl Pace {
     }
 
     pub fn observe(&mut self, sample: Sample) {
-        let Sample { took, had, open } = sample;
-        if self.answers.len() == SAMPLES {
-            self.answers.pop_front();
-        }
+        let Sample { began, took, had, open } = sample;
         self.answers.push_back(sample);
-        self.quickest = self.answers.iter().map(|it| it.took).fold(took, Duration::min);
-        self.usual = self.median(|it| it.took);
-        self.each = self.median(|it| it.took / it.open as u32);
+        self.begun.insert(self.begun.partition_point(|it| it.began <= began), sample);
+        if self.answers.len() > SAMPLES {
+            self.answers.pop_front();
+            self.begun.pop_front();
+        }
+        self.quickest = self.begun.iter().map(|it| it.took).fold(Duration::MAX, Duration::min);
+        self.usual = self.median();
+        let kept = 1.0 - 1.0 / open.max(SAMPLES) as f64;
+        self.sums = (self.sums.0 * kept + took.as_secs_f64(), self.sums.1 * kept + open as f64);
+        self.each = Duration::from_secs_f64(self.sums.0 / self.sums.1);
         if open == 1 {
             (self.alone, self.unqueued) = ([took, self.alone[0]], took);
         } else {
@@ -117,9 +130,9 @@ impl Pace {
         (open + 1) as f64 <= self.ceiling && self.each * open as u32 <= may_wait
     }
 
-    fn median(&self, of: impl Fn(&Sample) -> Duration) -> Duration {
+    fn median(&self) -> Duration {
         let mut all = [Duration::MAX; SAMPLES];
-        all.iter_mut().zip(&self.answers).for_each(|(place, sample)| *place = of(sample));
+        all.iter_mut().zip(&self.answers).for_each(|(place, sample)| *place = sample.took);
         all.sort_unstable();
         all[(self.answers.len() - 1) / 2]
     }

@@ -98,7 +98,8 @@ impl Slots {
         self.change(member, |share| share.held -= 1);
         if let Some(sample) = sample {
             self.pace.observe(sample);
-            self.last_answers.insert(member, sample);
+            let last = self.last_answers.entry(member).or_insert(sample);
+            *last = std::cmp::max_by_key(*last, sample, |it| it.began);
         }
     }
 

@@ -15,15 +15,19 @@ use crate::settle::{Content, Key, Order, State};
 /// They take requests in the order of arrival, and finish each even if nobody waits for it.
 pub struct Workers {
     pub free_at: Vec<Mono>,
-    /// How long one takes, by a random number below 1 and by its sender.
+    /// How long one takes, by a random number below 1 and by its sender. Zero needs no worker.
     pub service: fn(f64, usize) -> f64,
 }
 
 impl Workers {
     /// How long a request that comes `now` takes.
     pub fn take(&mut self, now: Mono, random: f64, sender: usize) -> Duration {
+        let service = Duration::from_secs_f64((self.service)(random, sender));
+        if service.is_zero() {
+            return service;
+        }
         let first = self.free_at.iter_mut().min().unwrap();
-        *first = now.max(*first) + Duration::from_secs_f64((self.service)(random, sender));
+        *first = now.max(*first) + service;
         *first - now
     }
 }
@@ -32,6 +36,10 @@ impl Workers {
 struct Flow {
     rate: f64,
     timeout: f64,
+    /// After every 10 s it pauses for so long.
+    lull: f64,
+    /// So many more come at once, as the judged time begins.
+    batch: usize,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -56,9 +64,11 @@ fn run(
     world.workers = Some(Workers { free_at: vec![Mono::START; workers], service });
     (0..NODES).try_for_each(|at| world.start(at)).unwrap();
     let mut judged = BTreeMap::new();
-    for (at, &Flow { rate, timeout }) in flows.iter().enumerate() {
-        for n in 0..(rate * seconds.end) as usize {
+    for (at, &Flow { rate, timeout, lull, batch }) in flows.iter().enumerate() {
+        for n in 0..(rate * seconds.end) as usize + batch {
             let (payment, begins) = ((n, at), (n as f64 + world.rng.f64()) / rate);
+            let paused = begins + lull * (begins / 10.0).floor();
+            let begins = if begins < seconds.end { paused } else { seconds.start };
             let ends = Mono::START + time(begins + timeout);
             judged.extend(seconds.contains(&begins).then_some((payment, ends)));
             world.clients.insert(payment, Client::default());
@@ -93,7 +103,7 @@ fn run(
 }
 
 fn usual(rate: f64) -> Flow {
-    Flow { rate, timeout: 5.0 }
+    Flow { rate, timeout: 5.0, lull: 0.0, batch: 0 }
 }
 
 #[test]
@@ -121,6 +131,15 @@ fn a_slow_one_with_workers_to_spare_gets_all_from_the_start() {
     for service in services {
         let ends = &run((1000, service), &[usual(50.0)], 0.0..20.0, None)[0];
         assert_eq!(ends, &Ends { in_time: 50 * 20, ..Ends::default() });
+    }
+}
+
+#[test]
+fn and_all_of_a_batch_after_a_trickle() {
+    let services: [fn(_, _) -> _; 4] = [|_, _| 0.1, |_, _| 0.3, |_, _| 0.45, |_, _| 1.0];
+    for service in services {
+        let ends = &run((1000, service), &[Flow { batch: 200, ..usual(1.0) }], 20.0..21.0, None)[0];
+        assert_eq!(ends, &Ends { in_time: 201, ..Ends::default() });
     }
 }
 
@@ -155,8 +174,22 @@ fn so_it_is_with_a_slow_application() {
 }
 
 #[test]
+fn slow_answers_that_end_last_do_not_speak_for_the_quick_ones() {
+    let screening = |random, _| if random < 0.9 { 0.002 } else { 8.0 };
+    let ends = &run((1000, screening), &[Flow { lull: 8.0, ..usual(50.0) }], 0.0..64.0, None)[0];
+    assert_eq!(ends.not_sent, 0, "{ends:?}");
+}
+
+#[test]
+fn nor_do_those_that_skip_the_queue_speak_for_the_others() {
+    let checking = |random, _| if random < 0.2 { 0.0 } else { 0.1 };
+    let ends = &run((4, checking), &[usual(80.0)], 0.0..30.0, None)[0];
+    assert!(ends.in_time >= 45 * 30 && ends.unknown == 0, "{ends:?}");
+}
+
+#[test]
 fn a_flood_with_long_timeouts_leaves_another_member_its_share() {
-    let flows = [Flow { rate: 20.0, timeout: 60.0 }, usual(0.5)];
+    let flows = [Flow { timeout: 60.0, ..usual(20.0) }, usual(0.5)];
     let ends = &run((1, |_, _| 0.1), &flows, 0.0..40.0, None)[1];
     assert_eq!(ends, &Ends { in_time: 20, ..Ends::default() });
 }
