@@ -5,6 +5,7 @@ use std::path::Path;
 
 use tessa_clock::{Mono, Now};
 use tessa_path::testing::{Link, Net};
+use tessa_wire::notice::WANTS_NOTICES;
 use tessa_wire::scmp::{Probe, ScmpError};
 use tessa_wire::*;
 
@@ -37,7 +38,7 @@ pub fn seed<T: AsRef<[u8]>>(target: &str, inputs: impl IntoIterator<Item = T>) {
 pub fn packets(from: IsdAs, to: IsdAs, path: &RawPath) -> Vec<Vec<u8>> {
     let host = |isd_as| ScionAddr::new(isd_as, ([10, 0, 0, 9], 31_000).into());
     let (header, probe) = (Header::new(host(from), host(to), path), Probe { id: 1, sequence: 2 });
-    let mut packets = vec![Vec::new(); 5];
+    let mut packets = vec![Vec::new(); 7];
     header.write_udp(&mut packets[0], b"payload");
     let quote = packets[0].clone();
     let error = ScmpError::InterfaceDown { isd_as: to, interface: 1 };
@@ -46,6 +47,10 @@ pub fn packets(from: IsdAs, to: IsdAs, path: &RawPath) -> Vec<Vec<u8>> {
     header.write_scmp(&mut packets[3], &Scmp::TracerouteRequest(probe));
     let keepalive = [0x20, 0x40, 3, 24, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 9, 0, 0, 0, 9, 0, 0, 0, 0, 0];
     header.write(&mut packets[4], protocol::BFD, |out| out.extend(keepalive));
+    Header { traffic_class: WANTS_NOTICES, ..header }.write_udp(&mut packets[5], b"-session:0001");
+    let notice = [&[0x2f][..], &[0; 90]].concat();
+    Header { src: ScionAddr { port: 0, ..header.src }, ..header }
+        .write_udp(&mut packets[6], &notice);
     packets
 }
 

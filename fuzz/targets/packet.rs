@@ -1,7 +1,8 @@
-//! The SCION header, paths, UDP, SCMP and BFD. What parses must be written back to mean the same.
+//! The SCION header, paths, UDP, busy notices, SCMP and BFD. What parses must be written back to mean the same.
 #![no_main]
 
 use tessa_fuzz::*;
+use tessa_wire::notice::Notice;
 use tessa_wire::*;
 
 libfuzzer_sys::fuzz_target!(init: seeds(), |bytes: &[u8]| {
@@ -22,6 +23,12 @@ fn check(bytes: &[u8]) -> Result<(), Malformed> {
     if let Ok(udp) = packet.udp() {
         Header::new(udp.src, udp.dst, &path).write_udp(&mut again, udp.payload);
         assert_eq!(Packet::parse(&again[..]).unwrap().udp(), Ok(udp));
+        if let Some(notice) = Notice::parse(&packet) {
+            Notice::came_back_along(&packet, &path);
+            let mut payload = Vec::new();
+            notice.write(&mut payload);
+            assert!(udp.payload.starts_with(&payload));
+        }
     } else if let Ok(message) = packet.scmp() {
         message.port();
         Header::new(src, dst, &path).write_scmp(&mut again, &message);
