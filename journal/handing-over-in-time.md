@@ -56,6 +56,8 @@ An independent model tester then found two more faults on real processes:
 ## What it costs
 
 - A slow application with few workers, or one that hangs from its start, is given a member's whole share once before it is found out. Those payments are unknown until it answers.
+- An application whose slow answers take several timeouts looks like one with a queue. With one in ten at 3 s, timeouts of 1 s and lulls, two rounds of four refused 460 and 627 of 1,000, which a fixed share
+  does not. With the usual timeout, and one in ten at 3 or 8 s, none was refused.
 - A single slow worker is given too much once in about ten payments, since only trying shows whether it has gained workers.
 - A burst to an application that has never answered waits 0.5 s for its first answers.
 - An offer that is declined for lack of time comes again, so overload costs the network each message about four times.
