@@ -45,6 +45,8 @@ pub(super) enum Broken {
          or accept that with --allow-unbound"
     )]
     Unbound,
+    #[error("the far end cannot be told of the new policy, and goes on sending under the old one")]
+    Untold,
     #[error("the tunnel is stopping")]
     Stopping,
 }

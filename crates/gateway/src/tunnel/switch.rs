@@ -145,18 +145,25 @@ impl Switch {
     /// Sees to it that every end with a connection has this end's policy.
     fn follow(&mut self, told: Told) {
         match told {
-            Told::Reloaded => self.lines.keys().for_each(|name| self.tellers.tell(name.0)),
-            Told::Failed(peer) if self.is_connected(peer) => self.tellers.tell(peer),
-            Told::CannotObey(peer) if self.tunnel.policies.must_bind() => {
-                let names = Vec::from_iter(self.lines.keys().copied().filter(|it| it.0 == peer));
-                names.into_iter().for_each(|name| self.cut(name, Broken::Unbound));
+            Told::Reloaded => self.lines.keys().for_each(|it| self.tellers.tell_of_reload(it.0)),
+            Told::Failed(peer, true) if self.is_connected(peer) => {
+                self.tellers.tell_of_reload(peer)
             }
-            Told::Failed(_) | Told::CannotObey(_) => {}
+            Told::Failed(peer, false) if self.is_connected(peer) => self.tellers.tell(peer),
+            // Its next frame is then declined, which is the only word that can still reach it.
+            Told::Untold(peer) => self.cut_all(peer, || Broken::Untold),
+            Told::CannotObey(peer) if self.tunnel.policies.must_bind() => {
+                self.cut_all(peer, || Broken::Unbound)
+            }
+            Told::Failed(..) | Told::CannotObey(_) => {}
         }
     }
 
     fn take(&mut self, name: Name, frame: Frame) -> bool {
         if let Some(stream) = self.lines.get(&name) {
+            if frame.kind == Kind::Data {
+                self.tellers.on_data(name.0);
+            }
             if let Err(why) = stream.take(frame) {
                 stream.cut(why);
             }
@@ -227,6 +234,10 @@ impl Switch {
         if let Some(stream) = self.lines.remove(&name) {
             stream.cut(why);
         }
+    }
+
+    fn cut_all(&mut self, peer: Address, why: fn() -> Broken) {
+        self.lines.extract_if(|name, _| name.0 == peer).for_each(|(_, stream)| stream.cut(why()));
     }
 
     /// Forgets a connection whose task has ended. Returns its socket if its client still waits.

@@ -12,19 +12,26 @@ use super::Tunnel;
 use super::frame::Statement;
 use super::stream::RETRY_PAUSE;
 
+const CANNOT_OBEY: SendError = SendError::NotSent(NotSent::NoCalls);
+
 /// Only an end that has a connection, or whose own statement was taken, is told. That bounds the tries.
 pub(super) struct Tellers {
     tunnel: Arc<Tunnel>,
     own: watch::Receiver<Statement>,
-    tries: JoinSet<Option<Told>>,
+    tries: JoinSet<(Address, Result<(), SendError>)>,
     under_way: HashMap<Address, AbortHandle>,
+    /// The ends that have yet to hear of a reload, and whether each has sent data during the last try.
+    behind: HashMap<Address, bool>,
 }
 
 /// What the switch must act on.
 pub(super) enum Told {
     /// This end has a new policy, and the tries to state the old one have been given up.
     Reloaded,
-    Failed(Address),
+    /// With whether the try was to tell of a reload.
+    Failed(Address, bool),
+    /// That end could not be told of a reload, and goes on sending under the old policy.
+    Untold(Address),
     /// That end runs release 0.3.
     CannotObey(Address),
 }
@@ -32,7 +39,27 @@ pub(super) enum Told {
 impl Tellers {
     pub fn new(tunnel: Arc<Tunnel>) -> Tellers {
         let own = tunnel.policies.own.subscribe();
-        Tellers { tunnel, own, tries: JoinSet::new(), under_way: HashMap::new() }
+        Tellers {
+            tunnel,
+            own,
+            tries: JoinSet::new(),
+            under_way: HashMap::new(),
+            behind: HashMap::new(),
+        }
+    }
+
+    /// A policy that forbids nothing can wait.
+    pub fn tell_of_reload(&mut self, peer: Address) {
+        if !self.own.borrow().text.is_empty() {
+            self.behind.insert(peer, false);
+        }
+        self.tell(peer);
+    }
+
+    pub fn on_data(&mut self, peer: Address) {
+        if let Some(has_sent) = self.behind.get_mut(&peer) {
+            *has_sent = true;
+        }
     }
 
     /// Starts a try, unless one is under way.
@@ -42,11 +69,11 @@ impl Tellers {
         }
         let tunnel = Arc::clone(&self.tunnel);
         let task = self.tries.spawn(async move {
-            if tunnel.tell(peer, false).await.err()? == SendError::NotSent(NotSent::NoCalls) {
-                return Some(Told::CannotObey(peer));
+            let told = tunnel.tell(peer, false).await;
+            if told.as_ref().is_err_and(|error| *error != CANNOT_OBEY) {
+                sleep(RETRY_PAUSE).await;
             }
-            sleep(RETRY_PAUSE).await;
-            Some(Told::Failed(peer))
+            (peer, told)
         });
         self.under_way.insert(peer, task);
     }
@@ -56,13 +83,17 @@ impl Tellers {
         loop {
             tokio::select! {
                 _ = self.own.changed() => {
-                    self.under_way.drain().for_each(|(_, task)| task.abort());
+                    (self.tries, self.under_way, self.behind) = Default::default();
                     return Told::Reloaded;
                 }
                 Some(ended) = self.tries.join_next() => {
                     self.under_way.retain(|_, task| !task.is_finished());
-                    if let Ok(Some(told)) = ended {
-                        return told;
+                    let Ok((peer, told)) = ended else { continue };
+                    match (told, self.behind.remove(&peer)) {
+                        (Ok(()), _) => {}
+                        (Err(CANNOT_OBEY), _) => return Told::CannotObey(peer),
+                        (Err(_), Some(true)) => return Told::Untold(peer),
+                        (Err(_), was_behind) => return Told::Failed(peer, was_behind.is_some()),
                     }
                 }
             }

@@ -1,0 +1,34 @@
+"""CLI-91: a fetcher's new policy leaves it no path, so its server is never told and its stream goes on.
+
+The control reloads a policy that allows all, and the stream must go on.
+"""
+
+import time
+
+from harness import ALLOW_ALL, CONTROL, DENY_ALL, Network, dial, fault, held, reload, server, unsure, write
+
+
+def push(connection):
+    while True:
+        connection.sendall(b"x" * 1000)
+        time.sleep(0.05)
+
+
+network, policy = Network(), write("policy.yaml", ALLOW_ALL)
+fetcher = network.connect(network.serve(server(push)), "--policy", policy)
+connection = dial(fetcher)
+connection.settimeout(10)
+if not connection.recv(1000):
+    unsure("the tunnel does not work")
+reload(fetcher, policy, ALLOW_ALL if CONTROL else DENY_ALL)
+reloaded = time.monotonic()
+try:
+    while time.monotonic() - reloaded < 10:
+        if not connection.recv(65536):
+            fault("the stream was ended in order")
+except ConnectionResetError:
+    if CONTROL or "cannot be told" not in str(fetcher.errors()):
+        fault(f"the connection was reset for another reason: {fetcher.errors()}")
+    took = time.monotonic() - reloaded
+    (held if took < 5 else fault)(f"the connection was reset {took:.1f} s after the reload")
+(held if CONTROL else fault)("the stream went on for 10 s after the reload")
