@@ -59,6 +59,7 @@ any other act, a key that either side has retired stays so, and a secret that ei
 | 0.3 | 20 | 18: 7 retired keys enrolled again, 4 replaced secrets back, 2 unenrolments undone, a ban and a key's revocation lost, a revoked host paying, and 2 exports refused with no command to run |
 | With the chain | 60 | 2 |
 | With those mended | 1,000 | 3 |
+| With those mended too | 400 | 0 |
 
 One of the two was a fault: after `retire` and `unenrol`, approving the member's old request enrolled the retired key again, unless a chain for the next one was still about. The other was
 the test's, which published an update through a replica that had not yet heard of the one before. At first an order also ended with members still banned, which hid what their hosts could do. It now ends by letting everybody back in.
@@ -67,6 +68,19 @@ The three had one shape: an act, SIGHUP, a kill within milliseconds, and a stale
 With each `fsync` delayed by 200 ms there were two causes. The replica ran with a new act while a thread was still saving it; it now waits for that, for a second at most.
 And the test could kill a replica that had yet to read its folder, so that nothing knew the act; it now waits for the replica's verdict on the reload. With that wait and the slow disk,
 8 runs of 8 failed before the replica's fix, and none after it.
+
+## What an independent model tester found
+
+Six faults, none of which the seeded orders could meet, since they use no folder of 0.3, damage no file and keep one copy of each folder.
+
+| Fault | Now |
+| --- | --- |
+| Until a member's first export with a chain, a backup of 0.3 still put stolen secrets back | `export` refuses a folder without a chain that has a secret or an enrolment which the own chain has never known, unless its forwarding key is the own former one |
+| `catch-up` took a spare machine's old secrets from 0.3 for the later ones | It passes over a folder without a chain if another has one, or has replaced its forwarding key |
+| A machine's old backup, unpacked over its folder, left the chain in place, and the replica ran on stolen keys | A replica checks its files against its chain too |
+| A fresh folder that caught up after a theft kept the stolen forwarding key as the former one | Only a folder that has itself kept a former key does that |
+| Of two copies' CA keys, the later could never be exported | A key that the chain knows passes |
+| A base TRC that was away for a moment counted as a reset, for good | Only a base TRC is recorded |
 
 ## Cost
 
@@ -85,4 +99,5 @@ A hung replica adds a second to each. The chain is never shortened.
 - With no machine and no exported folder left, nothing knows the lost acts. The runbook says to repeat them.
 - That includes a trust reset ([OP-49](bugs/op-49-restore-undid-a-trust-reset.md)), where the neighbours do know better, but cannot prove it.
 - The checks for a CA's key and for a later base stay, for folders that have no chain: hosts', and those that 0.3 exported.
-- Routers do not check their folders. They keep no data.
+- Routers do not check their folders.
+- Between two folders without a chain that are two replacements apart, `catch-up` takes the operator's word that the machine's is the newer.

@@ -21,9 +21,13 @@ pub(super) fn recall(data_dir: &Path) -> Acts {
     read_acts(&data_dir.join(ACTS_FILE)).map_err(complain).unwrap_or_default()
 }
 
-/// The acts in the member's folder, unless they lack one that is `known`.
+/// The acts in the member's folder, unless they lack one that is `known`, or its files are from before one.
 pub(super) fn follow(known: &Acts, member: &Member, data_dir: &Path) -> Result<Acts, Error> {
-    let acts = Folder::new(member.dir.root()).acts()?;
+    let folder = Folder::new(member.dir.root());
+    if let Some(change) = folder.undone_acts()?.first() {
+        return Err(Error::Undone(change.to_string()));
+    }
+    let acts = folder.acts()?;
     match acts.lacks(known).max_by_key(|act| (act.change.is_some(), act.at)) {
         Some(act) => Err(Error::Behind { act: act.to_string(), data_dir: data_dir.to_owned() }),
         None => Ok(acts),

@@ -78,6 +78,9 @@ pub enum Error {
         /// Where the replica keeps its acts.
         data_dir: PathBuf,
     },
+    /// Some of the folder's files are older than its chain of acts.
+    #[error("the folder has files from before this act: {0}; export it again, and copy all of it")]
+    Undone(String),
     /// A file in the member's folder is wrong.
     #[error(transparent)]
     Config(#[from] tessa_config::Error),

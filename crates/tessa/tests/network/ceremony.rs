@@ -27,7 +27,7 @@ impl Desk {
     }
 
     /// Has both voters sign `SERIAL.pld`, and everybody install the result.
-    fn vote(&self, serial: u8) {
+    pub fn vote(&self, serial: u8) {
         let steps = "trc sign N.pld --net a --out N.a
                      trc sign N.pld --net b --out N.b
                      trc combine N.a N.b --out N.trc

@@ -255,3 +255,66 @@ fn a_backup_of_release_0_3_catches_up_with_machines_that_it_exported() {
     desk.export();
     assert_eq!(files.map(|it| desk.read(it)), before);
 }
+
+#[test]
+fn a_backup_of_release_0_3_is_not_exported_over_secrets_that_it_does_not_know() {
+    let desk = written_by_0_3();
+    desk.shell("rm -r a; cp -r backup a");
+    desk.refuses("export router --net a --out router", "pki catch-up router --net a");
+    desk.shell("cp backup/keys/* ca/keys; rm ca/crypto/ca/cp-ca.key");
+    desk.refuses("export ca --net a --out ca", "7-20 is unenrolled");
+}
+
+#[test]
+fn a_spare_machine_of_release_0_3_brings_no_replaced_secret_back() {
+    for others in ["", "router"] {
+        let desk = written_by_0_3();
+        let in_use = desk.read("a/keys/internal.key");
+        desk.shell("mkdir spare; cp -r backup/keys backup/topology.json spare");
+        if !others.is_empty() {
+            desk.shell("rm a/keys/master1.key");
+            desk.export();
+        }
+        desk.all(&format!("catch-up {others} spare --net a"));
+        assert_eq!(desk.read("a/keys/internal.key"), in_use);
+    }
+}
+
+#[test]
+fn a_fresh_folder_that_catches_up_keeps_no_stolen_forwarding_key() {
+    let desk = Desk::exported();
+    desk.all("keys --replace forwarding --net a");
+    desk.export();
+    desk.shell("mkdir fresh; cp -r backup/topology.json backup/certs fresh");
+    desk.all("keys --net fresh");
+    let keys = || ["0", "1"].map(|n| desk.read(&format!("fresh/keys/master{n}.key")));
+    let own = keys();
+    // It has no chain of certificates yet, which only the last step needs.
+    desk.pki("catch-up router --net fresh").output().unwrap();
+    assert!(
+        desk.read("fresh/certs/acts.txt")
+            .contains(&desk.read("router/certs/acts.txt").lines().last().unwrap()[..32])
+    );
+    assert_eq!(keys(), own);
+}
+
+#[test]
+fn the_later_of_two_copies_ca_keys_can_be_exported() {
+    let desk = Desk::exported();
+    desk.all("keys --replace ca --net a");
+    desk.export();
+    desk.restore_elsewhere();
+    desk.all("keys --replace ca --net a\n catch-up ca-1 --net a\n export ca --net a --out ca-1");
+    assert_eq!(desk.read("ca-1/crypto/ca/cp-ca.key"), desk.read("a/crypto/ca/cp-ca.key"));
+}
+
+#[test]
+fn a_base_trc_that_was_away_for_a_moment_is_no_trust_reset() {
+    let desk = Desk::exported();
+    desk.all("trc build --after 1.trc --grace 1h --out 2.pld");
+    desk.vote(2);
+    desk.shell("mv a/certs/ISD7-B1-S1.trc away");
+    desk.export();
+    desk.shell("mv away a/certs/ISD7-B1-S1.trc");
+    desk.export();
+}

@@ -42,7 +42,7 @@ pub enum Change {
     Enrolled(IsdAs, Enrolment),
     /// The member, with these keys, is out of the register.
     Unenrolled(IsdAs, Vec<PublicKey>),
-    /// The own domain's TRCs have this base number, and the oldest has this digest.
+    /// The own domain's TRCs follow the base TRC with this number and digest.
     Base(u64, String),
 }
 
@@ -73,7 +73,7 @@ impl Change {
     }
 
     /// Whether it shows by itself that it is from before `other`.
-    pub(super) fn precedes(&self, other: &Change) -> bool {
+    pub(crate) fn precedes(&self, other: &Change) -> bool {
         match (self, other) {
             (Change::Enrolled(_, entry), Change::Enrolled(_, later)) => {
                 entry.keys.iter().any(|key| later.former_keys.contains(key))

@@ -14,11 +14,15 @@ impl Acts {
         let topics = self.lacks(theirs).filter_map(|act| Some(act.change.as_ref()?.topic()));
         let topics = BTreeSet::from_iter(topics);
         let mut outcomes = Vec::from_iter(topics.iter().filter_map(|it| self.settle(theirs, it)));
-        // Their routers are to go on accepting the forwarding key that they have in use.
+        // Their routers are to go on accepting the forwarding key that they have in use, unless this
+        // folder has kept none either, as after a theft.
+        let former = Topic::Secret(SecretKind::FormerForwarding);
         let forwarding = Topic::Secret(SecretKind::Forwarding);
         if let Some(in_use @ Change::Secret(_, key)) = theirs.latest(&forwarding)
             && outcomes.iter().any(|(it, _)| it.topic() == forwarding && it != in_use)
             && !self.has_outdated(in_use)
+            && let Some(Change::Secret(_, kept)) = self.latest(&former)
+            && self.knows(&Change::Secret(SecretKind::Forwarding, kept.clone()))
         {
             outcomes.push((Change::Secret(SecretKind::FormerForwarding, key.clone()), None));
         }

@@ -141,12 +141,15 @@ impl Acts {
         self.on(topic).next_back()?.change.as_ref()
     }
 
+    /// Whether things have ever stood like this.
+    pub fn knows(&self, found: &Change) -> bool {
+        self.on(&found.topic()).any(|act| act.change.as_ref() == Some(found))
+    }
+
     /// Whether things once stood like this, and an act has changed that.
     pub fn has_outdated(&self, found: &Change) -> bool {
-        let topic = found.topic();
-        self.latest(&topic).is_some_and(|latest| {
-            let was_so = self.on(&topic).any(|act| act.change.as_ref() == Some(found));
-            latest != found && (was_so && !found.is_removal() || found.precedes(latest))
+        self.latest(&found.topic()).is_some_and(|latest| {
+            latest != found && (self.knows(found) && !found.is_removal() || found.precedes(latest))
         })
     }
 

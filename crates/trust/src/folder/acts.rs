@@ -51,6 +51,10 @@ impl Folder {
         [self.root.join(CERTS).join(ACTS_FILE)].into_iter().chain(kept).collect()
     }
 
+    pub(super) fn has_chain(&self) -> bool {
+        self.chain_files().iter().any(|path| path.exists())
+    }
+
     /// The chains in those files.
     pub(super) fn all_acts(&self) -> Result<Vec<Acts>, FolderError> {
         self.chain_files().iter().map(|path| read_acts(path)).collect()
@@ -91,6 +95,9 @@ impl Folder {
             self.save_acts(&acts).or_else(|error| last.map_or(Ok(()), |_| Err(error)))?;
         }
         self.check_not_behind(&acts, out)?;
+        if !self.is_of_another_member(out) {
+            self.check_unchained(&acts, out)?;
+        }
         self.check_own_acts().map(|()| acts)
     }
 
@@ -200,7 +207,8 @@ impl Folder {
             changes.extend(unenrolled.into_iter().map(|(it, keys)| Change::Unenrolled(it, keys)));
             changes.extend(register.into_iter().map(|(it, entry)| Change::Enrolled(it, entry)));
         }
-        changes.extend(self.own_line()?.first().map(base_of));
+        let base = self.own_line()?.into_iter().find(|trc| trc.id().predecessor().is_none());
+        changes.extend(base.as_ref().map(base_of));
         Ok(Standing(changes.into_iter().map(|it| (it.topic(), it)).collect()))
     }
 
@@ -237,8 +245,8 @@ impl Folder {
     }
 }
 
-pub(super) fn base_of(oldest: &Trc) -> Change {
-    Change::Base(oldest.id().base, hex::encode(Hash::Sha256.of([oldest.raw_payload()])))
+pub(super) fn base_of(base: &Trc) -> Change {
+    Change::Base(base.id().base, hex::encode(Hash::Sha256.of([base.raw_payload()])))
 }
 
 /// Adds how things stand, where that is news. The first word on a topic has no time.

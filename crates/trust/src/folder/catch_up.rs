@@ -22,20 +22,21 @@ impl Folder {
     pub fn catch_up(&self, others: &[Folder], now: Wall) -> Result<CaughtUp, FolderError> {
         let before = self.begin_act(now)?;
         let (mut acts, mut void) = (self.acts()?, Vec::new());
+        let sources = Vec::from_iter([self].into_iter().chain(others));
+        // A machine that has no chain has missed the export that gave the others theirs.
+        let has_chains = others.iter().any(Folder::has_chain);
         for other in others {
             if self.is_of_another_member(other) {
                 return at(&other.root, Err("is the folder of another member"));
             }
             let mut chains = other.all_acts()?;
-            // Release 0.3 exported no chain.
-            if chains.iter().all(|it| it.last().is_none()) {
-                note(&mut chains[0], &other.standing()?, now);
+            if !has_chains && let Some(standing) = other.unchained(&sources)? {
+                note(&mut chains[0], &standing, now);
             }
             void.extend(chains.iter().flat_map(|theirs| acts.merge(theirs)));
         }
         // The chain goes first, so that a run that is cut short leaves the folder refused.
         self.save_acts(&acts)?;
-        let sources = Vec::from_iter([self].into_iter().chain(others));
         let news = Vec::from_iter(acts.state().filter(|it| before.0.get(&it.topic()) != Some(it)));
         // The forwarding key may have become the former one.
         for change in news.iter().rev() {

@@ -12,6 +12,7 @@ use tessa_disk::FileId;
 
 use super::{CA, CA_KEY, Folder, FolderError, MEMBER, VOTING, at, label, read_certificate};
 use super::{CERTS, HOST_KEY, REGISTER, read_key, read_trc, to_pem};
+use crate::{Acts, Change, SecretKind};
 use crate::{Authority, BACKDATE, Certificate, Credentials, Kind, PublicKey, TrustStore, Validity};
 
 /// How long a CA works without its root: as long as a TRC lasts by default, so that one ceremony
@@ -63,7 +64,7 @@ impl Folder {
 
         let acts = self.begin_export(out, now)?;
         if let Some(ca) = &authority {
-            self.check_ca_key(ca, out)?;
+            self.check_ca_key(ca, &acts, out)?;
         }
         if roles.replica {
             self.check_resets(out, trust)?;
@@ -125,14 +126,16 @@ impl Folder {
 
     /// Refuses if `out` has a certified CA key that `ca` is no successor to, as when this folder is
     /// from a backup, and release 0.3 has written `out` with no chain. Each export leaves a certificate here for the key that it hands out.
-    fn check_ca_key(&self, ca: &Authority, out: &Folder) -> Result<(), FolderError> {
+    fn check_ca_key(&self, ca: &Authority, acts: &Acts, out: &Folder) -> Result<(), FolderError> {
         let path = out.ca_key_path();
         // An export mends a damaged one.
         let Ok(theirs) = read_key(&path) else { return Ok(()) };
         let is_for_it = |cert: &Certificate| cert.key() == theirs.public();
         let mut certs = out.list(CA, "crt")?.into_iter().flat_map(|it| read_certificate(&it));
         let is_known = ca.key.public() == theirs.public() || ca.certs.iter().any(is_for_it);
-        if is_known || !certs.any(|cert| is_for_it(&cert)) {
+        let is_chained =
+            acts.knows(&Change::Secret(SecretKind::Ca, Some(theirs.public().digest())));
+        if is_known || is_chained || !certs.any(|cert| is_for_it(&cert)) {
             return Ok(());
         }
         let from = self.root.display();

@@ -24,6 +24,7 @@ mod catch_up;
 mod export;
 mod files;
 mod stamp;
+mod unchained;
 
 use std::cmp::Reverse;
 use std::fs;

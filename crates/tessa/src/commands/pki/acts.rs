@@ -13,8 +13,11 @@ use super::{Net, member, replicas};
 pub fn record(net: &Net, now: Wall, command: impl FnOnce() -> Result<()>) -> Result<()> {
     let before = net.folder().begin_act(now)?;
     let done = command();
-    let recorded = net.folder().end_act(&before, now);
-    done.and(Ok(recorded?))
+    // To fail now would have the command repeated, although it has taken effect.
+    if let Err(error) = net.folder().end_act(&before, now) {
+        say!("the next command or export will add this to the chain of acts: {error}");
+    }
+    done
 }
 
 /// The same for a command that must start from all that has been done.

@@ -138,7 +138,9 @@ pub fn pull(net: Net, now: Wall) -> Result<()> {
     let (answered, is_complete) = replicas::learn(&net, &mut trust, now)?;
     ensure!(answered > 0, "no replica of {} answers", net.dir.display());
     save_learned(&net, &own, &trust, now)?;
-    if let Err(behind) = acts::check_not_behind(&net, &net.folder().acts()?) {
+    if own.last_act.is_some()
+        && let Err(behind) = acts::check_not_behind(&net, &net.folder().acts()?)
+    {
         say!("{behind}");
     }
     ensure!(is_complete, "no majority of the replicas answered in full, so some may be missing");

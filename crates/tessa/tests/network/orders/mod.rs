@@ -322,5 +322,11 @@ fn a_running_replica_tells_commands_of_its_last_act_and_takes_no_folder_from_bef
     }
     desk.shell("cp house/certs/acts.txt machines/house-replica/certs");
     desk.reload(Who::House);
-    eventually(20, "the CA refuses its folder", || has_said("7-3 is unenrolled"));
+    eventually(20, "the CA refuses its folder", || has_said("run with: 7-3 is unenrolled"));
+    desk.shell(
+        "cd machines/house-replica; cp data/replica/acts.txt certs
+         cp ../../house/crypto/ca/register.json crypto/ca",
+    );
+    desk.reload(Who::House);
+    assert!(has_said("has files from before this act: 7-3 is unenrolled"));
 }
