@@ -30,7 +30,7 @@ order of events. This entry is about what building them added.
 `settle/trials` runs the real machines and the real log: two sending gateways of one member, two receiving instances, 50 payments and up to 60 faults a seed.
 Those are kills and power cuts in the middle of a commit, failed syncs, full and hung disks, lost and restored disks, and clocks that step an hour. Calls and POSTs are lost,
 doubled, and held up for 20 s, far past their deadlines, so that no answer can rest on time. Clients repeat, open new tries and DELETE. A judge that has only the application's books checks all
-that they were told, and that every key settles whose arbiter still exists. A seed takes 6 ms. CI runs 400, and seeds 0 to 99,999 pass.
+that they were told, and that every key settles whose arbiter still exists. A seed takes 6 ms. CI runs 400, and 150,000 have passed since the last fault that they found.
 
 They found two wrong answers, both at the horizon, which the model leaves out:
 
