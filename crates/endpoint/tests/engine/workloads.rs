@@ -6,7 +6,12 @@ use tessa_endpoint::sim::{Setting, Workload};
 
 #[track_caller]
 fn assert_reaches_its_targets(workload: Workload) {
-    let figures = workload.play(Setting::default(), 1).unwrap();
+    assert_seed_reaches_its_targets(workload, 1);
+}
+
+#[track_caller]
+fn assert_seed_reaches_its_targets(workload: Workload, seed: u64) {
+    let figures = workload.play(Setting::default(), seed).unwrap();
     assert_eq!(figures.misses(&workload.targets()), [], "missed, by {}", figures.slowest);
 }
 
@@ -60,7 +65,7 @@ fn cuts_between_continents_cost_under_a_second() {
 #[ignore = "slow"]
 #[should_panic(expected = "missed")]
 fn stalls_are_not_taken_for_losses() {
-    assert_reaches_its_targets(Workload::Stalls);
+    (1..=5).for_each(|seed| assert_seed_reaches_its_targets(Workload::Stalls, seed));
 }
 
 #[test]

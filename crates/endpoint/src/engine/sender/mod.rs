@@ -2,7 +2,7 @@
 //!
 //! | Job | Modules |
 //! | --- | --- |
-//! | When to resend | [`ladder`], timed by [`rtt`] and [`patience`] over the packets in [`flight`] |
+//! | When to resend | [`ladder`], timed by [`rtt`], the reported [`waits`] and [`patience`] over the packets in [`flight`] |
 //! | Where to send | [`choice`] and [`trial`], by a [`rank`] from each path's [`record`], the peer's [`losses`] and the [`evidence`] on the host's [`links`] |
 //! | How much to send | [`rate`], [`window`] and [`intake`], from the [`backlog`], by the delay over each path's [`baseline`] |
 //!

@@ -28,7 +28,7 @@ pub enum Figure {
     WorstMs,
     /// Their median.
     MedianMs,
-    /// Messages that ended as "not sent".
+    /// Those of up to 64 KiB that ended as "not sent".
     Refused,
     /// Messages that ended as "outcome unknown".
     Unknown,
@@ -114,9 +114,8 @@ impl Run {
         let payments = || messages.iter().filter(|it| it.body.len() <= PAYMENT);
         let mut delays = Vec::from_iter(payments().filter_map(Record::delay));
         delays.sort_unstable();
-        let count = |is_it: fn(&Outcome) -> bool| {
-            messages.iter().filter_map(outcome).filter(|it| is_it(it)).count() as f64
-        };
+        let refused = payments().filter(|it| matches!(outcome(it), Some(Outcome::NotSent(_))));
+        let unknown = messages.iter().filter(|it| matches!(outcome(it), Some(Outcome::Unknown(_))));
         let repeats: usize = messages.iter().map(|it| it.repeats).sum();
         let first = messages.iter().map(|it| it.packets.len()).sum::<usize>() - repeats;
         let [false_timeouts, probes] = [0, 1].map(|it| (counters[it] - self.measured.1[it]) as f64);
@@ -124,8 +123,8 @@ impl Run {
         let values = [
             (Figure::WorstMs, delays.last().copied().map(ms)),
             (Figure::MedianMs, delays.get(delays.len() / 2).copied().map(ms)),
-            (Figure::Refused, Some(count(|it| matches!(it, Outcome::NotSent(_))))),
-            (Figure::Unknown, Some(count(|it| matches!(it, Outcome::Unknown(_))))),
+            (Figure::Refused, Some(refused.count() as f64)),
+            (Figure::Unknown, Some(unknown.count() as f64)),
             (Figure::Goodput, self.overload.as_ref().map(|it| goodput(messages, it))),
             (Figure::Repeats, Some(100.0 * repeats as f64 / first as f64)),
             (Figure::Probes, Some(100.0 * probes / first as f64)),

@@ -107,7 +107,7 @@ impl Workload {
             Self::Continents | Self::HostileLinks | Self::Liar => none_refused(1000.0),
             Self::TwiceCapacity | Self::SlowRouters => vec![(Goodput, 85.0), (NormalMs, 2000.0)],
             Self::OverloadCut => vec![(WorstMs, 1500.0), (Goodput, 90.0), (NormalMs, 2000.0)],
-            Self::LongLine => vec![(WorstMs, 400.0), (Goodput, 85.0)],
+            Self::LongLine => vec![(WorstMs, 400.0), (Refused, 0.0), (Goodput, 85.0)],
             Self::SpareReturns => vec![(Refused, 0.0), (ApartMs, 10_000.0)],
         };
         targets.extend([(Unknown, 0.0), (LeftMs, 1000.0)]);

@@ -1,0 +1,65 @@
+# Timers that count in reported waits
+
+**Problem.** At 1M messages a second, 99% of 0.3's timeouts are false. Each is resent and searched for, which lengthens the queues that caused it.
+
+**What hosts now know.** Routers send [busy notices](busy-notices.md). Receivers put their longest wait into receipts, as two verdicts that 0.3 skips. And the driver tells the
+engine how old the packets are that it has yet to read. A timer is worked out again when it fires, so none of this costs anything on a message's path.
+
+## Each part by itself
+
+[Trials](trials.md), the median of three seeds. Each table is from one build with switches, so compare within a table only.
+
+**Routers' reports,** with the queues in the routers (all processes took turns at the cores):
+
+| | `TwiceCapacity`: unknown; false timeouts | `Stampede`: worst ms | `SlowRouters`: unknown |
+| --- | --- | --- | --- |
+| Ignored | 9,627; 47,225 | 5,222 | 12,056 |
+| Less the queue that round trips already show | 466; 53,479 | 5,129 | 13,668 |
+| In full, but only on the path that the notice came by | 5; 32,590 | 5,176 | 13,584 |
+| **In full, for all flows** | 0; 5,902 | 2,728 | 2,702 |
+
+I expected the second row to be the right one. But a report says that delay varies, and not only that it is there. The third shows that signatures are needed: flows are too sparse to learn alone.
+
+**Hosts' waits,** with the queues in the hosts, as in the lab, and routers that say nothing:
+
+| | `Stampede`: worst ms; false timeouts | `TwiceCapacity`: goodput; false timeouts |
+| --- | --- | --- |
+| Neither | 4,992; 18,748 | 57%; 52,838 |
+| Only the host's own unread packets | 3,807; 6,290 | 73%; 37,769 |
+| Only the receiver's wait | 2,215; 1,001 | 60%; 39,710 |
+| Both | 1,942; 165 | 79%; 8,852 |
+| Both, with the receiver's doubled and kept for 2 s | 1,497; 47 | 88%; 2,989 |
+
+A cap of 600 ms on the sum cost nothing. Keeping every report for 2 s made `Stalls` worse (903 ms against 665), so only a queue that does not drain is kept so long.
+
+## What did not pay
+
+- **Links' reports in timers.** False timeouts in `Spares` fell from 905 to 220, but its worst delay rose from 2,284 to 2,725 ms. At half weight `LongLine` still went from 369 to 430. A full link drops, so its timeouts are true.
+  These reports are for [limits](next-sender.md), and are ignored until then.
+- **Taking hosts' waits out of the round trips that windows see.** `Stampede` fell to 891 ms with none refused, but `TwiceCapacity` left 99,000 unknown, since those windows are its only brake. Taking out only what drains changed nothing.
+- **Reporting the latest packet's wait.** After a stall that is the shortest. Receipts give the longest.
+- **One record for a receiver.** A long wait hid the shorter ones behind it, and then ended with nothing in its place. It keeps two.
+
+## The old guesses stay
+
+- **Patience.** With reports it does nothing in the trials. But without it and without them, `PeakCut` collapsed (2,754 ms, 5,123 refused), and routers and receivers on 0.3 report nothing.
+- **A swamped peer keeping its path.** Removing that changed no workload's time to leave a link. Behind a silent queue of 3 s it cost 3 to 15% of goodput, and `very_many_sparse_flows_through_a_deep_queue_are_told_not_sent` failed.
+
+Both start from false timeouts, which are now rarer. They can go once a guessed wait for each part stands in for a missing report.
+
+## What it costs
+
+A true loss behind a reported queue is noticed later. `Stalls` went from 668 to 798 ms, `Liar` from 195 to 381, and one seed of `CarrierOutage` left a link after 1,025 ms.
+`SlowRouters` leaves a quarter as many unknown, but delivers 38% where 0.3 has 45%. A liar gains 200 ms on its own paths, and nothing on others.
+
+## At full size
+
+One run each at 1M/s, in turn. **It still collapses:** timers alone do not limit the load.
+
+| | Delivered | Refused | Unknown | False timeouts | Off the link, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.3 | 19.7 million | 10.3 million | 1,599 (19,110 in an earlier run) | 4.8 million | 2,495 |
+| Now | 21.7 million | 8.3 million | 4,420 | 2.8 million | 1,253 |
+
+At 500,000/s the false timeouts are as before, at 14,000 against 15,000, and hosts take 4,000 notices in a run.
+The eight small scenarios, run beside 0.3 on a busy machine, differed by no more than two runs of 0.3 do.
