@@ -76,11 +76,14 @@ Six faults, none of which the seeded orders could meet, since they use no folder
 | Fault | Now |
 | --- | --- |
 | Until a member's first export with a chain, a backup of 0.3 still put stolen secrets back | `export` refuses a folder without a chain that has a secret or an enrolment which the own chain has never known, unless its forwarding key is the own former one |
-| `catch-up` took a spare machine's old secrets from 0.3 for the later ones | It passes over a folder without a chain if another has one, or has replaced its forwarding key |
+| `catch-up` took a spare machine's old secrets from 0.3 for the later ones | It passes over a folder whose forwarding key another has as its former one, and refuses if two differ otherwise |
 | A machine's old backup, unpacked over its folder, left the chain in place, and the replica ran on stolen keys | A replica checks its files against its chain too |
 | A fresh folder that caught up after a theft kept the stolen forwarding key as the former one | Only a folder that has itself kept a former key does that |
 | Of two copies' CA keys, the later could never be exported | A key that the chain knows passes |
 | A base TRC that was away for a moment counted as a reset, for good | Only a base TRC is recorded |
+
+The first mends of the top two rows caused two lock-outs, which the same tester found. `catch-up` ignored every folder without a chain once another had one, so the CA's folder was never read
+after the router's. And a replica's folder that a runbook had stripped of its keys passed for a router's that had dropped its former key.
 
 ## Cost
 

@@ -267,17 +267,34 @@ fn a_backup_of_release_0_3_is_not_exported_over_secrets_that_it_does_not_know() 
 
 #[test]
 fn a_spare_machine_of_release_0_3_brings_no_replaced_secret_back() {
-    for others in ["", "router"] {
-        let desk = written_by_0_3();
-        let in_use = desk.read("a/keys/internal.key");
-        desk.shell("mkdir spare; cp -r backup/keys backup/topology.json spare");
-        if !others.is_empty() {
-            desk.shell("rm a/keys/master1.key");
-            desk.export();
-        }
-        desk.all(&format!("catch-up {others} spare --net a"));
-        assert_eq!(desk.read("a/keys/internal.key"), in_use);
-    }
+    let desk = written_by_0_3();
+    let in_use = desk.read("a/keys/internal.key");
+    desk.shell("mkdir spare; cp -r backup/keys backup/topology.json spare");
+    desk.all("catch-up spare --net a");
+    desk.shell("rm a/keys/master1.key router/keys/master1.key");
+    desk.refuses("catch-up router spare --net a", "out of date");
+    desk.export();
+    desk.refuses("catch-up spare --net a", "out of date");
+    assert_eq!(desk.read("a/keys/internal.key"), in_use);
+}
+
+#[test]
+fn a_backup_of_release_0_3_may_catch_up_with_one_machine_after_the_other() {
+    let desk = written_by_0_3();
+    let files = ["ca/crypto/ca/cp-ca.key", "ca/crypto/ca/register.json"];
+    let before = files.map(|it| desk.read(it));
+    desk.shell("rm -r a; cp -r backup a");
+    desk.all("catch-up router --net a\n export router --net a --out router\n catch-up ca --net a");
+    desk.export();
+    assert_eq!(files.map(|it| desk.read(it)), before);
+}
+
+#[test]
+fn new_secrets_go_to_a_replicas_folder_of_release_0_3_that_has_been_stripped_of_its_keys() {
+    let desk = written_by_0_3();
+    desk.shell("rm -r ca/crypto");
+    desk.all("keys --replace forwarding --net a\n keys --replace forwarding --net a");
+    desk.export();
 }
 
 #[test]

@@ -23,17 +23,19 @@ impl Folder {
         let before = self.begin_act(now)?;
         let (mut acts, mut void) = (self.acts()?, Vec::new());
         let sources = Vec::from_iter([self].into_iter().chain(others));
-        // A machine that has no chain has missed the export that gave the others theirs.
-        let has_chains = others.iter().any(Folder::has_chain);
         for other in others {
             if self.is_of_another_member(other) {
                 return at(&other.root, Err("is the folder of another member"));
             }
-            let mut chains = other.all_acts()?;
-            if !has_chains && let Some(standing) = other.unchained(&sources)? {
-                note(&mut chains[0], &standing, now);
+            void.extend(other.all_acts()?.iter().flat_map(|theirs| acts.merge(theirs)));
+        }
+        let chained = acts.clone();
+        for other in others {
+            if let Some(standing) = self.news_in_unchained(&chained, other, others)? {
+                let mut theirs = Acts::default();
+                note(&mut theirs, &standing, now);
+                void.extend(acts.merge(&theirs));
             }
-            void.extend(chains.iter().flat_map(|theirs| acts.merge(theirs)));
         }
         // The chain goes first, so that a run that is cut short leaves the folder refused.
         self.save_acts(&acts)?;
