@@ -1,49 +1,79 @@
-# The gateway's tests that changed since 0.3
+# Tests that changed since 0.3
 
-They assumed that two POSTs are two messages, or that time makes a "no" final. Their author wrote this list; nobody else has checked it yet.
-The earlier forms are at 63e5cc97. In every test and script, a payment now has a key of its own; that alone is not listed.
+A model reviewer who wrote none of the changes held every changed or deleted test, script and rule against its form at 63e5cc97, up to ac9250d0.
+The repairs under "Weaker without cause" are the reviewer's, and nobody else has checked them. `crates/check` is unchanged.
+A key of its own for each payment, and renamed functions, are not listed. Verdicts name the row of the payments contract that changed.
 
-## In `tests/network/gateway`
+## Weaker without cause, and now as strict again
 
-| Old | New | Why |
+| Test | What it had lost | Now |
 | --- | --- | --- |
-| `nothing_is_posted_once_asking_the_receiver_is_safe` | `nothing_is_posted_after_its_time_and_every_unknown_settles` | The limit is the reply's `deadline` and 2 s, in place of `ask_after`. Stricter: all 401 keys must also settle, truly |
-| `a_request_that_outlives_its_timeout_in_a_stalled_gateway…`, `nothing_that_a_client_sends_later_restarts_the_timeout…` | `…outlives_its_deadline…`, `…moves_its_deadline…` | The same steps with `deadline`. **Less is promised:** a `timeout` runs from when the gateway reads the request. A client that gives up voids the key, as in GW-24 |
-| `each_request_behind_a_slow_one_is_dated_by_its_own_arrival` | `a_request_that_waits_behind_a_slow_one_is_not_sent_once_it_is_voided…` | The same reason |
-| `no_connection_is_kept_on_which_its_client_would_post_again…`, `a_client_that_would_post_again_has_a_byte…` | `a_repeat_joins_the_first_request…`, and the scripts of GW-53, GW-90 and PAY-1 | The rules on `User-Agent` are gone. A repeat is harmless from any client |
-| `a_2xx_counts_only_once_the_application_has_the_whole_body` | The same, by `wait=0` and GET | The unread body's POST would wait for 42 s |
-| `a_message_that_waits_for_its_turn_is_not_posted_once_its_sender_is_revoked` | It counts the POSTs that are open at the revocation, in place of 256 | An application that has not answered yet is given fewer |
-| `the_next_instance_is_tried_only_after_not_sent` | The payment that gets a 500 has a timeout of 3 s | Its reply now waits until 2 s after that |
-| Three tests of a stop expected 503 | 507. One names a receiver in place of `to=nobody` | A refusal is no outcome |
-| `each_message_has_one_line_at_each_end_even_after_a_crash` | `each_try_has_one_line_at_each_end…` | It judges the log and the copy. The line of a message that was under way at a kill must have the receiver's networks, but no longer two `paths` |
-| `known_issue_a_senders_line_has_its_networks_after_a_power_cut` | The same test | Nothing is kept in `/dev/shm`, so a kill shows what a power cut would |
-| `a_refused_request_has_its_line…`, `a_head_that_cannot_be_read_and_a_packed_body…` | `a_refused_request_is_counted…` | Refusals are counted, exactly, and have no line. The statuses are the same |
-| `no_message_moves_while_the_audit_file_cannot_be_written` | `a_copy_that_cannot_be_written_raises_an_alarm…`, and the script of PAY-7 | The file is a copy. That nothing moves without its record is asked of the log, at both ends |
-| `a_rotation_that_a_second_start_and_a_crash_interrupt…` | The same name | One line a key over both files. The crash follows a reply, since an open key's line is tested above |
-| `a_line_names_the_networks_of_attempts_that_were_declined` | The same name | The first instance's application answers 429. A gateway with no application is no longer offered the message |
-| `python_pays_java_across_a_cut_and_a_restart_of_the_receiver`, and its twin | `…_once_across_a_cut_and_a_crash_of_each_gateway` | Stricter: both gateways are killed, each with a payment in doubt. The receiving example is not killed any more |
-| `python_takes_only_what_it_books_or_waits_for`, and its twin | `…_goes_by_its_own_payments_status`, `…_keeps_a_ledger` | The steps on `.payments-sent` and on sending again are gone with those; the gateway refuses the correction. New: voids, encodings, reports of several payments, the answer's shape |
-| The unit tests of GW-15, GW-25, GW-26 and GW-19, which went with their code | The scripts of GW-15 and GW-26, and `a_silent_instance_is_tried_again…` | The same promises, on real processes. After a hung disk the sender answers 507, not 503 |
+| `a_message_that_waits_for_its_turn_is_not_posted_once_its_sender_is_revoked` | An offer waits only 1 s, so none outlasted the revocation. **It passed with TR-5's fix taken out** | It sends through the library, whose messages still wait, and fails without that fix (300 POSTs for 256). The form with offers stays beside it |
+| `audit_files_are_whole` | Of the audit file it only counted final lines. It compared no networks after an unknown reply | Each line has one copy, a final one the same in all recorded fields, and no copy lacks a line. The line has the reply's networks |
+| `repro/record/check.py` | It no longer read the audit files that its load rotates | The same rule for copies |
+| `python_pays_java…` and its twin | The receiving example was no longer killed | It is, with a payment in doubt, besides each gateway |
+| `each_try_has_one_line_at_each_end…` | The sender's two paths, and the receiver's file, after the crash | Both are back. See below for the first 20 ms |
+| `an_instance_is_tried_again_unless_its_failure_is_final` | Its successor is told which failures are final | `only_a_final_failure_rules_an_instance_out` has the six cases |
+| `known_issue_a_file_that_leaves_the_folder…` | Deleted, though GW-9 is still open for the copy | Back, and expected to fail |
+| GW-38, GW-50 | They would have held with nothing paid | They need their payments again |
+| STO-70, STO-71 | They knew only the new wording of a final refusal | They know both |
 
-## In `repro/` and `audit/`
+## Still weaker, with no row of the contract behind it
 
-| Script | Change | Why |
+| Test | What is missing |
+| --- | --- |
+| `each_try_has_one_line_at_each_end…`, `a_line_gets_all_of_its_paths_or_none` | 0.3 noted each path before a packet took it, so a kill lost none. Now a kill in an offer's first 20 ms, or just after a new path, can (KN-18). The test waits until both paths are logged. After a power cut the line has more than it had |
+| The sweeps of `audit/tests/orders.rs` | They put each fault at each system call. The log has its own trials on a failing disk. The copy has 60 histories of rotations and crashes, and meets a failing disk only in AS-1, GW-26 and one network test |
+
+## Weaker where the contract changed
+
+| Old | New | Row |
 | --- | --- | --- |
-| GW-24a, 24b, 24c, 50, 59 | The client voids the key where it used to wait for 2 s. The void's outcome must be final and true. The outage hits that one connection, so that the void gets through | DELETE replaces `ask_after`. 24c, 50 and 59 were expected to fail, and now hold |
-| GW-38 | Every second payment has a deadline, and must not be late. All are voided, and each void and reply must be true | The same |
-| GW-2a | It gives a deadline in place of a timeout | A pause before the request is read now delays a timeout |
-| GW-2a, 2b, 17b | Each round pauses at the next 40 or 50 readings of the clock, where all took the first | With a log, the message moves after those |
-| MSG-90 | Its control sends small files | No message lacks a key |
-| GW-5c | The outcome must settle and agree with the ledger. Still nothing may be booked late | No `ask_after` |
-| AS-3 | The key is also voided, and must settle truly | Stricter |
-| AS-3b, GW-17c | Still judge lateness, and are still expected to fail. AS-3c and GW-17d play the same faults and judge the outcome | No gateway can prevent that lateness |
-| AS-1 | The log is on the failing volume too, and must have every line | Stricter |
-| GW-35 | The gateway must answer 507, and run on | A refusal is no outcome |
-| GW-37 | It reads the log. Every delivered payment must have networks, and settle | Stricter |
-| GW-48 | The correction must be refused under the old name, and be settled under a new one | It was expected to fail, and now holds |
-| `repro/record/check.py` | It reads the log. A gateway's reply may come 2 s after the deadline, not 1 s. An `unknown` may have a final line | The reply waits for a late answer, and the gateway settles afterwards |
-| `gateways_keep_time` | The same 2 s. The reply's `deadline` stands for `ask_after` | The same |
-| `audit_files_are_whole` | It reads the log, and asks for one copy of each final line. A refusal has none | The log is the record |
+| `…outlives_its_timeout_in_a_stalled_gateway…`, `…restarts_the_timeout…`, `each_request_behind_a_slow_one…`, GW-2a | The same steps with `deadline`, or a void. **A `timeout` now runs from when the gateway reads the request** | Asking |
+| GW-24a, 24b, 24c, 38, 50, 59 | The client voids the key where it waited for 2 s, and the outcome must be final and true. The outage spares the void's connection | Asking |
+| The 16 unit tests of `arrival.rs` and `caller.rs` that dated a request or looked for its client | Gone with that code. The scripts above cover the promise | Asking |
+| `no_connection_is_kept_on_which_its_client_would_post_again…`, `a_client_that_would_post_again…` | Gone with the rules on `User-Agent`. `a_repeat_joins_the_first_request…`, GW-53, GW-90 and PAY-1 cover the promise | Key |
+| `gateways_keep_time`, `check.py`, `the_next_instance_is_tried_only…`, `a_2xx_counts_only…` | A reply may come 2 s after the deadline, where it had 0.2 or 1 s. An `unknown` may have a final line | Outcomes |
+| Three tests of a stop, GW-35 | 507 for 503 | No outcome |
+| `a_refused_request_has_its_line…`, `a_head_that_cannot_be_read…`, four unit tests of refusals' lines | `a_refused_request_is_counted…`, with the same statuses | Audit |
+| `no_message_moves_while_the_audit_file_cannot_be_written`, the other unit tests of the file and its `.wal` | The file is a copy, and payments go on. The log's tests, PAY-7, GW-15 and GW-26 ask the same of the log | Audit, The log |
+| `…_takes_only_what_it_books_or_waits_for` | `…_goes_by_its_own_payments_status`, `…_keeps_a_ledger`. The payers no longer send again, or keep `.payments-sent` | Key |
+| `a_rotation_that_a_second_start_and_a_crash_interrupt…` | The crash follows a reply. An open key's line is in `each_try…` | Audit |
+| Two tests of STO-79 in `stuck_beacons.rs`, two of `links_allow_a_way` | A way that nobody keeps gets a prompt "no allowed path is known". The search went with its tests | Control: absence is claimed only from whole knowledge |
+| Six tests of `peering.rs`, two of them expected failures | Two. The last up segment is withheld, so none ever lists the dead link. Stricter on that, and a stock client may wait without end | Promise 3: fewer paths, or a refusal |
+| `below_a_parent_of_0_2…` (STO-76), an expected failure | Dropped, and not fixed. A parent that never signs is the paused signer of those two tests | Upgrades: older releases go through 0.3 |
+
+## As strict, or stricter
+
+| Test | Change |
+| --- | --- |
+| `nothing_is_posted_after_its_time…`, GW-5c, GW-37, GW-48, AS-1 | `deadline` and the log stand for `ask_after` and the file. Outcomes must also settle, truly |
+| AS-3 | A void is added. It hides no lateness: AS-3b plays the same steps, and still fails. GW-17c is only moved |
+| GW-2b, GW-17b | Each round pauses at the next readings of the clock, since the message now moves later |
+| `a_line_names_the_networks_of_attempts_that_were_declined` | The first instance declines with 429 |
+| CLI-2 | It drops receipts by kind, since two policies that share no path no longer connect. With the fix taken out it shows the splice |
+| OP-92 | It takes the step that a refusal names, retires again, and judges as before |
+| `retiring_after_a_restore…`, `a_cas_key_gives_way…` | They put back or remove the chain of acts too, so that the old check is still reached. The same assertions |
+| `retiring_after_a_revocation…`, `a_mistyped_name…` | `revoke` leaves the register alone, and `certs/` has one more file |
+| The tests of TR-46 and TR-48, expected failures | One test that passes once the member has announced its key. TR-47's keeps its case, and has four more. None expects the failure of a member that cannot announce |
+| `a_named_policy_takes_what_it_lacks…`, `an_acl_that_is_as_strict…` | The first lifted a denial, which was CLI-90. The second now checks both directions |
+| `NoPaths::Policy` in several tests, STO-66, `no_path_is_true` | The new name and wording |
+| `kn_3_…`, `a_cut_with_a_stampede_keeps_the_second` | The same bodies, no longer expected to fail |
+| `no_message_is_late_among_three_hostile_links`, an expected failure | Another seed, since probes shift the random stream |
+
+## The bugs' first scripts, unchanged
+
+Thirteen of 20 hold, on a build from just before 7dbbc06e. The other seven assume the old contract, and six of those hold once they follow the new one.
+
+| Script | Why it does not hold | With that changed |
+| --- | --- | --- |
+| P-78, P-82 | They give no key, and get 400 | Hold |
+| FO-90 | The same | **Fails.** The bug is open |
+| GW-92, MSG-90 | They pay two members under one key, and get 422 | Hold |
+| P-75 | Its bank sends "pending" and then "rejected" under one key, so the second gets 422 | Holds |
+| OP-92 | `retire` now refuses the restored folder | Holds |
+
+GW-91b holds in both forms. In the first, clients resend with only a `timeout`, so about 600 payments stay `not_sent` for good (A new try).
 
 # Tests that changed since 0.2
 

@@ -1,6 +1,7 @@
 """The gateway: its replies, what its application gets, and its audit file."""
 
 from collections import Counter, defaultdict
+from dataclasses import replace
 from http import HTTPStatus
 
 from audit.record import Asked, Booking, Logged, Payment
@@ -162,16 +163,20 @@ def payments_get_through(case: Case) -> Findings:
 
 
 def audit_files_are_whole(case: Case) -> Findings:
-    """One true line at each end, through crashes and rotations, and one copy of a final one."""
+    """One true line at each end, through crashes and rotations, and one copy of it."""
     findings = Findings()
     bookings, lines = _bookings(case), defaultdict(list)
     record = [line for line in case.record.all(Logged) if not line.is_copy]
-    copies = Counter(_summary(line) for line in case.record.all(Logged) if line.is_copy)
+    copies = defaultdict(list)
+    for line in case.record.all(Logged):
+        if line.is_copy:
+            copies[_place(line)].append(replace(line, is_copy=False))
     for line in record:
         lines[line.key].append(line)
-        if line.outcome in _FINAL and line.digest:
-            times = copies[_summary(line)]
-            findings.check(f"copied {times} times" if times != 1 else None, 0, 0, line)
+        ours = copies.pop(_place(line), [])
+        findings.check(_copy_flaw(line, ours), 0, 0, (line, ours))
+    for strays in copies.values():
+        findings.check("a copy of no line", 0, 0, strays)
     for name, count in Counter(line.id for line in record).items():
         findings.check("two lines have this id" if count > 1 else None, 0, 0, name)
     for payment in case.record.all(Payment):
@@ -183,8 +188,21 @@ def audit_files_are_whole(case: Case) -> Findings:
     return findings
 
 
-def _summary(line: Logged) -> tuple[str, ...]:
-    return line.gateway, line.direction, line.key, line.outcome
+def _place(line: Logged) -> tuple[str, ...]:
+    return line.gateway, line.direction, line.key
+
+
+def _copy_flaw(line: Logged, copies: list[Logged]) -> str | None:
+    """A try that settles late may also have a copy from the time when it was unknown."""
+    same = [it for it in copies if it.outcome == line.outcome]
+    if len(same) != 1:
+        return f"copied {len(same)} times"
+    earlier = [it.outcome for it in copies if it.outcome != line.outcome]
+    # The record of an open try goes on changing.
+    expected = (
+        line if line.outcome in _FINAL else replace(line, id=same[0].id, networks=same[0].networks)
+    )
+    return None if same == [expected] and earlier in ([], ["unknown"]) else "the copy differs"
 
 
 def _lines_flaw(
@@ -208,11 +226,14 @@ def _lines_flaw(
         if any(case.topology.forbids(network_of(payment.sender), n) for n in line.networks or []):
             return "a forbidden network"
         told = (line.outcome, set(line.networks or [])) == (payment.outcome, set(payment.networks))
-        if line.direction == "sent" and payment.outcome in _FINAL and not told:
+        if line.direction == "sent" and not told:
             # A crash may lose a verdict that can be fetched again, perhaps by other paths.
             faults = case.hit(line.gateway, payment.end, payment.end + 9)
-            if line.outcome != payment.outcome or not any(f.do == "kill" for f in faults):
+            crashed = any(f.do == "kill" for f in faults)
+            if payment.outcome in _FINAL and (line.outcome != payment.outcome or not crashed):
                 return "the line differs from the reply"
+            if not (crashed or set(payment.networks) <= set(line.networks or [])):
+                return "the line lacks a network of the reply"
     return None
 
 

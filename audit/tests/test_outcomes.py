@@ -32,6 +32,10 @@ RECEIVED = replace(SENT, gateway=FIRST, id="b", direction="received")
 COPIES = replace(SENT, is_copy=True), replace(RECEIVED, is_copy=True)
 
 
+def _copied(*lines: Logged) -> list[Logged]:
+    return [*lines, *(replace(line, is_copy=True) for line in lines)]
+
+
 class Messages(RuleTest):
     def test_never_handed_over_late(self) -> None:
         rule, late = delivery.never_handed_over_late, replace(DELIVERY, at=108.1)
@@ -169,20 +173,32 @@ class Gateways(RuleTest):
         self.breaks(rule, "copied 2 times", *moved, SENT, RECEIVED, COPIES[0])
         self.breaks(rule, "copied 0 times", PAID, BOOKING, SENT, RECEIVED, COPIES[0])
         unread = replace(SENT, digest=None, size=None, outcome="not_sent", networks=[])
-        self.holds(rule, REFUSED, unread)
-        self.breaks(rule, "no line", REFUSED)
-        other = replace(unread, digest="e", size=9)
-        self.breaks(rule, "digest", REFUSED, other, replace(other, is_copy=True))
-        self.breaks(rule, "digest", *moved, RECEIVED, replace(SENT, digest=None, size=None))
-        self.breaks(rule, "no line", *moved, SENT)
-        self.breaks(rule, "no line", SILENT, BOOKING, RECEIVED, *COPIES)
-        self.breaks(rule, "two lines in", *moved, SENT, RECEIVED, replace(SENT, id="c"))
-        self.breaks(rule, "this id", *moved, SENT, replace(RECEIVED, id="a"))
-        self.breaks(rule, "digest", *moved, SENT, replace(RECEIVED, size=8))
-        denied = replace(RECEIVED, outcome="not_sent")
-        self.breaks(rule, "not sent", *moved, SENT, denied, replace(denied, is_copy=True))
+        self.holds(rule, REFUSED, unread, replace(unread, is_copy=True))
+        self.breaks(rule, "a copy of no line", SILENT, COPIES[0])
+        early = replace(COPIES[0], id="c", outcome="unknown")
+        self.holds(rule, *moved, SENT, RECEIVED, early)
+        self.breaks(rule, "copy differs", *moved, SENT, RECEIVED, early, early)
+        self.breaks(rule, "copy differs", *moved, SENT, replace(RECEIVED, networks=[LEAF]))
+        self.breaks(rule, "copied 0 times", UNKNOWN, replace(SENT, outcome="unknown"))
         self.breaks(
-            rule, "not delivered", UNKNOWN, *COPIES, RECEIVED, replace(SENT, outcome="unknown")
+            rule,
+            "lacks a network",
+            UNKNOWN,
+            *_copied(replace(SENT, outcome="unknown", networks=[LEAF])),
         )
-        self.breaks(rule, "differs", *moved, RECEIVED, replace(SENT, outcome="unknown"))
-        self.breaks(rule, "nobody sent", SENT)
+        self.breaks(rule, "no line", REFUSED)
+        self.breaks(rule, "digest", REFUSED, *_copied(replace(unread, digest="e", size=9)))
+        self.breaks(rule, "no line at", SILENT, BOOKING, *_copied(RECEIVED))
+        denied, open_ = replace(RECEIVED, outcome="not_sent"), replace(SENT, outcome="unknown")
+        self.breaks(rule, "not delivered", UNKNOWN, *_copied(RECEIVED, open_))
+        for words, lines in [
+            ("digest", [RECEIVED, replace(SENT, digest=None, size=None)]),
+            ("no line at", [SENT]),
+            ("this id", [SENT, replace(RECEIVED, id="a")]),
+            ("digest", [SENT, replace(RECEIVED, size=8)]),
+            ("not sent", [SENT, denied]),
+            ("differs from the reply", [RECEIVED, open_]),
+        ]:
+            self.breaks(rule, words, PAID, BOOKING, *_copied(*lines))
+        self.breaks(rule, "two lines in", *moved, SENT, RECEIVED, replace(SENT, id="c"))
+        self.breaks(rule, "nobody sent", *_copied(SENT))

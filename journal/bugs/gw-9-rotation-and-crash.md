@@ -18,4 +18,4 @@
   `audit/tests/orders.rs` run the files on a simulated disk that fails as Linux's do: every order of five of 14 events, each
   of six faults at each system call of every order of four, and 50,000 long histories.
   `known_issue_a_file_that_leaves_the_folder_after_a_crash_has_no_line_repeated` is expected to fail.
-- **Since 0.3.** The record is the log, which nobody rotates. The file is a copy, in which that last batch can still be repeated, with the test `rotations_and_crashes_neither_repeat_nor_lose_a_line`.
+- **Since 0.3.** The record is the log, which nobody rotates. The file is a copy, in which that last batch can still be repeated, as the expected failure still shows. `rotations_and_crashes_neither_repeat_nor_lose_a_line` replaces the tests of orders.

@@ -5,5 +5,5 @@
 - **Cause.** 0.2 skips the request to sign its entry again without the link. The down segment then meets the up segment there, and [STO-13](sto-13-dead-peering-link.md) leaves it out.
 - **Why it stays.** Only the two ends of the link can sign it away. To serve both segments as they are gives a path over the dead link, which is worse. To ask the far end
   takes a new exchange between members that are no neighbours, and was not tried. The changelog says to upgrade parents first.
-- **Test.** `below_a_parent_of_0_2_a_dead_peering_link_leaves_a_way_to_that_peer` is expected to fail.
+- **Test.** `below_a_parent_of_0_2_a_dead_peering_link_leaves_a_way_to_that_peer` was expected to fail, and went with the support for 0.2.
 - **Replaced** by the second fix of [STO-78](sto-75-78-answers-around-a-signers-pause.md): such a segment is now withheld.

@@ -7,7 +7,7 @@ must not be paid late. The client voids them all 2 s after the timeout. Control:
 import time
 
 from batch import replies_on, void_all
-from harness import CONTROL, Application, Gateway, Later, main, sleep_until
+from harness import CONTROL, Application, Gateway, Later, main, need, sleep_until
 
 BATCH, BODY, TIMEOUT, LATENESS = 600, b"x" * 2400, 5, 2
 
@@ -28,6 +28,7 @@ def check():
     replies = replies_on(connection, BATCH)
     sleep_until(ends + LATENESS)
     is_fault, words = void_all(alice, application, list(deadlines), replies)
+    need(is_fault or replies.result().count("acknowledged") > 10, f"too few were paid: {words}")
     late = sum(it.at > ends + LATENESS for it in application.deliveries if deadlines.get(it.key))
     return is_fault or late > 0, f"{words}; {late} were delivered more than 2 s after their deadline"
 

@@ -8,7 +8,7 @@ import time
 
 from batch import replies_on, void_all
 from distant import connect
-from harness import Application, Gateway, Later, main, sh
+from harness import Application, Gateway, Later, main, need, sh
 
 BATCH, BODY, SLOW, TIMEOUT, LATENESS = 150, b"x" * 20_000, 7, 1, 2
 
@@ -30,7 +30,9 @@ def check():
     Later(connection.sendall, b"".join(alice.request(bob, key, BODY, TIMEOUT) for key in keys))
     replies = replies_on(connection, 1 + BATCH)
     time.sleep(TIMEOUT + LATENESS)
-    return void_all(alice, application, keys, replies)
+    result = void_all(alice, application, keys, replies)
+    need(replies.result()[0] == "acknowledged", "the slow payment failed")
+    return result
 
 
 main(check)

@@ -24,6 +24,23 @@ EVERY_PATH = {"degrade", "shuffle", "isolate"}
 STATUS = {"acknowledged": 200, "not_sent": 503, "unknown": 504, "refused": 507}
 
 
+def read_lines(*files):
+    return [json.loads(line) for file in files for line in file.read_text().splitlines()]
+
+
+def copy_flaws(lines, copies):
+    """Each line has one copy. A try that settled late may have one more, from the time when it was unknown."""
+    by_try = defaultdict(list)
+    for it in copies:
+        by_try[it["direction"], it["key"]].append(it)
+    for line in lines:
+        ours = by_try.pop((line["direction"], line["key"]), [])
+        final = [it for it in ours if it["outcome"] != "unknown"]
+        if final != [line] * (line["outcome"] != "unknown") or not ours or len(ours) > len(final) + 1:
+            yield line, ours
+    yield from by_try.values()
+
+
 class Record:
     def __init__(self, folder):
         self.events, self.by_id = defaultdict(list), defaultdict(lambda: defaultdict(list))
@@ -33,9 +50,11 @@ class Record:
             self.by_id[event.get("id")][event["event"]].append(event)
         self.setup = self.events["setup"][0]
         self.names = {address[:-2]: name for name, address in self.setup["hosts"].items()}
-        self.audit_ids = Counter()
+        self.audit_ids, self.copy_flaws = Counter(), []
         for file in folder.glob("*.lines"):
-            for line in map(json.loads, file.read_text().splitlines()):
+            lines = read_lines(file)
+            self.copy_flaws += copy_flaws(lines, read_lines(*folder.glob(f"{file.stem}.audit*")))
+            for line in lines:
                 self.audit_ids[line["id"]] += 1
                 self.by_id[int(line["key"].split("-")[0])]["audit_" + line["direction"]].append(line)
 
@@ -211,6 +230,8 @@ def whole(record):
     for name, times in record.audit_ids.items():
         if times > 1:
             yield "G9 two lines have one id", name
+    for it in record.copy_flaws:
+        yield "G9 G10 the audit file has not exactly one true copy", it
     for it in record.events["got"]:
         if it["id"] and not record.by_id[it["id"]]["sent"]:
             yield "M6 a message that nobody sent", it

@@ -50,5 +50,5 @@ time.sleep(8)
 say(f"the core's /health: {other.replicas[0].health()}")
 seen = sample(lambda: bank.send(till, options), 10, 0.5)
 say(tally(seen))
-false = [it for it in seen if "no allowed path is known;" in it]
+false = [it for it in seen if "no allowed path is known;" in it or "the policy forbids every path" in it]
 judge(false, f"8 to 18 s after the shop paid over the link: {tally(false)}", "no refusal was final")

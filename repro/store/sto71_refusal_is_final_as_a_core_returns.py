@@ -55,5 +55,5 @@ if CONTROL:
 seen = [it.result() for it in sample(lambda: Later(pay), 7, 0.2)]
 say(tally(seen))
 need(seen[-1] == "acknowledged", "the allowed way never came")
-false = [it for it in seen if "no allowed path is known;" in it]
+false = [it for it in seen if "no allowed path is known;" in it or "the policy forbids every path" in it]
 judge(false, f"over 10 s after the link came up: {tally(false)}", "no refusal was final")

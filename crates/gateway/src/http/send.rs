@@ -233,3 +233,19 @@ fn may_pass(why: &NotSent) -> bool {
         why => !matches!(why, NotSent::Closed | NotSent::Declined(Refusal::ByApplication)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessa_endpoint::directory::NoPaths;
+
+    use super::*;
+
+    #[test]
+    fn only_a_final_failure_rules_an_instance_out() {
+        let there = "1-1".parse().unwrap();
+        let passing = [NoPaths::Busy, NoPaths::Partial(there), NoPaths::NoneForNow(there)];
+        assert!(passing.map(NotSent::NoPaths).iter().chain([&NotSent::NoAnswer]).all(may_pass));
+        assert!(!may_pass(&NotSent::NoPaths(NoPaths::NoneExists(there))));
+        assert!(!may_pass(&NotSent::Declined(Refusal::ByApplication)));
+    }
+}

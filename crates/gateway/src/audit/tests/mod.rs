@@ -168,6 +168,24 @@ fn rotations_and_crashes_neither_repeat_nor_lose_a_line() {
     (0..60).for_each(history);
 }
 
+/// A kill between the write and its mark. Nothing says whether a file that has gone took those lines.
+#[test]
+#[should_panic(expected = "the last batch is repeated")]
+fn known_issue_a_file_that_leaves_the_folder_after_a_crash_has_no_line_repeated() {
+    let mut rig = Rig::new();
+    let mut copy = rig.open().unwrap();
+    rig.pay(1);
+    copy.add_batch().and_then(|()| copy.sync()).unwrap();
+    let (marks, before) = rig.marks();
+    rig.pay(1);
+    copy.add_batch().unwrap();
+    drop(copy);
+    marks.write(&before).unwrap();
+    fs::rename(rig.path(), rig.folders[2].path().join("archived")).unwrap();
+    rig.open().unwrap().add_batch().unwrap();
+    rig.check("the last batch is repeated");
+}
+
 #[test]
 fn a_file_that_is_deleted_or_written_to_by_others_loses_no_later_line() {
     let mut rig = Rig::new();

@@ -113,6 +113,8 @@ fn each_try_has_one_line_at_each_end_even_after_a_crash() {
     let _held = hold.write();
     assert_eq!(alice.pay("hold", &format!("{to}&protected=true&wait=0")).0, 202);
     eventually(10, "it arrives", || application.texts().contains(&"hold".to_owned()));
+    let paths = |line: &Value| line["paths"].as_array().cloned().unwrap_or_default();
+    eventually(10, "both paths are logged", || paths(&sent.line("hold", "unknown")).len() >= 2);
     drop((alice, bob));
     let (_bob, alice) = (start_bob(), Gateway::start(&lab, ALICE, &sent.args()));
     assert_eq!(alice.pay("later", &to).0, 200);
@@ -121,11 +123,14 @@ fn each_try_has_one_line_at_each_end_even_after_a_crash() {
     assert_eq!(outcomes(&sent.printed()), [&so_far[..], &since].concat());
     assert_eq!(outcomes(&received.printed()), [&so_far[..2], &since].concat());
     sent.copied(&since);
+    received.copied(&[&so_far[..2], &since].concat());
     assert_eq!(outcomes(&lines(&fs::read_to_string(rotated).unwrap())), so_far);
     let [sent, received] = [&sent, &received].map(|files| files.line("hold", "unknown"));
     let came_by = networks(&received);
     assert!(came_by[0] == ALICE && came_by.contains(&json!(BOB)), "{received}");
     assert!(came_by.iter().all(|it| networks(&sent).contains(it)), "{sent} {received}");
+    let paths = paths(&sent);
+    assert!(paths.len() >= 2 && paths[0].as_str().unwrap().contains(BOB), "{sent}");
 }
 
 #[test]

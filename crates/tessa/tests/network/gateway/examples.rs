@@ -85,8 +85,12 @@ fn pays(payer: &Language, payee: &Language, ip: &str) {
     let start_alice = || start(ALICE, &sockets[0], &alices, &paying, &[]);
     let start_bob = || start(BOB, &sockets[1], &bobs, &receiving, &["--ledger", "books"]);
     let (mut alice, mut bob) = (start_alice(), start_bob());
-    let mut receive = payee.command("receive", &bob, &receiving).arg(&ledger).background();
-    assert_eq!(receive.line(), "ready");
+    let start_payee = |bob: &Gateway| {
+        let mut receive = payee.command("receive", bob, &receiving).arg(&ledger).background();
+        assert_eq!(receive.line(), "ready");
+        receive
+    };
+    let mut receive = start_payee(&bob);
 
     let sample = sample();
     assert_eq!(sample.len(), 2425);
@@ -97,7 +101,7 @@ fn pays(payer: &Language, payee: &Language, ip: &str) {
     for (done, key) in keys.iter().enumerate() {
         let line = pay.line();
         assert!(line.starts_with(key) && line.contains(&format!(">{key}<")), "{line}");
-        if ![5, 15, 25].contains(&done) {
+        if ![5, 15, 25, 35].contains(&done) {
             continue;
         }
         // The ledger is held, so that a payment is in doubt when each fault comes.
@@ -113,9 +117,13 @@ fn pays(payer: &Language, payee: &Language, ip: &str) {
         } else if done == 15 {
             drop(bob);
             bob = start_bob();
-        } else {
+        } else if done == 25 {
             drop(alice);
             alice = start_alice();
+        } else {
+            drop((bob, receive));
+            bob = start_bob();
+            receive = start_payee(&bob);
         }
         receive.signal(Signal::SIGCONT);
     }

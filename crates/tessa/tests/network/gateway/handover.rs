@@ -2,12 +2,15 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::mpsc;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 use nix::sys::signal::Signal;
 use nix::sys::socket::{Backlog, listen};
+use tessa_endpoint::Host;
+use tokio::runtime::Runtime;
 
 use super::{after, begin_post, begin_post_with, bob, holding, status_from};
 use crate::harness::http::{Application, Gateway};
@@ -134,18 +137,46 @@ fn an_application_whose_machine_is_silent_leaves_time_for_the_next_instance() {
     assert_eq!((status, reply["to"].as_str()), (200, Some(&*second.address)), "{reply}");
 }
 
+/// A message of the library or of release 0.3 waits at the receiver for half of its time.
 #[test]
 fn a_message_that_waits_for_its_turn_is_not_posted_once_its_sender_is_revoked() {
+    revoked_while_it_waits(|host, bob| {
+        let (runtime, to) = (Runtime::new().unwrap(), bob.address.parse().unwrap());
+        let host = Host::open(host).unwrap();
+        let stolen = Arc::new(runtime.block_on(host.endpoint(Default::default())).unwrap());
+        for stolen in vec![stolen; WAITING] {
+            runtime.spawn(
+                async move { stolen.send_within(to, "hold", Duration::from_secs(60)).await },
+            );
+        }
+        (runtime, host)
+    });
+}
+
+/// An offer waits for a second at most, and then comes again.
+#[test]
+fn a_message_that_is_offered_again_is_not_posted_once_its_sender_is_revoked() {
+    revoked_while_it_waits(|host, bob| {
+        let mut stolen = tessa(&["gateway", "--listen", "127.0.0.1:0", "--net"]);
+        let stolen = Gateway::of(stolen.arg(host).background());
+        let sockets = [(); WAITING].map(|()| TcpStream::connect(stolen.listen).unwrap());
+        for mut socket in &sockets {
+            begin_post(socket, &format!("to={}&timeout=60", bob.address), 4);
+            socket.write_all(b"hold").unwrap();
+        }
+        (stolen, sockets)
+    });
+}
+
+/// More than a member's share of 256 POSTs.
+const WAITING: usize = 300;
+
+/// `send` begins that many messages from a host's folder, and returns what keeps them going.
+fn revoked_while_it_waits<T>(send: impl FnOnce(&Path, &Gateway) -> T) {
     let (lab, (application, hold)) = (Lab::up(SMALL), holding());
-    let ((bob, to), host) = (bob(&lab, &application, &[]), new_host(&lab, "stolen"));
-    let mut stolen = tessa(&["gateway", "--listen", "127.0.0.1:0", "--net"]);
-    let stolen = Gateway::of(stolen.arg(&host).background());
-    let (query, held) = (format!("{to}&timeout=60"), hold.write());
-    let sockets = [(); 300].map(|()| TcpStream::connect(stolen.listen).unwrap());
-    for mut socket in &sockets {
-        begin_post(socket, &query, 4);
-        socket.write_all(b"hold").unwrap();
-    }
+    let ((bob, _), host) = (bob(&lab, &application, &[]), new_host(&lab, "stolen"));
+    let held = hold.write();
+    let _sending = send(&host, &bob);
     eventually(20, "the first are under way", || application.requests().len() >= 10);
     thread::sleep(Duration::from_secs(1));
     lab.at(ALICE, &["pki", "host", "revoke"]).arg(host.with_extension("pub")).succeeds();
@@ -156,6 +187,7 @@ fn a_message_that_waits_for_its_turn_is_not_posted_once_its_sender_is_revoked() 
     drop(held);
     let acknowledged = || bob.metric("tessa_messages_received_total{outcome=\"acknowledged\"}");
     eventually(20, "those have ended", || acknowledged() >= handed as f64);
+    eventually(20, "all have", || bob.metric("tessa_messages_received_total") >= WAITING as f64);
     // The others are offered again within this, and the application is free now.
     thread::sleep(Duration::from_secs(2));
     assert_eq!(application.requests().len(), handed);
