@@ -55,9 +55,8 @@ pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
             }
         };
         while tasks.try_join_next().is_some() {}
-        let (_, runtime) = gateway.threads.pick(gateway.receiver.turn());
         match pending {
-            Ok(pending) => tasks.spawn_on(take(Arc::clone(&gateway), pending), runtime),
+            Ok(pending) => tasks.spawn(take(Arc::clone(&gateway), pending)),
             Err(end) => break end,
         };
     };
@@ -137,7 +136,7 @@ fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Pending>>) {
     for action in actions {
         match action {
             Action::Ask(job, request, permit) => {
-                let (thread, runtime) = gateway.threads.pick(gateway.receiver.turn());
+                let (thread, runtime) = gateway.threads.pick_sparing_first(gateway.receiver.turn());
                 runtime.spawn(ask(Arc::clone(gateway), thread, job, request, permit));
             }
             Action::Reply(pending, word, networks) => reply(pending, word, &networks),

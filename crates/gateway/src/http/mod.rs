@@ -94,7 +94,7 @@ pub struct Gateway {
     station: Station,
     options: Options,
     book: Book,
-    sender: Driver<send::Sender>,
+    senders: send::Senders,
     receiver: Driver<deliver::Receiver>,
     received: Meter,
     /// The second in which a failed delivery was last logged.
@@ -109,20 +109,21 @@ impl Gateway {
         let (book, here, clock) = (Book(options.log.clone()), station.address(), Clock::system());
         let (has_application, ledger) =
             (options.application.is_some(), options.ledger.as_deref().map(ledger_id));
-        let sender =
-            send::Sender::new(book.clone(), here, clock.now()).map_err(io::Error::other)?;
+        let threads = Threads::start()?;
+        let senders =
+            send::Senders::new(&book, here, &clock, threads.count()).map_err(io::Error::other)?;
         let receiver = deliver::Receiver::new(book.clone(), here, has_application, ledger)
             .map_err(io::Error::other)?;
         Ok(Arc::new(Gateway {
             book,
-            sender: Driver::new(sender, clock.clone()),
+            senders,
             receiver: Driver::new(receiver, clock),
             station,
             options,
             received: Meter::default(),
             warned_in: AtomicU64::new(0),
             server: server::State::default(),
-            threads: Threads::start()?,
+            threads,
         }))
     }
 
@@ -147,9 +148,12 @@ impl Gateway {
         max_files: usize,
         stop: impl Future<Output = ()>,
     ) -> Result<(), RunError> {
-        let (sending, receiving) = (Arc::clone(self), Arc::clone(self));
+        let receiving = Arc::clone(self);
         let (mut machines, first) = (JoinSet::new(), self.threads.pick(0).1);
-        machines.spawn_on(async move { send::run(&sending).await }, first);
+        for thread in 0..self.senders.count() {
+            let (sending, runtime) = (Arc::clone(self), self.threads.pick(thread as u64).1);
+            machines.spawn_on(async move { send::run(&sending, thread).await }, runtime);
+        }
         machines.spawn_on(async move { deliver::run(&receiving).await }, first);
         // Clients are served until the last delivery is over, since it may be waiting for a reply
         // that its application sends through this gateway.
@@ -169,7 +173,7 @@ impl Gateway {
         let kept_back = (application::MAX_CONNECTIONS + OWN_FILES).min(max_files / 2);
         let max_clients = (max_files - kept_back).min(MAX_CLIENTS);
         clients::serve(self, listener, max_clients, delivered).await;
-        while !self.sender.look(send::Sender::is_quiet) {
+        while !self.senders.are_quiet() {
             sleep(STOP_POLL).await;
         }
         machines.shutdown().await;
@@ -195,8 +199,7 @@ impl Gateway {
         let (total, seconds) = ("tessa_messages_received_total", "tessa_delivery_delay_seconds");
         self.received.report(total, seconds, &mut snapshot);
         self.options.log.report(&mut snapshot);
-        let (sent, received) =
-            (self.sender.look(|it| it.open_keys()), self.receiver.look(|it| it.open_keys()));
+        let (sent, received) = (self.senders.open_keys(), self.receiver.look(|it| it.open_keys()));
         for (direction, count) in [("sent", sent), ("received", received)] {
             snapshot.gauge("tessa_gateway_open_keys", &[("direction", direction)], count as f64);
         }

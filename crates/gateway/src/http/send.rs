@@ -1,10 +1,12 @@
 //! Carries clients' requests to the sending side, and its calls over the network.
 
+use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessa_clock::{Mono, Now, Wall};
+use foldhash::quality::RandomState;
+use tessa_clock::{Clock, Mono, Now, Wall};
 use tessa_endpoint::{
     Address, Deadline, IsdAs, MAX_LATENESS, NotSent, Refusal, Reply, Report, SendError, SharedPath,
     Terms, Witness,
@@ -14,18 +16,64 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Gateway;
+use super::driver::Driver;
 use super::label::Label;
 use crate::settle::foreign::{self, Inquiry};
 use crate::settle::sender::{self, Action, Call, Heard, Sent};
 use crate::settle::wire::{Question, Word};
-use crate::settle::{Arbiter, Key, NoOutcome, Order, Route, State, Told};
+use crate::settle::{Arbiter, Book, Key, NoOutcome, Order, Route, State, Told};
 
 /// An offer that is still under way after so long has its paths recorded, in case of a crash. Quicker ones
 /// are spared that record: if they have arrived, the receiver gives their networks with its decision.
 const TRACE_AFTER: Duration = Duration::from_millis(20);
 
 type Waiter = oneshot::Sender<Told>;
-pub(super) type Sender = sender::Sender<Waiter>;
+type Sender = sender::Sender<Waiter>;
+
+/// A sending side for each thread, with a share of the keys. One for all would be a lock that every
+/// payment takes three times, around state that the last holder has in its cache.
+pub(super) struct Senders {
+    each: Vec<Driver<Sender>>,
+    clock: Clock,
+    hasher: RandomState,
+}
+
+impl Senders {
+    pub fn new(
+        book: &Book,
+        here: Address,
+        clock: &Clock,
+        threads: usize,
+    ) -> Result<Senders, String> {
+        let hasher = RandomState::default();
+        let mut each = Vec::<Driver<Sender>>::new();
+        for thread in 0..threads {
+            let owns = |key: &Key| hasher.hash_one(key) as usize % threads == thread;
+            let mut sender = Sender::new(book.clone(), here, clock.now(), owns)?;
+            if let Some(first) = each.first() {
+                first.look(|first| sender.learn_with(first));
+            }
+            each.push(Driver::new(sender, clock.clone()));
+        }
+        Ok(Senders { each, clock: clock.clone(), hasher })
+    }
+
+    pub fn count(&self) -> usize {
+        self.each.len()
+    }
+
+    pub fn are_quiet(&self) -> bool {
+        self.each.iter().all(|it| it.look(Sender::is_quiet))
+    }
+
+    pub fn open_keys(&self) -> usize {
+        self.each.iter().map(|it| it.look(Sender::open_keys)).sum()
+    }
+
+    fn thread_of(&self, key: &Key) -> usize {
+        self.hasher.hash_one(key) as usize % self.each.len()
+    }
+}
 
 impl Gateway {
     /// A POST. It is offered until `ends`, and waits for `wait`, or until no answer can be on its way.
@@ -35,7 +83,7 @@ impl Gateway {
         ends: Deadline,
         wait: Option<Duration>,
     ) -> Told {
-        let (key, ends) = (order.key.clone(), self.sender.clock.mono_at(ends));
+        let (key, ends) = (order.key.clone(), self.senders.clock.mono_at(ends));
         self.request(&key, |sender, who, now| {
             let until = wait.map_or(ends.max(now.mono) + MAX_LATENESS, |wait| now.mono + wait);
             sender.offer(who, order, ends, until, now);
@@ -80,7 +128,7 @@ impl Gateway {
         to: &[Address],
         wait: Duration,
     ) -> Told {
-        let (here, clock) = (self.station.address(), &self.sender.clock);
+        let (here, clock) = (self.station.address(), &self.senders.clock);
         let mut inquiry = Inquiry::new(key, here, to, clock.now().wall);
         let ends = Deadline::after(wait.max(foreign::PATIENCE));
         let ask = |to: Address, question: Question| {
@@ -111,11 +159,10 @@ impl Gateway {
     ) -> Told {
         self.book.warm(key).await;
         let (who, told) = oneshot::channel();
-        act(self, self.sender.feed(|sender, now| event(sender, who, now)).1);
+        feed(self, self.senders.thread_of(key), |sender, now| event(sender, who, now));
         told.await.unwrap_or_else(|_| Err(NoOutcome::NoRoom("the gateway is stopping".to_owned())))
     }
 
-    /// Returns the call's end, with its own way, or for a void with what its reply says of the offer's.
     async fn transmit(&self, to: Address, sent: Sent, terms: Terms) -> (Heard, Route) {
         let endpoint = &self.station.endpoint;
         match sent {
@@ -142,17 +189,21 @@ fn inquiry_patience(question: &Question) -> Duration {
     if *question == Question::Describe { foreign::PATIENCE } else { 4 * foreign::PATIENCE }
 }
 
-/// Keeps the sending side going.
-pub(super) async fn run(gateway: &Arc<Gateway>) {
-    gateway.sender.run(&gateway.book.0, |actions| act(gateway, actions)).await
+/// Keeps a thread's sending side going.
+pub(super) async fn run(gateway: &Arc<Gateway>, thread: usize) {
+    gateway.senders.each[thread].run(&gateway.book.0, |actions| act(gateway, thread, actions)).await
 }
 
-fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Waiter>>) {
+fn feed(gateway: &Arc<Gateway>, thread: usize, event: impl FnOnce(&mut Sender, Now)) {
+    act(gateway, thread, gateway.senders.each[thread].feed(event).1);
+}
+
+fn act(gateway: &Arc<Gateway>, thread: usize, actions: Vec<Action<Waiter>>) {
     for action in actions {
         match action {
             Action::Call(call) => {
-                let (_, runtime) = gateway.threads.pick(gateway.sender.turn());
-                runtime.spawn(make(Arc::clone(gateway), call));
+                let (_, runtime) = gateway.threads.pick(thread as u64);
+                runtime.spawn(make(Arc::clone(gateway), thread, call));
             }
             Action::Tell(who, told) => drop(who.send(told)),
             Action::Count(outcome, took) => gateway.station.sent.record(outcome, took),
@@ -160,8 +211,8 @@ fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Waiter>>) {
     }
 }
 
-async fn make(gateway: Arc<Gateway>, call: Box<Call>) {
-    let at = |time: Mono| gateway.sender.clock.deadline(time);
+async fn make(gateway: Arc<Gateway>, thread: usize, call: Box<Call>) {
+    let at = |time: Mono| gateway.senders.clock.deadline(time);
     let (deadline, trail) = (at(call.deadline), Arc::new(Trail::default()));
     // With any reserve, an instance that has been quiet for a second is asked first if it is there.
     let leave_by = at(call.leave_by).min(deadline - Duration::from_millis(1));
@@ -173,17 +224,15 @@ async fn make(gateway: Arc<Gateway>, call: Box<Call>) {
         loop {
             trail.grown.notified().await;
             let route = route(&trail.paths());
-            act(&gateway, gateway.sender.feed(|sender, now| sender.trace(&call, route, now)).1);
+            feed(&gateway, thread, |sender, now| sender.trace(&call, route, now));
         }
     };
-    let task = gateway.sender.task();
     let (heard, route) = tokio::select! {
         biased;
         ended = gateway.transmit(call.to, call.sent.clone(), terms) => ended,
         never = tracing => never,
     };
-    drop(task);
-    act(&gateway, gateway.sender.feed(|sender, now| sender.hear(&call, heard, route, now)).1);
+    feed(&gateway, thread, |sender, now| sender.hear(&call, heard, route, now));
 }
 
 /// The paths of an offer that is under way.

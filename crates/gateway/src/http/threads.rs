@@ -30,6 +30,17 @@ impl Threads {
         (0..count).map(start).collect::<io::Result<_>>().map(Threads)
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// As [`pick`](Self::pick), but the first thread gets only turn 0 if there are two others. It has the
+    /// receiving side's own work, which is about as much as half of the POSTs.
+    pub fn pick_sparing_first(&self, turn: u64) -> (usize, &Handle) {
+        let others = self.0.len() as u64 - 1;
+        self.pick(if turn > 0 && others >= 2 { 1 + turn % others } else { turn })
+    }
+
     /// The thread for the `turn`th piece of work: its number, and its runtime.
     pub fn pick(&self, turn: u64) -> (usize, &Handle) {
         let thread = (turn % self.0.len() as u64) as usize;

@@ -1,6 +1,7 @@
 //! Whose turn it is among a receiver's instances.
 
 use std::collections::HashMap;
+use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -21,19 +22,25 @@ const MAX_ARBITERS: usize = 100_000;
 const MAX_INSTANCES: usize = 16;
 
 /// Who decides at each address, as last heard. It may be out of date, since each call names its arbiter.
-#[derive(Default)]
-pub(super) struct Arbiters(HashMap<Address, Arbiter>);
+/// Clones share it.
+#[derive(Clone, Default)]
+pub(super) struct Arbiters(Arc<RwLock<HashMap<Address, Arbiter>>>);
 
 impl Arbiters {
     /// That a peer takes no calls is not kept: the host knows it, and learns first of an upgrade.
-    pub fn learn(&mut self, address: Address, arbiter: Arbiter) {
-        if self.0.len() >= MAX_ARBITERS {
-            self.0.clear();
+    pub fn learn(&self, address: Address, arbiter: Arbiter) {
+        let mut known = self.0.write().expect("nothing panics while it holds them");
+        if known.len() >= MAX_ARBITERS {
+            known.clear();
         }
         match arbiter {
-            Arbiter::Nobody => self.0.remove(&address),
-            _ => self.0.insert(address, arbiter),
+            Arbiter::Nobody => known.remove(&address),
+            _ => known.insert(address, arbiter),
         };
+    }
+
+    fn at(&self, address: Address) -> Option<Arbiter> {
+        self.0.read().expect("nothing panics while it holds them").get(&address).copied()
     }
 }
 
@@ -77,7 +84,7 @@ impl Instances {
             if self.0.len() < MAX_INSTANCES && self.0.iter().all(|it| it.address != address) {
                 self.0.push(Instance {
                     address,
-                    arbiter: known.0.get(&address).copied(),
+                    arbiter: known.at(address),
                     patience: FIRST_PATIENCE,
                     not_before: Mono::default(),
                     failure: None,

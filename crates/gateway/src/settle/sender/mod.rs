@@ -79,9 +79,14 @@ pub(crate) enum Heard {
 }
 
 impl<W> Sender<W> {
-    /// Takes up the tries that the log has open. Fails if it cannot read one.
-    pub fn new(book: Book, address: Address, now: Now) -> Result<Sender<W>, String> {
-        let open = book.open(false)?;
+    /// Takes up the tries that the log has open, of the keys that it `owns`. Fails if it cannot read one.
+    pub fn new(
+        book: Book,
+        address: Address,
+        now: Now,
+        owns: impl Fn(&Key) -> bool,
+    ) -> Result<Sender<W>, String> {
+        let open = book.open(false)?.into_iter().filter(|(record, _)| owns(&record.key));
         let mut sender = Sender { payments: HashMap::new(), shared: Shared::new(book, address) };
         for (mut record, mut seq) in open {
             // The log that this one was copied from may have gone on to another arbiter. Only a ledger is
@@ -103,6 +108,11 @@ impl<W> Sender<W> {
             sender.advance(&key, now);
         }
         Ok(sender)
+    }
+
+    /// From now on, what either hears of arbiters, both know.
+    pub fn learn_with(&mut self, other: &Sender<W>) {
+        self.shared.arbiters = other.shared.arbiters.clone();
     }
 
     /// Opens a try that is offered until `ends`, unless the key has one that this request repeats.

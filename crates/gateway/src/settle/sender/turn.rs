@@ -17,7 +17,7 @@ use crate::settle::{
     Arbiter, Book, EVERY_TRY, Key, NoOutcome, Order, Record, State, deadline_at, system_time,
 };
 
-/// The most voids under way to one instance, so that a million keys in doubt leave the host to new
+/// The most voids under way from one thread to one instance, so that a million keys in doubt leave the host to new
 /// payments. Further keys wait in line. Over round trips of 300 ms it settles 3,400 keys a second.
 const MAX_VOIDS: usize = 1024;
 

@@ -135,7 +135,8 @@ impl World {
         let (seed, now, ledger) = (self.rng.u64(..), self.now, self.has_ledger.then_some([1; 16]));
         match at {
             _ if at_node!(self, at, |node| node.process.is_some()) => return Ok(()),
-            ..2 => self.senders[at].start(seed, now, Sender::new)?,
+            ..2 => self.senders[at]
+                .start(seed, now, |book, address, now| Sender::new(book, address, now, |_| true))?,
             _ => self.receivers[at - 2]
                 .start(seed, now, |book, here, _| Receiver::new(book, here, true, ledger))?,
         }
