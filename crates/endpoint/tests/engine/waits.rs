@@ -137,3 +137,18 @@ fn a_slow_application_is_asked_less_often() {
     }
     assert_eq!(packets, [3, 1, 1]);
 }
+
+#[test]
+fn no_report_holds_back_a_packet_that_has_been_overtaken() {
+    let mut world = diamond();
+    world.stall(BOB, ms(250));
+    stream(&mut world, 100, ms(10), ms(300));
+    world.link(1).faults = [Fault::CUT, Fault::default()];
+    let message = world.send(ALICE, BOB, 100);
+    world.link(3).faults = world.link(1).faults;
+    world.run(ms(1));
+    [1, 3].into_iter().for_each(|link| world.link(link).faults = Default::default());
+    stream(&mut world, 100, ms(10), SECOND);
+    let record = &world.messages[message];
+    assert!(record.resent_at.is_some() && record.delay() < Some(ms(400)), "{:?}", record.delay());
+}

@@ -120,6 +120,9 @@ impl Peer {
                 let allowed = cx.waits.allowance(on_the_way, self.socket_wait.at(now));
                 last = (sent.path, state.rtt.rto(&cx.rtt, now), allowed);
             }
+            // No queue explains a packet that a later one has overtaken.
+            let allowed =
+                if cx.paths[sent.path].answered > sent.at { Duration::ZERO } else { last.2 };
             // Sending a message again while nothing answers would gain nothing.
             let is_recent = |piece: Piece| {
                 (piece.losses > 0 || sent.at >= self.ladder.widened)
@@ -127,8 +130,8 @@ impl Peer {
             };
             match is_held && matches!(sent.cargo, Cargo::Lead(piece) if is_recent(piece)) {
                 true => Mono::NEVER,
-                false if is_congested => sent.at + last.1 + last.2,
-                false => cx.paths[sent.path].rtt.due(sent.at, last.1, &cx.rtt) + last.2,
+                false if is_congested => sent.at + last.1 + allowed,
+                false => cx.paths[sent.path].rtt.due(sent.at, last.1, &cx.rtt) + allowed,
             }
         });
         self.flight.due = self.flight.due.max(now + TIMER_GRAIN);
