@@ -3,7 +3,7 @@
 **Problem.** The sender is 7,000 lines that share one `Peer` and one `Context`. Timers now know of queues ([reported waits](reported-waits.md)), but nothing limits the load by them.
 
 To find out what the transport study's rules are worth, I hooked them into the present sender, in place of its ladder, trials, windows and intake.
-That is `patches/study-sender.patch`, of about 400 lines, for 178c01c2. It is a measuring tool and no base to build on: it checks every signature, scans every path for each packet, and has no rule for silent peers, the MTU or large messages.
+That is `patches/study-sender.patch`, of about 450 lines, for 178c01c2. It is a measuring tool and no base to build on: it checks every signature, scans every path for each packet, and has no rule for silent peers, the MTU or large messages.
 [The trials' table](trials.md#baseline) has its figures.
 
 ## What held

@@ -62,4 +62,17 @@ One run each at 1M/s, in turn. **It still collapses:** timers alone do not limit
 | Now | 21.7 million | 8.3 million | 4,420 | 2.8 million | 1,253 |
 
 At 500,000/s the false timeouts are as before, at 14,000 against 15,000, and hosts take 4,000 notices in a run.
-The eight small scenarios, run beside 0.3 on a busy machine, differed by no more than two runs of 0.3 do.
+
+## In the small scenarios
+
+Seven of the eight, run beside 0.3 on a busy machine, differ by no more than two runs of 0.3 do. **`heavy-flow` is slower across its cut.** None of its timeouts is false, so an allowance only delays the resend.
+I take those losses for a socket that overflows with what the down notice has rescued.
+
+| Longest delay, ms | 0.3, at the same time or in turn | |
+| --- | --- | --- |
+| An allowance for every packet | 293, 370, 283, 246, 1,354 | 581, 579, 668, 725, 1,142, and refusals in three |
+| **None for a packet that a later one has overtaken** | 231, 172, 166, 269, 216 | 123, 368, 182, 341, 569 |
+| The same, looking again every 10 ms (`patches/look-again.patch`) | 335, 157, 264 | 432, 415, 296 |
+
+The last showed no gain, so the rest is unexplained. The next suspects are the allowance for the host's own unread packets, and receipts that grow by two notes.
+The figures at full size, and the trials' table, are from before the second row. It moved no median of the trials by more than 15%.
