@@ -75,7 +75,7 @@ for its memory. So [a patch](patches/gateway-mimalloc.patch) has only `tessa gat
 | **The C library's heap** | 135; 9.6; 1,518 | 2.46 | 23,987 (933); 26,368 (685) | 2.7; 2.4 |
 | mimalloc | 5.0; 4.8; 4.2 | 1.79 to 1.93 | 30,897 (17); 21,653 (1,293) | 2.7; 2.9 |
 
-**The patch is not applied, so 31,000 a second is missed, and 0.3 with an audit file is faster.** With it, `large_messages_leave_no_memory_in_the_threads_heaps` did not pass in over three minutes, where
-all of the gateway's tests took two. Probably idle threads never give their freed pages back; the trimmer reaches only the C library's. A gateway that falls behind gets slower, since its clients open thousands of cold connections.
+**The patch is not applied, so 31,000 a second is missed, and 0.3 with an audit file is faster.** With it, `large_messages_leave_no_memory_in_the_threads_heaps` had not ended when the run was cut off after three and a half minutes;
+without it, all of the gateway's tests take two. The other 65 passed. The cause was not traced. Perhaps idle threads never give their freed pages back; the trimmer reaches only the C library's. A gateway that falls behind gets slower, since its clients open thousands of cold connections.
 Three syncs of 0.55 ms are most of what one payment gains in delay. mimalloc's memory over a long run was not measured.
 Next: have each thread call `mi_collect` when the trimmer runs, and apply the patch. Then fewer allocations in a payment's way, and the log's thread, which takes a third of a core.
