@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::disk::Disk;
+use super::disk::{Access, Disk};
 use super::entry::{Item, Stored};
 use super::head::{self, Head};
 use super::index::{Index, KeyId};
@@ -89,6 +89,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         tracing::warn!(old = %head.id, new = %LogId(setup.random[0]), "the log takes a new id; leave --new-id out at the next start");
         (head.id, head.durable, head.inherited) =
             (LogId(setup.random[0]), table.durable, table.last);
+        sync_all(disk)?;
         head.write(disk)?;
     } else if table.last < head.durable {
         return Err(missing(table.last + 1));
@@ -96,6 +97,14 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         return Err(LogError::Copied(disk.path().to_owned()));
     }
     Ok(Recovered { head, table, age, end })
+}
+
+/// Whatever copied the files may have left them in the page cache, and new records will rest on them.
+fn sync_all(disk: &dyn Disk) -> Result<(), LogError> {
+    for name in disk.list().map_err(disk.failed(""))? {
+        disk.open(&name, Access::Read).and_then(|file| file.sync()).map_err(disk.failed(&name))?;
+    }
+    disk.sync_names().map_err(disk.failed(""))
 }
 
 fn remember(table: &mut Table, summary: Summary) {
