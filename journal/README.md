@@ -6,6 +6,23 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 ## Entries that describe the product
 
+- [Keys that settle](keys-that-settle.md)
+- [The gateway's log, and its front](gateway-log.md)
+- [Handing over only what can be answered in time](handing-over-in-time.md)
+- [Calls: an acknowledgement that carries a reply](calls.md)
+- [Accepting the gateway's keys, against an application's books](accepting-keys.md)
+- [An independent test of the gateway's keys](testing-keys.md)
+- [Both ends' policies bind both directions](both-ends-policies.md)
+- [A host's revocation lasts as long as its grant](lasting-revocations.md)
+- [Administrative acts form a chain](chained-acts.md)
+- [A host without replicas takes trust news from other members](news-from-other-members.md)
+- [Trust and policies, tried from the manual](testing-trust.md)
+- [Trials that fail as the lab does](trials.md)
+- [Where the peak's worst delay goes, and keeping leases](keeping-leases.md)
+- [Measuring waits](measuring-waits.md)
+- [Busy notices](busy-notices.md)
+- [Timers that count in reported waits](reported-waits.md)
+- [The next sender, and the study's model on the real code](next-sender.md)
 - [Where the manual promised less than the brief](exceptions.md)
 - [Which domains a member trusts](admission.md)
 - [Whether a test fails without its fix](tests-that-fail.md)
@@ -23,11 +40,9 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Rates, queues and noise on emulated links](emulated-lines.md)
 - [Other people's faults, as our tests](fault-tests.md)
 - [Packets that run on across datagrams](full-datagrams.md)
-- [The HTTP gateway](gateway.md)
 - [Which key a host holds](host-keys.md)
 - [What wakes an idle replica](idle-replicas.md)
 - [Starting 2,700 processes, and leaving none behind](lab-processes.md)
-- [When it is safe to ask the receiver](late-delivery.md)
 - [Measuring two million messages a second, exactly](measuring.md)
 - [One sender: its round trip and its rate](one-sender.md)
 - [Placing a lab on many machines](placement.md)
@@ -55,6 +70,8 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 | Entry | What has changed |
 | --- | --- |
+| [The HTTP gateway](gateway.md) | Its threads and its socket that refuses to write late hold; the rest is in [keys-that-settle](keys-that-settle.md) |
+| [When it is safe to ask the receiver](late-delivery.md) | It holds for the library. A gateway's clients void their key |
 | [How long to wait for a batch](batching.md) | Only crowded labs wait |
 | [Offer first, sign on request](beacon-protocol.md) | The budget is in [work-by-need](work-by-need.md) |
 | [Beacon explosion: which beacons, and how often](beacon-selection.md) | The budget is in [work-by-need](work-by-need.md) |

@@ -76,3 +76,22 @@ I take those losses for a socket that overflows with what the down notice has re
 
 The last showed no gain, so the rest is unexplained. The next suspects are the allowance for the host's own unread packets, and receipts that grow by two notes.
 The figures at full size, and the trials' table, are from before the second row. It moved no median of the trials by more than 15%.
+
+On a quiet machine, with the second row, seeds 1 to 4 in turn: 261, 196, 218 and 215 ms for 0.3, and 320, 379, 223 and 201 ms now. None was refused.
+
+## A second look at full size
+
+ac9250d0, which lacks that second row, against 0.3. The two builds ran in turn, once for each row, on a virtual machine whose host was busier than for the runs above.
+At 500,000/s both needed 27 to 29 of its 32 cores, and both tipped over.
+
+| Longest delay, ms; refused; seconds that the processors waited for their host | 0.3 | ac9250d0 |
+| --- | --- | --- |
+| `peak-cut`, seed 1 | 5,656; 2,683,097; 127 | 3,821; 225,760; 25 |
+| Seed 2 | 3,972; 274,151; 29 | 4,758; 756,118; 20 |
+| Seed 3 (across the cut: 569 and 466 ms) | 1,270; 178; 18 | 2,426; 11,907; 13 |
+| `bad-day`, seed 1 | 1,567; 14; 10 | 2,256; 108; 3 |
+| `carrier-outage`, 500,000/s | 4,754; 365,562; 1 | 4,956; 548,438; 1 |
+| `global-peak`, 100,000/s | Not run | 1,374; 0; 1. Ready in 98 s; `failover_1s` broken 4 times |
+
+**The new build was the worse in four pairs of five,** although its processors waited less. Nothing was lost or doubled. One pair proves little, but it used 0.2 to 0.5 cores more in each of
+those four, and so near capacity that may be enough. The suspects are the probes that keep leases and the routers' timestamps. Neither has been timed by itself at full size.

@@ -62,7 +62,7 @@ was repeated with a sync after each restore.
 | A deadline further off than `--keep` | The key was forgotten after 12 minutes, a day before its deadline. The same request was booked twice, and another after `not_sent` | Mended |
 | `--ledger` before an application that has none | One payment was booked 7 times, and `/health` said ok | Mended: one POST, and an alarm |
 | The log's file is removed or replaced under a running gateway | New payments were acknowledged, and recorded in no file | Mended |
-| A power cut soon after a restore (GW-99) | The restored files had never been synced, so the log would not open | Open. A `sync` after the restore avoids it. The cure is to sync the inherited files before taking the new id |
+| A power cut soon after a restore (GW-99) | The restored files had never been synced, so the log would not open | Mended: the inherited files are synced before the new id is taken. Its script failed before, and holds |
 | A slow application with many workers (GW-93) | Three quarters of each batch were refused | Mended |
 | That fix, with few workers | 68 booked payments of 198 stayed unknown, since the gateway hung up on them | Mended, but they are unknown until answered (GW-97) |
 | A tenth of the answers take 8 s | Acknowledgements fell from 900 to 8 in 1,000 | Mended at the default timeout. With 3 s and a timeout of 1 s, up to 77% are still refused (GW-98) |

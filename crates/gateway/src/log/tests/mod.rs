@@ -291,6 +291,17 @@ fn a_crowded_log_refuses_its_largest_member_until_it_may_forget() {
 }
 
 #[test]
+#[should_panic(expected = "the modest member's key is forgotten")]
+fn known_issue_one_members_flood_shortens_only_its_own_retention() {
+    let mut rig = Rig::with(&SimDisk::new(1), Limits { kept: 50, ..Limits::tiny() });
+    rig.commit(Entry { member: OTHER_BANK, ..entry(0, Stage::Ended) });
+    rig.pay(1..160);
+    rig.run_for(10 * MINUTE);
+    rig.run_for(2 * MINUTE);
+    assert!(rig.stage(0).is_some(), "the modest member's key is forgotten");
+}
+
+#[test]
 fn open_keys_with_one_member_leave_room_for_others() {
     let mut rig = Rig::with(&SimDisk::new(1), Limits { max_open: 34, ..Limits::tiny() });
     (0..32).for_each(|number| rig.commit(entry(number, Stage::Open)));
