@@ -79,3 +79,5 @@ for its memory. So [a patch](patches/gateway-mimalloc.patch) has only `tessa gat
 without it, all of the gateway's tests take two. The other 65 passed. The cause was not traced. Perhaps idle threads never give their freed pages back; the trimmer reaches only the C library's. A gateway that falls behind gets slower, since its clients open thousands of cold connections.
 Three syncs of 0.55 ms are most of what one payment gains in delay. mimalloc's memory over a long run was not measured.
 Next: have each thread call `mi_collect` when the trimmer runs, and apply the patch. Then fewer allocations in a payment's way, and the log's thread, which takes a third of a core.
+
+On a quiet machine, 0da8b45a, which has the C library's heap, acknowledged 24,248, 20,080 and 26,738 a second of 31,000 offered for 5 s. In turn with it, 0.3 with `--audit` acknowledged 28,011, 30,994 and 30,928.

@@ -95,3 +95,7 @@ At 500,000/s both needed 27 to 29 of its 32 cores, and both tipped over.
 
 **The new build was the worse in four pairs of five,** although its processors waited less. Nothing was lost or doubled. One pair proves little, but it used 0.2 to 0.5 cores more in each of
 those four, and so near capacity that may be enough. The suspects are the probes that keep leases and the routers' timestamps. Neither has been timed by itself at full size.
+
+0da8b45a on a quieter host, seeds 1 to 3 of `peak-cut` in turn, did not repeat that. Across the cut it took 460, 542 and 445 ms, against 541, 490 and 553. Its longest delays were
+652, 571 and 573 ms, against 541, 532 and 553; it refused 5 messages in one run, and had one late reply in each of two, where 0.3 had neither. It used 0.05 to 0.6 cores and 0.5 GiB more.
+So the cut is a little better, the rest of the run a little worse, and both are within what separates two runs of one build.
