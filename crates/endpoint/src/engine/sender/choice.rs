@@ -194,7 +194,7 @@ impl Choice {
         ranking: &[Ranked],
         cx: &mut Context,
     ) -> Ranking {
-        let (route, marks) = (&cx.routes.all[self.route], &mut cx.marks);
+        let (route, marks) = (&cx.routes.all[self.route], &mut cx.health.marks);
         let (mut cover, mut last) = (Ranking::new(), base);
         loop {
             route.parts(last).iter().for_each(|&id| marks[id as usize].uses += 1);

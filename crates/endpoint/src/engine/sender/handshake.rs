@@ -10,9 +10,10 @@ use tessa_trust::TrustStore;
 
 use super::backlog::Piece;
 use super::flight::Cargo;
-use super::ladder::{FEW, RETRY, in_turn};
+use super::ladder::{FEW, in_turn};
 use super::peer::Peer;
 use super::session::{Answered, Session, Stage};
+use super::tuning::RETRY;
 use super::{Context, PROMISE, Sender, SessionKey};
 use crate::engine::LINGER;
 use crate::engine::channel::Greeting;
@@ -56,16 +57,16 @@ impl Peer {
     fn widen_hello(&mut self, key: SessionKey, mut rung: u8, due: Option<Mono>, cx: &mut Context) {
         let now = cx.now.mono;
         if let Some(due) = due {
-            let (reached, next_at) = self.ladder.greeted;
+            let (reached, next_at) = self.steering.ladder.greeted;
             if now < next_at {
                 return;
             }
             rung = if now - next_at > PROMISE { rung } else { rung.max(reached.saturating_add(1)) };
-            self.ladder.greeted = (rung, due);
+            self.steering.ladder.greeted = (rung, due);
         }
-        let (current, mut ranked) = (self.choice.current, self.choice.rank(cx));
+        let (current, mut ranked) = (self.steering.choice.current, self.steering.choice.rank(cx));
         if let Some(base) = current.and_then(|it| cx.paths[it].place).filter(|_| rung == 1) {
-            ranked = self.choice.cover(base, 2, &ranked, cx);
+            ranked = self.steering.choice.cover(base, 2, &ranked, cx);
         } else {
             ranked.retain(|it| it.key != current);
             in_turn(&mut ranked, cx);
@@ -74,10 +75,10 @@ impl Peer {
         if due.is_some() && !self.is_overloaded(cx) {
             ranked = self.afford(&ranked, rung < 3, rung == 2, cx);
         } else {
-            ranked.retain(|_| cx.searches.take_spare(now));
+            ranked.retain(|_| cx.health.searches.take_spare(now));
         }
         for ranked in &ranked {
-            let path = self.choice.state(ranked, cx);
+            let path = self.steering.choice.state(ranked, cx);
             self.transmit(key, path, Cargo::Hello, 0, cx);
         }
     }
@@ -137,8 +138,8 @@ impl Sender {
         if peer.sessions.is_empty() {
             peer.rate.charge(0, &mut cx.rate);
             cx.timers.set(&mut peer.timer, key, Mono::NEVER);
-            peer.choice.known.iter().for_each(|&path| _ = cx.paths.remove(path));
-            cx.routes.leave(peer.choice.route, peer.host, cx.now.mono);
+            peer.steering.choice.known.iter().for_each(|&path| _ = cx.paths.remove(path));
+            cx.routes.leave(peer.route, peer.host, cx.now.mono);
             self.peers.remove(key);
         }
     }
@@ -232,7 +233,7 @@ impl Sender {
         let peer = &self.peers[session.peer];
         let is_urgent = !session.messages.is_empty()
             || replaced.is_some_and(|it| !it.messages.is_empty())
-            || hello.replaces.is_some() && peer.ladder.rung > 0 && peer.held > 0;
+            || hello.replaces.is_some() && peer.steering.ladder.rung > 0 && peer.held > 0;
         if !is_urgent && hello.connects.is_empty() {
             return false;
         }
@@ -324,13 +325,16 @@ impl Sender {
         let sent = peer.on_answer((key, number), Duration::ZERO, cx);
         let (path, at) = (sent.map(|it| it.path), sent.map_or(first_at, |it| it.at));
         cx.sessions[key].answered = Answered { at: now.mono.min(at + PROMISE), sent: first_at };
-        if let Some(current) =
-            peer.choice.current.filter(|&it| attempts > 1 && path.is_some_and(|path| path != it))
+        if let Some(current) = peer
+            .steering
+            .choice
+            .current
+            .filter(|&it| attempts > 1 && path.is_some_and(|path| path != it))
             && cx.paths[current].answered < first_at
         {
             let record = &mut cx.paths[current].record;
             record.miss((first_at, 0), record.missed != first_at, Mono(0));
-            peer.has_news = true;
+            peer.steering.has_news = true;
         }
         if cx.sessions[key].messages.is_empty() {
             // Proves to the peer that the hello was ours, so that it keeps the session.

@@ -12,10 +12,10 @@ use tessa_clock::Mono;
 
 use super::PROMISE;
 use super::flight::{Cargo, Sent};
-use super::ladder::RETRY;
 use super::rate::QUEUED_BYTES;
 use super::record::CHECK;
 use super::route::PathKey;
+use super::tuning::RETRY;
 use super::window::LEAST;
 
 /// A round lasts this long at least, and has so many packets, unless they are rare.

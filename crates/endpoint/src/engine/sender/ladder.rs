@@ -12,20 +12,17 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 
-use super::backlog::Piece;
 use super::choice::Choice;
 use super::flight::{Cargo, Sent};
 use super::links::Name;
 use super::losses::{GRACE, Loss};
-use super::peer::{Peer, TIMER_GRAIN};
+use super::peer::Peer;
 use super::rank::{Ranked, Ranking};
 use super::route::{PathKey, Request, SAFE_MTU};
 use super::trial::gap;
+use super::tuning::RETRY;
 use super::{Context, PROMISE};
 
-/// The time between rungs from the second on, unless the RTO is longer: a few tries in the second
-/// that promise 4 allows, and no burden to a peer that is only stalled.
-pub(super) const RETRY: Duration = Duration::from_millis(250);
 /// So many packets of a rung go with copies: two payments. The rest follow the first answer, since the
 /// copies of all who lose a link together can overload its spares. A last try covers what a busy flow has in flight.
 const COPIED: (u8, u8) = (4, 128);
@@ -55,7 +52,7 @@ pub(super) struct Ladder {
     /// When the second ends for the oldest message that the search is for.
     pub due_by: Mono,
     /// When the last search ended.
-    ended: Mono,
+    pub ended: Mono,
     /// It is among the silent peers that wait for a probe.
     is_in_line: bool,
 }
@@ -85,109 +82,28 @@ impl Peer {
     /// Whether it has answered nothing for as long as promise 4 allows. It is then sent no more
     /// messages, which can end as "not sent".
     pub fn is_silent(&self, now: Mono) -> bool {
-        self.ladder.rung > 2 && now - self.choice.troubled_at >= PROMISE
-    }
-
-    /// Whether its timeouts are more likely a sign of overload than of a failure. Detours would spread it.
-    pub fn is_unsteady(&self, cx: &Context) -> bool {
-        self.choice.patience(cx).is_unsteady() || self.rate.is_held_back(&cx.rate, cx.now.mono)
-    }
-
-    /// Whether they have been false by the dozen, so that the network is slow and not broken.
-    pub fn is_overloaded(&self, cx: &Context) -> bool {
-        self.choice.patience(cx).is_very_unsteady() || self.rate.is_held_back(&cx.rate, cx.now.mono)
-    }
-
-    pub fn is_swamped(&self, cx: &Context) -> bool {
-        self.choice.patience(cx).is_swamped()
-    }
-
-    pub fn is_queued(&self, cx: &Context) -> bool {
-        self.choice.current.is_some_and(|key| cx.paths[key].rtt.is_queued(&cx.rtt))
-    }
-
-    /// Deals with the packets that are overdue.
-    pub fn expire(&mut self, cx: &mut Context) {
-        let (now, current, is_held) = (cx.now.mono, self.choice.current, self.ladder.rung > 1);
-        let is_congested = self.rate.is_congested(&cx.rate, now);
-        let (in_flight, mut dropped) = (self.flight.bytes, None);
-        let mut last = (PathKey::default(), Duration::ZERO, Duration::ZERO);
-        let overdue = self.flight.expire(now, |sent| {
-            if last.0 != sent.path {
-                let state = &cx.paths[sent.path];
-                let routers = state.place.map(|it| cx.routes.all[self.choice.route].routers(it));
-                let on_the_way = cx.waits.on(routers.unwrap_or_default(), now) + state.wait.at(now);
-                let allowed = cx.waits.allowance(on_the_way, self.socket_wait.at(now));
-                last = (sent.path, state.rtt.rto(&cx.rtt, now), allowed);
-            }
-            // No queue explains a packet that a later one has overtaken.
-            let allowed =
-                if cx.paths[sent.path].answered > sent.at { Duration::ZERO } else { last.2 };
-            // Sending a message again while nothing answers would gain nothing.
-            let is_recent = |piece: Piece| {
-                (piece.losses > 0 || sent.at >= self.ladder.widened)
-                    && cx.messages.contains_key(piece.message)
-            };
-            match is_held && matches!(sent.cargo, Cargo::Lead(piece) if is_recent(piece)) {
-                true => Mono::NEVER,
-                false if is_congested => sent.at + last.1 + allowed,
-                false => cx.paths[sent.path].rtt.due(sent.at, last.1, &cx.rtt) + allowed,
-            }
-        });
-        self.flight.due = self.flight.due.max(now + TIMER_GRAIN);
-        let (mut first, mut is_repeat, mut oldest) = (None, false, now);
-        for sent in overdue {
-            self.on_timeout(&sent, cx);
-            let Cargo::Lead(piece) = sent.cargo else { continue };
-            // A path that has been left, or that delivers nothing, has failed and is not congested.
-            if current == Some(sent.path)
-                && cx.paths[sent.path].answered > sent.at
-                && !cx.is_disowned(sent.session)
-            {
-                let used = in_flight.max(sent.in_flight[0] as usize);
-                self.rate.on_lost(&sent, used, &mut cx.rate, now);
-                dropped = Some((used, sent.at));
-            }
-            if self.send_again(piece, cx) && !cx.is_disowned(sent.session) {
-                // What is lost on a path that has been left is old news, once a sound one works or a
-                // search has ended since.
-                let is_settled =
-                    self.ladder.rung == 0 && (self.choice.is_sound || sent.at < self.ladder.ended);
-                let is_news = current == Some(sent.path) || piece.losses > 0 && !is_settled;
-                first = first.or(is_news.then_some(sent));
-                is_repeat |= piece.losses > 0;
-                oldest = oldest.min(cx.messages[piece.message].submitted);
-                if piece.losses > 0 {
-                    self.rate.on_lost_again(&sent, &mut cx.rate, now);
-                }
-            }
-        }
-        if let Some((used, sent)) = dropped {
-            self.rate.window.overflow(used, sent, self.is_queued(cx), now);
-        }
-        if let Some(sent) = first {
-            self.on_miss(sent.at, oldest, is_repeat, cx);
-        }
+        self.steering.ladder.rung > 2 && now - self.steering.choice.troubled_at >= PROMISE
     }
 
     /// A message that left at `sent` is overdue. The `oldest` of those with it was submitted then.
-    fn on_miss(&mut self, sent: Mono, oldest: Mono, is_repeat: bool, cx: &mut Context) {
+    pub fn on_miss(&mut self, sent: Mono, oldest: Mono, is_repeat: bool, cx: &mut Context) {
         let now = cx.now.mono;
-        let is_first_rung = self.ladder.rung <= 1;
-        if self.ladder.rung == 0 {
+        let is_first_rung = self.steering.ladder.rung <= 1;
+        if self.steering.ladder.rung == 0 {
             self.begin([oldest, sent], COPIED.0, cx);
-        } else if oldest + PROMISE < self.ladder.due_by {
-            let sooner = self.ladder.due_by - (oldest + PROMISE);
-            (self.ladder.due_by, self.ladder.wait_until) =
-                (oldest + PROMISE, self.ladder.wait_until - sooner);
+        } else if oldest + PROMISE < self.steering.ladder.due_by {
+            let sooner = self.steering.ladder.due_by - (oldest + PROMISE);
+            (self.steering.ladder.due_by, self.steering.ladder.wait_until) =
+                (oldest + PROMISE, self.steering.ladder.wait_until - sooner);
         }
         // On long paths there is no time for one rung after the other.
         let is_late = !self.is_unsteady(cx) && now + 2 * self.rto(cx) > oldest + PROMISE;
-        if is_late && !self.ladder.is_late {
-            (self.ladder.is_late, self.ladder.copies, self.has_news) = (true, COPIED.1, true);
+        if is_late && !self.steering.ladder.is_late {
+            (self.steering.ladder.is_late, self.steering.ladder.copies, self.steering.has_news) =
+                (true, COPIED.1, true);
         }
-        if is_first_rung && (is_repeat || is_late) && now - self.ladder.widened > RETRY {
-            self.ladder.rung = 1;
+        if is_first_rung && (is_repeat || is_late) && now - self.steering.ladder.widened > RETRY {
+            self.steering.ladder.rung = 1;
             self.climb(cx);
         }
     }
@@ -197,26 +113,17 @@ impl Peer {
     pub fn is_message(&self, sent: &Sent) -> bool {
         match sent.cargo {
             Cargo::Lead(_) | Cargo::Given(_) => true,
-            Cargo::Copy(_) => self.is_protected,
+            Cargo::Copy(_) => self.steering.is_protected,
             Cargo::Hello | Cargo::Probe | Cargo::Farewell => false,
         }
     }
 
     /// Notes what an overdue packet says of its path.
-    fn on_timeout(&mut self, sent: &Sent, cx: &mut Context) {
-        cx.paths[sent.path].awaited -= 1;
-        // Hellos have their own timer, and a session that the peer disowns says nothing of paths.
-        if matches!(sent.cargo, Cargo::Hello) || cx.is_disowned(sent.session) {
-            return;
-        }
-        cx.out.stats.timeouts += 1;
-        if sent.charge() > 0 || self.choice.current == Some(sent.path) {
-            self.rate.intake.on_lost(sent, cx.now.mono);
-        }
+    pub fn note_loss(&mut self, sent: &Sent, is_excused: bool, cx: &mut Context) {
         self.log("a packet is overdue", Some(sent.path), cx);
-        let (state, route) = (&mut cx.paths[sent.path], &cx.routes.all[self.choice.route]);
+        let (state, route) = (&mut cx.paths[sent.path], &cx.routes.all[self.route]);
         // Neither a peer that is away nor a queue that the host has filled says anything against links.
-        let is_telling = self.ladder.rung < 3 && !self.rate.is_held_back(&cx.rate, cx.now.mono);
+        let is_telling = self.steering.ladder.rung < 3 && !is_excused;
         let blame = || is_telling.then(|| cx.links.blame(&state.links, sent.at, sent.size))?;
         let counts = state.timeouts.count(sent.at, gap(&cx.rtt), blame);
         state.record.miss((sent.at, sent.size), counts, state.answered);
@@ -225,19 +132,22 @@ impl Peer {
         }
         let avoidable = state.place.into_iter().flat_map(|place| route.avoidable(place));
         if self.is_message(sent)
-            && self.choice.losses.add(sent.path, (sent.at, sent.size), avoidable)
+            && self.steering.choice.losses.add(sent.path, (sent.at, sent.size), avoidable)
         {
-            self.plan_at = self.plan_at.min(sent.at + GRACE);
-            self.has_news |= self.choice.current != Some(sent.path);
+            self.steering.plan_at = self.steering.plan_at.min(sent.at + GRACE);
+            self.steering.has_news |= self.steering.choice.current != Some(sent.path);
         }
-        if self.fail_trial(sent.path, cx) || self.ladder.rung > 1 && !self.is_overloaded(cx) {
-            self.has_news = true;
+        if self.fail_trial(sent.path, cx)
+            || self.steering.ladder.rung > 1 && !self.is_overloaded(cx)
+        {
+            self.steering.has_news = true;
         }
     }
 
     /// The longest RTO of the paths that messages take.
     fn rto(&self, cx: &Context) -> Duration {
-        let paths = self.choice.current.iter().chain(self.choice.spares.iter().take(2));
+        let paths =
+            self.steering.choice.current.iter().chain(self.steering.choice.spares.iter().take(2));
         paths.map(|&key| cx.paths[key].rtt.rto(&cx.rtt, cx.now.mono)).max().unwrap_or(RETRY)
     }
 
@@ -247,85 +157,90 @@ impl Peer {
     /// same path, which costs little and spreads no queue, and moves on the second rung.
     fn begin(&mut self, [oldest, since]: [Mono; 2], copies: u8, cx: &mut Context) {
         let now = cx.now.mono;
-        (self.ladder.rung, self.ladder.is_late) = (1, false);
-        (self.choice.troubled_at, self.choice.troubled_on) = (since, self.choice.current);
-        self.ladder.due_by = oldest + PROMISE;
-        self.choice.resize(cx);
-        self.log("a search begins", self.choice.current, cx);
-        if cx.searches.take(now) || self.choice.current.is_none() {
-            self.ladder.copies = copies;
+        (self.steering.ladder.rung, self.steering.ladder.is_late) = (1, false);
+        (self.steering.choice.troubled_at, self.steering.choice.troubled_on) =
+            (since, self.steering.choice.current);
+        self.steering.ladder.due_by = oldest + PROMISE;
+        self.steering.choice.resize(cx);
+        self.log("a search begins", self.steering.choice.current, cx);
+        if cx.health.searches.take(now) || self.steering.choice.current.is_none() {
+            self.steering.ladder.copies = copies;
             let ranking = self.plan(cx);
             // Messages may not take a barred path, so a probe stands in for their copy.
-            let base = self.choice.current.and_then(|key| cx.paths[key].place);
+            let base = self.steering.choice.current.and_then(|key| cx.paths[key].place);
             if let Some(base) = base.filter(|_| ranking.iter().any(|it| it.is_barred))
-                && !self.ladder.is_waiting_out(&self.choice, cx)
+                && !self.steering.ladder.is_waiting_out(&self.steering.choice, cx)
             {
-                let mut cover = self.choice.cover(base, 0, &ranking, cx);
+                let mut cover = self.steering.choice.cover(base, 0, &ranking, cx);
                 cover.insert_many(0, ranking.iter().copied().filter(|it| it.place == base));
                 cover.retain(|it| it.is_barred);
                 self.search(&cover, true, cx);
             }
         }
-        let rto = self.choice.current.map(|key| cx.paths[key].rtt.rto(&cx.rtt, now));
-        self.ladder.next_at = now + rto.unwrap_or(RETRY);
+        let rto = self.steering.choice.current.map(|key| cx.paths[key].rtt.rto(&cx.rtt, now));
+        self.steering.ladder.next_at = now + rto.unwrap_or(RETRY);
     }
 
     /// The rung has brought no answer.
     pub fn climb(&mut self, cx: &mut Context) {
         let now = cx.now.mono;
-        if self.held == 0 && self.ladder.rung > 1 {
+        if self.held == 0 && self.steering.ladder.rung > 1 {
             // Nothing waits. The next message takes the search up again.
-            self.ladder.next_at = Mono::NEVER;
+            self.steering.ladder.next_at = Mono::NEVER;
             return;
         }
-        if self.is_silent(now) && !cx.calls.take_spare(now) {
+        if self.is_silent(now) && !cx.health.calls.take_spare(now) {
             // It is one of many, which take turns at a probe.
-            self.ladder.next_at = now + PROMISE;
-            if !std::mem::replace(&mut self.ladder.is_in_line, true) {
-                cx.uncalled.push_back(self.key);
+            self.steering.ladder.next_at = now + PROMISE;
+            if !std::mem::replace(&mut self.steering.ladder.is_in_line, true) {
+                cx.health.uncalled.push_back(self.key);
             }
             return;
         }
-        if self.is_overloaded(cx) && !cx.searches.take(now) {
+        if self.is_overloaded(cx) && !cx.health.searches.take(now) {
             // Comparing paths and probing them would add to the overload.
-            self.ladder.next_at = now + self.rto(cx).max(RETRY);
-            if let Some(current) = self.choice.current.filter(|_| self.ladder.rung > 1) {
+            self.steering.ladder.next_at = now + self.rto(cx).max(RETRY);
+            if let Some(current) =
+                self.steering.choice.current.filter(|_| self.steering.ladder.rung > 1)
+            {
                 self.look_at(current, cx);
             }
             return;
         }
         // What a search found out before it slept says nothing of today's paths.
-        let has_slept = self.ladder.rung > 1 && now - self.ladder.widened > PROMISE + self.rto(cx);
-        let rung = if has_slept { 3 } else { self.ladder.rung.checked_add(1).unwrap_or(128) };
-        (self.ladder.rung, self.ladder.widened) = (rung, now);
-        self.choice.resize(cx);
-        if self.choice.size > SAFE_MTU {
-            self.ladder.narrow = Some((self.choice.size, now + NARROW_FOR));
+        let has_slept = self.steering.ladder.rung > 1
+            && now - self.steering.ladder.widened > PROMISE + self.rto(cx);
+        let rung =
+            if has_slept { 3 } else { self.steering.ladder.rung.checked_add(1).unwrap_or(128) };
+        (self.steering.ladder.rung, self.steering.ladder.widened) = (rung, now);
+        self.steering.choice.resize(cx);
+        if self.steering.choice.size > SAFE_MTU {
+            self.steering.ladder.narrow = Some((self.steering.choice.size, now + NARROW_FOR));
         }
         if rung == 2 {
-            self.ladder.copies = self.ladder.copies.max(COPIED.0);
+            self.steering.ladder.copies = self.steering.ladder.copies.max(COPIED.0);
             self.recall(|sent| sent.losses() > 0, cx);
         }
         let mut ranking = self.plan(cx);
-        if self.ladder.rung == 0 && rung > 2 {
+        if self.steering.ladder.rung == 0 && rung > 2 {
             return;
         }
-        self.log("the search widens", self.choice.current, cx);
-        self.ladder.next_at = now + self.rto(cx).max(RETRY);
+        self.log("the search widens", self.steering.choice.current, cx);
+        self.steering.ladder.next_at = now + self.rto(cx).max(RETRY);
         let unreported = ranking.iter().filter(|it| !it.is_noticed).count();
-        let is_mostly_cut = 2 * unreported <= cx.routes.all[self.choice.route].candidates.len();
+        let is_mostly_cut = 2 * unreported <= cx.routes.all[self.route].candidates.len();
         if rung > 2 && (rung - 1).is_power_of_two() || rung == 2 && is_mostly_cut {
             self.ask_for_more(cx);
         }
-        ranking.retain(|it| it.key != self.choice.current);
+        ranking.retain(|it| it.key != self.steering.choice.current);
         in_turn(&mut ranking, cx);
         ranking.truncate(match rung {
-            _ if self.ladder.is_waiting_out(&self.choice, cx) => 0,
+            _ if self.steering.ladder.is_waiting_out(&self.steering.choice, cx) => 0,
             2 if !self.is_overloaded(cx) => usize::MAX,
             3 if !self.is_swamped(cx) => usize::MAX,
             _ => FEW,
         });
-        if let Some(current) = self.choice.current {
+        if let Some(current) = self.steering.choice.current {
             self.look_at(current, cx);
         }
         self.search(&ranking, rung < 3 || has_slept, cx);
@@ -334,12 +249,12 @@ impl Peer {
     /// One of many silent peers has its turn: a probe, on the fastest path that answers however late,
     /// or else on each in turn.
     pub fn call(&mut self, cx: &mut Context) {
-        self.ladder.is_in_line = false;
-        if self.is_silent(cx.now.mono) && cx.calls.take(cx.now.mono) {
-            let mut paths = self.choice.rank(cx);
+        self.steering.ladder.is_in_line = false;
+        if self.is_silent(cx.now.mono) && cx.health.calls.take(cx.now.mono) {
+            let mut paths = self.steering.choice.rank(cx);
             let answers = |key: PathKey| {
                 let state = &cx.paths[key];
-                state.answered >= self.choice.troubled_at && state.record.streak < 2
+                state.answered >= self.steering.choice.troubled_at && state.record.streak < 2
             };
             in_turn(&mut paths, cx);
             paths.sort_by_key(|it| {
@@ -353,26 +268,26 @@ impl Peer {
 
     /// Probes a path with what was lost, or with the largest packet that it would be sent now.
     fn look_at(&mut self, path: PathKey, cx: &mut Context) {
-        self.probe(path, self.choice.size.min(self.mtu(path, cx).unwrap_or(SAFE_MTU)), cx);
+        self.probe(path, self.steering.choice.size.min(self.mtu(path, cx).unwrap_or(SAFE_MTU)), cx);
     }
 
     /// Tries whether shrunk packets can grow again, if that is due. Returns when it is due next.
     pub fn try_growing(&mut self, path: PathKey, cx: &mut Context) -> Mono {
-        let Some((size, due)) = self.ladder.narrow else { return Mono::NEVER };
+        let Some((size, due)) = self.steering.ladder.narrow else { return Mono::NEVER };
         if cx.now.mono < due || self.held == 0 {
             return due;
         }
-        self.ladder.narrow = Some((size, cx.now.mono + NARROW_FOR));
+        self.steering.ladder.narrow = Some((size, cx.now.mono + NARROW_FOR));
         self.probe(path, size, cx);
         cx.now.mono + NARROW_FOR
     }
 
     /// Probes those of `paths` that it can afford.
     fn search(&mut self, paths: &Ranking, is_urgent: bool, cx: &mut Context) {
-        let is_wide =
-            (2..=3).contains(&self.ladder.rung) && self.answered.sent < self.choice.troubled_at;
+        let is_wide = (2..=3).contains(&self.steering.ladder.rung)
+            && self.answered.sent < self.steering.choice.troubled_at;
         for ranked in self.afford(paths, is_urgent, is_wide, cx) {
-            let path = self.choice.state(&ranked, cx);
+            let path = self.steering.choice.state(&ranked, cx);
             self.look_at(path, cx);
         }
     }
@@ -389,8 +304,8 @@ impl Peer {
         let is_wide = is_wide && !self.is_overloaded(cx);
         let (mut paid, mut tried) = (Ranking::new(), Vec::new());
         for ranked in paths {
-            let is_paid = paid.is_empty() || cx.may_search(&self.rate, is_urgent);
-            let links = cx.routes.all[self.choice.route].links(ranked.place);
+            let is_paid = paid.is_empty() || self.may_search(is_urgent, cx);
+            let links = cx.routes.all[self.route].links(ranked.place);
             if is_paid || is_wide && links.iter().any(|id| !tried.contains(id)) {
                 tried.extend_from_slice(links);
                 paid.push(*ranked);
@@ -401,29 +316,30 @@ impl Peer {
 
     /// Probes the paths that the directory has just added, if the search is past its cover.
     pub fn probe_new_paths(&mut self, cx: &mut Context) {
-        if self.ladder.rung > 1 && self.held > 0 {
-            let mut new = self.choice.rank(cx);
+        if self.steering.ladder.rung > 1 && self.held > 0 {
+            let mut new = self.steering.choice.rank(cx);
             new.retain(|it| it.key.is_none());
-            self.search(&new, self.ladder.rung < 3, cx);
+            self.search(&new, self.steering.ladder.rung < 3, cx);
         }
     }
 
     /// The current path has answered. What has waited for that goes again, and what is under way on
     /// a path that has fallen silent.
     pub fn end_search(&mut self, cx: &mut Context) {
-        let (rung, current) = (std::mem::take(&mut self.ladder.rung), self.choice.current);
-        (self.ladder.wait_until, self.choice.troubled_on) = (Mono(0), None);
-        self.ladder.ended = cx.now.mono;
+        let (rung, current) =
+            (std::mem::take(&mut self.steering.ladder.rung), self.steering.choice.current);
+        (self.steering.ladder.wait_until, self.steering.choice.troubled_on) = (Mono(0), None);
+        self.steering.ladder.ended = cx.now.mono;
         self.log("a path is chosen", current, cx);
-        let since = self.choice.troubled_at;
+        let since = self.steering.choice.troubled_at;
         let has_lost =
             |it: &Loss| Some(it.path) == current && cx.paths[it.path].record.missed >= since;
-        if rung > 2 && self.choice.losses.all.iter().any(has_lost) {
+        if rung > 2 && self.steering.choice.losses.all.iter().any(has_lost) {
             // The peer was away, which says nothing against any path.
-            self.choice.losses.all.retain(|it| it.first < since);
-            self.has_news = true;
+            self.steering.choice.losses.all.retain(|it| it.first < since);
+            self.steering.has_news = true;
         }
-        let (is_steady, is_late) = (!self.is_unsteady(cx), self.ladder.is_late);
+        let (is_steady, is_late) = (!self.is_unsteady(cx), self.steering.ladder.is_late);
         let is_at_risk = |sent: &Sent| {
             let (state, losses) = (&cx.paths[sent.path], sent.losses());
             let is_silent = state.record.streak > 0 && state.record.missed >= since;
@@ -442,28 +358,31 @@ impl Peer {
     pub fn on_report(&mut self, cx: &mut Context) {
         let is_reported = |&key: &PathKey| {
             let is_used = cx.paths[key].awaited > 0
-                || self.choice.current == Some(key)
-                || self.choice.spares.contains(&key);
+                || self.steering.choice.current == Some(key)
+                || self.steering.choice.spares.contains(&key);
             is_used && cx.paths[key].links.iter().any(|&id| cx.links[id].is_reported())
         };
-        let mut failed: Vec<_> = self.choice.known.iter().copied().filter(is_reported).collect();
+        let mut failed: Vec<_> =
+            self.steering.choice.known.iter().copied().filter(is_reported).collect();
         if failed.is_empty() {
             return;
         }
-        (self.was_cut_off, self.plan_at) = (true, cx.now.mono);
+        (self.was_cut_off, self.steering.plan_at) = (true, cx.now.mono);
         if self.early_knock.is_none() && self.held == 0 {
             self.knock_early(cx);
         }
         // Overloaded routers raise false alarms, and sending everything twice would keep them so.
-        if self.flight.bytes == 0 || self.rate.is_held_back(&cx.rate, cx.now.mono) {
+        if self.flight.bytes == 0 || self.is_held_back(cx) {
             return;
         }
-        if self.choice.rank(cx).iter().all(|it| it.is_noticed) {
+        if self.steering.choice.rank(cx).iter().all(|it| it.is_noticed) {
             return self.ask_for_more(cx);
         }
         failed.retain(|&key| cx.paths[key].links.iter().any(|&id| cx.links[id].has_failed()));
-        cx.out.stats.rescued += self.recall(|sent| failed.contains(&sent.path), cx);
-        if self.ladder.rung == 0 && self.choice.current.is_some_and(|it| failed.contains(&it)) {
+        self.rescue(&failed, cx);
+        if self.steering.ladder.rung == 0
+            && self.steering.choice.current.is_some_and(|it| failed.contains(&it))
+        {
             // The culprit is known, and many peers hear of it at once. Their copies would swamp the spares.
             self.begin([cx.now.mono; 2], 0, cx);
         }
@@ -471,9 +390,9 @@ impl Peer {
 
     /// Asks the directory for paths round the likeliest culprits.
     pub fn ask_for_more(&mut self, cx: &mut Context) {
-        let (key, now) = (self.choice.route, cx.now.mono);
+        let (key, now) = (self.route, cx.now.mono);
         // Lookups would make a slow network slower.
-        let is_slow = self.choice.current.is_some() && self.is_overloaded(cx);
+        let is_slow = self.steering.choice.current.is_some() && self.is_overloaded(cx);
         let route = &mut cx.routes.all[key];
         if route.paths.is_empty() || now < route.ask_at || is_slow {
             return;
@@ -484,7 +403,8 @@ impl Peer {
         ids.sort_unstable();
         ids.dedup();
         let blame = |&id: &_| {
-            let losses = self.choice.losses.all.iter().filter(|it| it.suspects.contains(&id));
+            let losses =
+                self.steering.choice.losses.all.iter().filter(|it| it.suspects.contains(&id));
             (cx.links[id].is_reported(), losses.count())
         };
         ids.retain(|id| blame(id) > (false, 0));

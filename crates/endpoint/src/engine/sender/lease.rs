@@ -77,10 +77,12 @@ impl Sender {
                 let session = &cx.sessions[*key];
                 !session.is_disowned && session.channel().is_some_and(|it| !it.is_worn(now))
             };
-            let is_idle = peer.held == 0 && peer.flight.len() == 0 && peer.ladder.rung == 0;
+            let is_idle =
+                peer.held == 0 && peer.flight.len() == 0 && peer.steering.ladder.rung == 0;
             let is_dear = |path| cx.paths[path].rtt.smoothed(&cx.rtt) > DEAR_KNOCK;
-            let is_worth_it =
-                is_idle && peer.choice.current.is_some_and(is_dear) && !peer.is_overloaded(cx);
+            let is_worth_it = is_idle
+                && peer.steering.choice.current.is_some_and(is_dear)
+                && !peer.is_overloaded(cx);
             let Some(session) = peer.sessions.iter().copied().find(is_live).filter(|_| is_worth_it)
             else {
                 continue;

@@ -11,6 +11,7 @@
 
 mod backlog;
 mod baseline;
+mod busy;
 mod choice;
 mod evidence;
 mod fate;
@@ -21,6 +22,7 @@ mod knock;
 mod ladder;
 mod lease;
 mod links;
+mod load;
 mod losses;
 mod message;
 mod numbered;
@@ -30,11 +32,13 @@ mod rank;
 mod rate;
 mod receipts;
 mod record;
+mod recovery;
 mod reports;
 mod restart;
 mod route;
 mod rtt;
 mod session;
+mod steering;
 mod stranded;
 mod timers;
 mod transmit;
@@ -45,13 +49,13 @@ mod waits;
 mod warm;
 mod window;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use slotmap::{SlotMap, new_key_type};
-use tessa_clock::{Budget, Mono, Now};
+use tessa_clock::{Mono, Now};
 use tessa_path::Path;
 
 use self::backlog::SMALL;
@@ -59,12 +63,12 @@ use self::lease::Renewals;
 use self::links::Links;
 use self::message::{Message, charge};
 use self::peer::Peer;
-use self::rank::Mark;
-use self::rate::{HostRate, Rate};
+use self::rate::HostRate;
 use self::route::{PathKey, PathState, Routes};
 pub use self::route::{Request, RouteKey};
 use self::rtt::HostRtt;
 use self::session::{Session, Stage};
+use self::steering::Health;
 use self::timers::Timers;
 use self::waits::Waits;
 use super::channel::Content;
@@ -85,15 +89,6 @@ const PROMISE: Duration = Duration::from_secs(1);
 const MAX_HOST_BYTES: usize = 256 << 20;
 /// The most outgoing sessions of one host, at about 2 KB each. Past it, likewise.
 const MAX_SESSIONS: usize = 100_000;
-/// Copies and probes that look for a path: enough for 20 peers to probe all of theirs at once. Answers
-/// earn more, so that this floor matters only when few come.
-const SEARCH_BURST: usize = 1400;
-const SEARCHES: Budget = Budget::new(100, SEARCH_BURST as u64);
-/// Probes that prove a path: enough for 10 proofs at once. Answers earn more of these too.
-const TRIALS: Budget = Budget::new(25, 720);
-/// Rungs for peers that have fallen silent. Each answer that comes in time earns one, so this floor binds
-/// only a host that hears next to nothing. The probes of many such hosts would keep a queue full.
-const CALLS: Budget = Budget::new(12, 200);
 
 pub(super) struct Sender {
     pub cx: Context,
@@ -125,17 +120,10 @@ pub(super) struct Context {
     routes: Routes,
     paths: SlotMap<PathKey, PathState>,
     links: Links,
+    health: Health,
     pub waits: Waits,
-    /// Room for one peer at a time to compare paths in, by part.
-    marks: Vec<Mark>,
     rtt: HostRtt,
     rate: HostRate,
-    searches: Budget,
-    calls: Budget,
-    /// The silent peers that wait for that budget, in turn.
-    uncalled: VecDeque<PeerKey>,
-    full_knocks: Budget,
-    trials: Budget,
     timers: Timers,
     chores: BTreeSet<(Mono, SessionKey)>,
     /// The peers that the next flush serves.
@@ -143,14 +131,6 @@ pub(super) struct Context {
 }
 
 impl Context {
-    /// Pays for a copy or a probe, if that leaves enough for peers to move, and for what is more urgent.
-    fn may_search(&mut self, rate: &Rate, is_urgent: bool) -> bool {
-        let now = self.now.mono;
-        self.searches.available(now) > SEARCH_BURST / if is_urgent { 7 } else { 2 }
-            && !rate.is_held_back(&self.rate, now)
-            && self.searches.take(now)
-    }
-
     /// Whether a session has ended, or its peer says that it has.
     fn is_disowned(&self, key: SessionKey) -> bool {
         self.sessions.get(key).is_none_or(|it| it.is_disowned)
@@ -174,14 +154,9 @@ impl Sender {
             paths: SlotMap::default(),
             links: Links::default(),
             waits: Waits::new(),
-            marks: Vec::new(),
+            health: Health::new(),
             rtt: HostRtt::new(),
             rate: HostRate::new(),
-            searches: SEARCHES,
-            calls: CALLS,
-            uncalled: VecDeque::new(),
-            full_knocks: knock::FULL_KNOCKS,
-            trials: TRIALS,
             timers: Timers::new(),
             chores: BTreeSet::new(),
             listed: Vec::new(),
@@ -277,16 +252,16 @@ impl Sender {
         };
         let (cx, session) = (&self.cx, &self.cx.sessions[key]);
         let peer = &mut self.peers[session.peer];
-        if peer.choice.current.is_none()
+        if peer.current().is_none()
             && let Some(lack) =
-                cx.routes.all[peer.choice.route].lack.as_ref().filter(|it| !it.is_transient())
+                cx.routes.all[peer.route].lack.as_ref().filter(|it| !it.is_transient())
         {
             return Err(NotSent::NoPaths(lack.clone()));
         }
         peer.upkeep.want(now);
         let Some(len) = len else { return Ok(key) };
         let is_backed_up =
-            peer.choice.current.filter(|_| !peer.backlog.is_empty()).is_some_and(|path| {
+            peer.current().filter(|_| !peer.backlog.is_empty()).is_some_and(|path| {
                 let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
                 peer.rate.is_backed_up(peer.backlog.small_bytes, rtt, &cx.rate, now)
             });
@@ -304,7 +279,7 @@ impl Sender {
 
     pub fn paths(&self, from: EndpointId, to: Address) -> Option<&Arc<[Path]>> {
         let peer = &self.peers[self.cx.sessions[*self.flows.get(&(from, to))?].peer];
-        Some(&self.cx.routes.all[peer.choice.route].paths)
+        Some(&self.cx.routes.all[peer.route].paths)
     }
 
     pub fn next_request(&mut self) -> Option<Request> {
@@ -344,17 +319,8 @@ impl Sender {
             self.peers[key].timer = None;
             self.peers[key].on_timer(&mut self.cx);
         }
-        while self.next_call() <= self.cx.now.mono {
-            if let Some(peer) = self.cx.uncalled.pop_front().and_then(|key| self.peers.get_mut(key))
-            {
-                peer.call(&mut self.cx);
-            }
-        }
+        self.steer();
         self.do_chores();
-    }
-
-    fn next_call(&self) -> Mono {
-        if self.cx.uncalled.is_empty() { Mono::NEVER } else { self.cx.calls.ready_at(1) }
     }
 
     fn do_chores(&mut self) {
@@ -401,6 +367,6 @@ impl Sender {
 
     pub fn deadline(&self) -> Mono {
         let chore = self.cx.chores.first().map_or(Mono::NEVER, |&(at, _)| at);
-        self.cx.timers.deadline().min(chore).min(self.cx.routes.deadline()).min(self.next_call())
+        self.cx.timers.deadline().min(chore).min(self.cx.routes.deadline()).min(self.steer_at())
     }
 }

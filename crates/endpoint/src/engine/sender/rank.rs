@@ -89,7 +89,7 @@ impl Choice {
         self.losses.refresh(&cx.links, cx.now.mono);
         let latest = self.losses.all.iter().max_by_key(|it| it.last);
         self.is_cut = latest.is_some_and(|it| cx.paths[it.path].answered < it.last);
-        cx.marks.resize(cx.links.count(), Mark::default());
+        cx.health.marks.resize(cx.links.count(), Mark::default());
         let cut_at = self.mark_suspects(cx);
         let route = &cx.routes.all[self.route];
         let mut keys: SmallVec<[_; 64]> = smallvec::smallvec![None; route.candidates.len()];
@@ -99,7 +99,7 @@ impl Choice {
         let judge = |(place, key)| self.judge(place, key, cut_at, cx);
         let ranking = keys.into_iter().enumerate().filter_map(judge).collect();
         let suspects = self.losses.all.iter().flat_map(|it| &it.suspects);
-        suspects.for_each(|&id| cx.marks[id as usize] = Mark::default());
+        suspects.for_each(|&id| cx.health.marks[id as usize] = Mark::default());
         ranking
     }
 
@@ -115,11 +115,12 @@ impl Choice {
             let all: f32 = loss.suspects.iter().map(|&id| chance(id)).sum();
             let all = (all + STRAY_LOSS * cx.links.stray()).min(1.0);
             for &id in &loss.suspects {
-                cx.marks[id as usize].guilt = cx.marks[id as usize].guilt.max(chance(id) / all);
+                cx.health.marks[id as usize].guilt =
+                    cx.health.marks[id as usize].guilt.max(chance(id) / all);
             }
             for &id in loss.suspects.iter().filter(|&&id| cx.links[id].is_link()) {
-                cx.marks[id as usize].is_suspect = true;
-                cx.marks[id as usize].is_barred |= age >= GRACE;
+                cx.health.marks[id as usize].is_suspect = true;
+                cx.health.marks[id as usize].is_barred |= age >= GRACE;
             }
             let state = &cx.paths[loss.path];
             if state.answered < loss.last
@@ -161,7 +162,7 @@ impl Choice {
         let (mut suspect, mut barred) = (0.0f32, 0.0f32);
         let [mut is_noticed, mut is_suspect, mut is_barred] = [false; 3];
         for &id in route.parts(place) {
-            let (part, mark) = (&cx.links[id], &cx.marks[id as usize]);
+            let (part, mark) = (&cx.links[id], &cx.health.marks[id as usize]);
             if part.down || cx.now.wall >= candidate.expiry {
                 return None;
             }

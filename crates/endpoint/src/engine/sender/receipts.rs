@@ -7,9 +7,9 @@ use tessa_clock::Mono;
 
 use super::fate::End;
 use super::flight::Cargo;
-use super::ladder::RETRY;
 use super::peer::Peer;
 use super::session::{GRAIN, Stage};
+use super::tuning::RETRY;
 use super::{Context, MessageKey, Sender, SessionKey};
 use crate::Reply;
 use crate::packet::{Answer, Note, Prefix, Verdict};
@@ -142,7 +142,7 @@ impl Peer {
     ) -> bool {
         let (now, mut completes) = (cx.now.mono, false);
         for number in note.numbers() {
-            let (number, is_searching) = (cx.sessions[key].at_peer(number), self.ladder.rung > 0);
+            let (number, is_searching) = (cx.sessions[key].at_peer(number), self.is_searching());
             let Some(sent) = self.on_answer((key, number), held, cx) else { continue };
             let session = &mut cx.sessions[key];
             session.answered.note(sent.at, now);

@@ -7,13 +7,12 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tessa_clock::Mono;
 use tessa_path::{Link, Path};
-use tessa_wire::notice::{Notice, Part};
-use tessa_wire::{IfId, IsdAs, Packet};
+use tessa_wire::{IfId, IsdAs};
 
+use super::Sender;
 use super::backlog::SMALL;
 use super::links::{Name, PartId};
 use super::route::{PathKey, RouteKey};
-use super::{Context, Sender};
 use crate::directory::NoPaths;
 use crate::packet::Prefix;
 use crate::{AvoidedLink, NotSent, RouteStatus, Status, Unknown};
@@ -51,13 +50,17 @@ impl Sender {
         cx.routes.replace(key, paths, &mut cx.links, now);
         for peer in cx.routes.all[key].peers.values().copied().collect::<Vec<_>>() {
             let peer = &mut self.peers[peer];
-            peer.choice.known.iter().for_each(|&it| cx.routes.renew(key, &mut cx.paths[it], now));
+            peer.steering
+                .choice
+                .known
+                .iter()
+                .for_each(|&it| cx.routes.renew(key, &mut cx.paths[it], now));
             // A peer with no trouble starts afresh, since the new paths may be faster.
-            let is_calm = peer.ladder.rung == 0
-                && peer.choice.losses.all.is_empty()
+            let is_calm = peer.steering.ladder.rung == 0
+                && peer.steering.choice.losses.all.is_empty()
                 && peer.flight.bytes < SMALL;
-            peer.choice.current.take_if(|&mut it| is_calm || cx.paths[it].place.is_none());
-            peer.plan_at = now;
+            peer.steering.choice.current.take_if(|&mut it| is_calm || cx.paths[it].place.is_none());
+            peer.steering.plan_at = now;
             peer.probe_new_paths(cx);
             peer.settle(cx);
         }
@@ -93,33 +96,13 @@ impl Sender {
         Some(())
     }
 
-    /// Takes a router's word on a queue. It counts only if it came back along the path of the packet
-    /// that it quotes, which then holds whoever wrote it. For other paths it must be signed too.
-    pub fn on_busy(&mut self, packet: &Packet<&[u8]>, notice: &Notice) -> Option<()> {
-        let (session, number) = notice.quote.split_first_chunk()?;
-        let number = u32::from_be_bytes(*number.first_chunk()?);
-        let (route, paths) = self.paths_of(u64::from_be_bytes(*session), number)?;
-        let (Context { paths: states, routes, links, waits, now, .. }, report) =
-            (&mut self.cx, notice.report);
-        let came_by = |&key: &PathKey| Notice::came_back_along(packet, states[key].path.raw());
-        let key = paths.into_iter().find(came_by)?;
-        let state = &mut states[key];
-        state.path.hops().iter().find(|hop| hop.isd_as == report.isd_as)?;
-        // A link's queue is steady enough for round trips to show it, and one that is full drops packets.
-        let Part::Router(tag) = report.part else { return Some(()) };
-        let is_it = |&&id: &&PartId| links[id].name == Name::FarRouter(report.isd_as, tag);
-        let part = routes.all[route].routers(state.place?).iter().find(is_it);
-        let is_signed =
-            || state.path.notice_keys(report.isd_as).any(|key| notice.is_signed_by(&key));
-        if !part.is_some_and(|&part| waits.take(part, &report, is_signed, *now)) {
-            state.wait.note(report.load, now.mono);
-        }
-        Some(())
-    }
-
     /// The route of a packet of ours, and the paths that it may have taken. A router also warns those
     /// who have just used a link, whose packets have been answered.
-    fn paths_of(&self, session: u64, number: u32) -> Option<(RouteKey, SmallVec<[PathKey; 2]>)> {
+    pub(super) fn paths_of(
+        &self,
+        session: u64,
+        number: u32,
+    ) -> Option<(RouteKey, SmallVec<[PathKey; 2]>)> {
         let session = &self.cx.sessions[*self.cx.by_id.get(&session)?];
         let (peer, number) = (&self.peers[session.peer], session.at_peer(number));
         let may_have_taken = |&path: &PathKey| match peer.flight.get(number) {
@@ -127,14 +110,14 @@ impl Sender {
             None => self.cx.paths[path].numbers.contains(&number),
         };
         Some((
-            peer.choice.route,
-            peer.choice.known.iter().copied().filter(may_have_taken).collect(),
+            peer.route,
+            peer.steering.choice.known.iter().copied().filter(may_have_taken).collect(),
         ))
     }
 
     /// The links that keep losing packets, and since when. One failed trial may be bad luck.
     fn culprits(&self) -> BTreeMap<PartId, Mono> {
-        let losses = self.peers.values().flat_map(|peer| &peer.choice.losses.all);
+        let losses = self.peers.values().flat_map(|peer| &peer.steering.choice.losses.all);
         let mut culprits = BTreeMap::new();
         for loss in losses.filter(|it| it.convictions > 1) {
             for &id in loss

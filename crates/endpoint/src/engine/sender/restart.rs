@@ -7,8 +7,8 @@
 use tessa_clock::Mono;
 
 use super::handshake::Hello;
-use super::ladder::RETRY;
 use super::session::{Session, Stage};
+use super::tuning::RETRY;
 use super::{Sender, SessionKey};
 use crate::NotSent;
 

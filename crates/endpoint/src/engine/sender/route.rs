@@ -124,6 +124,8 @@ pub(super) struct PathState {
     /// end a search.
     pub answered: Mono,
     pub passed: Mono,
+    /// When its latest answer came.
+    pub heard: Mono,
     pub record: Record,
     pub timeouts: Timeouts,
 }
@@ -248,6 +250,7 @@ impl Routes {
             used_at: now,
             answered: Mono(0),
             passed: Mono(0),
+            heard: Mono(0),
             record: Record::default(),
             timeouts: Timeouts::default(),
             path,
@@ -283,10 +286,13 @@ impl Route {
 
     /// All routers that a candidate's segments name, among the networks that it crosses.
     pub fn routers(&self, place: usize) -> &[PartId] {
-        let Candidate { parts, links, other_routers, .. } = &self.candidates[place];
-        let all =
-            &self.parts[parts.start as usize..parts.end as usize + usize::from(*other_routers)];
-        &all[usize::from(*links)..]
+        &self.queues(place)[self.candidates[place].links.into()..]
+    }
+
+    /// Every part of a candidate.
+    pub fn queues(&self, place: usize) -> &[PartId] {
+        let Candidate { parts, other_routers, .. } = &self.candidates[place];
+        &self.parts[parts.start as usize..parts.end as usize + usize::from(*other_routers)]
     }
 
     /// How many parts two candidates have in common.

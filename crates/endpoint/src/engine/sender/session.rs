@@ -7,9 +7,9 @@ use tessa_clock::Mono;
 use super::backlog::Piece;
 use super::fate::End;
 use super::handshake::Hello;
-use super::ladder::RETRY;
 use super::message::{Message, charge};
 use super::numbered::Numbered;
+use super::tuning::RETRY;
 use super::turnstile::Turnstile;
 use super::{Context, MessageKey, PROMISE, PeerKey, Sender, SessionKey};
 use crate::engine::SENDER_IDLE;
@@ -292,7 +292,7 @@ impl Sender {
             next = next.min(message.due(answered)).min(message.ask_at).min(hold);
         }
         // Asking a peer that does not answer would only fill its backlog.
-        if peer.ladder.rung <= 1 && !session.is_disowned {
+        if !peer.is_lost() && !session.is_disowned {
             if overdue.len() > ASKS_AT_ONCE {
                 overdue.select_nth_unstable(ASKS_AT_ONCE);
             }
@@ -325,7 +325,7 @@ impl Sender {
     pub(super) fn hindrance(&mut self, key: SessionKey) -> NotSent {
         let peer = &mut self.peers[self.cx.sessions[key].peer];
         let has_path = peer.path(&mut self.cx).is_some();
-        let route = &self.cx.routes.all[peer.choice.route];
+        let route = &self.cx.routes.all[peer.route];
         let (session, now) = (&self.cx.sessions[key], self.cx.now.mono);
         match &session.stage {
             _ if route.paths.is_empty() => {
@@ -339,7 +339,7 @@ impl Sender {
                     false => NotSent::NoAnswer,
                 })
             }
-            Stage::Open(_) if peer.ladder.rung > 1 || session.knock.is_some() => NotSent::NoAnswer,
+            Stage::Open(_) if peer.is_lost() || session.knock.is_some() => NotSent::NoAnswer,
             Stage::Open(_) => NotSent::Busy,
         }
     }

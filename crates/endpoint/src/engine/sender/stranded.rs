@@ -23,8 +23,8 @@ impl Sender {
         let cx = &mut self.cx;
         let mut ways = Vec::new();
         for peer in self.peers.values() {
-            if peer.held > 0 && (peer.choice.current.is_none() || peer.ladder.rung > 0) {
-                let route = &cx.routes.all[peer.choice.route];
+            if peer.held > 0 && (peer.current().is_none() || peer.is_searching()) {
+                let route = &cx.routes.all[peer.route];
                 let is_way = |&place: &usize| {
                     cx.now.wall < route.candidates[place].expiry
                         && route.links(place).iter().any(|&id| cx.links[id].down)
@@ -33,7 +33,7 @@ impl Sender {
             }
         }
         for (peer, place) in self.random.choose_multiple(ways, most) {
-            let state = cx.routes.state(peer.choice.route, place, cx.now.mono);
+            let state = cx.routes.state(peer.route, place, cx.now.mono);
             let down = state.links.iter().map(|&id| &cx.links[id]).filter(|link| link.down);
             let ends = down
                 .filter_map(|it| if let Name::Link(ends) = it.name { Some(ends) } else { None });

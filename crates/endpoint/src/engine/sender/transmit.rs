@@ -8,10 +8,10 @@ use tessa_clock::Mono;
 use super::backlog::{Backlog, Piece, SMALL};
 use super::fate::End;
 use super::flight::{Cargo, Sent};
-use super::ladder::RETRY;
 use super::peer::{Peer, TIMER_GRAIN};
 use super::route::{PathKey, PathState, SAFE_MTU};
 use super::session::{Session, Stage};
+use super::tuning::RETRY;
 use super::{Context, PROMISE, SessionKey};
 use crate::engine::channel::{Channel, Part};
 use crate::engine::outbox::Way;
@@ -80,13 +80,11 @@ impl Peer {
     fn next_new_at(&self, cx: &Context) -> Mono {
         let now = cx.now.mono;
         let is_slow = |key: PathKey| cx.paths[key].rtt.smoothed(&cx.rtt) > PROMISE;
-        let is_behind = || {
-            self.ladder.rung > 0
-                || self.flight.bytes > 0 && self.choice.current.is_some_and(is_slow)
-        };
+        let is_behind =
+            || self.is_searching() || self.flight.bytes > 0 && self.current().is_some_and(is_slow);
         // A search sets the window aside, which a queue of the peer's own making must not gain from.
         let is_over = || self.flight.bytes >= self.rate.window.limit() && self.is_queued(cx);
-        match self.is_swamped(cx) && is_behind() || self.ladder.rung > 1 && is_over() {
+        match self.is_swamped(cx) && is_behind() || self.is_lost() && is_over() {
             true => now + RETRY,
             false => self.rate.intake.next_at(now),
         }
@@ -115,21 +113,13 @@ impl Peer {
         cx: &mut Context,
     ) -> Option<(PathKey, Duration, Clearance)> {
         let now = cx.now.mono;
-        if self.ladder.rung > 0 && self.ladder.next_at == Mono::NEVER && self.held > 0 {
-            self.ladder.next_at = now;
-            if self.ladder.rung == 2 {
-                (self.choice.troubled_at, self.has_news) = (now, true);
-            }
-        }
         let Some(path) = self.path(cx) else {
             self.ask_for_more(cx);
             return None;
         };
         let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
-        let clearance = if self.is_silent(now) {
-            Clearance::Nothing
-        } else if self.ladder.wait_until > now {
-            self.resume_at = self.ladder.wait_until;
+        let clearance = if self.held_until(cx) > now {
+            self.resume_at = self.held_until(cx);
             Clearance::Nothing
         } else if self.rate.next_at(rtt, now) > now {
             self.resume_at = self.rate.next_at(rtt, now).max(now + TIMER_GRAIN / 2);
@@ -138,7 +128,7 @@ impl Peer {
             Clearance::Nothing
         } else if self.flight.bytes < self.rate.window.limit() {
             Clearance::Anything
-        } else if self.ladder.rung > 1 {
+        } else if self.is_lost() {
             // What waits for the search may only be on a longer way.
             Clearance::SmallMessages
         } else {
@@ -195,7 +185,7 @@ impl Peer {
                 || is_late
                 || is_lasting && !needed.is_zero() && now + 2 * (needed + rtt) > message.deadline
             {
-                let awaited = cx.routes.all[self.choice.route].found_at - message.submitted;
+                let awaited = cx.routes.all[self.route].found_at - message.submitted;
                 let why = if is_late && 2 * awaited > now - message.submitted {
                     NotSent::LookupTimedOut
                 } else if is_late && !is_crowded && self.carried_at < message.submitted {
@@ -218,28 +208,14 @@ impl Peer {
                 return None;
             }
         }
-        if is_protected && !std::mem::replace(&mut self.is_protected, true) {
-            self.plan_at = now;
-            return Some(piece);
-        }
-        let mut copies = 0;
-        if (piece.losses > 0 || self.ladder.rung > 0) && self.ladder.copies > 0 {
-            self.ladder.copies -= 1;
-            copies = self
-                .choice
-                .spares
-                .iter()
-                .enumerate()
-                .take_while(|it| cx.may_search(&self.rate, it.0 < 3))
-                .count();
-        }
-        let copies = copies.max(is_protected.into()).min(self.choice.spares.len());
-        let paths = || [path].into_iter().chain(self.choice.spares[..copies].iter().copied());
+        let paths = self.paths_for(&piece, path, is_protected, cx);
+        let (path, copies) = (paths[0], &paths[1..]);
         let room = |path| {
             let (state, mtu) = (&cx.paths[path], self.mtu(path, cx).unwrap_or(SAFE_MTU));
             Channel::room(&cx.out, way(&cx.sessions[key], state), &state.path, mtu) as u32
         };
-        let head = Piece { len: paths().map(room).fold(piece.len, u32::min), ..piece };
+        let head =
+            Piece { len: paths.iter().copied().map(room).fold(piece.len, u32::min), ..piece };
         let size = self.transmit(key, path, Cargo::Lead(head), 0, cx)?;
         self.sent_at = now;
         if !piece.is_knock {
@@ -250,23 +226,17 @@ impl Peer {
         if piece.losses == 0 && !piece.is_knock {
             self.rate.intake.on_sent(size.into(), now);
         }
-        for place in 0..copies {
-            self.transmit(key, self.choice.spares[place], Cargo::Copy(head), 0, cx);
+        for &spare in copies {
+            self.transmit(key, spare, Cargo::Copy(head), 0, cx);
         }
         if piece.is_knock {
-            if copies == 0 && piece.losses == 0 && piece.len > 0 {
+            if copies.is_empty() && piece.losses == 0 && piece.len > 0 {
                 self.cover_knock(key, path, size, cx);
             }
             return None;
         }
         let rest = Piece { offset: piece.offset + head.len, len: piece.len - head.len, ..piece };
         (rest.len > 0).then_some(rest)
-    }
-
-    /// The largest packet for `path`, unless that has been forgotten.
-    pub fn mtu(&self, path: PathKey, cx: &Context) -> Option<u16> {
-        let limit = if self.ladder.narrow.is_some() { SAFE_MTU } else { u16::MAX };
-        Some(cx.paths.get(path)?.mtu.min(limit))
     }
 
     /// Sends a probe of up to `size` bytes, if some session can.

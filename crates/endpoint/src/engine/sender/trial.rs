@@ -82,26 +82,26 @@ impl Peer {
         let (now, others) = (cx.now.mono, || ranking.iter().filter(|it| it.place != own.place));
         if self.held == 0 && now - self.sent_at > AFTERMATH {
             // An idle peer is sent nothing. Its next message brings a new plan.
-            self.trials.paths.clear();
+            self.steering.trials.paths.clear();
             return now;
         }
         let has_drifted =
-            self.choice.current.is_some_and(|it| cx.paths[it].rtt.has_drifted(&cx.rtt));
+            self.steering.choice.current.is_some_and(|it| cx.paths[it].rtt.has_drifted(&cx.rtt));
         let spare = self.missing_spare(own, ranking, cx);
         let record = |it: &Ranked| it.key.map(|key| cx.paths[key].record).unwrap_or_default();
         let faster = || others().filter(|it| it.delay < own.delay + own.surplus);
         let is_leisurely = !(own.is_suspect || own.is_noticed || record(own).is_unchecked);
         // Protection is wanted back at once, however often its path has failed.
         let held_until = match spare {
-            Some(_) => self.trials.failed_at + PROMISE,
-            None => self.trials.held_until,
+            Some(_) => self.steering.trials.failed_at + PROMISE,
+            None => self.steering.trials.held_until,
         };
         let mut picked = SmallVec::<[&Ranked; 4]>::new();
         if !is_leisurely {
             let is_open = |it: &&Ranked| !record(it).is_closed();
             picked.extend(Some(own).filter(is_open));
             let is_contested =
-                !own.is_sound() || own.is_suspect && self.choice.losses.all.len() > 1;
+                !own.is_sound() || own.is_suspect && self.steering.choice.losses.all.len() > 1;
             if is_contested && !self.is_unsteady(cx) {
                 let mut rivals: Vec<_> =
                     others().filter(|it| !it.is_noticed).filter(is_open).collect();
@@ -111,11 +111,11 @@ impl Peer {
                 picked.extend(rivals);
             }
         } else if now >= held_until || own.surplus > 0.0 || has_drifted {
-            let going = others().find(|it| it.key.is_some_and(|key| self.trials.has(key)));
+            let going = others().find(|it| it.key.is_some_and(|key| self.steering.trials.has(key)));
             // An old queue may be gone. But a peer that sits in one needs a path that has none.
             let cost = |it: &Ranked| if own.surplus > 0.0 { it.cost } else { it.cost - it.surplus };
             let cheapest = || faster().min_by_key(|it| (it.is_noticed, cost(it).to_bits()));
-            let going = going.filter(|_| self.trials.is_leisurely);
+            let going = going.filter(|_| self.steering.trials.is_leisurely);
             // Whether the delay is the path's own or the host's, only another path can tell.
             let witness = || {
                 others()
@@ -125,7 +125,7 @@ impl Peer {
             let next = going.or(spare).or_else(witness);
             picked.extend(next.or_else(|| self.telling(ranking, cx)).or_else(cheapest));
         }
-        let is_real = self.choice.losses.all.iter().any(|it| it.overdue > 0);
+        let is_real = self.steering.choice.losses.all.iter().any(|it| it.overdue > 0);
         let goal = |it: &Ranked| match record(it) {
             record if !is_leisurely && it.place != own.place => CHECK.max(record.run + 1),
             record if record.is_unchecked && !is_real => CHECK,
@@ -134,19 +134,21 @@ impl Peer {
             record => record.run + 1,
         };
         let goals: SmallVec<[_; 4]> = picked.iter().map(|it| (**it, goal(it))).collect();
-        let paths = goals.iter().map(|(it, goal)| (self.choice.state(it, cx), *goal)).collect();
-        if let Some(current) = self.choice.current.filter(|_| has_drifted && is_leisurely) {
+        let paths =
+            goals.iter().map(|(it, goal)| (self.steering.choice.state(it, cx), *goal)).collect();
+        if let Some(current) = self.steering.choice.current.filter(|_| has_drifted && is_leisurely)
+        {
             cx.paths[current].rtt.note_compared();
         }
-        let next_at = if self.trials.due() == Mono::NEVER {
+        let next_at = if self.steering.trials.due() == Mono::NEVER {
             now + GAP * is_leisurely.into()
         } else {
-            self.trials.next_at
+            self.steering.trials.next_at
         };
-        self.trials = Trials { paths, is_leisurely, next_at, ..self.trials };
+        self.steering.trials = Trials { paths, is_leisurely, next_at, ..self.steering.trials };
         let is_content = faster().next().is_none()
-            && self.choice.losses.all.is_empty()
-            && !(self.is_protected && others().any(|it| it.is_noticed));
+            && self.steering.choice.losses.all.is_empty()
+            && !(self.steering.is_protected && others().any(|it| it.is_noticed));
         match held_until {
             _ if is_content => Mono::NEVER,
             until if until > now => until,
@@ -161,13 +163,13 @@ impl Peer {
         ranking: &'a [Ranked],
         cx: &Context,
     ) -> Option<&'a Ranked> {
-        if !self.is_protected {
+        if !self.steering.is_protected {
             return None;
         }
-        let route = &cx.routes.all[self.choice.route];
+        let route = &cx.routes.all[self.route];
         let shared = |place| route.shared(own.place, place);
         let at_present =
-            self.choice.spares.first().and_then(|&key| cx.paths[key].place).map(shared);
+            self.steering.choice.spares.first().and_then(|&key| cx.paths[key].place).map(shared);
         let is_wanted = |it: &&Ranked| {
             // A notice is believed until the path is tried again.
             let is_due = it.key.is_none_or(|key| cx.now.mono - cx.paths[key].used_at > PROMISE);
@@ -181,8 +183,8 @@ impl Peer {
     /// For the operator: a path that crosses some of a loss's culprits, and as few as possible.
     fn telling<'a>(&self, ranking: &'a [Ranked], cx: &Context) -> Option<&'a Ranked> {
         let crossed = |it: &Ranked| {
-            let links = cx.routes.all[self.choice.route].links(it.place);
-            let culprits = self.choice.losses.all.iter().flat_map(|loss| &loss.culprits);
+            let links = cx.routes.all[self.route].links(it.place);
+            let culprits = self.steering.choice.losses.all.iter().flat_map(|loss| &loss.culprits);
             culprits.filter(|id| links.contains(id)).count()
         };
         let telling = ranking.iter().filter(|it| cx.diagnose && !it.is_noticed && crossed(it) > 0);
@@ -191,15 +193,15 @@ impl Peer {
 
     /// A packet on `path` is overdue. Returns whether that ends a trial.
     pub fn fail_trial(&mut self, path: PathKey, cx: &Context) -> bool {
-        if !self.trials.has(path) {
+        if !self.steering.trials.has(path) {
             return false;
         }
-        self.trials.paths.retain(|it| it.0 != path);
-        if self.trials.is_leisurely {
-            self.trials.hold_down(cx.now.mono);
+        self.steering.trials.paths.retain(|it| it.0 != path);
+        if self.steering.trials.is_leisurely {
+            self.steering.trials.hold_down(cx.now.mono);
             let links = &cx.paths[path].links;
             let is_crossed = |it: &&mut Loss| it.culprits.iter().any(|id| links.contains(id));
-            for loss in self.choice.losses.all.iter_mut().filter(is_crossed) {
+            for loss in self.steering.choice.losses.all.iter_mut().filter(is_crossed) {
                 loss.culprits.retain(|id| cx.links[*id].is_link());
                 let before = loss.culprits.len();
                 loss.culprits.retain(|id| links.contains(id));
@@ -214,18 +216,18 @@ impl Peer {
     /// Sends each path on trial its next probe. The more it has answered, the more may be under way.
     pub fn go_on_trial(&mut self, cx: &mut Context) {
         let now = cx.now.mono;
-        self.trials.next_at = Mono::NEVER;
+        self.steering.trials.next_at = Mono::NEVER;
         if self.is_swamped(cx) {
             // What it saved meanwhile would fill the queue again as soon as that has drained.
-            cx.trials.spend(cx.trials.available(now), now);
+            cx.health.trials.spend(cx.health.trials.available(now), now);
         }
-        for (path, goal) in self.trials.paths.clone() {
+        for (path, goal) in self.steering.trials.paths.clone() {
             let state = &cx.paths[path];
             let run = if now - state.record.heard > PROMISE { 0 } else { state.record.run };
-            let at_first = match self.trials.is_leisurely {
+            let at_first = match self.steering.trials.is_leisurely {
                 true => 1,
                 // It may be dead, which a few probes show as well as many.
-                false if state.passed < self.choice.troubled_at => 2,
+                false if state.passed < self.steering.choice.troubled_at => 2,
                 false => CHECK / 2,
             };
             let most = (at_first + 2 * run).min(goal.saturating_sub(run).max(1));
@@ -233,9 +235,9 @@ impl Peer {
                 continue;
             }
             // One packet of the lost size shows that such packets fit. The rest may be small.
-            let needed = cx.links.lost_size(&state.links).max(self.choice.losses.size());
-            let size = match state.passed < self.choice.troubled_at {
-                true => needed.max(self.choice.size),
+            let needed = cx.links.lost_size(&state.links).max(self.steering.choice.losses.size());
+            let size = match state.passed < self.steering.choice.troubled_at {
+                true => needed.max(self.steering.choice.size),
                 false if state.record.largest < needed => needed,
                 false => state
                     .links
@@ -244,15 +246,15 @@ impl Peer {
                     .max()
                     .unwrap_or(0),
             };
-            let is_paid = match self.trials.is_leisurely || self.is_overloaded(cx) {
-                true => cx.trials.take_spare(now),
-                false => cx.trials.take(now),
+            let is_paid = match self.steering.trials.is_leisurely || self.is_overloaded(cx) {
+                true => cx.health.trials.take_spare(now),
+                false => cx.health.trials.take(now),
             };
             let is_down = state.links.iter().any(|&id| cx.links[id].down);
             if !(is_paid && !is_down && self.probe(path, size, cx)) {
-                return self.trials.paths.clear();
+                return self.steering.trials.paths.clear();
             }
-            self.trials.next_at = now + gap(&cx.rtt);
+            self.steering.trials.next_at = now + gap(&cx.rtt);
         }
     }
 }

@@ -31,3 +31,9 @@ pub(super) const REPORT_LASTS: Duration = Duration::from_millis(300);
 pub(super) const OVERLOAD_LASTS: Duration = Duration::from_secs(2);
 /// The reports whose signatures a host checks, at 35 µs each: a five-hundredth of a core.
 pub(super) const CHECKS: Budget = Budget::new(50, 50);
+
+// Where a packet goes.
+
+/// The time between rungs from the second on, unless the RTO is longer: a few tries in the second
+/// that promise 4 allows, and no burden to a peer that is only stalled.
+pub(super) const RETRY: Duration = Duration::from_millis(250);

@@ -47,7 +47,7 @@ impl Sender {
         let peers: Batch<_> = sessions.iter().map(|it| &self.peers[it.peer]).collect();
         peers.iter().for_each(|&peer| prefetch(peer));
         peers.iter().for_each(|peer| peer.flight.prefetch());
-        let current = peers.iter().filter_map(|peer| peer.choice.current);
+        let current = peers.iter().filter_map(|peer| peer.current());
         let paths: Batch<_> = current.map(|key| &self.cx.paths[key]).collect();
         paths.iter().for_each(|&state| prefetch(state));
         (sessions, paths)
