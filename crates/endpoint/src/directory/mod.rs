@@ -6,6 +6,7 @@
 
 mod answer;
 mod client;
+mod clocks;
 mod currency;
 mod detour;
 mod doubts;
@@ -13,6 +14,7 @@ mod elsewhere;
 mod fetch;
 mod held;
 mod host;
+mod link_news;
 mod lookups;
 mod news;
 mod refresh;
@@ -24,6 +26,7 @@ mod skew;
 #[cfg(test)]
 mod tests;
 mod top_up;
+mod trusted;
 mod uncached;
 mod verdicts;
 mod window;
@@ -33,8 +36,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
+use tessa_clock::{Mono, Now};
 use tessa_config::Topology;
 use tessa_path::set::{Breadth, Need, Work};
 use tessa_path::{LinkState, LinkStates, Path, Policy, Verifier};
@@ -42,10 +44,11 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message};
 use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
-use tessa_trust::{Credentials, MaterialId, Trc, TrcId, TrustError, TrustStore, feed};
-use tessa_wire::{IfId, Isd, IsdAs};
+use tessa_trust::{TrustStore, feed};
+use tessa_wire::{IfId, IsdAs};
 
 pub use self::client::Client;
+use self::clocks::Clocks;
 use self::doubts::Doubts;
 use self::elsewhere::Elsewhere;
 pub use self::elsewhere::{Asker, Question};
@@ -59,6 +62,7 @@ use self::replicas::Replicas;
 use self::route::{RECENT, RouteState, Step};
 use self::routes::Routes;
 use self::top_up::TopUps;
+use self::trusted::Trusted;
 use self::uncached::Uncached;
 use self::verdicts::Verdicts;
 use self::window::{Queue, Window};
@@ -69,18 +73,6 @@ const ROUTES_PER_POLL: usize = 4;
 /// Past this, paths are judged whatever that takes: a starved host gets too few polls to keep the
 /// 10 s for which it may use them otherwise.
 const OVERDUE: Duration = Duration::from_millis(250);
-
-/// Routes hear that a link is down after this long, when the failover that they started is over.
-const LINKS_DELAY: Duration = Duration::from_millis(400);
-
-/// A host that has heard no replica for this long has missed two of its own calls.
-const ALARM_AFTER: Duration = Duration::from_secs(10);
-
-/// Certificates that have ended are kept this long after the wall clock was set.
-const CLOCK_DOUBTED_FOR: Duration = Duration::from_secs(600);
-/// The least time between two fresh subscriptions for a clock that was set, so that a host hears its
-/// replicas however often that happens.
-const RESUBSCRIBE_GAP: Duration = Duration::from_secs(1);
 
 /// How many paths a route keeps, and how hard it looks for them.
 #[derive(Clone, Copy, Debug)]
@@ -115,23 +107,12 @@ pub struct Directory {
     /// When it last asked to be polled.
     deadline: Mono,
     next_sweep: Mono,
-    /// The two clocks as they stood when the routes' timers were set.
-    clocks: Now,
-    clock_doubted_until: Mono,
-    resubscribe_at: Mono,
-    may_resubscribe_from: Mono,
-    /// The trust store's generation, when it was last acted on.
-    generation: u64,
-    /// Each domain's first TRC, when it was last looked at.
-    anchors: BTreeMap<Isd, MaterialId>,
-    /// The newest base of the own domain that a replica has sent and this host has refused.
-    refused_base: Option<TrcId>,
+    clocks: Clocks,
+    trusted: Trusted,
     replicas: Vec<SocketAddr>,
     doubts: Doubts,
     elsewhere: Elsewhere,
     reminders: Reminders,
-    /// When a ban was last lifted, as far as routes have been told.
-    lifting: Option<Wall>,
     /// When routes hear of link states, and whether links went down and came up.
     links_news: Option<(Mono, bool, bool)>,
     /// The routes that have yet to act on such news.
@@ -151,11 +132,10 @@ impl Directory {
         let mut rng = fastrand::Rng::with_seed(seed);
         let replicas = Replicas::new(topology.replicas.len(), &mut rng, now.mono);
         let me = topology.isd_as;
-        let (generation, doubts) = (trust.generation(), Doubts::new(&trust));
+        let doubts = Doubts::new(&trust);
         let (routers, link_states) = (routers_of(topology), LinkStates::default());
         Directory {
-            anchors: anchors_of(&trust),
-            refused_base: None,
+            trusted: Trusted::new(&trust),
             replicas: topology.replicas.iter().map(|replica| replica.addr).collect(),
             host: Host {
                 me,
@@ -180,15 +160,10 @@ impl Directory {
             windows: Queue::ALL.map(Window::new),
             deadline: Mono::NEVER,
             next_sweep: now.mono,
-            clocks: now,
-            clock_doubted_until: now.mono,
-            resubscribe_at: Mono::NEVER,
-            may_resubscribe_from: now.mono,
-            generation,
+            clocks: Clocks::new(now),
             doubts,
             elsewhere: Elsewhere::new(seed),
             reminders: Reminders::default(),
-            lifting: None,
             links_news: None,
             concerned: BTreeSet::new(),
             stats: Stats::default(),
@@ -220,66 +195,6 @@ impl Directory {
             changed.for_each(|replica| self.hang_up(replica, now));
             self.fetcher.replicas.resize(new.len(), now.mono);
         }
-    }
-
-    /// Adds the trust material of the host's folder, read again: all of it or, after an error, none.
-    pub fn install(&mut self, folder: &Credentials, now: Now) -> Result<(), TrustError> {
-        folder.add_to(&mut self.host.trust.clone(), now.wall)?;
-        let before = anchors_of(&self.host.trust);
-        folder.add_to(&mut self.host.trust, now.wall)?;
-        if anchors_of(&self.host.trust).iter().any(|(isd, id)| before.get(isd) != Some(id)) {
-            self.subscribe_afresh(now);
-        }
-        Ok(())
-    }
-
-    /// Takes a TRC that continues a trusted line. Returns whether the host now holds it.
-    pub(crate) fn follow_update(&mut self, trc: &Trc, now: Now) -> bool {
-        let trust = &mut self.host.trust;
-        if trc.id().predecessor().is_some_and(|id| trust.trc(id).is_some()) {
-            trust.add_trc(trc.clone(), now.wall).ok();
-        }
-        trust.trc(trc.id()) == Some(trc)
-    }
-
-    /// Whether a replica of any member has lately confirmed what the host trusts, or all have been tried in vain.
-    /// Until then, a peer may have been revoked long ago.
-    pub fn has_caught_up(&self, now: Now) -> bool {
-        let (own, others, now) = (&self.fetcher.replicas.currency, &self.elsewhere, now.mono);
-        own.is_settled(now) && (own.was_sure_lately(now) || !others.is_awaited(now))
-            || others.confirmed_by(now).is_some()
-    }
-
-    /// Calls one replica after another until [`Directory::has_caught_up`]. Returns whether it must
-    /// be polled for that.
-    pub fn catch_up(&mut self, now: Now) -> bool {
-        self.fetcher.replicas.currency.demand(now.mono)
-    }
-
-    /// Why this host may not hear of a ban or a revocation.
-    pub fn alarms(&self, now: Now) -> impl Iterator<Item = String> + use<> {
-        let behind = self.fetcher.replicas.currency.behind_for(now.mono);
-        let cut_off = (behind >= ALARM_AFTER).then(|| {
-            let so = match self.elsewhere.confirmed_by(now.mono) {
-                Some(member) => format!("no path can be looked up; revocations come from {member}"),
-                None => "revocations are missed".to_owned(),
-            };
-            format!("no replica has been heard for {} s, so {so}", behind.as_secs())
-        });
-        let is_behind =
-            |id: &TrcId| self.trust().trcs(id.isd).iter().all(|it| it.id().base < id.base);
-        let reset = self.refused_base.filter(is_behind).map(|id| {
-            format!(
-                "the replicas trust TRC {id}, which this host lacks; see `tessa pki host grant`"
-            )
-        });
-        cut_off.into_iter().chain(reset)
-    }
-
-    /// A replica sends each piece once, also one that the host had to refuse then, or has dropped.
-    fn subscribe_afresh(&mut self, now: Now) {
-        self.anchors = anchors_of(&self.host.trust);
-        (0..self.fetcher.replicas.count()).for_each(|replica| self.hang_up(replica, now));
     }
 
     fn hang_up(&mut self, replica: usize, now: Now) {
@@ -340,16 +255,6 @@ impl Directory {
         })
     }
 
-    /// Whether this end has signed that its link is down.
-    pub fn is_down(&self, isd_as: IsdAs, ifid: IfId) -> bool {
-        self.host.link_states.is_down(isd_as, ifid)
-    }
-
-    /// A member's signed link state, for a peer that asks.
-    pub(crate) fn link_state(&self, isd_as: IsdAs) -> Option<&Bytes> {
-        self.host.link_states.get(isd_as).map(|state| state.bytes())
-    }
-
     /// What the host trusts.
     pub fn trust(&self) -> &TrustStore {
         &self.host.trust
@@ -379,16 +284,7 @@ impl Directory {
         match body {
             Body::Lookup(message) => self.fetcher.on_answers(replica, message.answers, now.mono),
             Body::Trust(TrustMessage { kind: Some(Kind::Ways(ways)) }) => self.on_ways(&ways),
-            Body::Trust(message) => {
-                for error in feed::receive(&mut self.host.trust, message, now.wall) {
-                    tracing::debug!(replica, %error, "trust material was refused");
-                    if let TrustError::Conflict(id) = error
-                        && id.isd == self.host.me.isd()
-                    {
-                        self.refused_base = Some(id);
-                    }
-                }
-            }
+            Body::Trust(message) => self.on_trust_material(replica, message, now),
             Body::Links(LinksMessage { kind: Some(links_message::Kind::States(states)) }) => {
                 let states = states.states.iter().take(LinkState::PER_MESSAGE);
                 states.for_each(|state| self.on_link_state(state, now));
@@ -420,9 +316,8 @@ impl Directory {
     /// Does a few milliseconds of what is due, and returns when to be polled again at the latest.
     pub fn poll(&mut self, now: Now) -> Mono {
         self.host.work.on_late(now.mono - self.deadline, now.mono);
-        self.follow_clock(now);
         let mut deadline =
-            self.follow_trust(now).min(self.follow_links(now)).min(self.resubscribe_at);
+            self.follow_clock(now).min(self.follow_trust(now)).min(self.follow_links(now));
         let Host { trust, work, refreshes, .. } = &mut self.host;
         let before = self.verifier.signatures_checked();
         deadline = deadline.min(self.fetcher.client.verify(&mut self.verifier, trust, work, now));
@@ -474,129 +369,6 @@ impl Directory {
     pub fn next_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
-
-    /// A peer has sent a link state. It counts only if it takes a link back, since anybody can keep an
-    /// old "down" to play it later.
-    pub(crate) fn on_peers_link_state(&mut self, bytes: &Bytes, now: Now) {
-        let Ok(state) = LinkState::decode(bytes) else { return };
-        let held = self.host.link_states.get(state.isd_as());
-        if held.is_some_and(|held| held.down().iter().any(|&id| !state.is_down(id))) {
-            self.on_link_state(bytes, now);
-        }
-    }
-
-    fn on_link_state(&mut self, bytes: &Bytes, now: Now) {
-        let Ok(state) = LinkState::decode(bytes) else { return };
-        let isd_as = state.isd_as();
-        if self.host.link_states.get(isd_as).is_some_and(|old| !state.supersedes(old)) {
-            return;
-        }
-        let Ok(state) = self.verifier.verify(&self.host.trust, state, now.wall) else { return };
-        self.announce_links(isd_as, state.down(), now);
-        self.host.link_states.insert(state);
-        self.reminders.on_news(now.mono);
-    }
-
-    /// Tells senders and routes how a member's links that are `now_down` differ from the held record.
-    fn announce_links(&mut self, isd_as: IsdAs, now_down: &[IfId], now: Now) {
-        let was_down = self.host.link_states.get(isd_as).map_or(&[][..], |old| old.down());
-        let downs = now_down.iter().filter(|id| was_down.binary_search(id).is_err());
-        let ups = was_down.iter().filter(|id| now_down.binary_search(id).is_err());
-        for (&ifid, down) in downs.map(|id| (id, true)).chain(ups.map(|id| (id, false))) {
-            self.events.push_back(Event::Link { isd_as, ifid, down });
-            let due = now.mono + LINKS_DELAY * u32::from(down);
-            let news = self.links_news.get_or_insert((due, false, false));
-            (news.1, news.2) = (news.1 || down, news.2 || !down);
-        }
-    }
-
-    /// Whether the wall clock has been set, so that it must be polled before its deadline.
-    pub fn has_clock_been_set(&self, now: Now) -> bool {
-        now.set_since(self.clocks).into_iter().any(|step| step > MAX_SKEW / 2)
-    }
-
-    /// Paths end by the wall clock, so their renewals move with it. Either reading may be the wrong
-    /// one: nothing is deleted by the new one for a while, and what the old one cost is fetched again.
-    fn follow_clock(&mut self, now: Now) {
-        if self.has_clock_been_set(now) {
-            let [forward, _] = now.set_since(self.clocks);
-            for id in Vec::from_iter(self.routes.by_destination()) {
-                self.routes.update(id, &mut self.events, now, |it| it.on_clock_set(forward, now));
-            }
-            self.clock_doubted_until = now.mono + CLOCK_DOUBTED_FOR;
-            self.host.trust.on_clock_set();
-            self.resubscribe_at = self.may_resubscribe_from;
-        }
-        if self.resubscribe_at <= now.mono {
-            self.resubscribe_at = Mono::NEVER;
-            self.may_resubscribe_from = now.mono + RESUBSCRIBE_GAP;
-            self.subscribe_afresh(now);
-        }
-        self.host.trust.keep_ended(now.mono < self.clock_doubted_until, now.wall);
-        self.clocks = now;
-    }
-
-    fn follow_links(&mut self, now: Now) -> Mono {
-        if let Some((_, went_down, came_up)) = self.links_news.take_if(|news| news.0 <= now.mono) {
-            let ids = self.routes.iter().map(|(id, _)| (id, went_down, came_up));
-            self.concerned.extend(ids);
-        }
-        let mut routes = 0;
-        while routes < ROUTES_PER_POLL
-            && let Some((id, went_down, came_up)) = self.concerned.pop_first()
-        {
-            let (sets, host) = (&self.fetcher.sets, &mut self.host);
-            self.routes.update(id, &mut self.events, now, |route| {
-                if went_down && !route.paths.iter().all(|path| host.is_up(path)) {
-                    routes += 1;
-                    route.on_links_down(sets, host, now);
-                }
-                routes += usize::from(came_up && route.on_links_up(host, now));
-            });
-        }
-        if !self.concerned.is_empty() {
-            return now.mono;
-        }
-        self.links_news.map_or(Mono::NEVER, |news| news.0)
-    }
-
-    fn follow_trust(&mut self, now: Now) -> Mono {
-        if self.generation != self.host.trust.generation() {
-            let before = std::mem::replace(&mut self.anchors, anchors_of(&self.host.trust));
-            if before.iter().any(|(isd, old)| self.anchors.get(isd).is_some_and(|id| id != old)) {
-                self.subscribe_afresh(now);
-            }
-        }
-        let trust = &mut self.host.trust;
-        if trust.next_change() <= now.wall {
-            trust.tick(now.wall);
-        }
-        let next_change = now.mono + (trust.next_change() - now.wall);
-        if std::mem::replace(&mut self.generation, trust.generation()) != trust.generation() {
-            self.events.push_back(Event::Trust);
-            self.doubts.on_trust(trust, &self.routes, now);
-            // A ban that is lifted brings links back, and no route knows whether they would serve it.
-            if std::mem::replace(&mut self.lifting, trust.last_lifting()) != self.lifting {
-                self.links_news.get_or_insert((now.mono, false, false)).2 = true;
-                for id in Vec::from_iter(self.routes.by_destination()) {
-                    let look = |it: &mut RouteState| it.look_again_later(&mut self.host, now);
-                    self.routes.update(id, &mut self.events, now, look);
-                }
-            }
-            self.reminders.on_trust(&self.host, now);
-        }
-        let is_overdue = now.mono - self.doubts.next_due() >= OVERDUE;
-        for _ in 0..if is_overdue { usize::MAX } else { 4 * ROUTES_PER_POLL } {
-            let Some(id) = self.doubts.take_due(now.mono) else { break };
-            let host = &mut self.host;
-            self.routes.update(id, &mut self.events, now, |route| route.review(host, now));
-        }
-        next_change.min(self.doubts.next_due())
-    }
-}
-
-fn anchors_of(trust: &TrustStore) -> BTreeMap<Isd, MaterialId> {
-    trust.domains().filter_map(|isd| Some((isd, trust.trcs(isd).first()?.material_id()))).collect()
 }
 
 fn routers_of(topology: &Topology) -> BTreeMap<IfId, usize> {

@@ -3,48 +3,37 @@
 mod asker;
 mod keeper;
 mod membership;
+mod paths;
 mod pinger;
 mod socket;
+mod turn;
 
 pub use pinger::{Answer, Pinger};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
 use std::path::Path as FilePath;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nix::poll::{PollFd, PollFlags};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use tessa_clock::{Clock, Mono, Now};
 use tessa_path::{Path, PeerPolicy, Policy};
 use tessa_underlay::{Backlog, Batch, HostSocket, Pacer, Poller};
-use tessa_wire::notice::Load;
 
-use self::asker::HostAsker;
 use self::membership::Membership;
 use crate::directory::{self, Client, RouteId};
 use crate::engine::Recalled;
 use crate::message::SWEEP_GAP;
 use crate::{
-    Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Reply, Request, RouteKey,
-    Stats, Status, Submission, Token, Witness,
+    Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Reply, RouteKey, Stats,
+    Status, Submission, Token, Witness,
 };
 
 /// How long `connect` tries.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// One turn reads about so many packets before it answers them. That is half a millisecond's work,
-/// and enough to make the system calls of a turn cheap.
-const PACKETS_PER_TURN: usize = 512;
-/// Timers wait for a backlog of packets to be read, but no longer than this.
-const TIMERS_WAIT: Duration = Duration::from_millis(200);
 /// Buffers are freed as often as in routers, or each would keep the size of its largest burst.
 const SHED_EVERY: Duration = Duration::from_secs(5);
-
-/// A host that has not looked at its directory for this long does so before it sends: the second
-/// that promise 3 leaves after paths under replaced keys have ended.
-const STALL: Duration = Duration::from_secs(1);
 
 /// How a host is set up.
 #[derive(Clone)]
@@ -343,196 +332,5 @@ impl Driver {
     /// the clock for each of a batch. Whoever hands one over later must look at its limit again.
     pub fn next_event_at(&mut self, now: Mono) -> Option<Event> {
         self.engine.next_event(now).or_else(|| self.next_lookup().map(Event::Directory))
-    }
-
-    /// Sends what is queued, sleeps until there is work or `until` has come, and does that work.
-    ///
-    /// A busy host lets work gather for a few milliseconds, and so may return that much late.
-    pub fn turn(&mut self, until: Mono) -> io::Result<()> {
-        self.reading_since = None;
-        self.flush();
-        let (began, batch) = self.round;
-        let has_events = self.engine.has_events() || !self.lookups.is_empty();
-        let due = until.min(self.engine.deadline()).min(self.directory_due).min(self.inquiry_due);
-        let due = if has_events || batch.more { Mono(0) } else { due };
-        if let Some(next) = self.pacer.next_round(began, batch) {
-            self.backlog.rest(next);
-            self.pacer.nap(next, &self.clock);
-        }
-        self.engine.set_extra_wait(self.pacer.extra_wait());
-        let directory_is_ready = self.wait(due)?;
-
-        let mut now = self.clock.now();
-        self.round = (now.mono, Batch::default());
-        self.engine.follow_trust(self.directory.trust(), now);
-        let (parts, ip) = ((&mut self.directory, &mut self.engine), self.socket.local_addr().ip());
-        if self.membership.follow_folder(parts, ip, now) {
-            self.directory_due = now.mono;
-        }
-        let is_due = now.mono >= self.directory_due || self.directory.has_clock_been_set(now);
-        if directory_is_ready || is_due {
-            self.drive_directory(now);
-        }
-        self.admit_handshakes(now);
-        // Timers are judged as of a moment at which everything earlier had been read, so that a
-        // stall of this process is never taken for loss.
-        let (mut packets, mut answers) = (0, Vec::new());
-        let is_drained = loop {
-            let (engine, trust) = (&mut self.engine, self.directory.trust());
-            let batch = self.socket.receive_timed(|via, waited, packets| {
-                let now = self.clock.now();
-                engine.set_backlog(self.backlog.take(now.mono, now.mono - waited));
-                if self.directory.asks_elsewhere() {
-                    let others = asker::sift(packets, &mut answers);
-                    return engine.receive_all(via, &others, trust, now);
-                }
-                engine.receive_all(via, packets, trust, now)
-            })?;
-            self.round.1 += batch;
-            self.round.1.more = batch.more;
-            packets += batch.packets;
-            if !batch.more || packets >= PACKETS_PER_TURN {
-                break !batch.more;
-            }
-            now = self.clock.now();
-        };
-        for answer in answers {
-            self.directory.on_answer_from_elsewhere(&answer, now);
-            self.directory_due = now.mono;
-        }
-        if is_drained {
-            self.engine.set_backlog(Load::IDLE);
-        }
-        self.engine.answer_inquiries(|member| self.directory.link_state(member));
-        while let Some(state) = self.engine.next_link_state() {
-            self.directory.on_peers_link_state(&state, now);
-            self.directory_due = now.mono;
-        }
-        if self.engine.holds_handshakes() && self.directory.catch_up(now) {
-            self.directory_due = now.mono;
-        }
-        if is_drained || now.mono - self.advanced > TIMERS_WAIT {
-            self.advanced = now.mono;
-            self.engine.advance(now);
-        }
-        Ok(())
-    }
-
-    /// Sends what is queued, as before the host is dropped.
-    pub fn flush(&mut self) {
-        let now = self.catch_up(self.clock.now());
-        let (engine, membership, socket) = (&self.engine, &self.membership, &mut self.socket);
-        let asks = self.directory.ask_elsewhere(&mut HostAsker { engine, membership, socket }, now);
-        self.inquiry_due = self.engine.inquire(now).min(asks);
-        self.engine.return_untaken(now);
-        let socket = &mut self.socket;
-        self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
-        socket.flush();
-        if now.mono >= self.shed_at {
-            self.shed_at = now.mono + SHED_EVERY;
-            socket.shed();
-            self.engine.shed();
-        }
-        // These come last, since sending is what finds out that paths are needed.
-        while let Some(request) = self.engine.next_request() {
-            self.ask(request, now);
-            self.directory_due = now.mono;
-        }
-    }
-
-    /// Returns the time. After a stall, paths may have lost their trust, and again while the news of
-    /// that was read.
-    #[inline]
-    fn catch_up(&mut self, mut now: Now) -> Now {
-        while now.mono - self.round.0 > STALL {
-            self.round.0 = now.mono;
-            self.drive_directory(now);
-            if self.engine.holds_handshakes() {
-                // The next turn sees whether they may go on.
-                self.directory_due = now.mono;
-            }
-            now = self.clock.now();
-        }
-        now
-    }
-
-    /// The process, or the application, may have stalled since the directory was driven.
-    fn next_lookup(&mut self) -> Option<directory::Event> {
-        match self.lookups.pop_front()? {
-            directory::Event::Lookup(attempt) => {
-                let (now, was_last) = (self.clock.now(), attempt.last);
-                let attempt = self.directory.hand_over(attempt, now);
-                if was_last && !attempt.last {
-                    self.directory_due = now.mono;
-                }
-                Some(directory::Event::Lookup(attempt))
-            }
-            other => Some(other),
-        }
-    }
-
-    /// Sleeps until `due` or until something is readable. Returns whether the directory is.
-    fn wait(&mut self, due: Mono) -> io::Result<bool> {
-        let fds = [self.socket.as_fd(), self.waker.0.as_fd(), self.directory.as_fd()];
-        let mut fds = fds.map(|fd| PollFd::new(fd, PollFlags::POLLIN));
-        let timeout = (due != Mono::NEVER).then(|| due - self.clock.mono());
-        self.poller.wait(&mut fds, timeout)?;
-        let [_, woken, directory] = fds.map(|fd| fd.any() == Some(true));
-        if woken {
-            self.waker.0.read()?;
-        }
-        Ok(directory)
-    }
-
-    /// No session opens while the host may have missed its peer's revocation.
-    fn admit_handshakes(&mut self, now: Now) {
-        let may_open = self.directory.has_caught_up(now);
-        self.engine.admit_handshakes(may_open, self.directory.trust(), now);
-    }
-
-    fn ask(&mut self, request: Request, now: Now) {
-        match request {
-            Request::Want { route, dst, policy } => {
-                let id = self.directory.want(dst, &policy, now);
-                self.routes.insert(route, id);
-                self.route_keys.insert(id, route);
-            }
-            Request::More { route, avoid } => {
-                if let Some(&id) = self.routes.get(&route) {
-                    self.directory.more(id, avoid, now);
-                }
-            }
-            Request::Release(route) => {
-                if let Some(id) = self.routes.remove(&route) {
-                    self.route_keys.remove(&id);
-                    self.directory.release(id);
-                }
-            }
-        }
-    }
-
-    fn drive_directory(&mut self, now: Now) {
-        self.directory_due = self.directory.drive(now);
-        while let Some(event) = self.directory.next_event() {
-            match event {
-                directory::Event::Paths { route, paths, .. }
-                    if self.route_keys.contains_key(&route) =>
-                {
-                    self.engine.set_paths(self.route_keys[&route], Ok(paths), now);
-                }
-                directory::Event::NoPaths { route, why }
-                    if self.route_keys.contains_key(&route) =>
-                {
-                    self.engine.set_paths(self.route_keys[&route], Err(why), now);
-                }
-                directory::Event::Link { isd_as, ifid, down } => {
-                    self.engine.set_link(isd_as, ifid, down, now);
-                }
-                directory::Event::Trust => {
-                    self.membership.follow_trust(self.directory.trust(), &mut self.engine, now);
-                }
-                other => self.lookups.push_back(other),
-            }
-        }
     }
 }

@@ -2,6 +2,8 @@
 
 mod channel;
 mod closing;
+mod credential;
+mod dispatch;
 mod inquiry;
 mod outbox;
 mod receive;
@@ -12,27 +14,25 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use smallvec::SmallVec;
-use tessa_clock::{MAX_SKEW, Mono, Now};
+use tessa_clock::{Mono, Now};
 use tessa_path::{Path, PeerPolicy, Policy};
 use tessa_trust::{Signer, TrustStore};
-use tessa_wire::notice::{Load, Notice, is_from_router};
-use tessa_wire::scmp::ScmpError;
-use tessa_wire::{IfId, IsdAs, Packet, ScionAddr, Scmp, protocol};
+use tessa_wire::notice::Load;
+use tessa_wire::{IfId, IsdAs, ScionAddr};
 
 use self::closing::Closing;
+use self::credential::CERTIFY_EVERY;
 use self::inquiry::Inquiries;
 use self::outbox::Outbox;
 pub(crate) use self::receive::Recalled;
-use self::receive::{Arrival, Context, Receiver};
+use self::receive::{Context, Receiver};
 use self::sender::Sender;
 pub use self::sender::{Request, RouteKey};
 use crate::directory::NoPaths;
-use crate::packet::{Kind, Prefix, VERSION, Verdict};
+use crate::packet::Verdict;
 use crate::session::{Authorities, HostKey, Identity};
 use crate::{
-    Address, EndpointId, EndpointOptions, Event, Refusal, Reply, Stats, Status, Submission, Token,
-    Witness,
+    Address, EndpointId, EndpointOptions, Event, Reply, Stats, Status, Submission, Token, Witness,
 };
 
 /// The most that a session's unsettled small messages count for, and its large ones. Past it, senders
@@ -48,10 +48,6 @@ const LEASE: Duration = Duration::from_secs(3);
 const LINGER: Duration = Duration::from_millis(4500);
 /// So many sessions fit the first-level cache, and keep the memory bus busy.
 const FETCHED_TOGETHER: usize = 32;
-/// The most hellos and welcomes that wait for the host to catch up.
-const MAX_HELD: usize = 1024;
-/// How often the host's key is signed again.
-const CERTIFY_EVERY: Duration = Duration::from_secs(3600);
 
 /// The protocol logic of one host.
 ///
@@ -209,18 +205,6 @@ impl Engine {
         !endpoints.is_empty() && endpoints.values().all(|it| it.policy.check(path.hops()).is_ok())
     }
 
-    /// Takes the member's present signer, as after a renewal or a rollover.
-    pub fn set_signer(&mut self, signer: Signer, now: Now) {
-        let is_new_key =
-            (signer.key_id(), signer.grant()) != (self.signer.key_id(), self.signer.grant());
-        self.signer = signer;
-        if is_new_key {
-            self.certify(now);
-            self.authorities.owe_renewals();
-            self.receiver.send_renewals(&mut self.sender.cx.out);
-        }
-    }
-
     /// Stops the sessions whose peers `trust` no longer vouches for, and renews the own credential. It costs
     /// nothing unless trust has changed or a validity has run out, so call it at the start of each round.
     pub fn follow_trust(&mut self, trust: &TrustStore, now: Now) {
@@ -230,20 +214,6 @@ impl Engine {
             self.receiver.recall_untrusted();
             self.sender.leave_revoked();
         }
-    }
-
-    /// While `may_open` is false, hellos and welcomes wait unread. Open sessions go on.
-    pub fn admit_handshakes(&mut self, may_open: bool, trust: &TrustStore, now: Now) {
-        if !may_open {
-            self.held.get_or_insert_default();
-        } else if let Some(held) = self.held.take() {
-            held.into_iter().for_each(|(via, packet)| self.receive(via, &packet, trust, now));
-        }
-    }
-
-    /// Whether any wait.
-    pub fn holds_handshakes(&self) -> bool {
-        self.held.as_ref().is_some_and(|held| !held.is_empty())
     }
 
     /// Has probes find out which link keeps losing packets, so that the status names that one alone.
@@ -346,44 +316,6 @@ impl Engine {
         self.sender.cx.waits.unread = load.wait;
     }
 
-    /// Takes a SCION packet that came from the underlay address `via`. `now` must have been read
-    /// after it came, since the bound on late delivery rests on that.
-    pub fn receive(&mut self, via: SocketAddr, bytes: &[u8], trust: &TrustStore, now: Now) {
-        self.receive_all(via, &[bytes], trust, now);
-    }
-
-    /// Takes several packets, faster than one by one: their sessions are fetched from memory together.
-    pub fn receive_all(
-        &mut self,
-        via: SocketAddr,
-        packets: &[impl AsRef<[u8]>],
-        trust: &TrustStore,
-        now: Now,
-    ) {
-        self.follow_trust(trust, now);
-        self.sender.cx.now = now;
-        self.receiver.addressed_at = self.receiver.addressed_at.min(now.mono);
-        for packets in packets.chunks(FETCHED_TOGETHER) {
-            let parsed: SmallVec<[_; FETCHED_TOGETHER]> =
-                packets.iter().map(|packet| Parsed::new(via, packet.as_ref())).collect();
-            let prefixes = parsed.iter().flatten().filter_map(Parsed::prefix);
-            let sessions =
-                |kind| prefixes.clone().filter(move |it| it.kind == kind).map(|it| it.session);
-            self.receiver.prefetch(sessions(Kind::Data));
-            self.sender.prefetch(sessions(Kind::Receipt));
-            for (packet, bytes) in parsed.iter().zip(packets) {
-                let kind = packet.as_ref().and_then(Parsed::prefix).map(|prefix| prefix.kind);
-                if let (Some(held), Some(Kind::Hello | Kind::Welcome)) = (&mut self.held, kind) {
-                    // Past the limit, it is sent again as if it had been lost.
-                    held.extend((held.len() < MAX_HELD).then(|| (via, bytes.as_ref().into())));
-                } else if packet.as_ref().and_then(|packet| self.dispatch(packet, trust)).is_none()
-                {
-                    self.sender.cx.out.stats.rejected += 1;
-                }
-            }
-        }
-    }
-
     /// Acts on the deadlines that have passed. Hand over all waiting packets first, or a receipt
     /// that has come will be taken for lost.
     pub fn advance(&mut self, now: Now) {
@@ -473,113 +405,11 @@ impl Engine {
         self.sender.start_submitted();
         &mut self.sender
     }
-
-    /// Renews the credential once either clock says that it is old, or that it is from the future.
-    fn keep_certified(&mut self, now: Now) {
-        let is_due = |signed: Now| {
-            now.mono >= signed.mono + CERTIFY_EVERY
-                || !(signed.wall - MAX_SKEW..signed.wall + CERTIFY_EVERY).contains(&now.wall)
-        };
-        if self.certified.is_some_and(is_due) {
-            self.certify(now);
-        }
-    }
-
-    fn certify(&mut self, now: Now) {
-        self.key = Arc::new(self.key.certified(&self.signer, now.wall));
-        self.sender.cx.out.renewal = self.key.renewal();
-        for endpoint in self.sender.cx.endpoints.values_mut() {
-            endpoint.identity.host = Arc::clone(&self.key);
-        }
-        self.certified = Some(now);
-    }
-
-    /// `None` means that the packet is malformed, damaged or forged.
-    fn dispatch(&mut self, packet: &Parsed, trust: &TrustStore) -> Option<()> {
-        let (version, arrival @ Arrival { prefix, body, .. }) = match packet {
-            Parsed::Message(version, arrival) => (*version, arrival),
-            Parsed::Other(packet) if is_from_router(packet) => return self.on_notice(packet),
-            Parsed::Other(packet) => return self.on_scmp(packet.scmp().ok()?),
-        };
-        let Engine { sender, receiver, authorities, scratch, .. } = self;
-        if version != VERSION {
-            sender.cx.out.stats.other_version += u64::from(!body.is_empty());
-            return match prefix.kind {
-                Kind::Refusal => sender.on_refusal(*prefix, Refusal::OtherVersion(version)),
-                _ => receiver.on_other_version(arrival, version, &mut context(sender, authorities)),
-            };
-        }
-        match prefix.kind {
-            Kind::Data => receiver.on_data(arrival, scratch, &mut context(sender, authorities)),
-            Kind::Hello => receiver.on_hello(arrival, trust, &mut context(sender, authorities)),
-            Kind::Renewal | Kind::ReturningRenewal => {
-                receiver.on_renewal(arrival, trust, &mut context(sender, authorities))
-            }
-            Kind::Receipt => sender.on_receipt(*prefix, body, scratch),
-            Kind::Welcome => sender.on_welcome(*prefix, body, trust, authorities),
-            Kind::Refusal => sender.on_refusal(*prefix, Refusal::parse(body)?),
-            Kind::Inquiry => self.inquiries.on_inquiry(arrival),
-            Kind::LinkStates => self.inquiries.on_answer(*prefix, body),
-        }
-    }
-
-    fn on_notice(&mut self, packet: &Packet<&[u8]>) -> Option<()> {
-        let counts = self.sender.on_busy(packet, &Notice::parse(packet)?).is_some();
-        let stats = &mut self.sender.cx.out.stats;
-        *if counts { &mut stats.busy_notices } else { &mut stats.hints_ignored } += 1;
-        Some(())
-    }
-
-    /// A notice that quotes a receipt is ignored: the peer chose that path, and may have made it up.
-    fn on_scmp(&mut self, message: Scmp<'_>) -> Option<()> {
-        let Scmp::Error { error, quote } = message else { return Some(()) };
-        let (isd_as, interface) = match error {
-            ScmpError::InterfaceDown { isd_as, interface } => (isd_as, interface),
-            ScmpError::ConnectivityDown { isd_as, egress, .. } => (isd_as, egress),
-            _ => return Some(()),
-        };
-        if prefix_of(quote).and_then(|it| self.sender.notice(it, isd_as, interface)).is_some() {
-            self.sender.cx.out.stats.hints += 1;
-        } else {
-            self.sender.cx.out.stats.hints_ignored += 1;
-        }
-        Some(())
-    }
-}
-
-/// A received packet, with its headers read.
-enum Parsed<'a> {
-    /// With its version of the protocol.
-    Message(u8, Arrival<'a>),
-    Other(Packet<&'a [u8]>),
-}
-
-impl<'a> Parsed<'a> {
-    fn new(via: SocketAddr, bytes: &'a [u8]) -> Option<Parsed<'a>> {
-        let packet = Packet::parse(bytes).ok()?;
-        let Some(udp) = packet.udp().ok().filter(|it| it.src.port != 0) else {
-            return Some(Parsed::Other(packet));
-        };
-        let (version, prefix, body) = Prefix::parse_any(udp.payload)?;
-        Some(Parsed::Message(version, Arrival { packet, via, src: udp.src, prefix, body }))
-    }
-
-    fn prefix(&self) -> Option<Prefix> {
-        if let Parsed::Message(_, arrival) = self { Some(arrival.prefix) } else { None }
-    }
 }
 
 fn context<'a>(sender: &'a mut Sender, authorities: &'a mut Authorities) -> Context<'a> {
     let cx = &mut sender.cx;
     Context { now: cx.now, out: &mut cx.out, endpoints: &mut cx.endpoints, authorities }
-}
-
-/// The prefix of a packet, which may be cut short.
-fn prefix_of(packet: &[u8]) -> Option<Prefix> {
-    const UDP_HEADER: usize = 8;
-    let packet = Packet::parse(packet).ok()?;
-    let (protocol::UDP, datagram) = packet.transport().ok()? else { return None };
-    Some(Prefix::parse(datagram.get(UDP_HEADER..)?)?.0)
 }
 
 #[cfg(test)]

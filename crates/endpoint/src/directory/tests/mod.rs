@@ -10,6 +10,7 @@ mod routes;
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use tessa_config::{Router, Service};
 use tessa_path::set::{Gaps, Need, PARK_FOR, SegmentSet, SetName};
 use tessa_path::testing::{Link, Net, ia};
