@@ -22,7 +22,7 @@ order of events. This entry is about what building them added.
 | A sync of `returned` before the decline | None | The model has one. Losing the record leaves the key handed, which is as safe as a crash a moment earlier, and a hung disk can still decline |
 | The fingerprint | Type and body, computed by the receiver. The sender compares members itself | With the receiver in it, one ledger behind two networks would see false conflicts |
 | Keys of plain messages | Not looked up | 0.3 promised that two POSTs are two messages, and its applications answer a duplicate with a second reply |
-| A crashed sender's networks | A record 20 ms into an offer and at each new path, and the receiver's list in a void's reply | A record before each first packet: a third record for every payment. Nothing at all was tried first, and left 9 of 46 lines without networks |
+| A crashed sender's networks | The last message's paths in the first record, a record at any other path, and the receiver's list in a void's reply | A record 20 ms into each offer, which a kill could [precede](bugs/kn-18-refusals-without-a-line.md). A record before each first packet: a third record for every payment. Nothing at all was tried first, and left 9 of 46 lines without networks |
 | Running the machines | A lock. Whoever has an event carries out its actions | A task that owns them, which costs two changes of thread an event. Not built |
 
 ## The trials

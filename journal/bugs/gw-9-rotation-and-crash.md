@@ -18,4 +18,13 @@
   `audit/tests/orders.rs` run the files on a simulated disk that fails as Linux's do: every order of five of 14 events, each
   of six faults at each system call of every order of four, and 50,000 long histories.
   `known_issue_a_file_that_leaves_the_folder_after_a_crash_has_no_line_repeated` is expected to fail.
-- **Since 0.3.** The record is the log, which nobody rotates. The file is a copy, in which that last batch can still be repeated, as the expected failure still shows. `rotations_and_crashes_neither_repeat_nor_lose_a_line` replaces the tests of orders.
+- **Since 0.3.** The record is the log, which nobody rotates. The file is a copy, in which that last batch can still be repeated, as the expected failure still shows. `rotations_and_crashes_neither_repeat_nor_lose_a_line` has the real files.
+- **The sweep came back,** as `no_fault_at_any_system_call_repeats_tears_or_loses_a_line`: every order of three of six events, with five faults at each call. It found two
+  faults of the copy at once, and failed before each fix. The log had every line in both.
+  - A renamed file that could be neither completed nor cut was left as it was, with a torn line, and the next file began. The next now waits.
+  - A start believed that a marked file's name was on the disk. A power cut could then take the whole file, and its lines were not copied again. Each start now syncs the name.
+
+  The mark is now synced with the file, so a power cut and a file that leaves repeat a second's lines at most, where it was the kernel's half minute.
+- **The proof above has one gap, which does not help.** `sendfile`, `splice` and `copy_file_range` advance an offset in memory within the call that writes, and that memory
+  could be a mapping of the mark. All three refuse a file that is open for appending (tried: `EINVAL`, `EINVAL`, `EBADF`). Without that flag an append-only file cannot be opened,
+  and `copytruncate` leaves a hole. Nor would it cover a power cut.

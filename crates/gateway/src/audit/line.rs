@@ -30,6 +30,8 @@ struct Line<'a> {
     networks: Option<&'a [IsdAs]>,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     paths: &'a [String],
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    estimated: bool,
     deadline: String,
     status: Option<u16>,
 }
@@ -64,8 +66,9 @@ pub(super) fn write(
         bytes: record.content.map(|it| it.bytes),
         outcome,
         reason: record.reason.as_deref(),
-        networks: record.route.as_ref().map(|route| &route.networks[..]),
-        paths: record.route.as_ref().map_or(&[], |route| &route.paths),
+        networks: record.route.as_ref().map(|route| route.networks()),
+        paths: record.route.as_ref().map_or(&[], |route| route.paths()),
+        estimated: record.route.as_ref().is_some_and(|route| route.is_estimate),
         deadline: deadline_text(record.covers()),
         status: record.state.status(),
     };

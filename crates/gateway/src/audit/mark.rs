@@ -1,16 +1,15 @@
 //! The file `copied` in a log's folder: how far the audit file has the log's lines.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
 use crate::log::Seq;
-use crate::log::disk::{FILE_MODE, Stamp, if_found};
+use crate::log::disk::{Access, Disk, DiskFile, Stamp, if_found};
 
-const NAME: &str = "copied";
+pub(super) const NAME: &str = "copied";
 /// It is overwritten in place, which needs no room, and which a disk does whole within a sector.
 const BYTES: usize = 256;
 
@@ -26,28 +25,30 @@ pub(super) struct Mark {
     pub boot: String,
 }
 
-pub(super) struct MarkFile(File);
+pub(super) struct MarkFile(pub Box<dyn DiskFile>);
 
 impl MarkFile {
-    pub fn open(folder: &Path) -> io::Result<(MarkFile, Mark)> {
-        let path = folder.join(NAME);
-        if if_found(fs::metadata(&path))?.is_none() {
-            tessa_disk::replace(&path, &text(&Mark::default()), FILE_MODE)?;
+    pub fn open(folder: &dyn Disk) -> io::Result<MarkFile> {
+        if if_found(folder.open(NAME, Access::Read))?.is_none() {
+            folder.replace(NAME, |_| Ok(text(&Mark::default())))?;
         }
-        let mark = serde_json::from_slice(&fs::read(&path)?).map_err(|_| {
+        folder.open(NAME, Access::Write).map(MarkFile)
+    }
+
+    pub fn read(&self) -> io::Result<Mark> {
+        serde_json::from_slice(&self.0.read(0, BYTES)?).map_err(|_| {
             let why = "is damaged; remove it to have the whole log copied again";
-            io::Error::new(ErrorKind::InvalidData, format!("{} {why}", path.display()))
-        })?;
-        Ok((MarkFile(File::options().write(true).open(path)?), mark))
+            io::Error::new(ErrorKind::InvalidData, format!("`{NAME}` in the log's folder {why}"))
+        })
     }
 
     /// An older mark is as true, as long as it names the same file.
     pub fn write(&self, mark: &Mark) -> io::Result<()> {
-        self.0.write_all_at(&text(mark), 0)
+        self.0.write(0, &text(mark))
     }
 
     pub fn write_and_sync(&self, mark: &Mark) -> io::Result<()> {
-        self.write(mark).and_then(|()| self.0.sync_data())
+        self.write(mark).and_then(|()| self.0.sync())
     }
 }
 
@@ -57,6 +58,8 @@ fn text(mark: &Mark) -> Vec<u8> {
 }
 
 /// What changes when the machine starts (random(4)). Empty if it cannot be read.
-pub(super) fn boot_id() -> String {
-    fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().trim().to_owned()
+pub(super) fn boot_id() -> &'static str {
+    static ID: LazyLock<String> =
+        LazyLock::new(|| fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default());
+    ID.trim()
 }

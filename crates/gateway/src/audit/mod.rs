@@ -4,6 +4,7 @@ mod copy;
 mod line;
 mod mark;
 pub(crate) mod release_0_3;
+mod target;
 #[cfg(test)]
 mod tests;
 mod thread;

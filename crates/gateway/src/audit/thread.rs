@@ -9,8 +9,9 @@ use tokio::runtime::Builder;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{sleep, sleep_until, timeout};
 
-use super::AuditError;
 use super::copy::Copy;
+use super::mark::MarkFile;
+use super::{AuditError, release_0_3};
 use crate::log::Log;
 
 /// The least time between two batches, so that lines share their system calls.
@@ -43,10 +44,15 @@ struct State {
     failure: Option<String>,
 }
 
+pub(super) fn open_copy(log: &Log, path: &Path) -> Result<Copy<PathBuf>, AuditError> {
+    release_0_3::complete(path)?;
+    Copy::open(log.clone(), MarkFile::open(log.disk())?, path.to_owned())
+}
+
 impl AuditFile {
-    /// Opens or makes the file at `path`, and goes on from where the log at `folder` was last copied.
-    pub fn open(log: &Log, folder: &Path, path: &Path) -> Result<AuditFile, AuditError> {
-        let (copy, log) = (Copy::open(log.clone(), folder, path)?, log.clone());
+    /// Opens or makes the file at `path`, and goes on from where the log was last copied.
+    pub fn open(log: &Log, path: &Path) -> Result<AuditFile, AuditError> {
+        let (copy, log) = (open_copy(log, path)?, log.clone());
         let file = AuditFile(Arc::new(Shared { path: path.to_owned(), ..Shared::default() }));
         let (runtime, its) = (Builder::new_current_thread().enable_time().build()?, file.clone());
         let run = move || runtime.block_on(its.run(copy, &log));
@@ -85,7 +91,7 @@ impl AuditFile {
         self.0.state.lock().expect("nothing panics while it holds this")
     }
 
-    async fn run(&self, mut copy: Copy, log: &Log) {
+    async fn run(&self, mut copy: Copy<PathBuf>, log: &Log) {
         let mut sync_at = Instant::now() + SYNC_AFTER;
         loop {
             let (must_reopen, is_closing) = self.begin_work();

@@ -18,7 +18,7 @@ use crate::meter::Outcome;
 use crate::settle::receiver::{self, Action, Answer, Caller, JobId, Offered, Request};
 use crate::settle::wire::{Question, Why, Word};
 use crate::settle::{
-    Arbiter, Content, Key, NoOutcome, SETTLE_WAIT, State, Told, deadline_at, deadline_text,
+    Arbiter, Content, Key, NoOutcome, Route, SETTLE_WAIT, State, Told, deadline_at, deadline_text,
 };
 
 /// How long an answer is waited for past its limit, once no earlier one comes. A stop waits for it.
@@ -103,7 +103,12 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
     let (from, clock) = (*from, &gateway.receiver.clock);
     let offered = |kind: String| {
         let content = Content::of(&kind, body);
-        Offered { kind, body: body.clone(), content, networks: networks.to_vec() }
+        Offered {
+            kind,
+            body: body.clone(),
+            content,
+            route: Route::new(Vec::new(), networks.to_vec()),
+        }
     };
     let request = |key, (arbiter, opened, deadline), fingerprint, message: Option<Offered>| {
         let fingerprint = message.as_ref().map(|it| it.content.fingerprint).or(fingerprint);

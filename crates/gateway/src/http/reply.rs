@@ -40,6 +40,8 @@ pub(super) struct Told<'a> {
     to: Option<String>,
     paths: &'a [String],
     networks: &'a [IsdAs],
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    estimated: bool,
 }
 
 #[derive(Serialize)]
@@ -110,8 +112,9 @@ impl<'a> Told<'a> {
             deadline: deadline_text(record.covers()),
             log,
             to: record.bound.filter(|_| outcome != Outcome::NotSent).map(|(to, _)| to.to_string()),
-            paths: route.map_or(&[], |route| &route.paths),
-            networks: route.map_or(&[], |route| &route.networks),
+            paths: route.map_or(&[], |route| route.paths()),
+            networks: route.map_or(&[], |route| route.networks()),
+            estimated: route.is_some_and(|route| route.is_estimate),
         }
     }
 }

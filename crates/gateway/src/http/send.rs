@@ -1,17 +1,17 @@
 //! Carries clients' requests to the sending side, and its calls over the network.
 
+use std::future::pending;
 use std::hash::BuildHasher;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::quality::RandomState;
 use tessa_clock::{Clock, Mono, Now, Wall};
 use tessa_endpoint::{
-    Address, Deadline, IsdAs, MAX_LATENESS, NotSent, Refusal, Reply, Report, SendError, SharedPath,
-    Terms, Witness,
+    Address, Deadline, IsdAs, MAX_LATENESS, NotSent, Refusal, Reply, SendError, Terms,
 };
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -21,11 +21,7 @@ use super::label::Label;
 use crate::settle::foreign::{self, Inquiry};
 use crate::settle::sender::{self, Action, Call, Heard, Sent};
 use crate::settle::wire::{Question, Word};
-use crate::settle::{Arbiter, Book, Key, NoOutcome, Order, Route, State, Told};
-
-/// An offer that is still under way after so long has its paths recorded, in case of a crash. Quicker ones
-/// are spared that record: if they have arrived, the receiver gives their networks with its decision.
-const TRACE_AFTER: Duration = Duration::from_millis(20);
+use crate::settle::{Arbiter, Book, Key, NoOutcome, Order, State, Told};
 
 type Waiter = oneshot::Sender<Told>;
 type Sender = sender::Sender<Waiter>;
@@ -163,23 +159,20 @@ impl Gateway {
         told.await.unwrap_or_else(|_| Err(NoOutcome::NoRoom("the gateway is stopping".to_owned())))
     }
 
-    async fn transmit(&self, to: Address, sent: Sent, terms: Terms) -> (Heard, Route) {
+    /// Also returns the networks that the reply names.
+    async fn transmit(&self, to: Address, sent: Sent, terms: Terms) -> (Heard, Vec<IsdAs>) {
         let endpoint = &self.station.endpoint;
         match sent {
             Sent::Call(question, body) => {
                 let terms = Terms { label: question.to_bytes(), ..terms };
-                let Report { result, paths } = endpoint.call(to, body, terms).await;
-                let (heard, networks) = result.map_or_else(|it| (failed(it), Vec::new()), replied);
-                match question {
-                    Question::Offer { .. } => (heard, route(&paths)),
-                    _ => (heard, Route { paths: Vec::new(), networks }),
-                }
+                let result = endpoint.call(to, body, terms).await.result;
+                result.map_or_else(|it| (failed(it), Vec::new()), replied)
             }
             Sent::Plain { key, kind, body } => {
                 let terms = Terms { label: Label::new(kind, key).to_bytes(), ..terms };
-                let Report { result, paths } = endpoint.send_by(to, body, terms).await;
+                let result = endpoint.send_by(to, body, terms).await.result;
                 let acknowledged = |_| Heard::Word(Word::Decided(State::Acknowledged));
-                (result.map_or_else(failed, acknowledged), route(&paths))
+                (result.map_or_else(failed, acknowledged), Vec::new())
             }
         }
     }
@@ -213,51 +206,24 @@ fn act(gateway: &Arc<Gateway>, thread: usize, actions: Vec<Action<Waiter>>) {
 
 async fn make(gateway: Arc<Gateway>, thread: usize, call: Box<Call>) {
     let at = |time: Mono| gateway.senders.clock.deadline(time);
-    let (deadline, trail) = (at(call.deadline), Arc::new(Trail::default()));
+    let deadline = at(call.deadline);
     // With any reserve, an instance that has been quiet for a second is asked first if it is there.
     let leave_by = at(call.leave_by).min(deadline - Duration::from_millis(1));
-    let is_offer = matches!(call.sent, Sent::Call(Question::Offer { .. }, _) | Sent::Plain { .. });
-    let witness = is_offer.then(|| Arc::clone(&trail) as _);
+    let witness = call.trail.clone().map(|trail| trail as _);
     let terms = Terms { leave_by, protected: call.protected, witness, ..Terms::by(deadline) };
     let tracing = async {
-        sleep(TRACE_AFTER).await;
+        let Some(trail) = &call.trail else { return pending().await };
         loop {
-            trail.grown.notified().await;
-            let route = route(&trail.paths());
-            feed(&gateway, thread, |sender, now| sender.trace(&call, route, now));
+            trail.strayed().await;
+            feed(&gateway, thread, |sender, now| sender.trace(&call, now));
         }
     };
-    let (heard, route) = tokio::select! {
+    let (heard, networks) = tokio::select! {
         biased;
         ended = gateway.transmit(call.to, call.sent.clone(), terms) => ended,
         never = tracing => never,
     };
-    feed(&gateway, thread, |sender, now| sender.hear(&call, heard, route, now));
-}
-
-/// The paths of an offer that is under way.
-#[derive(Debug, Default)]
-struct Trail {
-    paths: Mutex<Vec<SharedPath>>,
-    grown: Notify,
-}
-
-impl Trail {
-    fn paths(&self) -> MutexGuard<'_, Vec<SharedPath>> {
-        self.paths.lock().expect("nothing panics while it holds the trail")
-    }
-}
-
-impl Witness for Trail {
-    fn before(&self, path: &SharedPath) {
-        self.paths().push(path.clone());
-        self.grown.notify_one();
-    }
-}
-
-fn route(paths: &[SharedPath]) -> Route {
-    let networks = paths.iter().flat_map(|path| path.hops()).map(|hop| hop.isd_as).collect();
-    Route { paths: paths.iter().map(|path| path.to_string()).collect(), networks }
+    feed(&gateway, thread, |sender, now| sender.hear(&call, heard, networks, now));
 }
 
 fn replied(reply: Reply) -> (Heard, Vec<IsdAs>) {

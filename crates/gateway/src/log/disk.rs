@@ -62,7 +62,7 @@ pub trait DiskFile: Send {
 }
 
 impl dyn Disk {
-    pub(super) fn read_whole(&self, name: &str) -> io::Result<Vec<u8>> {
+    pub(crate) fn read_whole(&self, name: &str) -> io::Result<Vec<u8>> {
         let file = self.open(name, Access::Read)?;
         file.read(0, file.size()? as usize)
     }
@@ -71,6 +71,20 @@ impl dyn Disk {
     pub(super) fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
         if_found(self.remove(name))?;
         self.open(name, Access::Create)
+    }
+
+    /// Puts a new file under the name in one step, for good. Its `text` may depend on its stamp.
+    pub(crate) fn replace(
+        &self,
+        name: &str,
+        text: impl FnOnce(Stamp) -> io::Result<Vec<u8>>,
+    ) -> io::Result<()> {
+        let draft = format!("{name}.new");
+        let file = self.create(&draft)?;
+        file.write(0, &text(file.stamp()?)?)?;
+        file.sync()?;
+        self.rename(&draft, name)?;
+        self.sync_names()
     }
 
     /// Names the file in an error.

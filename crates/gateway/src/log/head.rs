@@ -12,7 +12,6 @@ use super::{LogError, Seq};
 /// Of the folder's layout and of every file in it.
 pub(super) const VERSION: u32 = 1;
 pub(super) const NAME: &str = "head";
-const DRAFT: &str = "head.new";
 
 /// The name of a log, which no other has, and no copy of it keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -86,17 +85,13 @@ impl Head {
     }
 
     pub fn write(&self, disk: &dyn Disk) -> Result<(), LogError> {
-        let write = || {
-            let draft = disk.create(DRAFT)?;
-            let head = Head { stamps: [disk.stamp()?, draft.stamp()?], ..self.clone() };
-            let mut line = serde_json::to_vec(&head)?;
+        let text = |own| {
+            let mut line =
+                serde_json::to_vec(&Head { stamps: [disk.stamp()?, own], ..self.clone() })?;
             line.push(b'\n');
-            draft.write(0, &with_checksum(&line))?;
-            draft.sync()?;
-            disk.rename(DRAFT, NAME)?;
-            disk.sync_names()
+            Ok(with_checksum(&line))
         };
-        write().map_err(disk.failed(NAME))
+        disk.replace(NAME, text).map_err(disk.failed(NAME))
     }
 }
 

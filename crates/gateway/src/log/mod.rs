@@ -189,6 +189,10 @@ impl Log {
         self.0.id
     }
 
+    pub(crate) fn disk(&self) -> &dyn Disk {
+        &*self.0.disk
+    }
+
     /// The records up to this one came with a copy, and may be outdated. 0 if there are none.
     pub fn inherited(&self) -> Seq {
         self.0.inherited

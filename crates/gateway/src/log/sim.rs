@@ -20,6 +20,7 @@ pub struct SimDisk(Arc<Mutex<State>>);
 struct State {
     rng: Rng,
     birth: u64,
+    sector: usize,
     files: Vec<SimFile>,
     names: Names,
     /// The names on the disk, and after each change since. A power cut leaves one of these.
@@ -44,10 +45,16 @@ struct Handle(SimDisk, usize);
 impl SimDisk {
     /// An empty one.
     pub fn new(seed: u64) -> SimDisk {
+        SimDisk::with_sectors(seed, SECTOR)
+    }
+
+    /// The same, with sectors of so many bytes.
+    pub fn with_sectors(seed: u64, sector: usize) -> SimDisk {
         let mut rng = Rng::with_seed(seed);
         SimDisk(Arc::new(Mutex::new(State {
             birth: rng.u64(..),
             rng,
+            sector,
             files: Vec::new(),
             names: Names::new(),
             past_names: vec![Names::new()],
@@ -80,10 +87,10 @@ impl SimDisk {
 
     /// Each sector that was not synced is kept or lost, and so are the last changes of names.
     pub fn power_cut(&self) {
-        let State { rng, files, names, past_names, calls_left, .. } = &mut *self.state();
+        let State { rng, files, names, past_names, calls_left, sector, .. } = &mut *self.state();
         for file in files {
             let (len, share) = (file.cached.len(), rng.u8(..=4));
-            file.flush(|| rng.u8(..4) < share);
+            file.flush(*sector, || rng.u8(..4) < share);
             if rng.bool() {
                 file.synced.resize(len, 0);
             }
@@ -139,9 +146,9 @@ impl State {
 }
 
 impl SimFile {
-    fn flush(&mut self, mut is_written: impl FnMut() -> bool) {
+    fn flush(&mut self, size: usize, mut is_written: impl FnMut() -> bool) {
         for sector in std::mem::take(&mut self.dirty).into_iter().filter(|_| is_written()) {
-            let range = sector * SECTOR..((sector + 1) * SECTOR).min(self.cached.len());
+            let range = sector * size..((sector + 1) * size).min(self.cached.len());
             if !range.is_empty() {
                 self.synced.resize(self.synced.len().max(range.end), 0);
                 self.synced[range.clone()].copy_from_slice(&self.cached[range]);
@@ -234,8 +241,8 @@ impl DiskFile for Handle {
     fn write(&self, at: u64, bytes: &[u8]) -> io::Result<()> {
         let (mut state, range) = (self.0.change()?, at as usize..at as usize + bytes.len());
         state.grow(self.1, range.end)?;
-        let file = &mut state.files[self.1];
-        file.dirty.extend(range.start / SECTOR..range.end.div_ceil(SECTOR));
+        let (size, file) = (state.sector, &mut state.files[self.1]);
+        file.dirty.extend(range.start / size..range.end.div_ceil(size));
         file.cached[range].copy_from_slice(bytes);
         Ok(())
     }
@@ -252,9 +259,9 @@ impl DiskFile for Handle {
     fn sync(&self) -> io::Result<()> {
         let mut state = self.0.change()?;
         let fails = state.sync_fails();
-        let State { rng, files, .. } = &mut *state;
+        let State { rng, files, sector, .. } = &mut *state;
         let file = &mut files[self.1];
-        file.flush(|| !fails || rng.bool());
+        file.flush(*sector, || !fails || rng.bool());
         if fails {
             return Err(io_error());
         }

@@ -10,6 +10,7 @@ pub(crate) mod foreign;
 mod order;
 pub(crate) mod receiver;
 mod record;
+mod route;
 pub(crate) mod sender;
 mod stored;
 #[cfg(test)]
@@ -22,9 +23,10 @@ pub(crate) use self::agenda::Machine;
 pub(crate) use self::book::Book;
 pub(crate) use self::order::{NoOutcome, Order};
 pub(crate) use self::record::{
-    Arbiter, Content, EVERY_TRY, Fingerprint, Id, Key, Record, Route, State, deadline_at,
-    deadline_text, ledger_id, system_time,
+    Arbiter, Content, EVERY_TRY, Fingerprint, Id, Key, Record, State, deadline_at, deadline_text,
+    ledger_id, system_time,
 };
+pub(crate) use self::route::{Route, Trail};
 pub(crate) use self::sender::Told;
 
 /// How long the operator's word may take to reach the disk.

@@ -9,7 +9,7 @@ use aws_lc_rs::digest::{Context, SHA256, digest};
 use tessa_clock::Wall;
 use tessa_endpoint::{Address, IsdAs};
 
-use super::NoOutcome;
+use super::{NoOutcome, Route};
 use crate::meter::Outcome;
 
 /// A void up to this deadline covers every try.
@@ -145,28 +145,6 @@ impl State {
             State::Conflict => Some(422),
             _ => None,
         }
-    }
-}
-
-/// Where a message went.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Route {
-    /// Only the sender knows these.
-    pub paths: Vec<String>,
-    pub networks: Vec<IsdAs>,
-}
-
-impl Route {
-    /// Adds what it does not have yet.
-    pub fn add(&mut self, other: Route) {
-        other.paths.into_iter().for_each(|path| add_new(&mut self.paths, path));
-        other.networks.into_iter().for_each(|network| add_new(&mut self.networks, network));
-    }
-}
-
-fn add_new<T: PartialEq>(list: &mut Vec<T>, item: T) {
-    if !list.contains(&item) {
-        list.push(item);
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to bound content reason route`,
 //! big-endian. A list starts with its length in two bytes, and so does text. An optional part starts
-//! with 0 or 1.
+//! with 0 or 1, and a route that is an estimate with 2.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -42,15 +42,16 @@ impl Record {
                 (0..=MAX_REASON_BYTES).rev().find_map(|len| reason.get(..len.min(reason.len())));
             put_text(out, fits.unwrap_or_default());
         });
-        put_option(&mut out, &self.route, |out, route| {
+        out.put_u8(self.route.as_ref().map_or(0, |route| 1 + u8::from(route.is_estimate)));
+        if let Some(route) = &self.route {
             let mut bytes = 0;
-            let fitting = route.paths.iter().take_while(|path| {
+            let fitting = route.paths().iter().take_while(|path| {
                 bytes += path.len() + 2;
                 bytes <= MAX_PATHS_BYTES
             });
-            put_list(out, &route.paths[..fitting.count()], |out, path| put_text(out, path));
-            put_networks(out, &route.networks);
-        });
+            put_list(&mut out, &route.paths()[..fitting.count()], |out, path| put_text(out, path));
+            put_networks(&mut out, route.networks());
+        }
         out.into()
     }
 
@@ -73,13 +74,19 @@ impl Record {
                 Some(Content { fingerprint, digest, bytes: bytes.try_get_u32().ok()? })
             })?,
             reason: option(bytes, |bytes| text(bytes).map(str::to_owned))?,
-            route: option(bytes, |bytes| {
-                let paths = list(bytes, |bytes| text(bytes).map(str::to_owned))?;
-                Some(Route { paths, networks: networks(bytes)? })
-            })?,
+            route: route(bytes)?,
         };
         bytes.is_empty().then_some(record)
     }
+}
+
+fn route(bytes: &mut &[u8]) -> Option<Option<Route>> {
+    let kind = bytes.try_get_u8().ok().filter(|&kind| kind <= 2)?;
+    if kind == 0 {
+        return Some(None);
+    }
+    let paths = list(bytes, |bytes| text(bytes).map(str::to_owned))?;
+    Some(Some(Route::new(paths, networks(bytes)?).estimated(kind == 2)))
 }
 
 pub(super) fn put_state(out: &mut Vec<u8>, state: State) {

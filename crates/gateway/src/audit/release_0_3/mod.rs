@@ -13,14 +13,15 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use self::wal::{Mark, id_of, pieces};
-use super::copy::{beside, locked};
+use super::target::{Target, beside, locked};
 use crate::log::disk::{DiskFile, FILE_MODE, if_found};
 
-/// Adds the lines that only the log has to `file`, which is at `path`, and removes the log.
-pub(super) fn complete(path: &Path, mut file: &File) -> io::Result<()> {
+/// Adds the lines that only the log has to the file at `path`, and removes the log.
+pub(super) fn complete(path: &Path) -> io::Result<()> {
     let [log, lock] = ["wal", "lock"].map(|ending| path.with_added_extension(ending));
     let Some(text) = if_found(fs::read(&log))? else { return Ok(()) };
     let _lock = if_found(File::open(&lock))?.map(locked).transpose()?;
+    let mut file = &path.to_owned().take()?;
     let lines = gather(path, file, &log, &text)?;
     file.write_all(&lines)?;
     file.sync_data()?;

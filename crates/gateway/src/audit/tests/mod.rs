@@ -1,10 +1,12 @@
 mod releases;
+mod sweep;
 
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
+use serde::de::IgnoredAny;
 use serde_json::Value;
 use tempfile::TempDir;
 use tessa_clock::Wall;
@@ -15,12 +17,17 @@ use super::*;
 use crate::log::{self, Entry, Log, Now, Setup, Writer, sim::SimDisk};
 use crate::settle::{Content, Key, Record, State};
 
-/// A log, and folders for its mark, for audit files, and for those that are moved away.
-struct Rig {
+/// A log, and how many payments it has.
+struct Payer {
     log: Log,
     writer: Writer,
-    folders: [TempDir; 3],
     payments: usize,
+}
+
+/// With a folder for audit files, and one for those that are moved away.
+struct Rig {
+    payer: Payer,
+    folders: [TempDir; 2],
 }
 
 impl Rig {
@@ -29,20 +36,34 @@ impl Rig {
     }
 
     fn on(disk: impl log::Disk) -> Rig {
-        let (log, writer) = Log::open(disk, Setup::seeded(1)).unwrap();
-        Rig { log, writer, folders: [(); 3].map(|()| TempDir::new().unwrap()), payments: 0 }
+        Rig { payer: Payer::on(disk), folders: [(); 2].map(|()| TempDir::new().unwrap()) }
     }
 
     fn path(&self) -> PathBuf {
-        self.folders[1].path().join("audit")
+        self.folders[0].path().join("audit")
     }
 
-    fn open(&self) -> Result<Copy, AuditError> {
-        Copy::open(self.log.clone(), self.folders[0].path(), &self.path())
+    fn open(&self) -> Result<Copy<PathBuf>, AuditError> {
+        thread::open_copy(&self.payer.log, &self.path())
     }
 
     fn marks(&self) -> (MarkFile, Mark) {
-        MarkFile::open(self.folders[0].path()).unwrap()
+        let marks = MarkFile::open(self.payer.log.disk()).unwrap();
+        marks.read().map(|mark| (marks, mark)).unwrap()
+    }
+
+    fn check(&self, story: &str) {
+        let files = self.folders.iter().flat_map(|it| fs::read_dir(it).unwrap());
+        let text: String =
+            files.map(|it| fs::read_to_string(it.unwrap().path()).unwrap()).collect();
+        self.payer.check(&text, story);
+    }
+}
+
+impl Payer {
+    fn on(disk: impl log::Disk) -> Payer {
+        let (log, writer) = Log::open(disk, Setup::seeded(1)).unwrap();
+        Payer { log, writer, payments: 0 }
     }
 
     fn put(&mut self, name: &str, state: State, stage: Stage) {
@@ -84,12 +105,10 @@ impl Rig {
         self.commit(Duration::ZERO);
     }
 
-    /// Asserts that all files together have one whole line for each payment.
-    fn check(&self, story: &str) {
-        let files = self.folders[1..].iter().flat_map(|it| fs::read_dir(it).unwrap());
-        let text: String =
-            files.map(|it| fs::read_to_string(it.unwrap().path()).unwrap()).collect();
-        let keys = column(&text, "key").into_iter().map(|key| key.parse::<usize>().unwrap());
+    /// Asserts that `text` has one whole line for each payment.
+    fn check(&self, text: &str, story: &str) {
+        assert!(text.lines().all(|it| serde_json::from_str::<IgnoredAny>(it).is_ok()), "{story}");
+        let keys = column(text, "key").into_iter().map(|key| key.parse::<usize>().unwrap());
         let mut keys: Vec<_> = keys.collect();
         keys.sort_unstable();
         assert_eq!(keys, Vec::from_iter(0..self.payments), "{story}");
@@ -106,7 +125,7 @@ fn history(seed: u64) {
     let (mut copy, path) = (rig.open().unwrap(), rig.path());
     let mut name = path.clone();
     for step in 0..12 {
-        rig.pay(rng.usize(1..4));
+        rig.payer.pay(rng.usize(1..4));
         let event = rng.u8(..8);
         story += &format!(" {event}");
         let (before, len) = (rig.marks().1, fs::metadata(&name).unwrap().len());
@@ -127,9 +146,9 @@ fn history(seed: u64) {
             // logrotate's `copytruncate`.
             3 => {
                 copy.sync().unwrap();
-                fs::copy(&name, rig.folders[2].path().join(step.to_string())).unwrap();
+                fs::copy(&name, rig.folders[1].path().join(step.to_string())).unwrap();
                 file.set_len(0).unwrap();
-                rig.pay(1);
+                rig.payer.pay(1);
                 copy.add_batch().unwrap();
             }
             4..8 => {
@@ -150,7 +169,7 @@ fn history(seed: u64) {
                         marks.write(&Mark { boot: "another".to_owned(), ..after }).unwrap();
                     }
                     // A kill, after which the file leaves the folder.
-                    6 => fs::rename(&name, rig.folders[2].path().join(step.to_string())).unwrap(),
+                    6 => fs::rename(&name, rig.folders[1].path().join(step.to_string())).unwrap(),
                     _ => {}
                 }
                 (copy, name) = (rig.open().unwrap(), path.clone());
@@ -174,14 +193,14 @@ fn rotations_and_crashes_neither_repeat_nor_lose_a_line() {
 fn known_issue_a_file_that_leaves_the_folder_after_a_crash_has_no_line_repeated() {
     let mut rig = Rig::new();
     let mut copy = rig.open().unwrap();
-    rig.pay(1);
+    rig.payer.pay(1);
     copy.add_batch().and_then(|()| copy.sync()).unwrap();
     let (marks, before) = rig.marks();
-    rig.pay(1);
+    rig.payer.pay(1);
     copy.add_batch().unwrap();
     drop(copy);
     marks.write(&before).unwrap();
-    fs::rename(rig.path(), rig.folders[2].path().join("archived")).unwrap();
+    fs::rename(rig.path(), rig.folders[1].path().join("archived")).unwrap();
     rig.open().unwrap().add_batch().unwrap();
     rig.check("the last batch is repeated");
 }
@@ -191,11 +210,11 @@ fn a_file_that_is_deleted_or_written_to_by_others_loses_no_later_line() {
     let mut rig = Rig::new();
     let mut copy = rig.open().unwrap();
     fs::remove_file(rig.path()).unwrap();
-    rig.pay(1);
+    rig.payer.pay(1);
     copy.add_batch().unwrap();
     let mut other = fs::File::options().append(true).open(rig.path()).unwrap();
     other.write_all(b"a note").unwrap();
-    rig.pay(1);
+    rig.payer.pay(1);
     copy.add_batch().unwrap();
     let text = fs::read_to_string(rig.path()).unwrap();
     assert_eq!(column(&text.replace("a note\n", ""), "key"), ["0", "1"]);
@@ -206,12 +225,12 @@ fn a_file_that_is_deleted_or_written_to_by_others_loses_no_later_line() {
 fn a_try_is_printed_once_and_copied_again_if_it_settles_late() {
     let folder = TempDir::new().unwrap();
     let mut rig = Rig::on(Folder::lock(folder.path()).unwrap());
-    ["late", "never"].iter().for_each(|name| rig.put(name, State::Bound, Stage::Open));
-    rig.log.count_refusal(400);
-    rig.commit(Duration::from_secs(3));
-    rig.put("late", State::Acknowledged, Stage::Ended);
-    rig.put("late", State::Acknowledged, Stage::Noted);
-    rig.commit(Duration::from_secs(4));
+    ["late", "never"].iter().for_each(|name| rig.payer.put(name, State::Bound, Stage::Open));
+    rig.payer.log.count_refusal(400);
+    rig.payer.commit(Duration::from_secs(3));
+    rig.payer.put("late", State::Acknowledged, Stage::Ended);
+    rig.payer.put("late", State::Acknowledged, Stage::Noted);
+    rig.payer.commit(Duration::from_secs(4));
 
     let [mut tries, mut refusals] = [Vec::new(), Vec::new()];
     print_tries(folder.path(), &mut tries).unwrap();

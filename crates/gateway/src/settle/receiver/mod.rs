@@ -250,7 +250,7 @@ impl<C: Caller> Receiver<C> {
     fn reply_from(&mut self, (record, seq): Last, request: &Request, caller: C, state: State) {
         // An offer's sender knows where it went.
         let is_wanted = request.message.is_none() && record.deadline == request.deadline;
-        let networks = record.route.filter(|_| is_wanted).unwrap_or_default().networks;
+        let networks = record.route.filter(|_| is_wanted).unwrap_or_default().networks().to_vec();
         let reply = Action::Reply(caller, Word::Decided(state), networks);
         match seq <= self.book.durable() {
             true => self.actions.push(reply),

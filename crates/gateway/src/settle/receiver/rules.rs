@@ -29,7 +29,7 @@ pub(crate) struct Offered {
     pub kind: String,
     pub body: Bytes,
     pub content: Content,
-    pub networks: Vec<IsdAs>,
+    pub route: Route,
 }
 
 /// What came of a request to the application.
@@ -82,7 +82,7 @@ impl Request {
             last.deadline == self.deadline && is_same_message
         };
         let (voided, same) = (last.map(|it| it.voided).unwrap_or_default(), last.filter(is_same));
-        let route = |it: &Offered| Route { paths: Vec::new(), networks: it.networks.clone() };
+        let route = |it: &Offered| it.route.clone();
         Record {
             key: self.key.clone(),
             state,

@@ -3,6 +3,7 @@
 //! **Doubt** begins with an offer that is not proven to have done nothing, or with a restart. Only the
 //! arbiter's record ends it. Without doubt the try may move to another arbiter, or be voided here.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use tessa_endpoint::Address;
 use super::instances::{Arbiters, Doubt, Instances};
 use super::{Call, Heard, Sent};
 use crate::settle::wire::{About, Question, Word};
-use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State};
+use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Trail};
 
 /// The pause from one void to the next doubles within these. The longest lets a key settle within 5 s of
 /// its arbiter's return.
@@ -32,8 +33,8 @@ pub(super) struct Attempt {
     void_pause: Duration,
     /// Where its offers are known to have gone.
     route: Route,
-    /// Whether a restart may have lost a part of that.
-    is_resumed: bool,
+    /// That of the offer that is under way.
+    trail: Option<Arc<Trail>>,
 }
 
 struct Message {
@@ -84,8 +85,8 @@ impl Attempt {
         instances.add(record.bound.map(|(to, _)| to).as_slice(), &known);
         instances.add(&record.to, &known);
         let is_in_doubt = record.bound.is_some();
-        let route = record.route.clone().unwrap_or_default();
-        Attempt { is_in_doubt, route, is_resumed: is_in_doubt, ..Attempt::idle(instances) }
+        let route = record.route.clone().unwrap_or(Route::default().estimated(is_in_doubt));
+        Attempt { is_in_doubt, route, ..Attempt::idle(instances) }
     }
 
     fn idle(instances: Instances) -> Attempt {
@@ -99,7 +100,7 @@ impl Attempt {
             void_at: Mono::default(),
             void_pause: VOID_PAUSES.0,
             route: Route::default(),
-            is_resumed: false,
+            trail: None,
         }
     }
 
@@ -121,18 +122,26 @@ impl Attempt {
 
     /// Where its offers went, unless one may have left of which nothing is known.
     pub fn route(&self) -> Option<Route> {
-        (!self.may_lack_route() || !self.route.networks.is_empty()).then(|| self.route.clone())
+        let mut route = self.route.clone();
+        self.trail.iter().for_each(|trail| route.add(&trail.route()));
+        (!self.may_lack_route() || !route.networks().is_empty()).then_some(route)
     }
 
-    /// Takes the way of an offer so far, if that is still under way.
-    pub fn trace(&mut self, id: u64, route: Route) {
-        if self.offering.is_some_and(|call| call.id == id) {
-            self.route.add(route);
-        }
+    /// What the log should have of that, if the next offer is `expected` to go that way.
+    pub fn route_to_record(&self, expected: Option<&Route>) -> Option<Route> {
+        let mut route = self.route.clone();
+        expected.iter().for_each(|expected| route.add(expected));
+        route.is_estimate |= self.is_offering();
+        Some(route).filter(|route| !route.networks().is_empty())
+    }
+
+    /// Takes the way of the offer so far.
+    pub fn trace(&mut self) {
+        self.trail.iter().for_each(|trail| self.route.add(&trail.route()));
     }
 
     fn may_lack_route(&self) -> bool {
-        self.is_resumed || self.offering.is_some_and(|call| !call.is_describe)
+        self.route.is_estimate || self.trail.is_some()
     }
 
     pub fn failures(&self, record: &Record) -> String {
@@ -148,8 +157,11 @@ impl Attempt {
         if now >= self.ends || record.voided == EVERY_TRY {
             self.message = None;
         }
-        let stays_open = self.message.is_some() || self.offering.is_some() || self.is_in_doubt;
-        if stays_open && record.route.as_ref().unwrap_or(&Route::default()) != &self.route {
+        let is_recorded = match self.is_offering() {
+            true => record.route.as_ref().unwrap_or(&Route::default()).covers(&self.route),
+            false => !self.is_in_doubt || record.route == self.route_to_record(None),
+        };
+        if !is_recorded {
             return Step::KeepRoute;
         }
         if self.message.is_some() {
@@ -200,7 +212,10 @@ impl Attempt {
         };
         self.offering = Some(UnderWay { id, to, began: now, is_describe: arbiter.is_none() });
         let (key, protected) = (record.key.clone(), message.protected);
-        Some(Step::Call(Box::new(Call { id, key, to, sent, deadline, leave_by, protected })))
+        let trail =
+            arbiter.map(|_| Arc::new(Trail::after(record.route.clone().unwrap_or_default())));
+        self.trail.clone_from(&trail);
+        Some(Step::Call(Box::new(Call { id, key, to, sent, deadline, leave_by, protected, trail })))
     }
 
     /// The call that [`Step::Void`] asked for.
@@ -214,7 +229,7 @@ impl Attempt {
         let fingerprint = record.content.map(|content| content.fingerprint);
         let question = Question::Void { about: about(record, arbiter), fingerprint };
         let (key, sent) = (record.key.clone(), Sent::Call(question, Bytes::new()));
-        Call { id, key, to, sent, deadline, leave_by: deadline, protected: false }
+        Call { id, key, to, sent, deadline, leave_by: deadline, protected: false, trail: None }
     }
 
     /// Takes the end of a call, with an offer's way or what a void's reply says of that. Returns the arbiter's record, and who gave it, if that has come.
@@ -223,7 +238,7 @@ impl Attempt {
         record: &Record,
         id: u64,
         heard: Heard,
-        route: Route,
+        route: &Route,
     ) -> Option<(State, Address)> {
         let offer = self.offering.take_if(|call| call.id == id);
         let UnderWay { to, began, is_describe, .. } =
@@ -232,6 +247,7 @@ impl Attempt {
         if is_offer || offer.is_none() && self.may_lack_route() {
             self.route.add(route);
         }
+        self.trail.take_if(|_| is_offer);
         let (why, may_pass, may_have_acted) = match heard {
             Heard::Word(Word::Decided(state)) if !is_describe => return Some((state, to)),
             Heard::Word(Word::Arbiter(arbiter)) => {

@@ -18,13 +18,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::{Mono, Now, Wall};
-use tessa_endpoint::Address;
+use tessa_endpoint::{Address, IsdAs};
 
 use self::attempt::Attempt;
 use self::payment::Payment;
 use self::turn::Shared;
 use super::wire::{Question, Word};
-use super::{Arbiter, Book, EVERY_TRY, Key, Machine, NoOutcome, Order, Record, Route, State};
+use super::{
+    Arbiter, Book, EVERY_TRY, Key, Machine, NoOutcome, Order, Record, Route, State, Trail,
+};
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
 
@@ -54,6 +56,8 @@ pub(crate) struct Call {
     pub deadline: Mono,
     pub leave_by: Mono,
     pub protected: bool,
+    /// An offer has one.
+    pub trail: Option<Arc<Trail>>,
 }
 
 #[derive(Clone, Debug)]
@@ -150,22 +154,25 @@ impl<W> Sender<W> {
         );
     }
 
-    /// Takes the way that an offer has gone so far.
-    pub fn trace(&mut self, call: &Call, route: Route, now: Now) {
+    /// An offer has strayed from the paths that the log has.
+    pub fn trace(&mut self, call: &Call, now: Now) {
         if let Some(attempt) = self.payments.get_mut(&call.key).and_then(|it| it.attempt.as_mut()) {
-            attempt.trace(call.id, route);
+            attempt.trace();
             self.advance(&call.key, now);
         }
     }
 
-    /// Takes the end of a call. `route` is its own, or for a void what its reply says of the offer's.
-    pub fn hear(&mut self, call: &Call, heard: Heard, route: Route, now: Now) {
+    /// Takes the end of a call. A void's reply gives the `networks` that the offer came by.
+    pub fn hear(&mut self, call: &Call, heard: Heard, networks: Vec<IsdAs>, now: Now) {
+        let taken = call.trail.as_ref().map(|trail| trail.route());
+        taken.iter().for_each(|route| self.shared.learn_route(call.to, route));
+        let route = taken.unwrap_or_else(|| Route::new(Vec::new(), networks));
         if let Heard::Word(Word::Arbiter(arbiter)) = heard {
             self.shared.arbiters.learn(call.to, arbiter);
         }
         if let Some(payment) = self.payments.get_mut(&call.key)
             && let Some(attempt) = &mut payment.attempt
-            && let Some((state, by)) = attempt.hear(&payment.record, call.id, heard, route)
+            && let Some((state, by)) = attempt.hear(&payment.record, call.id, heard, &route)
         {
             self.shared.decide(payment, state, by, now);
         }

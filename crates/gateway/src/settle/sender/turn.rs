@@ -14,12 +14,15 @@ use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
 use crate::settle::agenda::Agenda;
 use crate::settle::{
-    Arbiter, Book, EVERY_TRY, Key, NoOutcome, Order, Record, State, deadline_at, system_time,
+    Arbiter, Book, EVERY_TRY, Key, NoOutcome, Order, Record, Route, State, deadline_at, system_time,
 };
 
 /// The most voids under way from one thread to one instance, so that a million keys in doubt leave the host to new
 /// payments. Further keys wait in line. Over round trips of 300 ms it settles 3,400 keys a second.
 const MAX_VOIDS: usize = 1024;
+
+/// The most instances whose last route one thread keeps, in about 2 MB. Past it, all are learnt anew.
+const MAX_ROUTES: usize = 4096;
 
 pub(super) struct Shared<W> {
     pub book: Book,
@@ -29,6 +32,8 @@ pub(super) struct Shared<W> {
     pub actions: Vec<Action<W>>,
     pub open_tries: usize,
     voids: HashMap<Address, Line>,
+    /// Where the last offer to each instance went.
+    routes: HashMap<Address, Route>,
     last_call: u64,
 }
 
@@ -40,7 +45,7 @@ struct Line {
 
 impl<W> Shared<W> {
     pub fn new(book: Book, address: Address) -> Shared<W> {
-        let (arbiters, actions, open_tries, voids, last_call) = Default::default();
+        let (arbiters, actions, open_tries, voids, routes, last_call) = Default::default();
         Shared {
             book,
             address,
@@ -49,6 +54,7 @@ impl<W> Shared<W> {
             actions,
             open_tries,
             voids,
+            routes,
             last_call,
         }
     }
@@ -84,10 +90,11 @@ impl<W> Shared<W> {
             match attempt.step(&payment.record, payment.seq <= durable, self.last_call, now.mono) {
                 Step::Wait(until) => return until,
                 Step::Bind(to, arbiter) => {
-                    self.put(payment, Stage::Open, |record| record.bound = Some((to, arbiter)));
+                    let next = (Some((to, arbiter)), attempt.route_to_record(self.routes.get(&to)));
+                    self.put(payment, Stage::Open, |record| (record.bound, record.route) = next);
                 }
                 Step::KeepRoute => {
-                    let route = attempt.route();
+                    let route = attempt.route_to_record(None);
                     self.put(payment, Stage::Open, |record| record.route = route);
                 }
                 Step::Call(call) => self.actions.push(Action::Call(call)),
@@ -111,6 +118,15 @@ impl<W> Shared<W> {
                     self.end(payment, State::Void, Some(why), now);
                 }
             }
+        }
+    }
+
+    pub fn learn_route(&mut self, to: Address, route: &Route) {
+        if !route.paths().is_empty() && self.routes.get(&to) != Some(route) {
+            if self.routes.len() >= MAX_ROUTES {
+                self.routes.clear();
+            }
+            self.routes.insert(to, route.clone());
         }
     }
 
@@ -161,6 +177,8 @@ impl<W> Shared<W> {
         };
         let attempt = Attempt::new(order, ends, &self.arbiters);
         record.bound = attempt.first_choice(now.mono);
+        record.route =
+            record.bound.and_then(|(to, _)| attempt.route_to_record(self.routes.get(&to)));
         let seq = self.book.put(&record, Stage::Open);
         self.open_tries += 1;
         Ok((record, seq, attempt))

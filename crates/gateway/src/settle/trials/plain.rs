@@ -18,7 +18,7 @@ fn a_burst_waits_for_a_slow_application_while_it_has_time() {
     node.start(0, Mono::START, |book, here, _| Receiver::new(book, here, true, None)).unwrap();
     let (from, start) = (node.address, node.now(Mono::START));
     for n in 0..100 {
-        let (kind, body, networks) = (String::new(), Bytes::new(), Vec::new());
+        let (kind, body, route) = (String::new(), Bytes::new(), Default::default());
         let request = Request {
             from,
             key: Key::plain(from.isd_as, &n.to_string(), "one key for all"),
@@ -27,7 +27,7 @@ fn a_burst_waits_for_a_slow_application_while_it_has_time() {
             deadline: start.wall,
             answer_by: start.mono + Duration::from_secs(60),
             fingerprint: None,
-            message: Some(Offered { kind, body, content: Content::of("", b""), networks }),
+            message: Some(Offered { kind, body, content: Content::of("", b""), route }),
         };
         node.process.as_mut().unwrap().machine.call(request, CallId(n), start);
     }

@@ -219,7 +219,7 @@ impl World {
         }
         let ending = move |world: &mut World, heard| {
             if world.senders[at].run == run {
-                world.send(at, |sender, now| sender.hear(&call, heard, Route::default(), now));
+                world.send(at, |sender, now| sender.hear(&call, heard, Vec::new(), now));
             }
         };
         self.call(from, to, sent, deadline, Box::new(ending));
@@ -271,7 +271,7 @@ impl World {
             Question::Void { about, fingerprint } => (about, fingerprint, None),
             Question::Offer { about, kind } => {
                 let content = Content::of(&kind, &body);
-                let message = Offered { kind, body, content, networks: Vec::new() };
+                let message = Offered { kind, body, content, route: Route::default() };
                 (about, Some(content.fingerprint), Some(message))
             }
         };

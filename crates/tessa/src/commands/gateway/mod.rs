@@ -185,7 +185,7 @@ impl Serve {
         writer.start()?;
         tracing::info!(log = %log.id(), folder = %path.display(), "opened the log");
         let open = |file: &PathBuf| {
-            AuditFile::open(&log, &path, file).with_context(|| file.display().to_string())
+            AuditFile::open(&log, file).with_context(|| file.display().to_string())
         };
         let audit = self.audit.as_ref().map(open).transpose()?;
         Ok((log, audit))
