@@ -11,7 +11,7 @@ use tessa_path::{Segment, SegmentId, Stamp, Verified};
 use tessa_proto::tessa::beacon::beacon_message::Kind;
 use tessa_proto::tessa::beacon::{self as pb, Beacons, Offers, Subscribe};
 use tessa_rpc::Peer;
-use tessa_store::{Shelf, State};
+use tessa_store::Shelf;
 use tessa_wire::{IfId, LinkTo};
 
 use super::local::{Local, UNSIGNED_RETRY, can_sign, has_moved_on};
@@ -159,7 +159,7 @@ impl Supply {
     }
 
     pub fn poll(&mut self, cx: &mut Cx, local: &Local, counters: &mut Counters) -> Mono {
-        if cx.store.state() == State::CatchingUp {
+        if !cx.is_informed() {
             return Mono::NEVER;
         }
         if self.offer_at.min(self.judge_at) <= cx.now.mono {

@@ -14,7 +14,7 @@ use tessa_path::{LinkState, Segment, Verified, Verifier, Withdrawal};
 use tessa_proto::tessa::beacon::Wish;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
-use tessa_store::{Checks, DiskWrite, Shelf, Store};
+use tessa_store::{Checks, DiskWrite, Shelf, State, Store};
 use tessa_trust::{Signer, Trc, TrustStore};
 use tessa_wire::{HopKey, IfId, IsdAs};
 
@@ -59,10 +59,11 @@ pub(crate) struct Cx {
     /// worth waiting for.
     pub filling: BTreeMap<IsdAs, (usize, Mono)>,
     pub rng: fastrand::Rng,
+    pub footing: Footing,
     /// Whether this replica speaks for the member. Two may, briefly.
     pub speaker: bool,
     /// Whether it keeps the member's link state current. The speaker does. When no sibling can, so
-    /// does a replica with a wrong clock or no majority to catch up from, although it signs no segment.
+    /// does a replica that has a wrong clock or is not informed yet, although it signs no segment.
     pub watches_links: bool,
     // The rest is for the replica itself. Modules use the methods.
     pub rounds: Rounds,
@@ -111,6 +112,16 @@ impl Cx {
         2 * (1 + siblings) > replicas.into()
     }
 
+    /// Whether that is so, and it has caught up with them.
+    pub fn can_save(&self) -> bool {
+        self.store.state() != State::CatchingUp && self.has_majority()
+    }
+
+    /// Whether it knows enough to sign and to answer.
+    pub fn is_informed(&self) -> bool {
+        self.footing == Footing::Informed
+    }
+
     /// Every peer that has had its [`Event::Connected`], in order.
     pub fn connected(&self) -> impl Iterator<Item = Sender> + '_ {
         self.sessions.connected()
@@ -141,6 +152,16 @@ impl Cx {
     pub fn act(&mut self, action: Action) {
         self.actions.push_back(action);
     }
+}
+
+/// How far a replica has made up for what it missed before its start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Footing {
+    AwaitsSiblings,
+    /// It has found no majority. It keeps the links, and asks its neighbours and cores.
+    AsksOthers,
+    /// It has caught up with its siblings, or else heard those.
+    Informed,
 }
 
 /// Who is at the other end of a connection.

@@ -29,6 +29,8 @@ pub(super) struct Conditions {
     pub trust_shrank: Option<Mono>,
     /// When the last completed round with a majority began, and whether a replica was missing.
     pub synced: Option<(Mono, bool)>,
+    /// No such round is to be had, so the shelves are served as they are, marked partial.
+    pub is_alone: bool,
     started: Mono,
 }
 

@@ -75,15 +75,12 @@ impl Lookup {
         };
         let queued = self.admission.take_overdue(|it| it.arrived + wait_for(it) <= now);
         let mut overdue: Vec<_> = queued.into_iter().map(|r| (r, Cause::Overloaded)).collect();
-        // A replica that has no round with a majority to show is cut off from its siblings.
-        let unsynced = self.syncs.front().is_some_and(|(_, began)| now - *began >= DEADLINE / 2);
         self.awaited.retain(|&name| {
             let Some(entry) = self.cache.get(name) else { return false };
-            let stale = unsynced && sources::uses_shelf(cx, name);
-            let cause = if stale { Cause::Stale } else { Cause::Fetching };
             let is_late =
                 |it: &Request| wait_for(it).is_zero() || it.owed_from() + wait_for(it) <= now;
-            overdue.extend(entry.turn_away(now, is_late).into_iter().map(|it| (it, cause)));
+            overdue
+                .extend(entry.turn_away(now, is_late).into_iter().map(|it| (it, Cause::Fetching)));
             !entry.waiting.is_empty()
         });
         for (request, cause) in overdue {

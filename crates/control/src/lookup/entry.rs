@@ -335,7 +335,8 @@ impl Entry {
     ) -> Option<Gaps> {
         let (mut gaps, uses_shelf) = (self.view.gaps, sources::uses_shelf(cx, request.name));
         if uses_shelf {
-            gaps.partial |= conditions.synced_for(request)?;
+            gaps.partial |=
+                conditions.synced_for(request).or(conditions.is_alone.then_some(true))?;
         }
         // Even an empty part is worth having: the asker may need no segment of this set.
         let can_do_without = uses_shelf
@@ -399,7 +400,9 @@ impl Entry {
 
     /// That of the oldest part, or of the round with a majority that the request rests on.
     fn age_at(&self, cx: &Cx, request: &Request, conditions: &Conditions, then: Mono) -> Duration {
-        let round = conditions.synced.filter(|_| sources::uses_shelf(cx, request.name));
+        let rests_on_it =
+            sources::uses_shelf(cx, request.name) && conditions.synced_for(request).is_some();
+        let round = conditions.synced.filter(|_| rests_on_it);
         let round = round.map(|(began, _)| request.arrived - began);
         self.parts.values().map(|part| part.age_at(then)).chain(round).max().unwrap_or_default()
     }

@@ -1,7 +1,7 @@
 //! Answers questions for sets of segments, from the shelves and from a cache of other members'.
 //!
 //! A question passes [`admission`], then waits at its set's [`entry`] until this replica has
-//! synced with a majority and each [`part`] of the set is recent enough. Missing parts are asked for
+//! synced with a majority, if it has one, and each [`part`] of the set is recent enough. Missing parts are asked for
 //! once, however many wait ([`sources`], [`upstream`]). The answer comes from a [`view`]. Every
 //! question gets one reply, and within [`DEADLINE`] unless it asks to be parked: segments, busy or
 //! refused.
@@ -32,7 +32,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{Cause, LookupMessage, Question};
 use tessa_rpc::Peer;
-use tessa_store::{Event as StoreEvent, Record, Shelf, State, Ticket};
+use tessa_store::{Event as StoreEvent, Record, Shelf, Ticket};
 use tessa_wire::LinkTo;
 
 use self::admission::{Admission, Request};
@@ -57,6 +57,10 @@ const BYTES_PER_POLL: usize = 1 << 20;
 /// How many answers from the cache take as long as one that may need a new selection.
 const SELECTION: usize = 16;
 
+/// Siblings that have not finished a round in this time count as away, although their connections are
+/// open, as those of a dead machine are. It leaves the rest of a question's deadline for other members.
+const MAJORITY_WITHIN: Duration = Duration::from_millis(500);
+
 /// The pause before a source that failed is asked again, unless it named one.
 const RETRY_GAP: Duration = Duration::from_millis(100);
 
@@ -75,6 +79,8 @@ pub(crate) struct Lookup {
     /// Rounds with a majority, and when each began.
     syncs: VecDeque<(Ticket, Mono)>,
     wants_sync: bool,
+    /// Since when one has been open and none has ended.
+    unsynced_since: Mono,
     /// `None` while there is nothing to do.
     next_tick: Option<Mono>,
     /// When deadlines were last looked at.
@@ -99,6 +105,7 @@ impl Lookup {
             next_round: Mono(0),
             syncs: VecDeque::new(),
             wants_sync: false,
+            unsynced_since: Mono::NEVER,
             next_tick: None,
             looked_at: Mono(0),
             has_put_off_checks: false,
@@ -155,9 +162,6 @@ impl Lookup {
         }
         let wants_sync =
             sources::uses_shelf(cx, request.name) && self.conditions.synced_for(&request).is_none();
-        if wants_sync && !cx.has_majority() {
-            return Err(busy(Cause::Stale));
-        }
         if !self.admission.offer(request) {
             return Err(busy(Cause::Overloaded));
         }
@@ -235,6 +239,15 @@ impl Lookup {
             self.wants_sync = false;
             self.syncs.retain(|(_, began)| now - *began < DEADLINE);
             self.syncs.push_back((cx.store.sync(cx.now), now));
+            self.unsynced_since = self.unsynced_since.min(now);
+        }
+        if !cx.can_save() {
+            self.unsynced_since = Mono::NEVER;
+        }
+        let is_alone =
+            !cx.can_save() || now - self.unsynced_since >= MAJORITY_WITHIN + cx.work.allowance(now);
+        if !std::mem::replace(&mut self.conditions.is_alone, is_alone) && is_alone {
+            self.stir_unparked();
         }
     }
 
@@ -243,6 +256,7 @@ impl Lookup {
             self.conditions.synced = Some((began, partial));
             self.stir_unparked();
         }
+        self.unsynced_since = self.syncs.front().map_or(Mono::NEVER, |(_, began)| *began);
     }
 
     fn stir_unparked(&mut self) {
@@ -440,7 +454,7 @@ fn wish(cx: &mut Cx, sender: Sender, request: &Request) {
 /// Whether this replica can vouch for its answers now, in a moment, or not at all.
 fn readiness(cx: &Cx) -> Freshness {
     let leaves_it_to_a_sibling = cx.links.is_deaf || cx.links.limps && !cx.watches_links;
-    if cx.store.state() == State::CatchingUp || !cx.links.clock_ok() || leaves_it_to_a_sibling {
+    if !cx.is_informed() || !cx.links.clock_ok() || leaves_it_to_a_sibling {
         Freshness::Stale
     } else {
         cx.links.freshness(cx.now)

@@ -3,7 +3,9 @@
 //!
 //! Every answer tells the registrant what the core holds, and it sends the difference. The same
 //! exchange therefore registers, refreshes, withdraws, and repairs a store that has lost its disks.
+//! A core's replica that has no majority takes part in it too, but says that nothing is saved.
 
+mod recall;
 mod registrant;
 mod registrar;
 
@@ -15,6 +17,7 @@ use tessa_proto::tessa::beacon::{Holding, RegisterMessage};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 
+use self::recall::Recall;
 use self::registrant::Registrant;
 use self::registrar::Registrar;
 use crate::beacon::MAX_HELD;
@@ -24,20 +27,36 @@ use crate::context::{Cx, Event, Module, Sender};
 /// room for some that it has lost track of.
 const QUOTA: usize = MAX_HELD + MAX_HELD / 2;
 
+/// The most withdrawals in an answer to [`recall`]: one for each segment that a core may hold.
+const MAX_RECALLED: usize = QUOTA;
+
 /// One replica's part in registration.
 pub(crate) struct Registration {
     registrant: Registrant,
     registrar: Registrar,
+    recall: Recall,
 }
 
 impl Registration {
     pub fn new(_: &mut Cx) -> Registration {
-        Registration { registrant: Registrant::default(), registrar: Registrar::default() }
+        Registration {
+            registrant: Registrant::default(),
+            registrar: Registrar::default(),
+            recall: Recall::default(),
+        }
+    }
+
+    /// Whether every core has said what this member has withdrawn.
+    pub fn has_recalled(&self) -> bool {
+        self.recall.is_done()
     }
 
     pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: RegisterMessage) {
         match (message.kind, from.peer) {
             (Some(Kind::Register(request)), _) => self.registrar.on_register(cx, from, request),
+            (Some(Kind::Registered(answer)), Peer::Member(core)) if answer.id == recall::ID => {
+                self.recall.on_answer(cx, core, answer);
+            }
             (Some(Kind::Registered(answer)), Peer::Member(core)) => {
                 self.registrant.on_answer(cx, core, answer);
             }
@@ -48,6 +67,7 @@ impl Registration {
 
 impl Module for Registration {
     fn on_event(&mut self, cx: &mut Cx, event: &Event) {
+        self.recall.on_event(event);
         if cx.member.topology.core {
             self.registrar.on_event(cx, event);
         } else {
@@ -56,6 +76,7 @@ impl Module for Registration {
     }
 
     fn poll(&mut self, cx: &mut Cx) -> Mono {
+        self.recall.poll(cx);
         self.registrant.poll(cx)
     }
 

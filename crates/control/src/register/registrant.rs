@@ -9,7 +9,7 @@ use tessa_path::set::{Need, Standing};
 use tessa_path::{Segment, SegmentId, Withdrawal};
 use tessa_proto::tessa::beacon::register_message::Kind;
 use tessa_proto::tessa::beacon::registered::Outcome;
-use tessa_proto::tessa::beacon::{Register, Registered, Saved};
+use tessa_proto::tessa::beacon::{Holdings, Register, Registered};
 use tessa_rpc::Peer;
 use tessa_store::{Event as StoreEvent, Record, Shelf};
 use tessa_wire::IsdAs;
@@ -27,6 +27,10 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// The wait after a refusal, which doubles up to the limit.
 const BACKOFF: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(20)];
 
+/// How often a core that has no majority is asked whether it has one again. Its replicas take about
+/// as long to catch up with each other.
+const UNSAVED_GAP: Duration = Duration::from_secs(3);
+
 /// Bytes of segments in one request, past which the rest wait for the next.
 const REQUEST_BYTES: usize = 128 * 1024;
 
@@ -43,6 +47,8 @@ pub(super) struct Registrant {
 struct Core {
     /// What it last said that it holds. Unknown on a new connection.
     held: Option<BTreeMap<SegmentId, Held>>,
+    /// A replica without a majority has said that, and no majority has confirmed it since.
+    is_unsaved: bool,
     request: Option<Request>,
     /// When to look for a difference.
     review_at: Mono,
@@ -64,6 +70,8 @@ struct Request {
     id: u64,
     deadline: Mono,
     segments: Vec<Segment>,
+    /// It brings nothing, so the core has a majority confirm all that it holds.
+    only_compares: bool,
     /// What the core should hold afterwards.
     expected: BTreeMap<SegmentId, Held>,
 }
@@ -107,7 +115,10 @@ impl Registrant {
         let now = cx.now.mono;
         (core.review_at, self.is_stirred) = (now, true);
         match answer.outcome {
-            Some(Outcome::Saved(saved)) => core.on_saved(cx, request, saved),
+            Some(Outcome::Saved(saved)) => {
+                core.on_taken(cx, request, saved.holdings, Some(&saved.replicas))
+            }
+            Some(Outcome::Unsaved(holdings)) => core.on_taken(cx, request, Some(holdings), None),
             Some(Outcome::BusyMs(ms)) => {
                 core.quiet_until = now + Duration::from_millis(ms.into()).clamp(BATCH, BACKOFF[1]);
             }
@@ -116,7 +127,9 @@ impl Registrant {
                 (core.held, core.crowded) = (None, true);
                 core.back_off(now, reason);
             }
-            None => core.back_off(now, "its answer is of an unknown kind".to_owned()),
+            Some(Outcome::Recalled(_)) | None => {
+                core.back_off(now, "its answer is of an unknown kind".to_owned())
+            }
         }
     }
 
@@ -148,10 +161,11 @@ impl Registrant {
         self.cores.values().map(Core::due_at).min().unwrap_or(Mono::NEVER)
     }
 
-    /// Whether a core is not known to hold any version of a segment from it that could make paths.
+    /// Whether a core is not known to have saved any version of a segment from it that could make paths.
     fn has_unregistered(&self, cx: &Cx) -> bool {
         let is_held = |up: &Segment| {
-            let held = self.cores.get(&up.first()).and_then(|core| core.held.as_ref());
+            let core = self.cores.get(&up.first()).filter(|core| !core.is_unsaved);
+            let held = core.and_then(|core| core.held.as_ref());
             held.is_some_and(|held| held.contains_key(&up.id()))
         };
         cx.speaker
@@ -222,7 +236,8 @@ impl Core {
         expected.extend(segments.iter().map(|segment| (segment.id(), Held::of(segment))));
         let withdrawals =
             withdraw_unwanted(cx, &mut expected, self.crowded && !segments.is_empty());
-        if segments.is_empty() && withdrawals.is_empty() && self.held.is_some() && !compare {
+        let only_compares = segments.is_empty() && withdrawals.is_empty();
+        if only_compares && self.held.is_some() && !compare {
             return 0;
         }
         let request = Register {
@@ -230,29 +245,47 @@ impl Core {
             segments: segments.iter().map(|segment| segment.bytes().clone()).collect(),
             withdrawals: withdrawals.iter().map(|withdrawal| withdrawal.bytes().clone()).collect(),
             digest: digest(expected.values().map(|held| held.version)),
+            takes_unsaved: true,
+            recall: false,
         };
         send(cx, Peer::Member(isd_as), Kind::Register(request));
         let deadline = now.mono + PATIENCE + cx.work.allowance(now.mono);
-        self.request = Some(Request { id, deadline, segments, expected });
+        self.request = Some(Request { id, deadline, segments, only_compares, expected });
         withdrawals.len() as u64
     }
 
-    fn on_saved(&mut self, cx: &mut Cx, request: Request, saved: Saved) {
-        let held: BTreeMap<_, _> = match &saved.holdings {
+    /// The core has taken a request. Unless it lacks a majority, these replicas have saved it.
+    fn on_taken(
+        &mut self,
+        cx: &mut Cx,
+        request: Request,
+        holdings: Option<Holdings>,
+        saved_by: Option<&[u8]>,
+    ) {
+        let held: BTreeMap<_, _> = match holdings {
             Some(holdings) => {
                 holdings.segments.iter().take(2 * QUOTA).filter_map(Held::decode).collect()
             }
             None => request.expected.clone(),
         };
         self.crowded &= request.segments.is_empty();
-        let mut all_taken = true;
-        for segment in request.segments {
-            match held.get(&segment.id()).map(|held| held.version) {
-                Some(version) if version == segment.version() => {
-                    cx.act(Action::Saved(Shelf::Down, segment, saved.replicas.to_vec()));
-                }
-                other => all_taken &= other > Some(segment.version()),
+        let version_of = |segment: &Segment| held.get(&segment.id()).map(|held| held.version);
+        let mut segments = request.segments;
+        let all_taken = segments.iter().all(|it| version_of(it) >= Some(it.version()));
+        if let Some(replicas) = saved_by {
+            if request.only_compares && std::mem::take(&mut self.is_unsaved) {
+                segments.extend(request.expected.iter().filter_map(|(&id, held)| {
+                    let own = cx.store.segment(Shelf::Up, cx.me, id)?;
+                    (own.version() == held.version).then(|| Segment::clone(own))
+                }));
             }
+            for segment in segments.into_iter().filter(|it| version_of(it) == Some(it.version())) {
+                cx.act(Action::Saved(Shelf::Down, segment, replicas.to_vec()));
+            }
+        }
+        self.is_unsaved |= saved_by.is_none();
+        if self.is_unsaved {
+            self.compare_at = self.compare_at.min(cx.now.mono + UNSAVED_GAP);
         }
         let withdrawn = |id: &SegmentId| !request.expected.contains_key(id);
         let asked_to_go = self.held.iter().flat_map(BTreeMap::keys).filter(|id| withdrawn(id));

@@ -3,6 +3,7 @@
 //! Checks run from the cheapest to the dearest, and each member has its own budget and quota, so a
 //! member that floods costs little and crowds out nobody.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessa_clock::Budget;
@@ -10,11 +11,11 @@ use tessa_ops::Snapshot;
 use tessa_path::{Malformed, Rejected, Segment, Withdrawal};
 use tessa_proto::tessa::beacon::register_message::Kind;
 use tessa_proto::tessa::beacon::registered::Outcome;
-use tessa_proto::tessa::beacon::{Holdings, Register, Registered, Saved};
-use tessa_store::{Event as StoreEvent, Record, Refused, Shelf, State, Ticket};
+use tessa_proto::tessa::beacon::{Holdings, Recalled, Register, Registered, Saved};
+use tessa_store::{Event as StoreEvent, Record, Refused, Shelf, Ticket};
 use tessa_wire::IsdAs;
 
-use super::{Held, QUOTA, digest, send};
+use super::{Held, MAX_RECALLED, QUOTA, digest, send};
 use crate::context::{Cx, Event, Sender};
 
 /// Requests, segments and withdrawals from one member. Past it, the answer is busy.
@@ -26,6 +27,13 @@ const MAX_WAITING: usize = 4;
 /// When to come back if the store or a chain is not there yet.
 const SOON_MS: u32 = 100;
 
+/// When a registrant of release 0.3 is to send again what a replica without a majority has taken.
+/// It sends all of it each time, and is deaf to changes until then.
+const RESEND_MS: u32 = 2_000;
+
+/// The most bytes of withdrawals in one answer: a quarter of a frame.
+const RECALLED_BYTES: usize = 1 << 20;
+
 #[derive(Default)]
 pub(super) struct Registrar {
     /// Only proven members of our own domain get here.
@@ -33,6 +41,7 @@ pub(super) struct Registrar {
     waiting: BTreeMap<Ticket, Waiting>,
     /// Segments, by what became of their requests.
     saved: u64,
+    unsaved: u64,
     busy: u64,
     refused: u64,
 }
@@ -83,7 +92,12 @@ impl Registrar {
     pub fn on_register(&mut self, cx: &mut Cx, from: Sender, request: Register) {
         let segments = request.segments.len() as u64;
         let outcome = match self.take(cx, from.isd_as, &request) {
-            Ok(ticket) => {
+            Ok(None) => Outcome::Recalled(recalled(cx, from.isd_as)),
+            Ok(Some(_)) if !cx.can_save() => {
+                self.unsaved += segments;
+                unsaved(cx, from.isd_as, &request)
+            }
+            Ok(Some(ticket)) => {
                 let Register { id, digest, .. } = request;
                 self.waiting.insert(ticket, Waiting { from, id, digest, segments });
                 return;
@@ -123,28 +137,41 @@ impl Registrar {
     }
 
     pub fn report(&self, snapshot: &mut Snapshot) {
-        for (outcome, count) in
-            [("saved", self.saved), ("busy", self.busy), ("refused", self.refused)]
-        {
+        for (outcome, count) in [
+            ("saved", self.saved),
+            ("unsaved", self.unsaved),
+            ("busy", self.busy),
+            ("refused", self.refused),
+        ] {
             snapshot.counter("tessa_registrations_total", &[("outcome", outcome)], count);
         }
     }
 
-    fn take(&mut self, cx: &mut Cx, member: IsdAs, request: &Register) -> Result<Ticket, NotTaken> {
+    /// Starts to save what the request brings. One that only recalls has no ticket.
+    fn take(
+        &mut self,
+        cx: &mut Cx,
+        member: IsdAs,
+        request: &Register,
+    ) -> Result<Option<Ticket>, NotTaken> {
         if !cx.member.topology.core || member.isd() != cx.me.isd() || member == cx.me {
             return Err(NotTaken::WrongCore);
         }
         if request.segments.len() > QUOTA || request.withdrawals.len() > 1 {
             return Err(NotTaken::Quota);
         }
-        let (now, cost) = (cx.now.mono, 1 + request.segments.len() + 8 * request.withdrawals.len());
+        let records = request.segments.len() + 8 * request.withdrawals.len();
+        let (now, cost) = (cx.now.mono, 1 + if request.recall { MAX_RECALLED } else { records });
         let budget = self.budgets.entry(member).or_insert(BUDGET);
         if budget.available(now) < cost {
             return Err(NotTaken::Busy((budget.ready_at(cost) - now).as_millis() as u32 + 1));
         }
         budget.spend(cost, now);
+        if request.recall {
+            return Ok(None);
+        }
         let waiting = self.waiting.values().filter(|waiting| waiting.from.isd_as == member);
-        if cx.store.state() == State::CatchingUp || waiting.count() >= MAX_WAITING {
+        if !cx.is_informed() || waiting.count() >= MAX_WAITING {
             return Err(NotTaken::Busy(SOON_MS));
         }
 
@@ -166,23 +193,51 @@ impl Registrar {
             let segment = cx.verifier.verify(&cx.trust, segment, cx.now.wall)?;
             records.push(Record::Segment(Shelf::Down, segment));
         }
-        if records.is_empty() {
+        if records.is_empty() && cx.can_save() {
             // The registrant will take what we list for saved, so have a majority confirm it.
             let held = cx.store.ending_at(Shelf::Down, member);
             records.extend(held.map(|segment| Record::Segment(Shelf::Down, segment.clone())));
         }
-        Ok(cx.store.put(records, cx.now)?)
+        Ok(Some(cx.store.put(records, cx.now)?))
     }
 
     fn confirm(&mut self, cx: &mut Cx, waiting: Waiting, replicas: &[u8]) {
         let Waiting { from, id, digest: expected, segments } = waiting;
         self.saved += segments;
-        let held = || cx.store.ending_at(Shelf::Down, from.isd_as);
-        let holdings = (digest(held().map(|segment| segment.version())) != expected)
-            .then(|| Holdings { segments: held().map(|s| Held::of(s).encode(s.id())).collect() });
+        let held = cx.store.ending_at(Shelf::Down, from.isd_as);
+        let holdings = (digest(held.map(|segment| segment.version())) != expected)
+            .then(|| holdings(cx, from.isd_as));
         let outcome = Some(Outcome::Saved(Saved { replicas: replicas.to_vec().into(), holdings }));
         send(cx, from.peer, Kind::Registered(Registered { id, outcome }));
     }
+}
+
+fn holdings(cx: &Cx, member: IsdAs) -> Holdings {
+    let held = cx.store.ending_at(Shelf::Down, member);
+    Holdings { segments: held.map(|it| Held::of(it).encode(it.id())).collect() }
+}
+
+/// The answer of a replica that serves what it was sent, and has no majority to save it with.
+fn unsaved(cx: &Cx, member: IsdAs, request: &Register) -> Outcome {
+    if request.takes_unsaved {
+        Outcome::Unsaved(holdings(cx, member))
+    } else if request.segments.is_empty() && request.withdrawals.is_empty() {
+        // Release 0.3 sends no segment until it has been told what is saved: nothing, by nobody.
+        Outcome::Saved(Saved { holdings: Some(Holdings::default()), ..Saved::default() })
+    } else {
+        Outcome::BusyMs(RESEND_MS)
+    }
+}
+
+fn recalled(cx: &Cx, member: IsdAs) -> Recalled {
+    let mut held = Vec::from_iter(cx.store.withdrawals(member));
+    held.sort_by_key(|it| Reverse(it.expiry()));
+    let mut bytes = 0;
+    let fitting = held.iter().take(MAX_RECALLED).map(|it| it.bytes().clone()).take_while(|it| {
+        bytes += it.len();
+        bytes <= RECALLED_BYTES
+    });
+    Recalled { withdrawals: fitting.collect() }
 }
 
 /// Everything that can be told without checking a signature.

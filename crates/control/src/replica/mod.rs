@@ -6,6 +6,7 @@
 mod neighbours;
 pub mod routes;
 mod speaker;
+mod survivor;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
@@ -26,11 +27,12 @@ use tessa_wire::{HopKey, IfId, IsdAs, ScionAddr};
 
 use self::neighbours::Neighbours;
 use self::speaker::{Beat, Speaker};
+use self::survivor::Survivor;
 use crate::beacon::{Beaconing, Trimmed};
 use crate::context::links::LinkView;
 use crate::context::rounds::Rounds;
 use crate::context::sessions::{Admission, Proven, Sessions};
-use crate::context::{Action, Cx, Event, Module, Sender};
+use crate::context::{Action, Cx, Event, Footing, Module, Sender};
 use crate::links::Links;
 use crate::lookup::Lookup;
 use crate::register::Registration;
@@ -40,9 +42,6 @@ use crate::trust::{Credentials, Trust};
 const SWEEP_GAP: Duration = Duration::from_secs(5);
 /// A sweep waits this long for a wake-up that happens anyway.
 const SWEEP_SLACK: Duration = Duration::from_secs(1);
-
-/// How long a replica that has started waits for a majority before it watches the links by itself.
-const ALONE_AFTER: Duration = Duration::from_secs(3);
 
 /// Threads for a large batch of segments, as in a catch-up. They last only as long as the batch.
 const VERIFIER_THREADS: usize = 6;
@@ -68,7 +67,7 @@ pub struct Replica {
     trust_generation: u64,
     routes_generation: u64,
     next_sweep: Mono,
-    alone_from: Mono,
+    survivor: Survivor,
     /// When it last asked to be polled.
     due_at: Mono,
 }
@@ -128,6 +127,7 @@ impl Replica {
             can_keep_more: false,
             filling: BTreeMap::new(),
             rng,
+            footing: Footing::AwaitsSiblings,
             speaker: false,
             watches_links: false,
             sessions: Sessions::default(),
@@ -150,7 +150,7 @@ impl Replica {
             neighbours,
             routes_generation: 0,
             next_sweep: now.mono + SWEEP_GAP,
-            alone_from: now.mono + ALONE_AFTER,
+            survivor: Survivor::new(now.mono),
             due_at: Mono::NEVER,
         }
     }
@@ -275,9 +275,11 @@ impl Replica {
             self.sweep();
         }
         loop {
+            self.find_footing();
             self.choose_speaker();
             self.settle();
             let mut deadline = (self.next_sweep + SWEEP_SLACK)
+                .min(self.survivor.deadline(&self.cx))
                 .min(self.speaker.deadline(now.mono))
                 .min(self.neighbours.poll(&mut self.cx));
             for module in self.modules.each() {
@@ -306,7 +308,8 @@ impl Replica {
 
     /// Whether other members should be let in. If not, they try a sibling.
     pub fn accepts_callers(&self) -> bool {
-        self.caught_up() && (self.cx.watches_links || self.cx.links.is_fit())
+        self.cx.footing != Footing::AwaitsSiblings
+            && (self.cx.watches_links || self.cx.links.is_fit())
     }
 
     /// What it holds.
@@ -430,15 +433,20 @@ impl Replica {
         }
     }
 
+    fn find_footing(&mut self) {
+        let (cx, Modules { trust, registration, .. }) = (&self.cx, &mut self.modules);
+        let has_heard_all = || trust.has_caught_up(cx) && registration.has_recalled();
+        self.cx.footing = self.survivor.footing(cx, has_heard_all);
+    }
+
     fn choose_speaker(&mut self) {
         let (now, caught_up, clock_ok) =
             (self.cx.now.mono, self.caught_up(), self.cx.links.clock_ok());
         // One that finds no majority to catch up from still has links to keep and news to hear.
-        let is_alone = self.alone_from <= now && !self.cx.has_majority();
-        let may_speak = caught_up || is_alone || self.cx.watches_links;
+        let may_speak = self.cx.footing != Footing::AwaitsSiblings;
         let able = caught_up && self.cx.links.is_fit();
         let speaking = self.speaker.speaks(may_speak, able, now);
-        let roles = (speaking, speaking && clock_ok && caught_up);
+        let roles = (speaking, speaking && clock_ok && self.cx.is_informed());
         if roles != (self.cx.watches_links, self.cx.speaker) {
             tracing::info!(speaking, clock_ok, caught_up, "the speaker changed");
             (self.cx.watches_links, self.cx.speaker) = roles;

@@ -216,6 +216,11 @@ impl Trust {
         }
     }
 
+    /// Whether, since the start, it has once seen all that the neighbours offered.
+    pub fn has_caught_up(&mut self, cx: &Cx) -> bool {
+        self.flood.has_caught_up(cx)
+    }
+
     fn subscribe(&mut self, cx: &mut Cx, host: Peer, held: &[u8]) {
         self.pass_on(cx);
         self.confirm(cx);

@@ -35,6 +35,10 @@ const CALL_GAP: Duration = Duration::from_millis(50);
 /// is followed from every replica, well before paths under replaced keys end.
 const IDLE_CALL_GAP: Duration = Duration::from_secs(4);
 
+/// A replica with a majority may fail in other ways, as when it reaches no router. A host that has come
+/// back from it loses about a second by each new try, so it makes one only this often.
+const MOVE_GAP: Duration = Duration::from_secs(30);
+
 pub(super) struct Replicas {
     /// For each: `None` if it is connected or connecting, otherwise when it may be again.
     closed_until: Vec<Option<Mono>>,
@@ -50,6 +54,10 @@ pub(super) struct Replicas {
     standby_from: Mono,
     /// When the primary was last called because it was quiet.
     idle_call: Mono,
+    /// The primary's loss of its majority that the others were last called for.
+    majority_call: Option<Mono>,
+    /// No primary is left for that reason before this.
+    stays_until: Mono,
     /// Those with which no link states have been compared on their present connection.
     uncompared: BTreeSet<usize>,
     pub currency: Currency,
@@ -85,6 +93,8 @@ impl Replicas {
             home: None,
             standby_from: now + STANDBY_AFTER,
             idle_call: now,
+            majority_call: None,
+            stays_until: now,
             uncompared: BTreeSet::new(),
             currency: Currency::new(count.max(1), now),
             outputs: VecDeque::new(),
@@ -220,6 +230,7 @@ impl Replicas {
     /// Keeps the primary and one other connected, and all while the primary lacks a majority, since
     /// any of them may be the one that hears the news. Returns when to be polled again.
     pub fn poll(&mut self, trust: &TrustStore, now: Mono) -> Mono {
+        self.prefer_a_majority(now);
         let home = self.home.filter(|&home| home != self.primary);
         let standby = home.unwrap_or((self.primary + 1) % self.count());
         let mut deadline = loop {
@@ -240,6 +251,23 @@ impl Replicas {
             }
         }
         deadline.min(self.watch_primary(trust, now))
+    }
+
+    /// A replica without a majority gives only partial answers, so it is left for one that has said
+    /// since that it has one. An earlier word may be that of a machine which has died.
+    fn prefer_a_majority(&mut self, now: Mono) {
+        let since = self.currency.unsure_since(self.primary).map(|it| it.max(self.stays_until));
+        let Some(since) = since.filter(|&since| since <= now) else { return };
+        let sure = Vec::from_iter((0..self.count()).filter(|&it| self.currency.is_sure(it)));
+        let runs =
+            |it: &&usize| self.heard[**it].is_some_and(|at| since < at && now - at < QUIET_FOR);
+        if let Some(&better) = sure.iter().find(runs) {
+            self.settle_on(better);
+            self.stays_until = now + MOVE_GAP;
+        } else if self.majority_call.replace(since) != Some(since) {
+            let call = |&it| Output::Send(it, Body::Lookup(Default::default()));
+            self.outputs.extend(sure.iter().map(call));
+        }
     }
 
     fn watch_primary(&mut self, trust: &TrustStore, now: Mono) -> Mono {
@@ -307,6 +335,25 @@ mod tests {
             let connects = replicas.outputs.iter().filter(|it| matches!(it, Output::Connect(_)));
             assert_eq!(connects.count(), followed);
         }
+    }
+
+    #[test]
+    fn a_replica_with_a_majority_is_preferred_if_it_runs_and_has_not_just_failed() {
+        let mut replicas = Replicas::new(3, &mut fastrand::Rng::with_seed(1), Mono(0));
+        let (lone, trust) = (replicas.primary(), TrustStore::new());
+        let primary_after = |replicas: &mut Replicas, from, end, now| {
+            replicas.on_heard(from, now);
+            replicas.currency.on_heard(from, end, now);
+            replicas.poll(&trust, now);
+            replicas.primary()
+        };
+        let at = |calls| Mono(0) + CALL_GAP * calls;
+        primary_after(&mut replicas, 0, Some(feed::End::Complete), at(0));
+        assert_eq!(primary_after(&mut replicas, lone, Some(feed::End::Unsure), at(1)), lone);
+        assert_eq!(primary_after(&mut replicas, 0, None, at(2)), 0);
+        replicas.settle_on(lone);
+        assert_eq!(primary_after(&mut replicas, 0, None, at(3)), lone);
+        assert_eq!(primary_after(&mut replicas, 0, None, at(3) + MOVE_GAP), 0);
     }
 
     #[test]

@@ -40,7 +40,7 @@ pub(super) struct Transport {
 /// A standing wish for a connection.
 #[derive(Default)]
 pub(super) struct Dial {
-    next_replica: usize,
+    next_replica: Option<usize>,
     /// Attempts that were planned for earlier are void.
     not_before: Duration,
 }
@@ -91,11 +91,14 @@ impl World {
         let (member, turn, route) = match peer {
             Peer::Sibling(sibling) => (this.member, usize::from(sibling), Vec::new()),
             _ => match self.working_route(node, peer) {
-                Some((member, route)) => (member, dial.next_replica, route),
+                Some((member, route)) => {
+                    let turn = dial.next_replica.or(this.first_called.get(&member).copied());
+                    (member, turn.unwrap_or(0), route)
+                }
                 None => return self.redial(node, peer, RETRY),
             },
         };
-        self.nodes[node].dials.entry(peer).and_modify(|dial| dial.next_replica += 1);
+        self.nodes[node].dials.entry(peer).and_modify(|dial| dial.next_replica = Some(turn + 1));
         let again_after = self.call(node, peer, (member, turn), route);
         self.redial(node, peer, again_after);
     }
@@ -131,7 +134,10 @@ impl World {
                 2 * round_trip + RETRY
             }
             Some(_) => round_trip + RETRY / 10,
-            None => round_trip + RETRY,
+            None => {
+                self.nodes[node].first_called.insert(member, turn + 1);
+                round_trip + RETRY
+            }
         }
     }
 
@@ -272,6 +278,7 @@ impl World {
     /// The node has died. Its kernel resets its TCP connections, unless that died too.
     pub(super) fn drop_connections(&mut self, node: NodeId, power_loss: bool) {
         self.nodes[node].dials.clear();
+        self.nodes[node].first_called.clear();
         self.nodes[node].connections.clear();
         // Those that it has yet to hear of are among them.
         let is_its = |end: &End| (end.node, end.life) == (node, self.nodes[node].life);

@@ -89,6 +89,8 @@ pub(super) struct Node {
     pub identity: Option<Chain>,
     pub connections: BTreeMap<Peer, (ConnectionId, usize)>,
     pub dials: BTreeMap<Peer, Dial>,
+    /// By member, the replica after the last that was silent. A new dial begins there.
+    pub first_called: BTreeMap<usize, usize>,
 }
 
 pub(super) enum Process {
@@ -258,6 +260,7 @@ impl World {
             identity: None,
             connections: BTreeMap::new(),
             dials: BTreeMap::new(),
+            first_called: BTreeMap::new(),
         });
         self.nodes.len() - 1
     }

@@ -31,6 +31,8 @@ pub struct Connection {
     pub carrier: Carrier,
     /// Our end of the link, if the path is a one-hop path.
     pub interface: Option<IfId>,
+    /// If we have dialled: which replica, counted from 1.
+    pub called: Option<u16>,
     pub stage: Stage,
     pub began: Instant,
     /// For a caller that is not proven: when it is closed.
@@ -80,6 +82,7 @@ impl Connection {
         Connection {
             quic,
             peer,
+            called: (!carrier.to_dialler).then_some(carrier.to.port),
             carrier,
             interface,
             stage: Stage::Handshake,

@@ -33,7 +33,7 @@ pub struct Dial {
     pub other_version: Option<IsdAs>,
     tried: u32,
     next_aside: Instant,
-    next_replica: u16,
+    last_called: Option<u16>,
     chosen: Option<Chosen>,
     /// Links on routes that went silent: how often, and until when that counts.
     doubts: BTreeMap<(IsdAs, IfId), (u32, Instant)>,
@@ -65,7 +65,7 @@ impl Dial {
             other_version: None,
             tried: 0,
             next_aside: now,
-            next_replica: 0,
+            last_called: None,
             chosen: None,
             doubts: BTreeMap::new(),
             stuck: BTreeMap::new(),
@@ -78,6 +78,7 @@ impl Dial {
         &mut self,
         peer: Peer,
         routes: &dyn Routes,
+        last_answered: &BTreeMap<IsdAs, u16>,
         allowance: Duration,
         now: Instant,
     ) -> Option<(ControlPath, u16)> {
@@ -91,8 +92,9 @@ impl Dial {
         self.tried += 1;
         self.next_attempt =
             now + route.latency * 2 + allowance + Duration::from_millis(250) * self.tried.min(4);
-        let replica = self.next_replica + 1;
-        self.next_replica = replica % REPLICA_CYCLE;
+        let first = last_answered.get(&route.to).copied().unwrap_or(1);
+        let replica = self.last_called.map_or(first, |last| last % REPLICA_CYCLE + 1);
+        self.last_called = Some(replica);
         Some((route, replica))
     }
 

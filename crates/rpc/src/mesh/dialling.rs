@@ -171,7 +171,7 @@ impl Mesh {
         // A replica that has answered since our start was not stopped along with us.
         let starting = if dial.has_answered { Duration::ZERO } else { self.starting.at(now) };
         let allowance = self.strain.at(now).max(starting) * SLOWNESS_FACTOR;
-        let attempt = dial.attempt(peer, routes, allowance, now);
+        let attempt = dial.attempt(peer, routes, &self.last_answered, allowance, now);
         let handle = attempt.and_then(|(route, replica)| self.call(peer, route, replica, now));
         self.dials.entry(peer).and_modify(|dial| dial.attempts.extend(handle));
     }

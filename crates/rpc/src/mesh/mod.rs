@@ -57,6 +57,8 @@ pub struct Mesh {
     connections: BTreeMap<ConnectionHandle, Box<Connection>>,
     open: BTreeMap<Peer, ConnectionHandle>,
     dials: BTreeMap<Peer, Dial>,
+    /// By member, the replica that last answered in place of a silent one. A new dial begins there.
+    last_answered: BTreeMap<IsdAs, u16>,
     /// Connections that may have something to do.
     stirred: BTreeSet<ConnectionHandle>,
     timers: Timers,
@@ -127,6 +129,7 @@ impl Mesh {
             connections: BTreeMap::new(),
             open: BTreeMap::new(),
             dials: BTreeMap::new(),
+            last_answered: BTreeMap::new(),
             stirred: BTreeSet::new(),
             timers: Timers::default(),
             wake_at: None,
@@ -357,6 +360,10 @@ impl Mesh {
             tracing::warn!(%isd_as, "a member showed no well-formed chain");
             return self.close(handle, now);
         };
+        let has_rivals = self.dials.get(&peer).is_some_and(|dial| dial.attempts.len() > 1);
+        if has_rivals || self.open.contains_key(&peer) {
+            self.last_answered.extend(connection.called.map(|replica| (isd_as, replica)));
+        }
         self.hang_up(peer, now);
         if let Some(connection) = self.connections.get_mut(&handle) {
             connection.stage = Stage::Open;

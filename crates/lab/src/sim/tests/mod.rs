@@ -7,6 +7,7 @@ mod elsewhere;
 mod expiry;
 mod known_seeds;
 mod lifts;
+mod lone;
 mod lookups;
 mod news;
 mod no_path;

@@ -215,6 +215,17 @@ fn a_replica_that_is_not_ready_or_is_paused_is_passed_over() {
 }
 
 #[test]
+fn a_new_dial_begins_with_the_replica_that_last_answered() {
+    let mut world = World::new();
+    world.paused = vec![1, 2];
+    world.run(3_000);
+    world.meshes[0].release(PEER, world.now);
+    world.meshes[0].dial(PEER, world.now);
+    world.run(100);
+    assert_eq!(world.seen(0), "OCO");
+}
+
+#[test]
 fn a_working_connection_moves_to_another_replica_only_if_that_answers() {
     let mut world = World::connected();
     world.paused = vec![2];

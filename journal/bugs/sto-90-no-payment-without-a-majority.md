@@ -1,0 +1,6 @@
+# STO-90: With two of three replicas dead, a new host could not pay
+
+- **Showed as** "not sent: the path servers are busy", for as long as the sender's member or a core lacked its majority.
+- **Cause.** Reading demanded a majority, which only saving needs.
+- **Fix.** [A lone replica answers](../lone-replicas.md), marked partial.
+- **Tests.** `repro/store/sto90`, and `sim::tests::lone`.
