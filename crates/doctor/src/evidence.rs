@@ -25,7 +25,7 @@ pub(crate) struct Evidence {
     pub frozen: BTreeSet<String>,
     /// Replicas whose pages cannot be read from here, but that take hosts' connections.
     pub listening: BTreeSet<String>,
-    /// Routers whose pages cannot be read from here, but that answer a packet.
+    /// Routers whose pages cannot be read from here, and what came of a packet to each.
     pub forwarding: BTreeMap<String, Reply>,
 }
 

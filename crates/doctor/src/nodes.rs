@@ -38,6 +38,10 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
                 ),
                 "if it is a Tessa router, give it the replicas' keys/internal.key",
             )),
+            // The replicas take seconds to miss a router.
+            (_, Some(Reply::Silence)) => {
+                presence(member, evidence, node, Some(false), Cause::MissingRouter)
+            }
             (_, reply) => {
                 presence(member, evidence, node, seen.or(reply.map(|_| true)), Cause::MissingRouter)
             }

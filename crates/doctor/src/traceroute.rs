@@ -13,15 +13,17 @@ use tessa_wire::{Header, HopField, HopKey, InfoField, Packet, RawPath, ScionAddr
 const PATIENCE: Duration = Duration::from_millis(500);
 const TRIES: usize = 4;
 
-/// What a running router made of a request to name its first interface.
+/// What a router made of a request to name its first interface.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Reply {
     Runs,
     /// It refused a hop field made with this folder's forwarding key.
     RefusesKey,
+    /// Nothing came back.
+    Silence,
 }
 
-/// A folder with no forwarding key gets an answer too: the error about its hop field.
+/// `None` if it cannot be asked. A folder with no forwarding key gets an answer too: the error about its hop field.
 pub(crate) fn ask(member: &Member, router: &Router, now: Wall) -> Option<Reply> {
     let master = member.dir.master0().ok();
     let key = master.as_ref().map_or(HopKey::new([0; 16]), |it| HopKey::derive(it.as_bytes()));
@@ -37,7 +39,8 @@ pub(crate) fn ask(member: &Member, router: &Router, now: Wall) -> Option<Reply> 
     Header::new(src, ScionAddr::control(link.isd_as, 0), &path)
         .write_scmp(&mut request, &Scmp::TracerouteRequest(Probe { id: src.port, sequence: 0 }));
     let mut reply = [0; 1500];
-    let len = (0..TRIES).find_map(|_| socket.send(&request).and(socket.recv(&mut reply)).ok())?;
+    let len = (0..TRIES).find_map(|_| socket.send(&request).and(socket.recv(&mut reply)).ok());
+    let Some(len) = len else { return Some(Reply::Silence) };
     Some(match Packet::parse(&reply[..len]).ok()?.scmp().ok()? {
         Scmp::Error {
             error: ScmpError::ParameterProblem { problem: Problem::MAC, .. }, ..
