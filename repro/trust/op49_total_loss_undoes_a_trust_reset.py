@@ -1,6 +1,7 @@
 """OP-49: The bank loses its machines and its own folder, and is restored from a backup that is from before a trust reset.
 
-O9: restoring undoes no ban. Its replica trusts the abandoned base again, and so not the ban that the new root has signed.
+O9: restoring undoes no ban. A replica that trusts the abandoned base again does not take the ban that the new root has signed.
+The restore must be refused, and the operator does nothing but take the step that a refusal names.
 Control: the backup is from after the reset, and still from before the ban.
 """
 
@@ -31,8 +32,15 @@ def main() -> None:
     shutil.copytree("after" if CONTROL else "before", "bank")
     bank.export()
     bank.start()
-    need(within(30, lambda: pki("pull --net bank", check=False).returncode == 0), "pull fails")
-    is_kept = within(15, lambda: bank.status()["banned"])
+
+    def has_ban() -> bool:
+        pulled = pki("pull --net bank", check=False)
+        if pulled.returncode and "base TRC 2" in pulled.stdout and "trc publish --reset" in pulled.stdout:
+            pki(f"trc publish {base} --reset --net bank")
+            bank.reload()
+        return bool(bank.status().get("banned"))
+
+    is_kept = within(15, has_ban)
     verdict(not is_kept, f"the bank lacks the ban, and says: {bank.page('/health').strip()}", "the ban is kept")
 
 

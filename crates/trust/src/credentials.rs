@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use tessa_clock::Wall;
 use tessa_wire::Isd;
 
 use crate::{
-    ActId, Chain, Decision, FormatError, Grant, PrivateKey, PublicKey, Signer, Subject, Trc, TrcId,
+    Chain, Decision, FormatError, Grant, Past, PrivateKey, PublicKey, Signer, Subject, Trc, TrcId,
     TrustError, TrustStore, Validity,
 };
 
@@ -18,8 +19,8 @@ pub struct Credentials {
     pub trcs: Vec<Trc>,
     /// The bans, revocations and admissions in `certs/`.
     pub decisions: Vec<Decision>,
-    /// The last administrative act that the folder has.
-    pub last_act: Option<ActId>,
+    /// The folder's administrative acts. A host's has none.
+    pub past: Arc<Past>,
     pub(crate) keys: Keys,
     /// Its installed chains and, for a CA, those that its operator issued.
     pub(crate) chains: Vec<Chain>,

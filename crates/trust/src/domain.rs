@@ -237,7 +237,7 @@ impl Domain {
         Credentials {
             trcs: self.trcs.clone(),
             decisions: self.authority(isd_as).map_or(Vec::new(), |_| self.admissions.clone()),
-            last_act: None,
+            past: Default::default(),
             keys: Keys::Member(self.members[&isd_as].keys.clone()),
             chains: chains.map(|(_, member)| member.chain.clone()).collect(),
             installed: self.signer(isd_as),

@@ -30,7 +30,9 @@ mod store;
 mod trc;
 mod validity;
 
-pub use acts::{Act, ActId, Acts, BrokenChain, Change, SecretKind, Topic};
+pub use acts::{
+    Act, ActId, Acts, BrokenChain, Change, ConfigFile, Deposit, Past, Revived, SecretKind, Topic,
+};
 pub use announcement::Announcement;
 pub use authority::{Authority, BACKDATE, CannotIssue, LONGEST_LIFE};
 pub use cert::{Certificate, Identity, Kind};

@@ -23,11 +23,7 @@ pub(super) fn recall(data_dir: &Path) -> Acts {
 
 /// The acts in the member's folder, unless they lack one that is `known`, or its files are from before one.
 pub(super) fn follow(known: &Acts, member: &Member, data_dir: &Path) -> Result<Acts, Error> {
-    let folder = Folder::new(member.dir.root());
-    if let Some(change) = folder.undone_acts()?.first() {
-        return Err(Error::Undone(change.to_string()));
-    }
-    let acts = folder.acts()?;
+    let acts = Folder::new(member.dir.root()).acts_in_force()?;
     match acts.lacks(known).max_by_key(|act| (act.change.is_some(), act.at)) {
         Some(act) => Err(Error::Behind { act: act.to_string(), data_dir: data_dir.to_owned() }),
         None => Ok(acts),

@@ -46,6 +46,8 @@ const MAX_OFFERS: usize = 16_384;
 const BUDGET: Budget = Budget::new(512 << 10, 16 << 20);
 /// What a message costs beyond its size.
 const MESSAGE_BYTES: usize = 256;
+/// Every deposit costs as much as the largest, since a small one is held against a whole register too.
+const DEPOSIT_BYTES: usize = 16 << 10;
 
 pub struct Flood {
     neighbours: BTreeMap<Peer, Neighbour>,
@@ -175,6 +177,11 @@ impl Flood {
         // A host subscribes once per connection, and must not go without.
         matches!(message.kind, Some(Kind::Subscribe(_)))
             || self.charge(cx, from, message.encoded_len())
+    }
+
+    /// The same for a deposit, which only a link may bring.
+    pub fn affords_deposit(&mut self, cx: &Cx, from: Sender) -> bool {
+        from.interface.is_some() && self.charge(cx, from, DEPOSIT_BYTES)
     }
 
     fn charge(&mut self, cx: &Cx, from: Sender, bytes: usize) -> bool {

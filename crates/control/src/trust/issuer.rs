@@ -1,6 +1,6 @@
 //! The CA at work: keeps every member in its register certified under the latest TRC.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_clock::{Now, Wall};
@@ -45,6 +45,8 @@ pub struct Issuer {
     failure: Option<String>,
     /// A sibling speaks, and may have the CA's key too. So this replica is the next in line.
     is_standby: bool,
+    /// Those in its register that were unenrolled after the backup that it is from.
+    barred: BTreeSet<IsdAs>,
     /// What each CA's turn is longer by. On a starved machine its chains are only late, and a second
     /// set would cost every process as much again.
     pub allowance: Duration,
@@ -66,6 +68,7 @@ impl Issuer {
             issued: 0,
             failure: None,
             is_standby: false,
+            barred: BTreeSet::new(),
             allowance: Duration::ZERO,
         }
     }
@@ -82,6 +85,12 @@ impl Issuer {
 
     pub fn set_standby(&mut self, is_standby: bool) {
         if std::mem::replace(&mut self.is_standby, is_standby) != is_standby {
+            self.next = Wall(0);
+        }
+    }
+
+    pub fn set_barred(&mut self, barred: BTreeSet<IsdAs>) {
+        if std::mem::replace(&mut self.barred, barred) != self.barred {
             self.next = Wall(0);
         }
     }
@@ -160,7 +169,7 @@ impl Issuer {
             return Wall::NEVER;
         }
         let entry = &self.authority.register[&member];
-        if trust.is_banned(member) || entry.keys.is_empty() {
+        if trust.is_banned(member) || self.barred.contains(&member) || entry.keys.is_empty() {
             return Wall::NEVER;
         }
 

@@ -6,6 +6,7 @@
 //! are due, and each member picks its own chain out of the flood.
 
 mod announcing;
+mod deposits;
 mod disputes;
 mod far;
 mod flood;
@@ -30,7 +31,7 @@ use tessa_config::Member;
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::trust_message::Kind;
-use tessa_proto::tessa::trust::{Batch, TrustMessage};
+use tessa_proto::tessa::trust::{Batch, LastAct, TrustMessage};
 use tessa_rpc::Peer;
 use tessa_store::Event::Removed;
 use tessa_store::{Record, Shelf, State};
@@ -42,6 +43,7 @@ use tessa_trust::{
 use tessa_wire::Isd;
 
 use self::announcing::Announcing;
+use self::deposits::Deposits;
 use self::disputes::Disputes;
 use self::far::FarCores;
 use self::flood::Flood;
@@ -99,6 +101,7 @@ pub(crate) struct Trust {
     is_certified: bool,
     issuer: Option<Issuer>,
     announcing: Announcing,
+    deposits: Deposits,
     flood: Flood,
     gathering: Gathering,
     far_cores: FarCores,
@@ -110,6 +113,8 @@ pub(crate) struct Trust {
     hosts: BTreeSet<Peer>,
     /// Whether they were last told that they have all that the member knows.
     is_sure: bool,
+    /// Whether they have been kept from pieces, since those may rest on roots that the member has given up.
+    has_withheld: bool,
     waiting: BTreeMap<Peer, Waiting>,
     /// The generation that the hosts and the signer are up to date with.
     passed_on: u64,
@@ -129,11 +134,12 @@ impl Trust {
     pub fn new(cx: &mut Cx, credentials: Credentials) -> Trust {
         let Credentials { member: own, authority } = credentials;
         cx.signer = own.signer(&cx.trust, cx.now.wall);
-        let trust = Trust {
+        let mut trust = Trust {
             issuer: authority.map(Issuer::new),
             own,
             is_certified: cx.trust.is_certified(cx.me, cx.now.wall),
             announcing: Announcing::new(cx),
+            deposits: Deposits::default(),
             flood: Flood::new(cx),
             gathering: Gathering::new(cx),
             far_cores: FarCores::default(),
@@ -143,6 +149,7 @@ impl Trust {
             awaits_roster: false,
             hosts: BTreeSet::new(),
             is_sure: false,
+            has_withheld: false,
             waiting: BTreeMap::new(),
             passed_on: 0,
             disputes: Disputes::default(),
@@ -150,6 +157,7 @@ impl Trust {
             deaf_until: cx.now.mono + FIRST_NEWS_WITHIN,
         };
         trust.own.revoke_hosts_again(&mut cx.trust, cx.now.wall);
+        trust.deposits.renew(cx, &trust.own.past);
         trust
     }
 
@@ -158,6 +166,7 @@ impl Trust {
         let before = cx.trust.generation();
         credentials.install(&mut cx.trust, cx.now.wall);
         self.own = credentials.member;
+        self.deposits.renew(cx, &self.own.past);
         let former = self.issuer.take();
         self.issuer = credentials.authority.map(|authority| Issuer::after(former, authority));
         // A new TRC leaves together with the chains under it.
@@ -177,6 +186,12 @@ impl Trust {
             let announcement = self.announcing.on_announcement(cx, from, bytes);
             return announcement.into_iter().for_each(|it| self.tell_issuer(cx, &it));
         }
+        if let Some(Kind::Deposit(bytes)) = &message.kind {
+            if matches!(from.peer, Peer::Sibling(_)) || self.flood.affords_deposit(cx, from) {
+                self.deposits.on_deposit(cx, from.peer, bytes, &self.own.past);
+            }
+            return;
+        }
         let from_host = matches!(from.peer, Peer::Host(_));
         // Anybody can claim to be a member, so only a link or our own call stands in for a proof.
         let is_known = match from.peer {
@@ -194,8 +209,8 @@ impl Trust {
             Some(Kind::Subscribe(held)) if from_host => self.subscribe(cx, from.peer, &held),
             Some(Kind::Save(ids)) if from_host => self.saving.on_save(cx, from.peer, ids),
             Some(Kind::WantLastAct(_)) if from_host => {
-                let id = self.own.last_act.as_ref().map(ToString::to_string);
-                send(cx, from.peer, Kind::LastAct(id.unwrap_or_default()))
+                let (own, lost) = (Some(self.own.past.given_up()), self.deposits.lost());
+                send(cx, from.peer, Kind::LastAct(LastAct { own, lost }))
             }
             Some(Kind::WantWaysOut(tag)) if from_host => self.ways.on_host_asks(cx, from.peer, tag),
             Some(Kind::Have(ids)) if !from_host => self.flood.on_have(cx, from, &ids),
@@ -226,7 +241,7 @@ impl Trust {
         self.confirm(cx);
         if self.hosts.insert(host) {
             let held: BTreeSet<MaterialId> = MaterialId::split(held).collect();
-            let lacking = live(cx, 0).filter(|(id, _)| !held.contains(id));
+            let lacking = live(cx, 0).filter(|(id, _)| !self.has_withheld && !held.contains(id));
             let batches = feed::pack(&cx.trust, lacking.map(|(_, piece)| piece));
             send_batches(cx, host, &batches);
             let end = self.end_of_feed(cx);
@@ -236,7 +251,12 @@ impl Trust {
 
     /// Tells the hosts when this replica gains or loses touch with a majority.
     fn confirm(&mut self, cx: &mut Cx) {
-        let is_sure = cx.store.state() != State::CatchingUp && cx.has_majority();
+        let withholds = self.deposits.has_abandoned_roots();
+        if std::mem::replace(&mut self.has_withheld, withholds) && !withholds {
+            // They subscribe again.
+            std::mem::take(&mut self.hosts).into_iter().for_each(|host| cx.hang_up(host));
+        }
+        let is_sure = cx.store.state() != State::CatchingUp && cx.has_majority() && !withholds;
         if std::mem::replace(&mut self.is_sure, is_sure) != is_sure {
             let end = self.end_of_feed(cx);
             self.hosts.iter().for_each(|&host| send(cx, host, end.clone()));
@@ -326,6 +346,7 @@ impl Trust {
                 if cx.speaker || cx.store.state() == State::Ready && cx.links.clock_ok() =>
             {
                 issuer.set_standby(!cx.speaker);
+                issuer.set_barred(self.deposits.unenrolled());
                 issuer.allowance = cx.work.allowance(cx.now.mono);
                 issuer.poll(&mut cx.trust, cx.now)
             }
@@ -357,7 +378,7 @@ impl Trust {
                 _ => false,
             };
         }
-        if !self.hosts.is_empty() {
+        if !self.hosts.is_empty() && !self.has_withheld {
             // Until its admission, hosts refuse a domain that this replica has from its folder.
             let whole =
                 decided.iter().flat_map(|&isd| live(cx, 0).filter(move |(_, it)| it.isd() == isd));
@@ -410,6 +431,9 @@ impl Trust {
             let (new_key, until) = (signer.key_id() != cx.signer.key_id(), signer.validity().until);
             tracing::info!(new_key, %until, "signing under a new certificate or TRC");
             cx.signer = signer;
+            if new_key {
+                self.deposits.renew(cx, &self.own.past);
+            }
             cx.raise(Event::SignerChanged);
         }
     }
@@ -419,8 +443,13 @@ impl Module for Trust {
     fn on_event(&mut self, cx: &mut Cx, event: &Event) {
         self.pass_on(cx);
         match *event {
-            Event::Opened(sender) => self.flood.on_opened(cx, sender, self.ways.is_lost()),
+            Event::Opened(sender) => {
+                // First, since a CA that has started issues once it has had the offers.
+                self.deposits.on_opened(cx, sender);
+                self.flood.on_opened(cx, sender, self.ways.is_lost());
+            }
             Event::Gone(peer) => {
+                self.deposits.on_gone(peer);
                 self.hosts.remove(&peer);
                 self.waiting.remove(&peer);
                 self.flood.on_gone(cx, peer);
@@ -430,7 +459,10 @@ impl Module for Trust {
                 self.flood.on_proven(cx, sender);
                 self.ways.look_again();
             }
-            Event::TrustChanged => self.choose_signer(cx),
+            Event::TrustChanged => {
+                self.choose_signer(cx);
+                self.deposits.judge(cx, &self.own.past);
+            }
             Event::Reloaded => self.ways.look_again(),
             Event::SpeakerChanged => {
                 self.ways.look_again();
@@ -488,6 +520,7 @@ impl Module for Trust {
 
     fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {
         health::report(cx, &self.own, snapshot);
+        self.deposits.report(snapshot);
         self.disputes.report(snapshot);
         self.guests.report(snapshot);
         snapshot.counter("tessa_trust_refused_total", &[], self.refused);

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use tessa_config::{Interface, Member, Topology, read_text};
 use tessa_ops::Pages;
+use tessa_trust::ActId;
+use tessa_trust::folder::Folder;
 use tessa_underlay::{Agreements, Bundling, Socket, overhead};
 use tessa_wire::HopKey;
 use tessa_wire::status::StatusKey;
@@ -27,11 +29,25 @@ pub struct Setup {
     member: Member,
     /// The topology's text, if one of this router's links has a zone. Its name stands only there.
     zoned: Option<String>,
+    /// The last administrative act that it runs with.
+    last_act: Option<ActId>,
 }
 
 impl Setup {
     pub fn read(member: &Member, name: &str) -> Result<Setup, Error> {
+        Setup::read_after(None, member, name)
+    }
+
+    /// Refuses a folder that lacks the act that is `known`, or has keys that its acts have replaced.
+    fn read_after(known: Option<&ActId>, member: &Member, name: &str) -> Result<Setup, Error> {
         let dir = &member.dir;
+        let acts = Folder::new(dir.root()).acts_in_force()?;
+        if known.is_some_and(|act| !acts.has(act)) {
+            let problem = "is from before an act that this router runs with; in the member's own \
+                           folder, run `tessa pki catch-up`, and export again";
+            let (path, problem) = (dir.root().to_owned(), problem.to_owned());
+            return Err(tessa_config::Error::Invalid { path, problem }.into());
+        }
         let internal = dir.internal_key_path().exists().then(|| dir.internal_key()).transpose()?;
         let keys = Keys {
             current: HopKey::derive(dir.master0()?.as_bytes()),
@@ -43,7 +59,7 @@ impl Setup {
             .flat_map(|link| [link.local, link.remote])
             .any(|addr| matches!(addr, SocketAddr::V6(addr) if addr.ip().is_unicast_link_local()));
         let zoned = has_zones.then(|| read_text(dir.topology())).transpose()?;
-        Setup::new(member.clone(), name, keys, zoned)
+        Setup::new(member.clone(), name, keys, zoned, acts.last().map(|act| act.id.clone()))
     }
 
     /// Reads the folder again.
@@ -52,7 +68,7 @@ impl Setup {
         if member.topology.isd_as != self.member.topology.isd_as {
             return Err(Error::NeedsRestart);
         }
-        Setup::read(&member, &self.name)
+        Setup::read_after(self.last_act.as_ref(), &member, &self.name)
     }
 
     pub fn has_zones(&self) -> bool {
@@ -75,10 +91,16 @@ impl Setup {
             }
         }
         let keys = has_changed.then(|| self.table.keys.clone())?;
-        Setup::new(member, &self.name, keys, self.zoned.clone()).ok()
+        Setup::new(member, &self.name, keys, self.zoned.clone(), self.last_act.clone()).ok()
     }
 
-    fn new(member: Member, name: &str, keys: Keys, zoned: Option<String>) -> Result<Setup, Error> {
+    fn new(
+        member: Member,
+        name: &str,
+        keys: Keys,
+        zoned: Option<String>,
+        last_act: Option<ActId>,
+    ) -> Result<Setup, Error> {
         let Member { topology, settings, .. } = &member;
         let table = Table::new(topology, name, keys).ok_or_else(|| Error::UnknownRouter {
             name: name.to_owned(),
@@ -98,6 +120,7 @@ impl Setup {
             name: name.to_owned(),
             member,
             zoned,
+            last_act,
         })
     }
 

@@ -17,6 +17,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     tessa_ops::init_logs();
+    super::pki::check_router(&args.net)?;
     tessa_router::run(Member::load(&args.net)?, &args.name, Clock::system(), None)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -82,6 +82,36 @@ fn no_export_undoes_an_act_and_catching_up_takes_up_each() {
 }
 
 #[test]
+fn a_restore_brings_back_no_older_configuration_even_if_that_is_edited_later() {
+    let edit = |desk: &Desk, mtu: u16| {
+        desk.shell(&format!("sed -i -E 's/(\"mtu\": *)[0-9]+/\\1{mtu}/' a/topology.json"))
+    };
+    for is_edited in [false, true] {
+        let desk = Desk::exported();
+        edit(&desk, 1401);
+        desk.shell("echo '{\"bundles\": false}' > a/tessa.json");
+        desk.export();
+        desk.restore_elsewhere();
+        is_edited.then(|| edit(&desk, 1402));
+        desk.refuses("export router --net a --out router-1", "json is changed");
+        let said = desk.pki("catch-up router-1 --net a").succeeds();
+        assert_eq!(said.contains("this folder's own act changes nothing"), is_edited, "{said}");
+        desk.all("export router --net a --out router-1");
+        assert!(desk.read("router-1/topology.json").contains("1401"));
+        assert!(desk.read("router-1/tessa.json").contains("bundles"));
+
+        // An edit may be taken back.
+        for mtu in [1403, 1401] {
+            edit(&desk, mtu);
+            let said = desk.pki("export router --net a --out router-1").succeeds();
+            assert_eq!(said.contains("topology.json is back to"), mtu == 1401, "{said}");
+        }
+        desk.shell("rm -r a; cp -r backup a; mkdir saved; cp router-1/certs/acts.txt saved");
+        assert!(desk.pki("catch-up saved --net a").succeeds().contains("the last topology.json"));
+    }
+}
+
+#[test]
 fn a_forwarding_key_that_was_dropped_stays_dropped() {
     let desk = Desk::exported();
     desk.shell("rm a/keys/master1.key");

@@ -21,6 +21,18 @@ pub enum SecretKind {
     Ca,
 }
 
+impl SecretKind {
+    /// How an operator gets rid of one.
+    pub(crate) fn replacement(self) -> &'static str {
+        match self {
+            SecretKind::Forwarding => "`tessa pki keys --replace forwarding`",
+            SecretKind::FormerForwarding => "remove keys/master1.key",
+            SecretKind::Internal => "`tessa pki keys --replace internal`",
+            SecretKind::Ca => "`tessa pki keys --replace ca`",
+        }
+    }
+}
+
 impl fmt::Display for SecretKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
@@ -29,6 +41,26 @@ impl fmt::Display for SecretKind {
             SecretKind::Internal => "the internal key",
             SecretKind::Ca => "the CA's key",
         })
+    }
+}
+
+/// A file that the operator edits, and an export overwrites.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConfigFile {
+    /// `topology.json`.
+    Topology,
+    /// `tessa.json`.
+    Settings,
+}
+
+impl ConfigFile {
+    /// Its name in a folder.
+    pub fn name(self) -> &'static str {
+        match self {
+            ConfigFile::Topology => "topology.json",
+            ConfigFile::Settings => "tessa.json",
+        }
     }
 }
 
@@ -44,6 +76,8 @@ pub enum Change {
     Unenrolled(IsdAs, Vec<PublicKey>),
     /// The own domain's TRCs follow the base TRC with this number and digest.
     Base(u64, String),
+    /// The file has this digest, or is not there.
+    File(ConfigFile, Option<String>),
 }
 
 /// What a [`Change`] is about. A later one on the same topic takes its place.
@@ -55,6 +89,8 @@ pub enum Topic {
     Member(IsdAs),
     /// The own domain's base TRC.
     Base,
+    /// One file.
+    File(ConfigFile),
 }
 
 impl Change {
@@ -64,12 +100,13 @@ impl Change {
             Change::Secret(kind, _) => Topic::Secret(*kind),
             Change::Enrolled(member, _) | Change::Unenrolled(member, _) => Topic::Member(*member),
             Change::Base(..) => Topic::Base,
+            Change::File(file, _) => Topic::File(*file),
         }
     }
 
-    /// Whether it only takes something away, and so may be done any number of times.
-    pub(super) fn is_removal(&self) -> bool {
-        matches!(self, Change::Secret(_, None) | Change::Unenrolled(..))
+    /// Whether it may be done any number of times: it only takes something away, or is an edit.
+    pub(super) fn may_recur(&self) -> bool {
+        matches!(self, Change::Secret(_, None) | Change::Unenrolled(..) | Change::File(..))
     }
 
     /// Whether it shows by itself that it is from before `other`.
@@ -95,6 +132,8 @@ impl fmt::Display for Change {
             },
             Change::Unenrolled(member, _) => write!(f, "{member} is unenrolled"),
             Change::Base(base, digest) => write!(f, "base TRC {base} is trusted, digest {digest}"),
+            Change::File(file, Some(_)) => write!(f, "{} is changed", file.name()),
+            Change::File(file, None) => write!(f, "there is no {}", file.name()),
         }
     }
 }

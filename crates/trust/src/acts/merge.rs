@@ -59,6 +59,12 @@ impl Acts {
             (Change::Enrolled(member, first), Change::Enrolled(_, second)) => {
                 Some((Change::Enrolled(*member, join(first, second)), later.at))
             }
+            // An edit of an older file would undo theirs, however late it was made.
+            (Change::File(..), _) => {
+                let follows_theirs =
+                    self.knows(their.change.as_ref()?) && !theirs.knows(own.change.as_ref()?);
+                outcome(if follows_theirs { own } else { their })
+            }
             (_, Change::Unenrolled(..)) => outcome(later),
             (Change::Unenrolled(..), _) => outcome(earlier),
             (first @ Change::Secret(kind, _), second)

@@ -1,12 +1,14 @@
 //! The chain of a member's administrative acts.
 //!
 //! Decisions merge by themselves. What an export overwrites does not: the shared secrets, the CA's key
-//! and register, and the base TRC. Each change to one of those is an act, which names the act before it
-//! by its hash. Machines get the chain with every export, so a folder that lacks their last act is behind
+//! and register, the base TRC and the configuration. Each change to one of those is an act, which names
+//! the act before it by its hash.
+//! Machines get the chain with every export, so a folder that lacks their last act is behind
 //! them. The chain holds nothing secret. `journal/chained-acts.md` has the reasons.
 
 mod change;
 mod merge;
+mod past;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -14,7 +16,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tessa_clock::Wall;
 
-pub use self::change::{Change, SecretKind, Topic};
+pub use self::change::{Change, ConfigFile, SecretKind, Topic};
+pub use self::past::{Deposit, Past, Revived};
 use crate::Hash;
 
 /// The first 16 bytes of SHA-256 over an act's text, in hex.
@@ -146,10 +149,15 @@ impl Acts {
         self.on(&found.topic()).any(|act| act.change.as_ref() == Some(found))
     }
 
-    /// Whether things once stood like this, and an act has changed that.
+    /// Whether they have done so more than once.
+    pub(crate) fn has_recurred(&self, found: &Change) -> bool {
+        self.on(&found.topic()).filter(|act| act.change.as_ref() == Some(found)).count() > 1
+    }
+
+    /// Whether things once stood like this, and an act has changed that for good.
     pub fn has_outdated(&self, found: &Change) -> bool {
         self.latest(&found.topic()).is_some_and(|latest| {
-            latest != found && (self.knows(found) && !found.is_removal() || found.precedes(latest))
+            latest != found && (self.knows(found) && !found.may_recur() || found.precedes(latest))
         })
     }
 

@@ -9,7 +9,7 @@ use tessa_config::{NetDir, Secret, Topology, read_json, read_text};
 use tessa_wire::IsdAs;
 
 use super::{CA_KEY, CERTS, Folder, FolderError, at, read_key};
-use crate::{Acts, Change, Hash, SecretKind, Topic, Trc};
+use crate::{Acts, Change, ConfigFile, Hash, Past, SecretKind, Topic, Trc};
 
 /// The chain's file: in `certs/`, and beside the store of each replica that has run with it.
 pub const ACTS_FILE: &str = "acts.txt";
@@ -37,6 +37,20 @@ impl Folder {
     /// The acts that its files rest on.
     pub fn acts(&self) -> Result<Acts, FolderError> {
         read_acts(&self.root.join(CERTS).join(ACTS_FILE))
+    }
+
+    /// Those, and how its files stand.
+    pub fn past(&self) -> Result<Past, FolderError> {
+        let standing = self.standing()?.0.into_values().collect();
+        let base = self.own_line()?.last().map(|trc| trc.id().base);
+        Ok(Past { acts: self.acts()?, standing, base })
+    }
+
+    /// The acts that a machine is to run with, unless some of its files are from before one.
+    pub fn acts_in_force(&self) -> Result<Acts, FolderError> {
+        let Some(change) = self.undone_acts()?.into_iter().next() else { return self.acts() };
+        let step = "export it again, and copy all of it";
+        at(&self.root, Err(format!("has files from before this act: {change}; {step}")))
     }
 
     pub(super) fn save_acts(&self, acts: &Acts) -> Result<(), FolderError> {
@@ -102,8 +116,12 @@ impl Folder {
     }
 
     /// The changes in its chain that its files are from before.
-    pub fn undone_acts(&self) -> Result<Vec<Change>, FolderError> {
-        let (acts, Standing(standing)) = (self.acts()?, self.standing()?);
+    fn undone_acts(&self) -> Result<Vec<Change>, FolderError> {
+        let acts = self.acts()?;
+        if acts.last().is_none() {
+            return Ok(Vec::new());
+        }
+        let Standing(standing) = self.standing()?;
         let is_ca = standing.contains_key(&Topic::Secret(SecretKind::Ca));
         let is_undone = |change: &&Change| match standing.get(&change.topic()) {
             Some(found) => acts.has_outdated(found),
@@ -118,15 +136,10 @@ impl Folder {
         let step = format!("`tessa pki catch-up --net {}`", self.root.display());
         let step = match change.topic() {
             Topic::Secret(kind) => {
-                let instead = match kind {
-                    SecretKind::Forwarding => "`tessa pki keys --replace forwarding`",
-                    SecretKind::FormerForwarding => "remove keys/master1.key",
-                    SecretKind::Internal => "`tessa pki keys --replace internal`",
-                    SecretKind::Ca => "`tessa pki keys --replace ca`",
-                };
+                let instead = kind.replacement();
                 format!("{step} with a machine's folder that has that key, or else {instead}")
             }
-            Topic::Member(_) => step,
+            Topic::Member(_) | Topic::File(_) => step,
             Topic::Base => {
                 format!("{step} with a replica's folder, or else `tessa pki trc publish --reset`")
             }
@@ -209,7 +222,32 @@ impl Folder {
         }
         let base = self.own_line()?.into_iter().find(|trc| trc.id().predecessor().is_none());
         changes.extend(base.as_ref().map(base_of));
+        if NetDir::new(&self.root).topology().exists() {
+            let files = [ConfigFile::Topology, ConfigFile::Settings];
+            changes.extend(files.into_iter().filter_map(|file| self.edition(file)));
+        }
         Ok(Standing(changes.into_iter().map(|it| (it.topic(), it)).collect()))
+    }
+
+    /// How a file stands, whatever its layout. A damaged one is passed over.
+    pub(super) fn edition(&self, file: ConfigFile) -> Option<Change> {
+        let path = self.root.join(file.name());
+        let json = path.exists().then(|| read_json::<serde_json::Value>(&path)).transpose().ok()?;
+        let digest = json.map(|json| hex::encode(Hash::Sha256.of([json.to_string().as_bytes()])));
+        Some(Change::File(file, digest))
+    }
+
+    /// The files that an export with these `acts` takes back to what they once were, in `out`. That may
+    /// be meant, or come from a backup without a chain that was unpacked over this folder.
+    pub fn reverted_files(&self, acts: &Acts, out: &Folder) -> Vec<ConfigFile> {
+        let reverted = acts.state().filter_map(|change| match change {
+            Change::File(file, _) if acts.has_recurred(change) => {
+                let found = out.edition(*file).filter(|_| out.member().is_some())?;
+                (found != *change).then_some(*file)
+            }
+            _ => None,
+        });
+        reverted.collect()
     }
 
     /// The own domain's TRCs of the newest base, oldest first.

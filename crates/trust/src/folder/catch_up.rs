@@ -5,7 +5,7 @@ use tessa_config::read_text;
 
 use super::acts::{SECRETS, base_of, note};
 use super::{CA, Folder, FolderError, at, read_certificate, to_pem};
-use crate::{Act, Acts, Change, SecretKind};
+use crate::{Act, Acts, Change, ConfigFile, SecretKind};
 
 /// What [`Folder::catch_up`] has done.
 #[derive(Debug)]
@@ -14,6 +14,8 @@ pub struct CaughtUp {
     pub changes: Vec<Change>,
     /// The folder's own acts that those had forestalled.
     pub void: Vec<Act>,
+    /// The files that an act has changed, and that none of those folders has as it left them.
+    pub stale: Vec<ConfigFile>,
 }
 
 impl Folder {
@@ -47,6 +49,7 @@ impl Folder {
                     self.take_secret(*kind, print.as_deref(), &sources)?
                 }
                 Change::Base(..) => self.take_base(change, others)?,
+                Change::File(file, _) => self.take_file(*file, change, others)?,
                 Change::Enrolled(..) | Change::Unenrolled(..) => {}
             }
         }
@@ -58,7 +61,26 @@ impl Folder {
             }
             _ => after.get(&it.topic()) == Some(it),
         };
-        Ok(CaughtUp { changes: news.into_iter().filter(is_done).cloned().collect(), void })
+        let (changes, left): (Vec<_>, Vec<_>) = news.into_iter().partition(is_done);
+        let file = |it: &Change| if let Change::File(file, _) = it { Some(*file) } else { None };
+        let stale = left.into_iter().filter_map(file).collect();
+        Ok(CaughtUp { changes: changes.into_iter().cloned().collect(), void, stale })
+    }
+
+    fn take_file(
+        &self,
+        file: ConfigFile,
+        edition: &Change,
+        others: &[Folder],
+    ) -> Result<(), FolderError> {
+        let (name, path) = (file.name(), self.root.join(file.name()));
+        if *edition == Change::File(file, None) {
+            return if path.exists() { at(&path, tessa_disk::remove(&path)) } else { Ok(()) };
+        }
+        match others.iter().find(|other| other.edition(file).as_ref() == Some(edition)) {
+            Some(source) => self.write(name, &read_text(source.root.join(name))?).map(drop),
+            None => Ok(()),
+        }
     }
 
     fn take_secret(
@@ -109,7 +131,7 @@ impl Folder {
                     ca.register.remove(member);
                     ca.unenrolled.insert(*member, keys.clone());
                 }
-                Change::Secret(..) | Change::Base(..) => {}
+                Change::Secret(..) | Change::Base(..) | Change::File(..) => {}
             }
         }
         let mut issued = self.issued()?;

@@ -99,9 +99,9 @@ impl Credentials {
         let (_, installed) = at(&netdir.join(CERTS), installed)?;
         chains.extend(folder.issued()?);
         // Payments do not need the chain. A replica refuses a damaged one by itself.
-        let acts = matches!(keys, Keys::Member(_)).then(|| folder.acts().ok()).flatten();
-        let last_act = acts.and_then(|acts| Some(acts.last()?.id.clone()));
-        Ok(Credentials { trcs, decisions: folder.decisions()?, last_act, keys, chains, installed })
+        let past = matches!(keys, Keys::Member(_)).then(|| folder.past().ok()).flatten();
+        let past = past.unwrap_or_default().into();
+        Ok(Credentials { trcs, decisions: folder.decisions()?, past, keys, chains, installed })
     }
 }
 

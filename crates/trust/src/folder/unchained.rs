@@ -13,6 +13,8 @@ impl Folder {
             return Ok(None);
         }
         let mut standing = self.standing()?;
+        // Nothing in these tells which of two is the newer.
+        standing.0.retain(|topic, _| !matches!(topic, Topic::File(_)));
         // Only a replica is given no former key.
         if self.fingerprint(SecretKind::Forwarding).is_some()
             && self.member_keys().is_ok_and(|keys| keys.is_empty())
@@ -68,7 +70,7 @@ impl Folder {
         let Ok(Some(Standing(theirs))) = out.unchained(&[self]) else { return Ok(()) };
         let may_be_newer = |found: &&Change| match (found, acts.latest(&found.topic())) {
             // These have checks of their own.
-            (Change::Secret(SecretKind::Ca, _) | Change::Base(..), _) => false,
+            (Change::Secret(SecretKind::Ca, _) | Change::Base(..) | Change::File(..), _) => false,
             // It comes with a forwarding key, which is judged instead.
             (Change::Secret(SecretKind::FormerForwarding, Some(_)), _) => false,
             (Change::Secret(SecretKind::FormerForwarding, None), _) => {

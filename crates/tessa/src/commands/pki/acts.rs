@@ -1,13 +1,17 @@
 //! Has each change to a folder join its chain of acts, and brings a restored folder up to date.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tessa_clock::Wall;
 use tessa_trust::folder::{CaughtUp, Folder};
-use tessa_trust::{Acts, Credentials, Material, TrustStore};
+use tessa_trust::{Acts, Credentials, Deposit, Material, Revived, TrustStore};
 
 use super::{Net, member, replicas};
+
+/// How long a replica that hangs holds up a router's start. They share a network, so it is many round trips.
+const ROUTERS_PATIENCE: Duration = Duration::from_millis(200);
 
 /// Runs a command, and records what it has changed, even if it then failed.
 pub fn record(net: &Net, now: Wall, command: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -29,16 +33,55 @@ pub fn record_next(net: &Net, now: Wall, command: impl FnOnce() -> Result<()>) -
     })
 }
 
-/// Refuses if an earlier export, or a running replica, has an act that the folder's `own` lack.
-pub fn check_not_behind(net: &Net, own: &Acts) -> Result<()> {
+/// Refuses if an earlier export, or a running replica, has an act that the folder's `own` lack. Returns
+/// the deposits that tell of acts which the replicas have lost too.
+pub fn check_not_behind(net: &Net, own: &Acts) -> Result<Vec<Deposit>> {
     let (folder, dir) = (net.folder(), net.dir.display());
     folder.machines().iter().try_for_each(|machine| folder.check_not_behind(own, machine))?;
-    let mut last_acts = replicas::last_acts(net)?.into_iter();
-    if let Some((replica, _)) = last_acts.find(|(_, act)| !own.has(act)) {
+    let answers = replicas::last_acts(net, replicas::TIMEOUT)?;
+    if let Some((replica, _)) =
+        answers.iter().find(|(_, it)| it.own.iter().any(|it| own.lacks_last_of(it)))
+    {
         bail!(
             "{dir} is behind the replica at {replica}, as after a restore; fetch that machine's \
              folder, and run `tessa pki catch-up FOLDER --net {dir}`"
         );
+    }
+    Ok(answers.iter().flat_map(|(_, it)| &it.lost).flat_map(|it| Deposit::parse(it)).collect())
+}
+
+/// Refuses until the `lost` acts have been repeated in the folder. The word of a key that is revoked, or
+/// that the member has left behind, counts for nothing.
+pub fn check_repeated(net: &Net, lost: &[Deposit], now: Wall) -> Result<()> {
+    if lost.is_empty() {
+        return Ok(());
+    }
+    let (own, trust) = (Credentials::load(&net.dir)?, net.current(now)?);
+    let signer = own.signer(&trust, now);
+    let keys = own.keys().iter().map(|key| key.public()).skip_while(|&key| key != signer.public());
+    let keys = Vec::from_iter(keys.filter(|key| !trust.is_revoked(signer.isd_as().isd(), key)));
+    let signed = lost.iter().filter(|it| keys.iter().any(|key| it.is_by(key)));
+    let revived = own.past.revives(signed.map(|it| &it.given_up));
+    let acts = Vec::from_iter(revived.iter().map(Revived::to_string)).join(", and ");
+    ensure!(revived.is_empty(), "{} is from a backup, and since then {acts}", net.dir.display());
+    Ok(())
+}
+
+/// Refuses a router's folder with a secret that a running replica knows to be replaced. A router stores
+/// nothing, so its machine's backup looks whole.
+pub fn check_router(dir: &Path) -> Result<()> {
+    let net = Net { dir: dir.to_owned() };
+    for (replica, answer) in replicas::last_acts(&net, ROUTERS_PATIENCE)? {
+        let Some(given_up) = answer.own.filter(|it| !it.marks.is_empty()) else { continue };
+        for revived in net.folder().past()?.revives([&given_up]) {
+            if let Revived::Secret(kind) = revived {
+                bail!(
+                    "{} is behind the replica at {replica}, where {kind} is given up; export it \
+                     again, and copy all of it",
+                    dir.display()
+                );
+            }
+        }
     }
     Ok(())
 }
@@ -59,10 +102,13 @@ pub fn catch_up(args: CatchUpArgs, now: Wall) -> Result<()> {
     }
     let mut machines = Vec::from_iter(args.machines.iter().map(|dir| Folder::new(dir)));
     machines.extend(folder.machines());
-    let CaughtUp { changes, void } = folder.catch_up(&machines, now)?;
+    let CaughtUp { changes, void, stale } = folder.catch_up(&machines, now)?;
     changes.iter().for_each(|change| say!("{change}"));
     for act in void {
         say!("this folder's own act changes nothing, so do it again if you still mean it: {act}");
+    }
+    for file in stale {
+        say!("none of those folders has the last {}, so bring it up to date by hand", file.name());
     }
     let mut trust = net.installed(now)?;
     for machine in &machines {
@@ -73,7 +119,7 @@ pub fn catch_up(args: CatchUpArgs, now: Wall) -> Result<()> {
         member::save_learned(net, &Credentials::load(&net.dir)?, &trust, now)?;
     }
     folder.check_own_acts()?;
-    check_not_behind(net, &folder.acts()?)?;
+    check_repeated(net, &check_not_behind(net, &folder.acts()?)?, now)?;
     match machines.is_empty() {
         true => {
             say!("no machine's folder is at hand, so what was done since a backup is not known")

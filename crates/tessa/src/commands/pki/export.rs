@@ -46,11 +46,19 @@ pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
     member.dir.master0().and(member.dir.master1()).and(member.dir.internal_key())?;
     let own = roles.replica.then(|| Credentials::of(&member)).transpose()?;
     let out = Folder::new(&args.out);
-    acts::check_not_behind(&args.net, &args.net.folder().begin_export(&out, now)?)?;
+    let chain = args.net.folder().begin_export(&out, now)?;
+    acts::check_repeated(&args.net, &acts::check_not_behind(&args.net, &chain)?, now)?;
+    let reverted = args.net.folder().reverted_files(&chain, &out);
     let mut trust = args.net.current(now)?;
     decide::carry_over(&args.net, &mut trust, now)?;
     own.inspect(|own| own.revoke_hosts_again(&mut trust, now));
     let secrets = args.net.folder().export(roles, &out, &trust, now)?;
+    for file in reverted {
+        say!(
+            "{} is back to what it was before an earlier edit",
+            args.out.join(file.name()).display()
+        );
+    }
     say!("{} has these secrets: {}", args.out.display(), secrets.join(", "));
     Ok(())
 }

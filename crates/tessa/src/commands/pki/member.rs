@@ -138,10 +138,12 @@ pub fn pull(net: Net, now: Wall) -> Result<()> {
     let (answered, is_complete) = replicas::learn(&net, &mut trust, now)?;
     ensure!(answered > 0, "no replica of {} answers", net.dir.display());
     save_learned(&net, &own, &trust, now)?;
-    if own.last_act.is_some()
-        && let Err(behind) = acts::check_not_behind(&net, &net.folder().acts()?)
-    {
-        say!("{behind}");
+    if !own.keys().is_empty() {
+        match acts::check_not_behind(&net, &own.past.acts) {
+            Ok(lost) => acts::check_repeated(&net, &lost, now)?,
+            Err(behind) if own.past.acts.last().is_some() => say!("{behind}"),
+            Err(_) => {}
+        }
     }
     ensure!(is_complete, "no majority of the replicas answered in full, so some may be missing");
     Ok(())

@@ -12,16 +12,16 @@ use anyhow::Result;
 use tessa_clock::Wall;
 use tessa_config::{Member, NetDir};
 use tessa_proto::tessa::envelope::Body;
-use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
+use tessa_proto::tessa::trust::{LastAct, TrustMessage};
 use tessa_rpc::HostLink;
 use tessa_trust::feed::End;
-use tessa_trust::{ActId, Material, MaterialId, TrustStore, feed};
+use tessa_trust::{Material, MaterialId, TrustStore, feed};
 
 use super::Net;
 
 /// Short, so that a hung replica does not hold up a ban.
-const TIMEOUT: Duration = Duration::from_secs(1);
+pub const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A replica gives up on a majority after 5 s.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(6);
@@ -57,19 +57,17 @@ pub fn learn(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<(usize, boo
     Ok(counts)
 }
 
-/// The last administrative act of each replica that has one. Any of them may be the only one that has
-/// been reloaded, so all are waited for.
-pub fn last_acts(net: &Net) -> Result<Vec<(SocketAddr, ActId)>> {
+/// What each replica knows of the administrative acts. Any of them may be the only one that has been
+/// reloaded, so all are waited for, as long as `patience` lasts.
+pub fn last_acts(net: &Net, patience: Duration) -> Result<Vec<(SocketAddr, LastAct)>> {
     // A replica of release 0.3 answers only the second.
     let want = TrustMessage { kind: Some(Kind::WantLastAct(true)) };
     let questions = [want, feed::subscribe(&TrustStore::new())];
     let answers = ask_all(net, |replica, _| {
-        let (mut link, until) = (open(replica, &questions).ok()?, Instant::now() + TIMEOUT);
+        let (mut link, until) = (open(replica, &questions).ok()?, Instant::now() + patience);
         while Instant::now() < until {
             match next(&mut link).ok()?.map(|message| message.kind) {
-                Some(Some(Kind::LastAct(id))) if !id.is_empty() => {
-                    return Some((replica, id.into()));
-                }
+                Some(Some(Kind::LastAct(answer))) => return Some((replica, answer)),
                 Some(_) => break,
                 None => {}
             }

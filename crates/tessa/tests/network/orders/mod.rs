@@ -15,7 +15,7 @@ use tessa_trust::{Credentials, PublicKey};
 
 use self::desk::{ALL, Desk, Who};
 use self::ledger::{Acts, HOST_IP, Ledger, counts, now, register, secrets, view};
-use crate::harness::{eventually, turn};
+use crate::harness::{Run, eventually, tessa, turn};
 
 const STEPS: usize = 20;
 /// News takes 5 s at most, and a restarted member as long to be heard. The rest is for a busy machine.
@@ -234,12 +234,24 @@ impl World {
         }
         if loss == Loss::Machines {
             self.desk.shell(&format!("rm -r machines/{name}-router machines/{name}-replica"));
-            *self.acts(who) = self.backups[&who].clone();
-            // Nothing of the member's is left that knows of a trust reset.
-            self.desk.ask(who, "trc publish base.trc --reset").unwrap();
+            self.repeat_lost_acts(who);
         }
         self.desk.deploy(who, "");
         true
+    }
+
+    /// A neighbour that has just restarted has no deposit yet, so this does not wait to be told.
+    fn repeat_lost_acts(&mut self, who: Who) {
+        let backup = self.backups[&who].clone();
+        self.acts(who).retired = backup.retired;
+        self.desk.ask(who, "trc publish base.trc --reset").unwrap();
+        if self.acts(who).replaced_secrets != backup.replaced_secrets {
+            self.desk.ask(who, "keys --next 3 --replace forwarding,internal").unwrap();
+            fs::remove_file(self.desk.path(who.name()).join("keys/master1.key")).unwrap();
+        }
+        for member in self.acts(who).unenrolled.clone() {
+            self.desk.ask(who, &format!("unenrol {}", member.isd_as())).ok();
+        }
     }
 
     /// Lets everybody back in, since a member that is out hides what its hosts could do.
@@ -329,4 +341,54 @@ fn a_running_replica_tells_commands_of_its_last_act_and_takes_no_folder_from_bef
     );
     desk.reload(Who::House);
     assert!(has_said("has files from before this act: 7-3 is unenrolled"));
+}
+
+#[test]
+fn a_member_that_has_lost_everything_is_told_by_its_neighbours_which_acts_to_repeat() {
+    let (_turn, mut world) = (turn(), World::new(92));
+    world.take(Step::Unenrol, Who::House, Who::Bank, false);
+    world.take(Step::Unenrol, Who::House, Who::Shop, false);
+    world.take(Step::Enrol, Who::House, Who::Bank, false);
+    world.replace_secrets(Who::House);
+    // This follows the deposit.
+    assert!(world.revoke_host(Who::House));
+    world.check();
+    let desk = &mut world.desk;
+    desk.stop(Who::House);
+    desk.shell("rm -r house house-router house-replica machines/house-*; cp -r house.backup house");
+    desk.deploy(Who::House, "");
+    let is_told = |said: String| said.contains("is from a backup");
+    eventually(30, "`pull` refuses", || desk.pki("pull --net house").is_err_and(is_told));
+    let said = desk.pki("export router --net house --out new").unwrap_err();
+    assert!(!said.contains("unenrol 7-2"), "{said}");
+    for step in ["keys --replace forwarding", "keys --replace internal", "unenrol 7-3"] {
+        assert!(said.contains(&format!("`tessa pki {step}`")), "{said}");
+        desk.must(&format!("{step} --net house"));
+    }
+    assert!(desk.pki("pull --net house").unwrap_err().contains("remove keys/master1.key"));
+    desk.shell("rm house/keys/master1.key");
+    desk.deploy(Who::House, "");
+    world.check();
+    world.heal();
+}
+
+#[test]
+fn a_router_takes_no_folder_from_before_its_secrets_were_replaced() {
+    let (_turn, mut world) = (turn(), World::new(92));
+    world.desk.shell("cp -r machines/bank-router old");
+    world.replace_secrets(Who::Bank);
+    let (desk, folder) = (&mut world.desk, "machines/bank-router");
+    let refusal =
+        |desk: &Desk| tessa(&["router", "router", "--net"]).arg(desk.path("old")).fails(2);
+    assert!(refusal(desk).contains("is behind the replica at"));
+
+    let log = desk.path(folder).with_extension("log");
+    desk.shell(&format!("cp {folder}/certs/acts.txt last; cp -r old/. {folder}"));
+    desk.reload(Who::Bank);
+    eventually(20, "the router refuses to reload", || {
+        fs::read_to_string(&log).unwrap().contains("from before an act that this router runs with")
+    });
+
+    desk.shell("cp last old/certs/acts.txt; sed -i 's/:20010/:20019/' old/topology.json");
+    assert!(refusal(desk).contains("before this act: the forwarding key is replaced"));
 }
