@@ -1,9 +1,11 @@
 """A thief who has a CA's keys."""
 
 import shutil
+import time
 from pathlib import Path
 
-from harness import Member, need, pki, within
+from clearing import house_bank_and_shop
+from harness import CONTROL, Member, need, pki, tell, verdict, within
 
 from rig.process import Process, daemon
 
@@ -20,3 +22,32 @@ def certify_next_key(house: Member, bank: Member, shop: Member) -> None:
     thief.stop("KILL")
     house.start(1)
     need(within(15, lambda: house.reaches(shop)), "the house is not back")
+
+
+def answer_a_stolen_ca_key(restarts: bool) -> None:
+    """Follows the runbook, and judges whether the bank pays again. The CA is then reloaded, or `restarts`."""
+    house, bank, shop, _ = house_bank_and_shop()
+    payer, till = bank.host("payer"), shop.host("till").recv()
+    payer.must_pay(till)
+    if not CONTROL:
+        certify_next_key(house, bank, shop)
+
+    stolen = [line.split()[0] for line in pki("digests --net house-1").stdout.splitlines()]
+    pki("keys --replace ca --net house")
+    house.export("--next")
+    house.stop(1)
+    house.start(1)
+    need(within(15, lambda: house.reaches(shop)), "the house is not back")
+    for digest in stolen:
+        tell(f"revoke {house.isd_as} {digest} --net house")
+    house.reload()
+    if restarts:
+        house.stop(1)
+        house.start(1)
+    time.sleep(4)
+    took = within(20, lambda: bank.reaches(shop) and payer.pays(till))
+    verdict(
+        not took,
+        f"the bank cannot pay: {bank.page('/health').strip()}",
+        f"the bank paid {4 + (took or 0):.0f} s after the revocation",
+    )

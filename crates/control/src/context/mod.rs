@@ -223,6 +223,8 @@ pub enum Action {
     Disk(DiskWrite),
     /// Put these into the member's `certs/` unless they are there. Nothing waits for it.
     SaveTrcs(Vec<Line>),
+    /// Keep this for `on_saved_moves` at the next start, in place of the last. Nothing waits for it.
+    SaveMoves(Vec<u8>),
     /// From now on, prove our identity with this.
     Identity(Signer),
     /// These replicas have acknowledged this segment. For the record only.

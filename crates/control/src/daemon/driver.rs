@@ -23,6 +23,7 @@ use super::certs::Certs;
 use super::edge::Edge;
 use super::fixed::Fixed;
 use super::listen::{Front, bind};
+use super::moves::MovesFile;
 use super::silence::Silence;
 use super::{Error, IsIsolated, Logic, acts, guests, interfaces, load};
 use crate::context::{Action, Sender};
@@ -37,6 +38,7 @@ struct Driver<L> {
     disk: Disk,
     memo: Memo,
     certs: Certs,
+    moves: MovesFile,
     data_dir: PathBuf,
     /// The administrative acts that it runs with.
     acts: tessa_trust::Acts,
@@ -137,6 +139,8 @@ impl<L: Logic> Driver<L> {
             Replica::new(setup, front.index, &log, u64::from_le_bytes(seed), clock.now());
         let removed = interfaces::note(&data_dir, &member.topology, clock.now().wall);
         replica.on_former_interfaces(removed, clock.now());
+        let moves = MovesFile::new(&data_dir);
+        replica.on_saved_moves(&moves.read());
         let memo = Memo::open(&data_dir, &secret, front.index, replica.verifier(), clock.mono());
         front.open(listener).map_err(|error| Error::Listen(addr, error))?;
         tracing::info!(isd_as = %member.topology.isd_as, name, %addr, "started");
@@ -149,6 +153,7 @@ impl<L: Logic> Driver<L> {
             disk,
             memo,
             certs: Certs::default(),
+            moves,
             data_dir,
             acts,
             streams: BTreeMap::new(),
@@ -349,6 +354,7 @@ impl<L: Logic> Driver<L> {
                 }
                 Action::Disk(write) => self.disk.submit(write),
                 Action::SaveTrcs(trcs) => self.certs.save(&self.replica.member().dir, trcs),
+                Action::SaveMoves(moves) => self.moves.save(moves),
                 Action::Identity(signer) => {
                     if let Err(error) = self.mesh.set_identity(&signer, now) {
                         tracing::error!(%error, "the member's key cannot be used for TLS");

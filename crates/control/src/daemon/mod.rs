@@ -15,6 +15,7 @@ mod fixed;
 mod guests;
 mod interfaces;
 mod listen;
+mod moves;
 mod seats;
 mod siblings;
 mod silence;

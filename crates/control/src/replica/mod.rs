@@ -172,6 +172,11 @@ impl Replica {
         ids.into_iter().for_each(|id| self.modules.links.on_former_interface(&self.cx, id));
     }
 
+    /// Takes up an earlier run's last [`Action::SaveMoves`]. Call it before the first poll.
+    pub fn on_saved_moves(&mut self, saved: &[u8]) {
+        self.modules.trust.on_saved_moves(saved);
+    }
+
     /// More of a long message has arrived on an open connection.
     pub fn on_progress(&mut self, peer: Peer, now: Now) {
         self.modules.lookup.on_progress(peer, now.mono);

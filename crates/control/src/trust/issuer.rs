@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use prost::Message;
 use tessa_clock::{Now, Wall};
 use tessa_ops::Snapshot;
+use tessa_proto::tessa::trust::SavedMoves;
 use tessa_trust::{
-    Announcement, Authority, Certificate, Chain, Decision, Enrolment, Kind, PublicKey, Roster, Trc,
-    TrcId, TrustStore, Validity,
+    Announcement, Authority, Certificate, Chain, Decision, Enrolment, FormatError, Kind, PublicKey,
+    Roster, Trc, TrcId, TrustStore, Validity,
 };
 use tessa_wire::IsdAs;
 
@@ -32,6 +34,10 @@ pub struct Issuer {
     outdated: BTreeMap<IsdAs, Chain>,
     /// Why it has gone on to later keys than the register has.
     moves: BTreeMap<IsdAs, Moves>,
+    /// Their extents when they were last saved.
+    saved: Vec<(IsdAs, [usize; 2])>,
+    /// Whether it has looked at the members since this was last cleared.
+    pub has_looked: bool,
     /// Since when a member has had no chain under it.
     lacking_since: BTreeMap<IsdAs, Wall>,
     /// Until when a member that was just tried is left alone.
@@ -59,6 +65,8 @@ impl Issuer {
             trc_since: Wall(0),
             outdated: BTreeMap::new(),
             moves: BTreeMap::new(),
+            saved: Vec::new(),
+            has_looked: false,
             trc: TrcId::default(),
             lacking_since: BTreeMap::new(),
             resting: BTreeMap::new(),
@@ -75,8 +83,29 @@ impl Issuer {
 
     /// The same after a reload. The runbooks have one follow a revocation, which takes away the chains
     /// that show why the `former` had moved on.
-    pub fn after(former: Option<Issuer>, mut authority: Authority) -> Issuer {
-        let mut moves = former.map(|it| it.moves).unwrap_or_default();
+    pub fn after(former: Option<Issuer>, authority: Authority) -> Issuer {
+        let (moves, saved) = former.map(|it| (it.moves, it.saved)).unwrap_or_default();
+        Issuer { saved, ..Issuer::resume(moves, authority) }
+    }
+
+    /// The same after a restart, with what [`Issuer::moves_to_save`] last gave.
+    pub fn restarted(&self, saved: &[u8]) -> Result<Issuer, FormatError> {
+        let members = SavedMoves::decode(saved)?.members;
+        let moves = members.iter().map(|(&member, it)| Ok((IsdAs(member), Moves::from_saved(it)?)));
+        let moves = moves.collect::<Result<_, FormatError>>()?;
+        Ok(Issuer { saved: extents(&moves), ..Issuer::resume(moves, self.authority.clone()) })
+    }
+
+    /// Its moves, if they have changed since the last call.
+    pub fn moves_to_save(&mut self) -> Option<Vec<u8>> {
+        let extents = extents(&self.moves);
+        (std::mem::replace(&mut self.saved, extents) != self.saved).then(|| {
+            let members = self.moves.iter().filter_map(|(member, it)| Some((member.0, it.save()?)));
+            SavedMoves { members: members.collect() }.encode_to_vec()
+        })
+    }
+
+    fn resume(mut moves: BTreeMap<IsdAs, Moves>, mut authority: Authority) -> Issuer {
         moves.retain(|member, it| {
             authority.register.get_mut(member).map(|entry| it.resume(entry)).is_some()
         });
@@ -142,7 +171,7 @@ impl Issuer {
         }
         let dues = members.into_iter().map(|member| self.due(member, trust, now));
         self.next = dues.fold(carry_at, Wall::min);
-        self.looked_at = trust.generation();
+        (self.looked_at, self.has_looked) = (trust.generation(), true);
         self.next
     }
 
@@ -330,6 +359,10 @@ impl Issuer {
             ));
         }
     }
+}
+
+fn extents(moves: &BTreeMap<IsdAs, Moves>) -> Vec<(IsdAs, [usize; 2])> {
+    moves.iter().map(|(&member, it)| (member, it.extent())).filter(|it| it.1 != [0, 0]).collect()
 }
 
 /// Whether a TRC up to `latest` has dropped the root above `chain` with no grace, as is done with a stolen one.

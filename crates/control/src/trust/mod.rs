@@ -176,6 +176,14 @@ impl Trust {
         self.own.revoke_hosts_again(&mut cx.trust, cx.now.wall);
     }
 
+    /// Takes up what an earlier run has saved of its CA's moves.
+    pub fn on_saved_moves(&mut self, saved: &[u8]) {
+        match self.issuer.as_ref().map(|issuer| issuer.restarted(saved)).transpose() {
+            Ok(issuer) => self.issuer = issuer,
+            Err(error) => tracing::error!(%error, "the CA has forgotten why it left members' keys"),
+        }
+    }
+
     /// Whether the news waits for the rest of a rollover's chains.
     pub fn is_gathering(&mut self, cx: &Cx) -> bool {
         self.gathering.domain(cx).is_some()
@@ -515,7 +523,8 @@ impl Module for Trust {
         let due = self.flood.poll(cx, self.gathering.domain(cx)).min(self.gathering.ends_by());
         let due = due.min(self.far_cores.poll(cx)).min(self.ways.poll(cx));
         let due = due.min(self.disputes.poll(cx)).min(announced.err().unwrap_or(cx.now.mono));
-        waits.fold(due, Mono::min).min(cx.now.mono + (next - cx.now.wall))
+        let saves = self.issuer.as_mut().map(|issuer| self.saving.write_moves(cx, issuer));
+        waits.chain(saves).fold(due, Mono::min).min(cx.now.mono + (next - cx.now.wall))
     }
 
     fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_clock::Wall;
-use tessa_trust::{Announcement, Chain, Enrolment, MaterialId, PublicKey};
+use tessa_proto::tessa::trust::{LeftKey, MemberMoves};
+use tessa_trust::{Announcement, Chain, Enrolment, FormatError, Material, MaterialId, PublicKey};
 use tessa_wire::IsdAs;
 
 /// How long an announcement stands: until the member's next, with one lost.
@@ -17,7 +18,7 @@ const STANDS_FOR: Duration = Duration::from_secs(150);
 /// stolen too. New roots reach it within 2 s, and it announces half a second after that.
 pub const PATIENCE: Duration = Duration::from_secs(3);
 
-/// What has moved one member's entry on from the register's, since this CA started.
+/// What has moved one member's entry on from the register's.
 #[derive(Default)]
 pub struct Moves {
     /// The keys that it has left and that the member may still use, oldest first, each with the chains
@@ -32,6 +33,34 @@ pub struct Moves {
 }
 
 impl Moves {
+    /// What is to outlast a restart, if anything. The causes leave the store once they are discredited.
+    pub fn save(&self) -> Option<MemberMoves> {
+        let left = self.left.iter().map(|(key, causes)| LeftKey {
+            key: key.spki().into(),
+            causes: causes.iter().map(|it| Material::Chain(it.clone()).encode()).collect(),
+        });
+        let void = MaterialId::join(self.void.iter().copied());
+        (self.extent() != [0, 0]).then(|| MemberMoves { left: left.collect(), void })
+    }
+
+    /// Changes whenever that does.
+    pub fn extent(&self) -> [usize; 2] {
+        [self.left.len(), self.void.len()]
+    }
+
+    pub fn from_saved(saved: &MemberMoves) -> Result<Moves, FormatError> {
+        let mut moves =
+            Moves { void: MaterialId::split(&saved.void).collect(), ..Moves::default() };
+        for LeftKey { key, causes } in &saved.left {
+            let causes = causes.iter().map(|raw| match Material::decode(raw)? {
+                Material::Chain(chain) => Ok(chain),
+                _ => Err(FormatError::Rule("a CA moves on only for a chain")),
+            });
+            moves.left.push((PublicKey::from_spki(key)?, causes.collect::<Result<_, _>>()?));
+        }
+        Ok(moves)
+    }
+
     /// [`Enrolment::catch_up`], noting why. A revoked key is left for good.
     pub fn catch_up(
         &mut self,

@@ -1,31 +1,56 @@
 //! Puts decisions on the member's disks at once, and tells a command when a majority has them.
+//! A CA's [moves](super::moves) go to its own disk alone.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tessa_clock::Mono;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::Peer;
 use tessa_store::{Event, Record, Ticket};
 use tessa_trust::{Material, MaterialId, Subject};
 
+use super::issuer::Issuer;
 use super::send;
-use crate::context::Cx;
+use crate::context::{Action, Cx};
 
 /// Past this many open requests, further ones are told that nothing was saved.
 const MAX_WAITING: usize = 64;
 /// The same for the ids in one request.
 const MAX_IDS: usize = 16_384;
+/// A CA's moves are saved no more often. After `retire --all` at another CA they take a KiB for each
+/// member, and change with each one's announcement.
+const MOVES_GAP: Duration = Duration::from_millis(250);
 
 pub struct Saving {
     /// The generation up to which decisions have been given to the store.
     written_up_to: u64,
     /// The store ends each put within seconds.
     waiting: BTreeMap<Ticket, (Peer, Bytes)>,
+    moves_not_before: Mono,
 }
 
 impl Saving {
     pub fn new(cx: &Cx) -> Saving {
-        Saving { written_up_to: cx.trust.generation(), waiting: BTreeMap::new() }
+        Saving {
+            written_up_to: cx.trust.generation(),
+            waiting: BTreeMap::new(),
+            moves_not_before: cx.now.mono,
+        }
+    }
+
+    /// Returns when to be called again.
+    pub fn write_moves(&mut self, cx: &mut Cx, issuer: &mut Issuer) -> Mono {
+        if issuer.has_looked && cx.now.mono < self.moves_not_before {
+            return self.moves_not_before;
+        } else if std::mem::take(&mut issuer.has_looked)
+            && let Some(moves) = issuer.moves_to_save()
+        {
+            self.moves_not_before = cx.now.mono + MOVES_GAP;
+            cx.act(Action::SaveMoves(moves));
+        }
+        Mono::NEVER
     }
 
     /// The store would otherwise write them with all else, seconds later.

@@ -167,7 +167,10 @@ impl World {
                 Action::Move(peer, replica) => self.move_to(node, peer, replica),
                 Action::ToRouter(router, datagram) => self.ask_router(node, router, &datagram),
                 Action::Disk(write) => self.start_write(node, write),
-                Action::SaveTrcs(_) | Action::Proven(..) | Action::LinkState(_) => {}
+                Action::SaveTrcs(_)
+                | Action::SaveMoves(_)
+                | Action::Proven(..)
+                | Action::LinkState(_) => {}
                 Action::Identity(signer) => self.set_identity(node, signer.chain()),
                 Action::Saved(shelf, segment, _) => {
                     let holder =

@@ -244,6 +244,28 @@ fn a_stolen_root_or_ca_key_moves_no_member_on_to_its_next_key() {
 }
 
 #[test]
+fn a_ca_that_restarts_just_after_the_cure_goes_by_what_it_has_saved() {
+    for (announced, trusted) in [(0, [0]), (1, [1])] {
+        for mut moved in CURES.map(Moved::new) {
+            moved.announce(announced);
+            moved.trusted_after(1);
+            let saved = moved.issuer.moves_to_save().unwrap_or_default();
+            assert_eq!(moved.issuer.moves_to_save(), None);
+            // A start takes back no chain that has lost its trust.
+            let (before, now) = (std::mem::take(&mut moved.trust), moved.now + 3 * SECOND);
+            let mut pieces = Vec::from_iter(before.since(0).map(|(_, piece)| piece.clone()));
+            pieces.sort_by_key(|it| (matches!(it, Material::Chain(_)), it.rank()));
+            pieces.into_iter().for_each(|piece| drop(moved.trust.add(piece, now)));
+            moved.now = now;
+            moved.issuer = Issuer::new(moved.folder.clone()).restarted(&saved).unwrap();
+            moved.trusted_after(1);
+            moved.announce(0);
+            assert_eq!(moved.trusted_after(WEEK_S), trusted);
+        }
+    }
+}
+
+#[test]
 fn no_announcement_undoes_a_move_that_can_be_believed() {
     let mut moved = Moved::new(Cure::None);
     moved.announce(0);
