@@ -21,7 +21,7 @@ pub fn subscribe(store: &TrustStore) -> TrustMessage {
 pub enum End {
     /// That is all that its member knows.
     Complete,
-    /// It is catching up or cut off, so its siblings may know more.
+    /// It is catching up or cut off, so others may know more.
     Unsure,
 }
 
@@ -32,6 +32,11 @@ pub fn end(message: &TrustMessage) -> Option<End> {
         Some(Kind::Unsure(_)) => Some(End::Unsure),
         _ => None,
     }
+}
+
+/// Whether it ends a feed that has all that the member's replicas hold, be they cut off from others.
+pub fn is_all_of_member(message: &TrustMessage) -> bool {
+    matches!(message.kind, Some(Kind::Digest(_) | Kind::Unsure(false)))
 }
 
 /// Batches in which each piece verifies as it comes: the own domain's first, with its admissions.

@@ -111,8 +111,8 @@ pub(crate) struct Trust {
     /// Whether a decision was refused that a roster may yet attest.
     awaits_roster: bool,
     hosts: BTreeSet<Peer>,
-    /// Whether they were last told that they have all that the member knows.
-    is_sure: bool,
+    /// What they were last told.
+    reach: Reach,
     /// Whether they have been kept from pieces, since those may rest on roots that the member has given up.
     has_withheld: bool,
     waiting: BTreeMap<Peer, Waiting>,
@@ -122,6 +122,16 @@ pub(crate) struct Trust {
     refused: u64,
     /// Until when the CA waits to hear from a neighbour, after a start.
     deaf_until: Mono,
+}
+
+/// Whose news a replica can vouch for.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Itself,
+    /// It is in touch with a majority of its siblings.
+    Member,
+    /// And it hears a router.
+    Network,
 }
 
 /// Pieces from one peer that cannot be verified yet.
@@ -148,7 +158,7 @@ impl Trust {
             saving: Saving::new(cx),
             awaits_roster: false,
             hosts: BTreeSet::new(),
-            is_sure: false,
+            reach: Reach::Itself,
             has_withheld: false,
             waiting: BTreeMap::new(),
             passed_on: 0,
@@ -257,24 +267,31 @@ impl Trust {
         }
     }
 
-    /// Tells the hosts when this replica gains or loses touch with a majority.
+    /// Tells the hosts when this replica gains or loses touch with a majority, or with its routers.
     fn confirm(&mut self, cx: &mut Cx) {
         let withholds = self.deposits.has_abandoned_roots();
         if std::mem::replace(&mut self.has_withheld, withholds) && !withholds {
             // They subscribe again.
             std::mem::take(&mut self.hosts).into_iter().for_each(|host| cx.hang_up(host));
         }
-        let is_sure = cx.store.state() != State::CatchingUp && cx.has_majority() && !withholds;
-        if std::mem::replace(&mut self.is_sure, is_sure) != is_sure {
+        let links = cx.member.topology.interfaces().count();
+        let reach = if cx.store.state() == State::CatchingUp || !cx.has_majority() || withholds {
+            Reach::Itself
+        } else if links > 0 && cx.links.hearing.unheard.len() >= links {
+            Reach::Member
+        } else {
+            Reach::Network
+        };
+        if std::mem::replace(&mut self.reach, reach) != reach {
             let end = self.end_of_feed(cx);
             self.hosts.iter().for_each(|&host| send(cx, host, end.clone()));
         }
     }
 
     fn end_of_feed(&mut self, cx: &Cx) -> Kind {
-        match self.is_sure {
-            true => Kind::Digest(self.flood.digest(cx).to_vec().into()),
-            false => Kind::Unsure(true),
+        match self.reach {
+            Reach::Network => Kind::Digest(self.flood.digest(cx).to_vec().into()),
+            reach => Kind::Unsure(reach == Reach::Itself),
         }
     }
 

@@ -1,7 +1,6 @@
 //! A host whose own replicas are down gets trust news from those of other members.
 
 use tessa_path::Policy;
-use tessa_rpc::Peer;
 use tessa_store::Shelf;
 use tessa_trust::news::{self, Answer, Asks, List, Question};
 use tessa_trust::{MaterialId, Subject};
@@ -35,7 +34,7 @@ impl Script {
 #[test]
 fn a_revocation_reaches_a_host_in_time_however_its_replicas_fail_at_that_moment() {
     for (member, by) in [(D, Y), (A, E), (Y, D)] {
-        for fault in [KILL, Fault::Pause] {
+        for fault in [KILL, Fault::Pause, Fault::Isolate] {
             for phase in [0, 1_300, 2_600, 3_900] {
                 let mut script = Script::new();
                 script.run_ms(20_000 + phase);
@@ -45,27 +44,6 @@ fn a_revocation_reaches_a_host_in_time_however_its_replicas_fail_at_that_moment(
                 assert!(script.host_holds(member, revocation), "{member} {:?} {phase}", fault(0));
             }
         }
-    }
-}
-
-/// They go on vouching for their news until their connections to each other have timed out.
-#[test]
-fn a_revocation_reaches_a_host_as_soon_as_its_replicas_notice_that_they_are_cut_off() {
-    for (member, by) in [(D, Y), (A, E), (Y, D)] {
-        let mut script = Script::new();
-        script.run_ms(20_000);
-        script.each_replica(member, Fault::Isolate);
-        let revocation = script.world.revoke_a_host(ia(by));
-        let has_siblings = |world: &World| {
-            let mut peers =
-                world.replicas_of(ia(member)).flat_map(|it| world.nodes[it].connections.keys());
-            peers.any(|peer| matches!(peer, Peer::Sibling(_)))
-        };
-        while has_siblings(&script.world) {
-            script.world.run_for(Duration::from_millis(100));
-        }
-        script.world.run_for(Duration::from_millis(750));
-        assert!(script.host_holds(member, revocation), "{member}");
     }
 }
 

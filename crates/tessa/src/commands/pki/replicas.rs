@@ -15,7 +15,6 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{LastAct, TrustMessage};
 use tessa_rpc::HostLink;
-use tessa_trust::feed::End;
 use tessa_trust::{Material, MaterialId, TrustStore, feed};
 
 use super::Net;
@@ -145,7 +144,7 @@ fn read_feed(
     let mut heard = Instant::now();
     while heard.elapsed() < TIMEOUT && !is_needless() {
         match next(link)? {
-            Some(message) if feed::end(&message) == Some(End::Complete) => return Ok(()),
+            Some(message) if feed::is_all_of_member(&message) => return Ok(()),
             Some(message) => {
                 answer.push(message);
                 heard = Instant::now();
