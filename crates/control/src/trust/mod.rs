@@ -390,6 +390,13 @@ impl Trust {
         }
         let since = std::mem::replace(&mut self.passed_on, cx.trust.generation());
         self.saving.write_news(cx);
+        for (_, piece) in cx.trust.since(since) {
+            if let Material::Decision(own) = piece
+                && own.signed_by() == cx.me
+            {
+                self.ways.on_own_decision(own.decided_at.min(cx.now.wall));
+            }
+        }
         let (mut decided, mut updated) = (BTreeSet::new(), BTreeSet::new());
         for (_, piece) in news(cx, since) {
             match piece {

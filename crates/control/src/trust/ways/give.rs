@@ -26,17 +26,22 @@ pub fn give_near(cx: &mut Cx, to: Sender) {
     if cx.member.topology.core && to.isd_as.isd() == cx.me.isd() && !is_core(cx, to.isd_as) {
         let mut ways = to_near_cores(cx);
         ways.extend(to_hubs(cx, to.isd_as));
-        ways.extend(Vec::from_iter(ways.iter().filter_map(|way| spare_for(cx, way))));
+        add_spares(cx, &mut ways);
         let answer = answer(ways);
         send(cx, to.peer, answer);
     }
 }
 
-/// One to each of the `ends`, as far as this core has one and the answer has room.
+/// One to each of the `ends`, as far as this core has one and the answer has room. A member gets the spares
+/// after them.
 pub fn give_to(cx: &mut Cx, to: Sender, ends: &Ends) {
     if cx.member.topology.core && (to.isd_as.isd() == cx.me.isd() || is_core(cx, to.isd_as)) {
         let ways = ends.members.iter().take(MAX_ENDS).filter_map(|&end| to_end(cx, IsdAs(end)));
-        let answer = answer(ways.take(MAX_WAYS).collect());
+        let mut ways = Vec::from_iter(ways.take(MAX_WAYS));
+        if !is_core(cx, to.isd_as) {
+            add_spares(cx, &mut ways);
+        }
+        let answer = answer(ways);
         send(cx, to.peer, answer);
     }
 }
@@ -89,6 +94,10 @@ fn to_end(cx: &Cx, end: IsdAs) -> Option<Way<'_>> {
         true => shortest(cx, cx.store.starting_at(Shelf::Core, end).filter(lasts)),
         false => below(Shelf::Down).or_else(|| below(Shelf::Beacon)),
     }
+}
+
+fn add_spares<'a>(cx: &'a Cx, ways: &mut Vec<Way<'a>>) {
+    ways.extend(Vec::from_iter(ways.iter().filter_map(|way| spare_for(cx, way))));
 }
 
 /// Of this core's own segments with the same ends, the one that shares least with `way`.

@@ -14,7 +14,7 @@ mod give;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{MAX_SKEW, Mono, Wall};
 use tessa_path::set::Need;
 use tessa_path::{Path, Policy, Query, Segment, Verified, combine};
 use tessa_proto::tessa::trust::Ways as Message;
@@ -35,7 +35,7 @@ const HUBS: usize = 4;
 /// Below the only core, a member compares its link states with so many hubs, and so often.
 const WITNESSES: usize = 2;
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
-/// The most in one answer, and the most paths to one far end.
+/// The most in one answer, each of which may have a spare, and the most paths to one far end.
 const MAX_WAYS: usize = 32;
 const MAX_PATHS: usize = 4;
 /// So many of the ends that answer are asked for link states.
@@ -48,6 +48,8 @@ const SETTLED: Duration = Duration::from_secs(120);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// On a starved machine the cores are most likely just slow, and new connections would add to that.
 const STARVED_PATIENCE: Duration = Duration::from_secs(10);
+/// A decision is to be everywhere within 5 s of its date, by clocks that differ.
+const URGENT_FOR: Duration = Duration::from_secs(5).saturating_add(MAX_SKEW);
 
 #[derive(Default)]
 pub struct Ways {
@@ -56,6 +58,8 @@ pub struct Ways {
     /// Since when no core has answered.
     lost_since: Option<Mono>,
     look_at: Mono,
+    /// When this member has last decided something.
+    decided_at: Wall,
     /// How many near ones crossed a link that is down, at the last look.
     blocked: usize,
     further: Further,
@@ -72,6 +76,12 @@ impl Ways {
     /// Whether none of the member's cores answers.
     pub fn is_lost(&self) -> bool {
         self.lost_since.is_some()
+    }
+
+    /// This member has made a decision, which nobody else may have.
+    pub fn on_own_decision(&mut self, decided_at: Wall) {
+        self.decided_at = self.decided_at.max(decided_at);
+        self.look_again();
     }
 
     /// One has expired or lost its trust.
@@ -126,7 +136,8 @@ impl Ways {
             return;
         }
         let mut records = Vec::new();
-        for way in ways.segments.iter().take(MAX_WAYS).filter_map(|it| Segment::decode(it).ok()) {
+        for way in ways.segments.iter().take(2 * MAX_WAYS).filter_map(|it| Segment::decode(it).ok())
+        {
             let is_lacking = further::lacks(cx, far_end(cx, &way));
             if way.last() == cx.me || cx.member.topology.core && !is_lacking {
                 continue;
@@ -163,7 +174,8 @@ impl Ways {
             self.ask(cx, core).min(self.further.poll(cx)).min(compare_with_hubs(cx))
         } else {
             self.lost_since = Some(lost_since);
-            dial(cx, now - lost_since).min(now + PATIENCE)
+            let is_urgent = cx.now.wall < self.decided_at + URGENT_FOR;
+            dial(cx, now - lost_since, is_urgent).min(now + PATIENCE)
         };
         cx.links.has_lost_cores = self.lost_since.is_some_and(|since| now - since >= patience(cx));
         self.look_at
@@ -216,7 +228,10 @@ pub(super) fn patience(cx: &Cx) -> Duration {
 
 /// Dials the near ends. Another core of the domain is in touch with all cores that run, so the further
 /// ends are dialled only while none answers. Returns when the budget allows those that it had to leave.
-fn dial(cx: &mut Cx, waited: Duration) -> Mono {
+///
+/// The budget and the longer wait keep hundreds of members from all dialling each other at once. The one
+/// whose decision `is_urgent` has neither, which costs each of the others one handshake.
+fn dial(cx: &mut Cx, waited: Duration, is_urgent: bool) -> Mono {
     let (now, patience, mut ends) = (cx.now.mono, patience(cx), near_ends(cx));
     let (near, dialled) = (ends.len(), cx.sessions.wanted());
     let further = BTreeSet::from_iter(held(cx).map(|way| far_end(cx, way)));
@@ -232,11 +247,12 @@ fn dial(cx: &mut Cx, waited: Duration) -> Mono {
     let mut asked = 0;
     for (place, end) in ends.into_iter().enumerate() {
         if !dialled.contains(&end) {
-            let after = if place < near && is_core(cx, end) { patience } else { 2 * patience };
+            let is_first = is_urgent || place < near && is_core(cx, end);
+            let after = if is_first { patience } else { 2 * patience };
             if waited < after || paths_to(cx, end).is_empty() {
                 continue;
             }
-            if let Err(at) = cx.work.allows(Need::NoSpare, now) {
+            if !is_urgent && let Err(at) = cx.work.allows(Need::NoSpare, now) {
                 return at;
             }
         }

@@ -167,9 +167,8 @@ fn a_revocation_reaches_the_only_other_member_that_runs() {
     }
 }
 
-/// What is left of TR-29: those two come last among the ends that each dials.
+/// Those two come last among the ends that each dials.
 #[test]
-#[should_panic(expected = "it is late")]
 fn a_revocation_is_in_time_although_ninety_members_die_at_that_moment() {
     let mut script = families(&["1-1"], 92);
     script.run_ms(40_000);
@@ -178,9 +177,7 @@ fn a_revocation_is_in_time_although_ninety_members_die_at_that_moment() {
     assert!(left_out(script, &dead, 0, "1-192").is_empty(), "it is late");
 }
 
-/// The same: a further way has no spare.
 #[test]
-#[should_panic(expected = "it has stopped")]
 fn a_revocation_takes_second_links_past_a_dead_core_and_dead_hubs() {
     let dead = ["1-1", "1-2", "1-3", "1-4", "1-5"];
     let ends = [("1-6", 1), ("1-7", 1), ("1-6", 2), ("1-7", 2)];
