@@ -8,7 +8,8 @@ use proptest::prelude::*;
 use tessa_clock::Wall;
 use tessa_trust::folder::Folder;
 use tessa_trust::{
-    Credentials, Decision, Domain, Grant, PrivateKey, Subject, TrustError, TrustStore, Validity,
+    Credentials, Decision, Domain, Grant, PrivateKey, Roster, Subject, TrustError, TrustStore,
+    Validity,
 };
 
 use crate::{CORES, HOUR, LEAF, NOW, SECOND, founded};
@@ -155,11 +156,10 @@ fn no_grant_counts_just_after_a_banned_members_chain_has_come_back() {
     }
 }
 
-/// What is left of TR-42. The relay knows no key of the member, as a replica of 0.2 does not, and the
+/// TR-42. The relay has no chain of the member, but only the roster that its CA signs during a ban. The
 /// member's own replicas are down from the lift on.
 #[test]
-#[should_panic(expected = "the revoked host counts")]
-fn a_revocation_that_a_relay_has_refused_holds_after_the_lift() {
+fn a_revocation_that_was_relayed_during_a_long_ban_holds_after_the_lift() {
     let (mut domain, mut store) = founded();
     let (host, signer, mut relay) = (host(&domain), domain.signer(LEAF), TrustStore::new());
     let key = host.signer(&store, NOW).grant().unwrap().key.clone();
@@ -168,10 +168,16 @@ fn a_revocation_that_a_relay_has_refused_holds_after_the_lift() {
     relay.install(store.trcs(LEAF.isd()), NOW + SECOND).unwrap();
     let [revoked_at, lift_at, back_at] = [300, 600, 660].map(|seconds| NOW + seconds * SECOND);
     let revocation = Decision::revoke_host(&key, &signer, revoked_at).unwrap();
+    let mut ca = domain.authority(CORES[0]).unwrap().clone();
+    let own = ca.issue(CORES[0], domain.trc(), revoked_at).unwrap();
+    let named = [(LEAF, signer.public().clone())];
+    let roster = Roster::sign(own.ca(), &ca.key, [], &[], &named, revoked_at).unwrap();
+    for holder in [&mut relay, &mut store] {
+        holder.add_roster(roster.clone(), revoked_at).unwrap();
+    }
     if relay.add_decision(revocation.clone(), revoked_at).is_ok() {
         store.add_decision(revocation, revoked_at).unwrap();
     }
-    let mut ca = domain.authority(CORES[0]).unwrap().clone();
     let lift = ca.decide(&Subject::Member(LEAF), true, lift_at, domain.trc()).unwrap();
     store.add_decision(lift, lift_at).unwrap();
     store.add_chain(ca.issue(LEAF, domain.trc(), back_at).unwrap(), back_at).unwrap();
