@@ -35,6 +35,13 @@ every reader of it does anyway. That is deleted.
 | A running replica | Any command that acts and reaches it |
 | A stopped replica's `data/` | That replica, when the stale folder has been copied over its own. It does not start: an alarm would leave it running on a stolen key |
 
+## The configuration
+
+A restore also brought back an old `topology.json` or `tessa.json`, with a removed link or an undrained one. Their digests are now topics too, with two differences.
+An earlier state is never *outdated*, since operators take edits back, and edit on the machines. So a backup without a chain that is unpacked over the folder looks like
+such an edit, and `export` can only say that the file goes back. And where both sides have edited, the machines' file holds: the restored folder's later edit began from an old one.
+To keep the text in the act would let `data/` alone restore it, but would add the whole file to every machine's chain at each edit.
+
 ## Why acts are not signed, and not taken from the network
 
 A machine could sign only with keys that its thief has too. A key for the own folder alone would be missing from the backups that matter most, those of 0.3.
@@ -99,8 +106,7 @@ A hung replica adds a second to each. The chain is never shortened.
 
 ## What is left
 
-- With no machine and no exported folder left, nothing knows the lost acts. The runbook says to repeat them.
-- That includes a trust reset ([OP-49](bugs/op-49-restore-undid-a-trust-reset.md)), where the neighbours do know better, but cannot prove it.
+- With no machine and no exported folder left, the acts are lost. [Neighbours know what they gave up](deposits.md).
 - The checks for a CA's key and for a later base stay, for folders that have no chain: hosts', and those that 0.3 exported.
-- Routers do not check their folders.
+- A router's whole backup passes [while no replica answers](bugs/op-94-router-on-replaced-secrets.md).
 - Between two folders without a chain that are two replacements apart, `catch-up` takes the operator's word that the machine's is the newer.

@@ -47,7 +47,8 @@ It was not run at full size.
 
 - A host asked for its ways at 0, 1 and 5 s. One that started with its member had none when the replica was stopped at 2.4 s, and TR-90's script failed in one run of two. A replica now remembers whom it had to
   leave without, and sends them its first segment.
-- I expected 5 s for replicas that are cut off as well. They vouch for their news until their connections time out, which takes 6 s, and 10 in the simulator.
+- I expected 5 s for replicas that are cut off as well. They vouched for their news until their connections timed out, which takes 6 s, and 10 in the simulator; a member's only replica did so for ever.
+  A replica now vouches only while it hears a router or a probe, which it knows within 2.5 s, and the test of 5 s covers isolation too. Commands still take such a feed as whole, so `pull` works with the routers down.
 
 ## What stays
 
@@ -55,4 +56,4 @@ I looked for special cases that this makes needless, and found none. The further
 A host's saved decisions serve a start with no replica, when it has no ways.
 
 A host misses news if it reaches no replica at all: if it started with none, if its policies allow no path to any of those members (a `sequence` that fixes the last hop may not), or if
-all that it asks withhold. It also does if its only replica runs and is cut off. A replica of 0.3 gives no ways and answers no questions; with the only core on 0.3, a host got a revocation within 5 s from a member below it.
+all that it asks withhold. A replica of 0.3 gives no ways and answers no questions; with the only core on 0.3, a host got a revocation within 5 s from a member below it.

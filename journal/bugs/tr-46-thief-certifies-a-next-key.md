@@ -16,9 +16,10 @@
   - To let a CA's newest chain decide, with no announcement. A restored CA that issued once while cut off would then keep a retired key alive for good.
   - To issue nothing for the later key while waiting. The domain's new roots are held back until every member has a chain, so everybody would wait for each member of 0.3.
 - **Failed first.** The unit tests passed and TR-48's script did not: the runbook reloads the CA just after the revocation, the forged chain was gone by then, and
-  the CA's own chain for the next key looked like good evidence. What it has noted now outlasts a reload.
+  the CA's own chain for the next key looked like good evidence. What it has noted now outlasts a reload, and in `data/NAME/moves` a restart.
+  It cannot be in the store, which takes back no discredited chain.
 - **Measured.** Three members on real processes: the bank paid 5 s after the new TRC, and 5 s after the revocation. With 0.3 it had not after 24 s.
-- **Left.** A CA that is restarted within those 3 s stays on the next key, and so does one behind a parent on 0.3; the alarm and `export` then work as before.
+- **Left.** A CA that loses its disk within those 3 s stays on the next key, and so does one behind a parent on 0.3; the alarm and `export` then work as before.
   Where a CA's register is behind, its root is replaced with no grace, and the member is silent, whoever has the member's retired and unrevoked key can have it certified until the member announces.
-- **Test.** `repro/run TR-46 TR-48`, which fail on 0.3, and `a_stolen_root_or_ca_key_moves_no_member_on_to_its_next_key`, which replaces the two expected failures.
+- **Test.** `repro/run TR-46 TR-48 TR-48b`, which fail on 0.3, and `a_stolen_root_or_ca_key_moves_no_member_on_to_its_next_key`, which replaces the two expected failures.
   `a_ca_whose_register_is_behind_revives_no_retired_key` now also has the retired key announce itself.

@@ -118,8 +118,12 @@ fn a_backup_from_before_a_theft_is_restored() {
         "cp -r house-replica ca-thief",
         &section("A CA replica"),
         "stop house-router house-replica; rm -r house house-router house-replica",
-        restore,
-        "pays teller",
+        &restore[..restore.find("until").unwrap()],
+        "until tessa pki pull --net house > said 2>&1; grep 'is from a backup' said; do sleep 0.2; done
+         grep -o 'keys --replace [a-z]*' said | xargs -I{} sh -c 'tessa pki {} --net house'
+         rm house/$(grep -o keys/master1.key said)",
+        &restore[restore.find("tessa pki export").unwrap()..],
+        "pays teller; share_nothing ca-thief house-replica; share_nothing ca-thief house-router",
         &section("A CA replica"),
         "pays teller; share_nothing ca-thief house-replica; share_nothing ca-thief house-router",
     ];

@@ -345,7 +345,7 @@ fn a_running_replica_tells_commands_of_its_last_act_and_takes_no_folder_from_bef
 
 #[test]
 fn a_member_that_has_lost_everything_is_told_by_its_neighbours_which_acts_to_repeat() {
-    let (_turn, mut world) = (turn(), World::new(92));
+    let (_turn, mut world) = (turn(), World::new(93));
     world.take(Step::Unenrol, Who::House, Who::Bank, false);
     world.take(Step::Unenrol, Who::House, Who::Shop, false);
     world.take(Step::Enrol, Who::House, Who::Bank, false);
@@ -374,7 +374,7 @@ fn a_member_that_has_lost_everything_is_told_by_its_neighbours_which_acts_to_rep
 
 #[test]
 fn a_router_takes_no_folder_from_before_its_secrets_were_replaced() {
-    let (_turn, mut world) = (turn(), World::new(92));
+    let (_turn, mut world) = (turn(), World::new(94));
     world.desk.shell("cp -r machines/bank-router old");
     world.replace_secrets(Who::Bank);
     let (desk, folder) = (&mut world.desk, "machines/bank-router");

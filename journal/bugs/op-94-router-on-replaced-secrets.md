@@ -1,0 +1,11 @@
+# OP-94: A restored router ran on replaced secrets
+
+- **Found by** an independent model tester.
+- **Cause.** Only replicas read the [chain of acts](../chained-acts.md).
+- **Fix.** A router refuses keys that are older than the chain beside them, and on SIGHUP a chain that lacks its last act. It writes nothing, so a whole backup of its machine
+  agrees with itself. At its start it therefore asks the replicas which secrets their acts have replaced.
+- **Not chosen.** A `data/` for routers: it is lost with the machine, and their unit has no writable path. To compare last acts: routers rightly lack the CA's.
+  To ask again while it runs: the answer proves nothing, and must not be able to stop a router that forwards.
+- **Left.** A whole backup that starts while no replica answers within 200 ms. The member's own packets then fail at it, and `doctor` names the key.
+- **Cost.** One connection to each replica at a start, and those 200 ms if one hangs.
+- **Test.** `repro/run OP-94`, which failed before, and `a_router_takes_no_folder_from_before_its_secrets_were_replaced`.

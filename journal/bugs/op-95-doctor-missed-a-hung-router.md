@@ -1,0 +1,7 @@
+# OP-95: `doctor` found no fault for 5 s after a router had hung
+
+- **Found by** an independent model tester.
+- **Cause.** It sent the router a traceroute request, and took silence for no evidence. The replicas' word was older, and said that the router ran.
+- **Fix.** Four unanswered requests outrank that word.
+- **Cost.** Where a firewall keeps `doctor`'s machine from both a router's pages and its internal address, it calls that router missing.
+- **Test.** `repro/run OP-95`, which failed before.
