@@ -1,6 +1,7 @@
 //! One replica against scripted neighbours.
 
 mod alarms;
+mod deposits;
 mod flood;
 mod issuer;
 mod rollover;
