@@ -8,4 +8,6 @@
   A route that is short of paths asks within 30 s of any repair, and every route after a ban's lifting.
 - **Cost.** Those lookups. The repair of a link whose paths are still held costs none.
 - **Tests.** `directory/tests/repairs.rs`.
-- **Open.** A route that has 20 paths and never had the link finds it at its next refresh, since nothing tells it that the link would serve it. Its test is expected to fail.
+- **Later.** A route that had 20 paths and had never had the link found it only at its next refresh. Now it asks once, within 30 s, if it was looked up while the link was down
+  and its paths visit a member at either end. Treating such a link as lost was simpler, but would cost twenty lookups for each link of a core that serves the route nothing.
+- **Left.** A link between two members that none of a route's paths visit waits for the refresh.

@@ -159,8 +159,9 @@ impl RouteState {
     /// Link states have taken some of its paths. It is looked up if it is left with too few,
     /// and at once only if the servers may have one, or it is left without a path.
     pub fn on_links_down(&mut self, sets: &Sets, host: &mut Host, now: Now) {
-        self.is_cut = true;
-        self.note_lost_links(host);
+        if !self.note_cut(host) {
+            return;
+        }
         match self.need(host, now.wall) {
             Need::Refresh => return,
             Need::TooFew => return self.look_again_later(host, now),
@@ -198,8 +199,8 @@ impl RouteState {
         RouteState::need_with(usable, &excused, host) == Need::NoSpare
     }
 
-    /// A link is up again, which may be one that kept paths out. Says whether that concerns the route.
-    pub fn on_links_up(&mut self, host: &mut Host, now: Now) -> bool {
+    /// A link is up again, which may be one that kept paths out.
+    pub fn on_links_up(&mut self, host: &mut Host, now: Now) {
         let (need, has_regained) = (self.need(host, now.wall), self.lacks_a_repaired_link(host));
         self.has_missed_link |= self.fetching || has_regained;
         if need == Need::NoPath && (self.reduced || self.paths.is_empty()) {
@@ -209,15 +210,32 @@ impl RouteState {
             self.look_again_in(BEACON_CROSSES_IN, host, now);
         } else if self.reduced || need < Need::Refresh {
             self.look_again_later(host, now);
-        } else {
-            return false;
         }
-        true
+    }
+
+    /// Whether any link's return may help it, as far as that shows without reading its paths.
+    pub fn may_lack_paths(&self, host: &Host) -> bool {
+        self.reduced
+            || self.fetching
+            || self.plan.need <= Need::NoSpare
+            || self.paths.len() < self.doubted.0 + host.options.enough
+            || self.lost.iter().any(|(end, lacked)| lacked.is_some() || is_out(host, end))
+    }
+
+    /// Remembers the links of its paths that are down, and says whether there are any.
+    pub fn note_cut(&mut self, host: &Host) -> bool {
+        let mut is_cut = false;
+        for end in interfaces(&self.paths).filter(|end| host.link_states.is_down(end.0, end.1)) {
+            self.lost.insert(end, None);
+            is_cut = true;
+        }
+        self.is_cut |= is_cut;
+        is_cut
     }
 
     /// Remembers the links of its paths that are out, since those paths may soon be gone.
     pub fn note_lost_links(&mut self, host: &Host) {
-        let ends = self.paths.iter().flat_map(Path::links).flat_map(|link| link.0);
+        let ends = interfaces(&self.paths);
         self.lost.extend(ends.filter(|end| is_out(host, end)).map(|end| (end, None)));
     }
 
@@ -349,5 +367,9 @@ fn is_out(host: &Host, &(member, id): &(IsdAs, IfId)) -> bool {
 }
 
 fn crosses(paths: &[Path], end: &(IsdAs, IfId)) -> bool {
-    paths.iter().flat_map(Path::links).any(|it| it.0.contains(end))
+    interfaces(paths).any(|it| it == *end)
+}
+
+fn interfaces(paths: &[Path]) -> impl Iterator<Item = (IsdAs, IfId)> {
+    paths.iter().flat_map(Path::links).flat_map(|link| link.0)
 }

@@ -1,5 +1,9 @@
 //! Link states: taking them in, and telling senders and routes.
+//!
+//! Senders hear at once. All hosts get a link state together, at the worst moment, so routes hear of
+//! it only if it concerns them, and one after another. Only a route with no path left goes first.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,10 +11,88 @@ use tessa_clock::{Mono, Now};
 use tessa_path::LinkState;
 use tessa_wire::{IfId, IsdAs};
 
-use super::{Directory, Event, ROUTES_PER_POLL};
+use super::answer::FEW_PATHS;
+use super::{Directory, Event, ROUTES_PER_POLL, RouteId};
 
-/// Routes hear that a link is down after this long, when the failover that they started is over.
+/// Routes begin to hear that a link is down after this long, when the failover that it started is over.
 const LINKS_DELAY: Duration = Duration::from_millis(400);
+
+/// The last has heard after this long: before a repaired link has new segments to look up.
+const SPREAD_OVER: Duration = Duration::from_secs(4);
+
+type End = (IsdAs, IfId);
+
+/// The news that routes have yet to hear.
+#[derive(Default)]
+pub(super) struct LinkNews {
+    unsorted: Changes,
+    /// When the host heard of each interface that is down.
+    down_since: BTreeMap<End, Mono>,
+    /// When each route that is concerned hears, and the same in the order of time.
+    turns: BTreeMap<(RouteId, Change), Mono>,
+    order: BTreeSet<(Mono, RouteId, Change)>,
+}
+
+#[derive(Default)]
+struct Changes {
+    downs: Vec<End>,
+    /// Each with the time since which it was down.
+    ups: Vec<(End, Mono)>,
+    has_unnamed_ups: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Change {
+    Down,
+    Up,
+}
+
+impl LinkNews {
+    /// Links that no link state names may be of use again, to any route.
+    pub fn on_unnamed_ups(&mut self) {
+        self.unsorted.has_unnamed_ups = true;
+    }
+
+    /// Whether the route has yet to hear that some of its paths are down.
+    pub fn owes_downs(&self, id: RouteId) -> bool {
+        self.turns.contains_key(&(id, Change::Down))
+    }
+
+    fn note(&mut self, end: End, is_down: bool, now: Mono) {
+        if is_down {
+            self.down_since.insert(end, now);
+            self.unsorted.downs.push(end);
+        } else {
+            self.unsorted.ups.push((end, self.down_since.remove(&end).unwrap_or(now)));
+        }
+    }
+
+    /// Gives turns to `routes`, which come with how many paths they have left. Further news never
+    /// puts a turn off.
+    fn spread(&mut self, mut routes: Vec<(usize, RouteId)>, change: Change, now: Mono) {
+        routes.sort_unstable();
+        let gap = SPREAD_OVER / routes.len().max(1) as u32;
+        let mut next = now + LINKS_DELAY * u32::from(change == Change::Down);
+        for (left, id) in routes {
+            let due = if left == 0 { now } else { next };
+            next = next.max(due + gap * u32::from(left > 0));
+            let turn = self.turns.entry((id, change)).or_insert(due);
+            self.order.remove(&(*turn, id, change));
+            *turn = due.min(*turn);
+            self.order.insert((*turn, id, change));
+        }
+    }
+
+    fn next_turn(&self) -> Mono {
+        self.order.first().map_or(Mono::NEVER, |turn| turn.0)
+    }
+
+    fn take_turn(&mut self, now: Mono) -> Option<(RouteId, Change)> {
+        let (_, id, change) = (self.next_turn() <= now).then(|| self.order.pop_first())??;
+        self.turns.remove(&(id, change));
+        Some((id, change))
+    }
+}
 
 impl Directory {
     /// Whether this end has signed that its link is down.
@@ -52,33 +134,58 @@ impl Directory {
         let ups = was_down.iter().filter(|id| now_down.binary_search(id).is_err());
         for (&ifid, down) in downs.map(|id| (id, true)).chain(ups.map(|id| (id, false))) {
             self.events.push_back(Event::Link { isd_as, ifid, down });
-            let due = now.mono + LINKS_DELAY * u32::from(down);
-            let news = self.links_news.get_or_insert((due, false, false));
-            (news.1, news.2) = (news.1 || down, news.2 || !down);
+            self.link_news.note((isd_as, ifid), down, now.mono);
         }
     }
 
+    /// Tells the routes whose turn it is. Returns when to be called again.
     pub(super) fn follow_links(&mut self, now: Now) -> Mono {
-        if let Some((_, went_down, came_up)) = self.links_news.take_if(|news| news.0 <= now.mono) {
-            let ids = self.routes.iter().map(|(id, _)| (id, went_down, came_up));
-            self.concerned.extend(ids);
+        let changes = std::mem::take(&mut self.link_news.unsorted);
+        if !changes.downs.is_empty() || !changes.ups.is_empty() || changes.has_unnamed_ups {
+            self.find_concerned(&changes, now);
         }
-        let mut routes = 0;
-        while routes < ROUTES_PER_POLL
-            && let Some((id, went_down, came_up)) = self.concerned.pop_first()
-        {
+        for _ in 0..ROUTES_PER_POLL {
+            let Some((id, change)) = self.link_news.take_turn(now.mono) else { break };
             let (sets, host) = (&self.fetcher.sets, &mut self.host);
-            self.routes.update(id, &mut self.events, now, |route| {
-                if went_down && !route.paths.iter().all(|path| host.is_up(path)) {
-                    routes += 1;
-                    route.on_links_down(sets, host, now);
-                }
-                routes += usize::from(came_up && route.on_links_up(host, now));
+            self.stats.routes_told += 1;
+            self.routes.update(id, &mut self.events, now, |route| match change {
+                Change::Down => route.on_links_down(sets, host, now),
+                Change::Up => route.on_links_up(host, now),
             });
         }
-        if !self.concerned.is_empty() {
-            return now.mono;
+        self.link_news.next_turn()
+    }
+
+    fn find_concerned(&mut self, Changes { downs, ups, has_unnamed_ups }: &Changes, now: Now) {
+        let (mut losers, mut gainers, mut strangers) = (Vec::new(), Vec::new(), Vec::new());
+        let host = &mut self.host;
+        for (id, route, footprint) in self.routes.with_footprints() {
+            let left = || {
+                let up = route.paths.iter().filter(|path| host.is_up(path));
+                up.skip(route.doubted.0).take(FEW_PATHS / 2).count()
+            };
+            if downs.iter().any(|&end| footprint.may_cross(end)) {
+                losers.push((left(), id));
+            }
+            if *has_unnamed_ups
+                || ups.iter().any(|(end, _)| route.lost.contains_key(end))
+                || !ups.is_empty() && route.may_lack_paths(host)
+            {
+                // A lookup under way must learn before its end that it may have missed the link.
+                gainers.push((if route.fetching { 0 } else { left() }, id));
+            }
+            // No segment over a link that was down at its lookup could show that the link would serve it.
+            let may_serve = |&(end, since): &(End, Mono)| {
+                route.answered_at >= since
+                    && footprint.may_visit(end.0)
+                    && !footprint.may_cross(end)
+            };
+            strangers.extend(ups.iter().any(may_serve).then_some(id));
         }
-        self.links_news.map_or(Mono::NEVER, |news| news.0)
+        for id in strangers {
+            self.routes.update(id, &mut self.events, now, |it| it.look_again_later(host, now));
+        }
+        self.link_news.spread(losers, Change::Down, now.mono);
+        self.link_news.spread(gainers, Change::Up, now.mono);
     }
 }

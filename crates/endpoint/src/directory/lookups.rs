@@ -52,6 +52,13 @@ impl Directory {
                 let replicas = self.fetcher.replicas.count() as u32;
                 self.routes.update(id, &mut self.events, now, |route| {
                     if route.lookups == number && std::mem::take(&mut route.fetching) {
+                        if self.link_news.owes_downs(id) {
+                            // The answer may take away the paths that show what it has lost.
+                            route.note_cut(host);
+                        }
+                        if ending.is_ok() {
+                            route.answered_at = now.mono;
+                        }
                         if route.awaits_new_keys() {
                             host.refreshes.on_lack(now.mono);
                         }

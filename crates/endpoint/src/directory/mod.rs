@@ -12,6 +12,7 @@ mod detour;
 mod doubts;
 mod elsewhere;
 mod fetch;
+mod footprint;
 mod held;
 mod host;
 mod link_news;
@@ -31,7 +32,7 @@ mod uncached;
 mod verdicts;
 mod window;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,6 +55,7 @@ use self::elsewhere::Elsewhere;
 pub use self::elsewhere::{Asker, Question};
 use self::fetch::{Fetcher, Owner};
 use self::host::Host;
+use self::link_news::LinkNews;
 pub use self::news::{
     Attempt, Event, Found, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats,
 };
@@ -113,10 +115,7 @@ pub struct Directory {
     doubts: Doubts,
     elsewhere: Elsewhere,
     reminders: Reminders,
-    /// When routes hear of link states, and whether links went down and came up.
-    links_news: Option<(Mono, bool, bool)>,
-    /// The routes that have yet to act on such news.
-    concerned: BTreeSet<(RouteId, bool, bool)>,
+    link_news: LinkNews,
     stats: Stats,
 }
 
@@ -164,8 +163,7 @@ impl Directory {
             doubts,
             elsewhere: Elsewhere::new(seed),
             reminders: Reminders::default(),
-            links_news: None,
-            concerned: BTreeSet::new(),
+            link_news: LinkNews::default(),
             stats: Stats::default(),
         }
     }
@@ -176,7 +174,7 @@ impl Directory {
         let before = std::mem::replace(&mut self.host.routers, routers_of(topology));
         self.mtu = topology.mtu;
         if self.host.routers.keys().any(|id| !before.contains_key(id)) {
-            self.links_news.get_or_insert((now.mono, false, false)).2 = true;
+            self.link_news.on_unnamed_ups();
         }
         // A core makes its paths of other sets than an ordinary member.
         if std::mem::replace(&mut self.host.core, topology.core) != topology.core {

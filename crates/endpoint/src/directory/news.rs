@@ -195,6 +195,8 @@ pub struct Stats {
     pub route_lookups: u64,
     /// Those of them that were answered.
     pub route_answers: u64,
+    /// How often a route was judged again because a link went down or came up.
+    pub routes_told: u64,
     /// Tries of uncached lookups.
     pub uncached_lookups: u64,
     /// Segments in answers that did not verify.

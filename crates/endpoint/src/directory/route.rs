@@ -86,6 +86,8 @@ pub(super) struct RouteState {
     pub lookups: u32,
     pub fetching: bool,
     pub names: Names,
+    /// When it last had an answer.
+    pub answered_at: Mono,
     /// The stamp of the sets that it last made its paths of.
     pub stamp: u64,
     /// That of the segments that it was last topped up from.
@@ -138,6 +140,7 @@ impl RouteState {
             lookups: 0,
             fetching: false,
             names: Names::new(),
+            answered_at: Mono(0),
             stamp: 0,
             topped_up_from: 0,
             settled: false,
@@ -161,11 +164,15 @@ impl RouteState {
         excused: &[Risk],
         host: &Host,
     ) -> Need {
+        // With the excused left out at once, a few paths mostly show that nothing is common.
+        let risks = |path: &Path| {
+            let mut risks = path.risks();
+            risks.retain(|risk| !excused.contains(risk));
+            risks
+        };
         match paths.clone().count() {
             0 => Need::NoPath,
-            _ if Risk::common(paths.map(Path::risks)).iter().any(|it| !excused.contains(it)) => {
-                Need::NoSpare
-            }
+            _ if !Risk::common(paths.map(risks)).is_empty() => Need::NoSpare,
             count if count < host.options.enough => Need::TooFew,
             _ => Need::Refresh,
         }

@@ -8,6 +8,7 @@ use tessa_path::set::Need;
 use tessa_path::{Path, Policy};
 use tessa_wire::IsdAs;
 
+use super::footprint::Footprint;
 use super::route::RouteState;
 use super::window::Queue;
 use super::{Event, RouteId};
@@ -24,6 +25,7 @@ pub(super) struct Routes {
 
 struct Slot {
     route: RouteState,
+    footprint: Footprint,
     queue: Queue,
     lookup: Mono,
     review: Mono,
@@ -41,11 +43,15 @@ impl Routes {
             self.next_id += 1;
             RouteId(self.next_id)
         });
-        let slot = || Slot {
-            route: new(),
-            queue: Queue::Of(Need::NoPath),
-            lookup: Mono::NEVER,
-            review: Mono::NEVER,
+        let slot = || {
+            let route = new();
+            Slot {
+                footprint: Footprint::of(&route.paths),
+                route,
+                queue: Queue::Of(Need::NoPath),
+                lookup: Mono::NEVER,
+                review: Mono::NEVER,
+            }
         };
         self.slots.entry(id).or_insert_with(slot).route.users += 1;
         id
@@ -70,6 +76,10 @@ impl Routes {
         self.slots.iter().map(|(&id, slot)| (id, &slot.route))
     }
 
+    pub fn with_footprints(&self) -> impl Iterator<Item = (RouteId, &RouteState, &Footprint)> {
+        self.slots.iter().map(|(&id, slot)| (id, &slot.route, &slot.footprint))
+    }
+
     /// Changes a route, sets its timers again, and reports what its users must know.
     pub fn update(
         &mut self,
@@ -78,13 +88,18 @@ impl Routes {
         now: Now,
         change: impl FnOnce(&mut RouteState),
     ) {
-        let Some(Slot { route, queue, lookup, review }) = self.slots.get_mut(&id) else { return };
+        let Some(Slot { route, footprint, queue, lookup, review }) = self.slots.get_mut(&id) else {
+            return;
+        };
         let (paths, why, settled) = (Arc::clone(&route.paths), route.why.clone(), route.settled);
         change(route);
         if !Arc::ptr_eq(&paths, &route.paths) && are_same(&paths, &route.paths) {
             route.paths = Arc::clone(&paths);
         }
         let new_paths = !Arc::ptr_eq(&paths, &route.paths);
+        if new_paths {
+            *footprint = Footprint::of(&route.paths);
+        }
         if new_paths || why != route.why || settled != route.settled {
             events.extend(news(id, route));
         }

@@ -128,7 +128,7 @@ impl Directory {
             if std::mem::replace(&mut self.trusted.lifting, trust.last_lifting())
                 != self.trusted.lifting
             {
-                self.links_news.get_or_insert((now.mono, false, false)).2 = true;
+                self.link_news.on_unnamed_ups();
                 for id in Vec::from_iter(self.routes.by_destination()) {
                     let look = |it: &mut RouteState| it.look_again_later(&mut self.host, now);
                     self.routes.update(id, &mut self.events, now, look);

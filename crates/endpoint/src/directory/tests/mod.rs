@@ -1,6 +1,7 @@
 //! The directory against scripted replicas, in virtual time.
 
 mod lines;
+mod link_news;
 mod memory;
 mod pacing;
 mod patches;
@@ -8,7 +9,7 @@ mod repairs;
 mod rollover;
 mod routes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tessa_config::{Router, Service};

@@ -107,9 +107,7 @@ fn assert_it_is_used_after_its_ban(beacon_after: u32, used_after: u32) {
     assert!(is_used(&bench), "with a beacon after {beacon_after} s");
 }
 
-/// A known fault.
 #[test]
-#[should_panic(expected = "it is not used")]
 fn a_route_with_enough_paths_looks_for_a_repaired_link_that_it_has_never_had() {
     let mut bench = Bench::new(7);
     bench.cut();
