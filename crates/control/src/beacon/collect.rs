@@ -106,8 +106,9 @@ impl Collector {
         self.wake_at = cx.now.mono;
     }
 
-    /// Unless a key is lost, only what waits for one needs another look.
-    pub fn on_trust_changed(&mut self, cx: &Cx) {
+    /// Unless a key is lost or may be retiring, only what waits for one needs another look.
+    pub fn on_trust_changed(&mut self, cx: &Cx, local: &Local) {
+        self.keys_changed |= !local.graces.is_empty();
         self.keys_changed |= mem::replace(&mut self.losses, losses(cx)) != losses(cx);
         self.look_at_conditions(cx);
     }

@@ -119,6 +119,13 @@ impl Entry {
         }
     }
 
+    /// When a grace period next calls for a look at it.
+    pub fn next_turn(&self, cx: &Cx, local: &Local) -> Wall {
+        let held = self.held.iter();
+        let turns = held.flat_map(|it| [local.rekey_at(cx, &it.segment), it.terms.stale_at]);
+        turns.filter(|&at| cx.now.wall < at).min().unwrap_or(Wall::NEVER)
+    }
+
     /// Whether the offer rests on a superseded key, so that it would not be honoured.
     pub fn has_old_offer(&self, local: &Local) -> bool {
         self.offer.is_some_and(|offer| local.old_keys.are_among(self.route.beacon(), offer.keys))

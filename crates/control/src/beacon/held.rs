@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use tessa_clock::Mono;
+use tessa_clock::{Mono, Wall};
 use tessa_path::{Rejected, Segment, Verified};
 
 use super::local::{Local, has_moved_on};
@@ -13,6 +13,8 @@ pub(super) struct Held {
     pub segment: Verified<Segment>,
     pub terms: Terms,
     pub since: Mono,
+    /// When it goes stale by its age alone.
+    overdue_at: Wall,
     /// A pool is reviewed far more often than trust changes. With the [`Signers::epoch`].
     signers: Cell<Option<(Signers, [u64; 2])>>,
     /// Whether our own entry would now be different, with the [`Local::version`].
@@ -49,18 +51,34 @@ impl Signers {
 
 impl Held {
     pub fn new(segment: Verified<Segment>, terms: Terms, since: Mono) -> Held {
-        Held { segment, terms, since, signers: Cell::new(None), outdated: Cell::new(None) }
+        let overdue_at = terms.stale_at;
+        Held {
+            segment,
+            terms,
+            since,
+            overdue_at,
+            signers: Cell::new(None),
+            outdated: Cell::new(None),
+        }
     }
 
-    /// Whether our own entry would be different if it were made now.
+    /// It goes stale early if it would outlive the grace of a signer's key.
+    pub fn follow_graces(&mut self, cx: &Cx, local: &Local) {
+        self.terms.stale_at = self.overdue_at.min(local.rekeyed_by(cx, &self.segment));
+    }
+
+    /// Whether our own entry would say something else if it were made now, or is due for our new key.
     pub fn has_outdated_end(&self, cx: &Cx, local: &Local) -> bool {
+        let Some(ingress) = local.ingress(self.segment.last_hop().ingress) else { return false };
+        let foresee = || local.terminator(cx).foresee(&self.segment, Some(ingress), None);
+        if local.rekey_at(cx, &self.segment) <= cx.now.wall {
+            return foresee().is_ok();
+        }
         if let Some((_, outdated)) = self.outdated.get().filter(|known| known.0 == local.version) {
             return outdated;
         }
-        let Some(ingress) = local.ingress(self.segment.last_hop().ingress) else { return false };
-        let foreseen = local.terminator(cx).foresee(&self.segment, Some(ingress), None);
         let own = self.segment.stamp(self.segment.hops().len() - 1);
-        let outdated = foreseen.is_ok_and(|(stamp, _)| Some(stamp) != own);
+        let outdated = foresee().is_ok_and(|(stamp, _)| Some(stamp) != own);
         self.outdated.set(Some((local.version, outdated)));
         outdated
     }

@@ -19,12 +19,6 @@ impl KeyTags {
     pub fn of(segment: &Segment) -> KeyTags {
         KeyTags(std::array::from_fn(|hop| tag(segment.key_id(hop))))
     }
-
-    /// The same, with one entry signed by this key.
-    pub fn with(mut self, hop: usize, key_id: &[u8]) -> KeyTags {
-        self.0.get_mut(hop).into_iter().for_each(|own| *own = tag(key_id));
-        self
-    }
 }
 
 /// The tags of the keys that members have moved on from, unless a present key has the same.

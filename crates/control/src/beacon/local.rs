@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now, Wall};
 use tessa_config::{Interface, Member, Router};
-use tessa_path::{Extender, Port, Segment};
+use tessa_path::{Extender, Port, Segment, Verified};
 use tessa_store::Shelf;
-use tessa_trust::Validity;
+use tessa_trust::{Grace, Graces, Validity};
 use tessa_wire::{IfId, LinkTo};
 
 use super::keys::OldKeys;
@@ -27,10 +27,15 @@ pub(super) struct Local {
     /// Grows whenever the member's links, keys or certificate may have changed.
     pub version: u64,
     pub old_keys: OldKeys,
+    pub graces: Graces,
 }
 
 impl Local {
-    pub fn new(cx: &Cx, version: u64) -> Local {
+    /// Takes up the member's folder. It follows `earlier`, if that was read before.
+    pub fn new(cx: &Cx, earlier: Option<&Local>) -> Local {
+        let (version, mut graces) =
+            earlier.map(|it| (it.version + 1, it.graces.clone())).unwrap_or_default();
+        graces.follow(&cx.trust, cx.now.wall);
         let member = &cx.member;
         let ports: BTreeMap<_, _> = member
             .topology
@@ -39,7 +44,35 @@ impl Local {
             .collect();
         let peers = ports.values().filter(|(_, to)| *to == LinkTo::Peer).map(|&(port, _)| port);
         let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
-        Local { peers: peers.collect(), ports, shelf, version, old_keys: OldKeys::of(cx) }
+        Local { peers: peers.collect(), ports, shelf, version, old_keys: OldKeys::of(cx), graces }
+    }
+
+    pub fn on_trust_changed(&mut self, cx: &Cx) {
+        self.old_keys = OldKeys::of(cx);
+        self.graces.follow(&cx.trust, cx.now.wall);
+    }
+
+    /// When our entry, the last of `segment`, is to be made again only because we have another key.
+    /// A retiring key's waits for its turn, unless the segment expires first or will come anew from above.
+    pub fn rekey_at(&self, cx: &Cx, segment: &Verified<Segment>) -> Wall {
+        let (own, now) = (segment.hops().len() - 1, cx.now.wall);
+        if segment.key_id(own) == cx.signer.key_id() {
+            return Wall::NEVER;
+        }
+        let Some(grace) = self.graces.of_key((cx.me, segment.key_id(own)), &cx.trust, now) else {
+            return Wall(0);
+        };
+        match segment.retiring(&self.graces, &cx.trust, now).find(|it| it.1 == grace) {
+            Some((first, _)) if first == own => grace.at(drawn(segment, Grace::SIGNING)),
+            _ => Wall::NEVER,
+        }
+    }
+
+    /// When what retiring keys have signed of `segment` should have been replaced.
+    pub fn rekeyed_by(&self, cx: &Cx, segment: &Verified<Segment>) -> Wall {
+        let share = drawn(segment, Grace::SIGNING) + Grace::SPREADING;
+        let graces = segment.retiring(&self.graces, &cx.trust, cx.now.wall);
+        graces.map(|(_, grace)| grace.at(share)).min().unwrap_or(Wall::NEVER)
     }
 
     /// The link at `id`, if beacons come in by it.
@@ -106,6 +139,12 @@ pub(super) fn can_sign(cx: &Cx) -> bool {
 pub(super) fn has_moved_on(cx: &Cx, segment: &Segment, hop: usize) -> bool {
     let signer = segment.hops()[hop].isd_as;
     cx.trust.is_superseded(signer, segment.key_id(hop), cx.now.wall)
+}
+
+/// A number between the bounds. The origin's SegID is random, so all that stems from one beacon draws
+/// the same, at every replica.
+pub(super) fn drawn(segment: &Segment, [least, most]: [f64; 2]) -> f64 {
+    least + (most - least) * f64::from(segment.hops()[0].beta) / f64::from(u16::MAX)
 }
 
 /// When to wake for something due at `wall`. Soon enough to notice that the clock was set.

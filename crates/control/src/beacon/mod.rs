@@ -46,7 +46,6 @@ use tessa_wire::IsdAs;
 
 use self::collect::Collector;
 use self::hello::Greetings;
-use self::keys::OldKeys;
 use self::local::Local;
 pub use self::local::port;
 pub(crate) use self::pool::MAX_HELD;
@@ -116,7 +115,7 @@ impl Counters {
 impl Beaconing {
     pub fn new(cx: &mut Cx) -> Beaconing {
         Beaconing {
-            local: Local::new(cx, 0),
+            local: Local::new(cx, None),
             greetings: Greetings::default(),
             supply: Supply::new(),
             trimmer: Trimmer::default(),
@@ -227,11 +226,12 @@ impl Beaconing {
         self.local.version += 1;
         let any_life = Validity { from: now - LONGEST_LIFE, until: now + LONGEST_LIFE };
         let suffices = |signer: &Signer| signer.validity().covers(any_life);
-        if old.key_id() != cx.signer.key_id() || !suffices(&old) || !suffices(&cx.signer) {
-            // What a superseded key signed is offered anew as it is replaced.
-            if !cx.trust.is_superseded(cx.me, old.key_id(), now) {
-                self.supply.review_all(cx, &self.local);
-            }
+        let is_cut_short = !suffices(&old) || !suffices(&cx.signer);
+        // What another key signed is offered anew as it is replaced.
+        if is_cut_short && !cx.trust.is_superseded(cx.me, old.key_id(), now) {
+            self.supply.review_all(cx, &self.local);
+        }
+        if is_cut_short || old.key_id() != cx.signer.key_id() {
             self.collector.iter_mut().for_each(|collector| collector.on_keys_changed(cx));
         }
     }
@@ -269,14 +269,16 @@ impl Module for Beaconing {
                 self.collector.iter_mut().for_each(|collector| collector.on_links_changed(cx))
             }
             Event::TrustChanged => {
-                self.local.old_keys = OldKeys::of(cx);
+                self.local.on_trust_changed(cx);
                 self.supply.on_trust_changed(cx);
-                self.collector.iter_mut().for_each(|collector| collector.on_trust_changed(cx));
+                self.collector
+                    .iter_mut()
+                    .for_each(|collector| collector.on_trust_changed(cx, &self.local));
             }
             Event::SignerChanged => self.on_signer_changed(cx),
             Event::Reloaded => {
                 let shelf = self.local.shelf;
-                self.local = Local::new(cx, self.local.version + 1);
+                self.local = Local::new(cx, Some(&self.local));
                 // A core sorts the same offers into other pools, and shelves them elsewhere.
                 if self.local.shelf != shelf && self.collector.is_some() {
                     self.collector = Some(Collector::new(cx, &self.local, &self.shares));

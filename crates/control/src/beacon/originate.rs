@@ -12,7 +12,7 @@ use tessa_trust::LONGEST_LIFE;
 use tessa_wire::{IfId, LinkTo};
 
 use super::Counters;
-use super::local::{Local, UNSIGNED_RETRY, can_sign, wake_for};
+use super::local::{Local, UNSIGNED_RETRY, can_sign, drawn, wake_for};
 use super::route::point_in_life;
 use super::shelve;
 use crate::context::Cx;
@@ -107,13 +107,11 @@ fn refresh_at(
             && beacon.still_trusted(&cx.trust, cx.now.wall).is_ok()
     };
     let beacon = originated(cx, egress.map_or(0, |port| port.id)).filter(up_to_date)?;
-    // The SegID is random, and the same for every replica.
-    let draw = f64::from(beacon.last_hop().beta) / f64::from(u16::MAX);
-    let share = REFRESH[0] + draw * (REFRESH[1] - REFRESH[0]);
     let born = beacon.originated_at();
-    let due = point_in_life(born, beacon.expiry(), share).max(born + RETRY);
-    match start_of(beacon) < earliest {
-        true => Some(due.min(born + CERTIFICATE_GAP)).filter(|&due| cx.now.wall < due),
-        false => Some(due),
+    let due = point_in_life(born, beacon.expiry(), drawn(beacon, REFRESH)).max(born + RETRY);
+    let mut outdated_at = local.rekey_at(cx, beacon);
+    if start_of(beacon) < earliest {
+        outdated_at = outdated_at.min(due).min(born + CERTIFICATE_GAP);
     }
+    (cx.now.wall < outdated_at).then_some(due.min(outdated_at))
 }

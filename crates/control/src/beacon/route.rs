@@ -168,6 +168,12 @@ impl Terms {
         Terms { latency_us, timestamp, stale_at, expiry, stamp, routine, keys }
     }
 
+    /// The terms of a signed beacon.
+    pub fn of_beacon(beacon: &Segment) -> Option<Terms> {
+        let stamp = beacon.stamp(beacon.hops().len() - 1)?;
+        Some(Terms::new(beacon, beacon.latency_us(), stamp, beacon.expiry()))
+    }
+
     /// The terms of the beacon that a terminated segment was made from.
     pub fn of_held(segment: &Segment) -> Option<Terms> {
         let stamp = segment.stamp(segment.hops().len().checked_sub(2)?)?;

@@ -300,7 +300,8 @@ impl Supply {
             }
             self.budget.spend(count, now);
             budget.spend(count, now);
-            let beacons = subscriber.answer(cx, local, count, counters);
+            let (beacons, corrected) = subscriber.answer(cx, local, count, counters);
+            subscriber.send_offers(cx, peer, corrected, counters);
             send(cx, peer, Kind::Beacons(beacons));
             self.served = Some(peer);
             if !subscriber.wants.is_empty() {
@@ -371,13 +372,10 @@ impl Subscriber {
     fn offer(&self, cx: &Cx, local: &Local, segment: &Segment) -> Option<(Itinerary, Terms)> {
         let (egress, to) = local.egress(self.egress)?;
         if segment.is_beacon() {
-            let terms = || {
-                Some(Terms::new(segment, segment.latency_us(), segment.stamp(0)?, segment.expiry()))
-            };
             // A former core still holds those that it has originated.
             return (local.shelf == Shelf::Core && segment.last_hop().egress == egress.id)
                 .then(|| Itinerary::of(segment))
-                .zip(terms());
+                .zip(Terms::of_beacon(segment));
         }
         // A core's children get only its own beacon.
         if (to == LinkTo::Core) != (local.shelf == Shelf::Core) {
@@ -389,13 +387,19 @@ impl Subscriber {
         let foreseen = local.extender(cx, to).foresee(segment, Some(ingress), Some(egress));
         let (stamp, expiry) = foreseen.ok()?;
         let latency_us = segment.latency_us().saturating_add(egress.latency_us);
-        let terms = Terms::new(segment, latency_us, stamp, expiry);
-        let keys = terms.keys.with(segment.hops().len() - 1, cx.signer.key_id());
-        Some((route.leaving_by(egress), Terms { keys, ..terms }))
+        Some((route.leaving_by(egress), Terms::new(segment, latency_us, stamp, expiry)))
     }
 
-    fn answer(&mut self, cx: &Cx, local: &Local, count: usize, counters: &mut Counters) -> Beacons {
-        let mut answer = Beacons::default();
+    /// The beacons for so many wants. One that was offered under a retiring key is signed with the new
+    /// one, so its offer is corrected.
+    fn answer(
+        &mut self,
+        cx: &Cx,
+        local: &Local,
+        count: usize,
+        counters: &mut Counters,
+    ) -> (Beacons, Offers) {
+        let (mut answer, mut corrected) = (Beacons::default(), Offers::default());
         let is_disputed = cx.links.disputed.contains(&self.egress);
         for route in self.wants.drain(..count) {
             let stored_as =
@@ -411,6 +415,12 @@ impl Subscriber {
                     counters.signatures_made += 1;
                     local.extender(cx, to).extend(segment, ingress, Some(egress)).ok()
                 });
+            if let (Some(beacon), Some((_, offered))) = (&beacon, self.offered.get_mut(&stored_as))
+                && let Some(terms) = Terms::of_beacon(beacon)
+                && mem::replace(offered, terms.stamp) != terms.stamp
+            {
+                corrected.added.push(terms.encode(&Itinerary::of(beacon)));
+            }
             match beacon {
                 Some(beacon) => answer.beacons.push(beacon.bytes().clone()),
                 None => answer.unavailable.push(Itinerary::encode(route.steps())),
@@ -418,7 +428,7 @@ impl Subscriber {
         }
         counters.unavailable += answer.unavailable.len() as u64;
         counters.beacons_sent += answer.beacons.len() as u64;
-        answer
+        (answer, corrected)
     }
 }
 

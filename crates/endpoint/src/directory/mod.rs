@@ -21,6 +21,7 @@ mod news;
 mod refresh;
 mod reminders;
 mod replicas;
+mod retiring;
 mod route;
 mod routes;
 mod skew;
@@ -61,6 +62,7 @@ pub use self::news::{
 };
 use self::reminders::Reminders;
 use self::replicas::Replicas;
+use self::retiring::Retiring;
 use self::route::{RECENT, RouteState, Step};
 use self::routes::Routes;
 use self::top_up::TopUps;
@@ -103,6 +105,7 @@ pub struct Directory {
     fetcher: Fetcher,
     routes: Routes,
     top_ups: TopUps,
+    retiring: Retiring,
     uncached: Uncached,
     events: VecDeque<Event>,
     windows: [Window; Queue::ALL.len()],
@@ -154,6 +157,7 @@ impl Directory {
             fetcher: Fetcher::new(me, replicas),
             routes: Routes::default(),
             top_ups: TopUps::default(),
+            retiring: Retiring::default(),
             uncached: Uncached::default(),
             events: VecDeque::new(),
             windows: Queue::ALL.map(Window::new),
@@ -338,6 +342,7 @@ impl Directory {
                 break;
             }
         }
+        deadline = deadline.min(self.renew_retiring(now));
         self.windows[Queue::Renewal.place()].fit(self.routes.waiting_in(Queue::Renewal));
         for queue in Queue::ALL {
             deadline = deadline.min(self.start_routes(queue, now));

@@ -64,13 +64,16 @@ impl World {
 
     /// Replaces a domain's roots with no grace, as the lab does: only its issuing members are told.
     pub fn roll_over(&mut self, isd: Isd, new_keys: bool) -> TrcId {
+        self.roll_over_within(Duration::ZERO, isd, new_keys)
+    }
+
+    /// The same with a grace period.
+    pub fn roll_over_within(&mut self, grace: Duration, isd: Isd, new_keys: bool) -> TrcId {
         let now = self.wall();
         let domain = self.rolled.entry(isd).or_insert_with(|| self.blueprint.domains[&isd].clone());
         let new_key =
             &mut super::keys::maker(self.blueprint.seed.map(|seed| (seed, domain.trc().id())));
-        domain
-            .roll_over_with(Duration::ZERO, new_keys, new_key, now)
-            .expect("next keys are enrolled");
+        domain.roll_over_with(grace, new_keys, new_key, now).expect("next keys are enrolled");
         let (trc, members) = (domain.trc().id(), domain.chains().map(|chain| chain.isd_as()));
         let issuers: Vec<IsdAs> = members.filter(|&ia| domain.authority(ia).is_some()).collect();
         issuers.into_iter().for_each(|issuer| self.reload(issuer, |_| {}));

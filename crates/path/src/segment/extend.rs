@@ -118,6 +118,9 @@ impl Extender<'_> {
 
     /// The stamp and the expiry that this member's entry on `beacon` would have, without signing.
     /// For a beacon that the member originated there is no `ingress`.
+    ///
+    /// If `beacon` ends with the member's own entry, the stamp names that entry's key. So a new key
+    /// changes no stamp until the member has signed its stored copy again.
     pub fn foresee(
         &self,
         beacon: &Segment,
@@ -127,8 +130,9 @@ impl Extender<'_> {
         let ((index, beta), timestamp) = (self.place(beacon), beacon.timestamp());
         let exp_time = beacon.hops()[0].exp_time.min(self.longest_exp_time(timestamp)?);
         let id = |port: Option<&Port>| port.map_or(0, |port| port.id);
+        let has_own = index < beacon.hops().len();
         let contents = Contents {
-            key_id: self.signer.key_id(),
+            key_id: if has_own { beacon.key_id(index) } else { self.signer.key_id() },
             mac: self.hop_key.mac(beta, timestamp, exp_time, id(ingress), id(egress)),
             routers: routers(ingress, egress),
             mtu: self.mtu_towards(egress),

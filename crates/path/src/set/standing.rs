@@ -1,7 +1,7 @@
 //! Whether a segment is still worth having.
 
 use tessa_clock::Wall;
-use tessa_trust::{TrustError, TrustStore, Validity};
+use tessa_trust::{Grace, Graces, TrustError, TrustStore, Validity};
 use tessa_wire::{Isd, hop_expiry};
 
 use crate::{Rejected, Segment, Verified};
@@ -36,6 +36,19 @@ impl Standing {
 }
 
 impl Verified<Segment> {
+    /// Its entries whose keys are retiring with a grace that ends before it expires.
+    pub fn retiring(
+        &self,
+        graces: &Graces,
+        trust: &TrustStore,
+        now: Wall,
+    ) -> impl Iterator<Item = (usize, Grace)> {
+        let entries = self.hops().iter().enumerate().filter_map(move |(at, hop)| {
+            Some((at, graces.of_key((hop.isd_as, self.key_id(at)), trust, now)?))
+        });
+        entries.filter(|(_, grace)| grace.end() < self.expiry())
+    }
+
     /// When the first of its signers in these `domains` loses trust, if one has or is superseded.
     pub fn trust_ends(&self, domains: &[Isd], trust: &TrustStore, now: Wall) -> Option<Wall> {
         let from = Wall::from_secs(self.timestamp().into());

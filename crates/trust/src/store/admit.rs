@@ -9,7 +9,7 @@ use tessa_clock::Wall;
 use tessa_wire::{Isd, IsdAs};
 
 use super::roots::Ca;
-use super::{Member, Roots, TrustStore};
+use super::{LOOKAHEAD, Member, Roots, TrustStore};
 use crate::{
     Certificate, Chain, FormatError, Material, Roster, Subject, Trc, TrcError, TrustError, Validity,
 };
@@ -285,6 +285,7 @@ impl TrustStore {
         if now < self.next_change() {
             return false;
         }
+        self.look_for_ends_of_grace(now);
         self.look_for_losses(now);
         let surely_now = if self.keeps_ended { Wall(0) } else { now };
         for chain in self.dead(surely_now).cloned().collect::<Vec<_>>() {
@@ -339,7 +340,9 @@ impl TrustStore {
         let chains = self.members.values().flat_map(|member| &member.chains);
         let chains = chains.map(|c| Validity { until: self.trusted_until(c), ..c.validity() });
         let edges = trcs.chain(chains).filter_map(|span| next_edge(span, now));
-        self.next_change = edges.chain(self.returns().filter(|&end| now < end)).min();
+        let ends = self.domains().filter_map(|isd| self.grace_ends(isd, now));
+        let others = ends.map(|end| end - LOOKAHEAD + MOMENT).chain(self.returns());
+        self.next_change = edges.chain(others.filter(|&edge| now < edge)).min();
     }
 
     fn wake_for(&mut self, span: Validity, now: Wall) {

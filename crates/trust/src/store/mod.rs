@@ -2,6 +2,7 @@
 
 mod admit;
 mod decisions;
+mod grace;
 mod hosts;
 mod log;
 mod returns;
@@ -16,6 +17,7 @@ use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_wire::{Isd, IsdAs};
 
 pub use admit::LINGER;
+pub use grace::{Grace, Graces};
 pub use roots::CHANGEOVER;
 
 use crate::{

@@ -75,7 +75,9 @@ fn an_old_key_lasts_through_the_grace_period_only() {
     assert_eq!(covers(&store, &old, NOW, NOW + HOUR), Ok(()));
 
     let (after, losses) = (NOW + HOUR + SECOND, store.losses());
-    assert!(!store.tick(NOW + HOUR) && store.tick(after) && store.losses() > losses);
+    assert!(!store.tick(NOW + HOUR - SECOND * 4));
+    assert!(store.tick(NOW + HOUR) && store.warnings() > 0 && store.losses() == losses);
+    assert!(store.tick(after) && store.losses() > losses);
     assert_eq!(covers(&store, &old, NOW, after), Err(TrustError::NoActiveTrc(LEAF)));
     assert_eq!(covers(&store, &new, NOW, after), Ok(()));
     store.tick(after + HOUR);

@@ -338,13 +338,30 @@ impl Pool {
             self.review_at = now.mono;
         }
         if self.review_at <= now.mono {
+            let next_turn = self.follow_graces(cx, local);
             let fresh = self.kept().map(Entry::stale_at).filter(|&at| at > now.wall);
             self.stale_at = fresh.min().unwrap_or(Wall::NEVER);
-            self.review_at =
-                wake_for(self.stale_at, now).min(self.plan(cx, local, refill_after, &is_asked));
+            self.review_at = wake_for(self.stale_at.min(next_turn), now).min(self.plan(
+                cx,
+                local,
+                refill_after,
+                &is_asked,
+            ));
             self.pass_on_needs(cx, local);
         }
         judged
+    }
+
+    /// Returns when a grace period next calls for a review.
+    fn follow_graces(&mut self, cx: &Cx, local: &Local) -> Wall {
+        if local.graces.is_empty() {
+            return Wall::NEVER;
+        }
+        for id in self.chosen.iter().chain(&self.parked) {
+            let held = self.entries.get_mut(id).and_then(|entry| entry.held.as_mut());
+            held.into_iter().for_each(|held| held.follow_graces(cx, local));
+        }
+        self.kept().map(|entry| entry.next_turn(cx, local)).min().unwrap_or(Wall::NEVER)
     }
 
     pub fn has_displaced(&self) -> bool {

@@ -5,6 +5,7 @@ mod clocks;
 mod detours;
 mod elsewhere;
 mod expiry;
+mod grace;
 mod known_seeds;
 mod lifts;
 mod lone;
