@@ -14,10 +14,13 @@ use super::ring::Ring;
 /// The collector's end of one node's queue.
 pub struct Reader {
     ring: Ring,
-    /// Copied from the queue, where they stay for the next run until they are read. The last note may not be whole yet.
+    /// Copied from the queue. The last note may not be whole yet.
     words: Vec<u64>,
-    /// How many of them have been read.
+    /// How many of them have been read, and how many have been removed from the queue.
     read: usize,
+    removed: usize,
+    /// So many may be removed before they are read.
+    ahead: usize,
     /// They are all that the queue held when this round came to it.
     is_all: bool,
 }
@@ -42,10 +45,19 @@ const STRIDE: Nanos = 2 * SECOND;
 const PATIENCE: Nanos = SECOND;
 /// So many words are taken from a queue at a time, which fit the processor's nearest cache.
 const PIECE: usize = 2048;
+/// A host's queue holds ten minutes, so one of so many parts holds more than [`PATIENCE`].
+const AHEAD_PARTS: usize = 512;
 
 impl Reader {
+    /// One that leaves unread notes in the queue, for the next run.
     pub fn new(ring: Ring) -> Reader {
-        Reader { ring, words: Vec::new(), read: 0, is_all: false }
+        Reader { ring, words: Vec::new(), read: 0, removed: 0, ahead: 0, is_all: false }
+    }
+
+    /// One that also takes out the notes past the horizon. A busy host always has some, and a queue
+    /// that is never empty has its writer fault in new pages of the file for ever.
+    pub fn emptying(ring: Ring) -> Reader {
+        Reader { ahead: ring.capacity() / AHEAD_PARTS, ..Reader::new(ring) }
     }
 
     pub fn ring(&self) -> &Ring {
@@ -65,11 +77,13 @@ impl Reader {
                 }
                 None if !self.is_all => {
                     self.forget_read();
-                    let piece = PIECE.max(self.words.len());
-                    self.is_all = self.ring.peek(&mut self.words, piece);
+                    self.is_all = self.copy(PIECE.max(self.unread()));
                 }
                 _ => {
                     self.forget_read();
+                    if self.unread() < self.ahead && self.copy(self.ahead - self.unread()) {
+                        self.remove(self.words.len());
+                    }
                     self.is_all = false;
                     return false;
                 }
@@ -79,9 +93,29 @@ impl Reader {
     }
 
     #[inline]
+    fn unread(&self) -> usize {
+        self.words.len() - self.read
+    }
+
+    #[inline]
+    fn copy(&mut self, most: usize) -> bool {
+        self.ring.peek(self.words.len() - self.removed, &mut self.words, most)
+    }
+
+    #[inline]
+    fn remove(&mut self, up_to: usize) {
+        self.ring.remove(up_to.saturating_sub(self.removed));
+        self.removed = self.removed.max(up_to);
+    }
+
+    #[inline]
     fn forget_read(&mut self) {
-        self.ring.remove(self.read);
-        self.words.drain(..std::mem::take(&mut self.read));
+        self.remove(self.read);
+        // It never moves more words than it forgets.
+        if self.read >= self.unread() {
+            self.removed -= self.read;
+            self.words.drain(..std::mem::take(&mut self.read));
+        }
     }
 }
 
@@ -196,5 +230,21 @@ mod tests {
         }
         assert_eq!(times.len(), 12_001);
         assert!(times.windows(2).all(|pair| pair[0].abs_diff(pair[1]) <= STRIDE));
+    }
+
+    #[test]
+    fn a_host_that_is_always_past_the_horizon_stays_on_the_first_page_of_its_queue() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("notes");
+        let mut reader = Reader::emptying(Ring::create(&path, 1 << 16).unwrap());
+        let mut notes = Vec::new();
+        for t in 0..10_000 {
+            let mut words = Vec::new();
+            Note::Fact(Fact::Ack { flow: 1, seq: 2 }).pack(t + 5, &mut words);
+            assert!(reader.ring().push(&words));
+            reader.read(t, usize::MAX, &mut notes);
+        }
+        assert!(notes.iter().map(|note| note.0).eq(5..10_000));
+        assert!(std::fs::read(path).unwrap()[4096..].iter().all(|&byte| byte == 0));
     }
 }

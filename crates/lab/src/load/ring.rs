@@ -69,12 +69,11 @@ impl Ring {
         }
     }
 
-    /// Copies on, into `words`, which holds the queue's first words already, but at `most` so many.
-    /// Returns whether that was all.
+    /// Adds to `words` what follows the `seen` ones, but at `most` so many. Returns whether that was all.
     #[inline]
-    pub fn peek(&self, words: &mut Vec<u64>, most: usize) -> bool {
+    pub fn peek(&self, seen: usize, words: &mut Vec<u64>, most: usize) -> bool {
         let all = self.0[WRITTEN].load(Acquire);
-        let (from, slots) = (self.first() + words.len() as u64, self.slots());
+        let (from, slots) = (self.first() + seen as u64, self.slots());
         let until = all.min(from + most as u64);
         words.extend((from..until).map(|at| slots[at as usize & (slots.len() - 1)].load(Relaxed)));
         until == all
@@ -120,7 +119,7 @@ mod tests {
 
     fn take(ring: &Ring, words: &mut Vec<u64>, most: usize) {
         let mut seen = Vec::new();
-        (0..2).for_each(|_| _ = ring.peek(&mut seen, most / 2));
+        (0..2).for_each(|_| _ = ring.peek(seen.len(), &mut seen, most / 2));
         ring.remove(seen.len());
         words.extend(seen);
     }

@@ -171,7 +171,7 @@ mod tests {
                 (ScionAddr::new(node.network, node.addr), vec![], vec![]);
             Header::new(from, from, &path).write_udp(&mut packet, &[0; 20]);
             tap.crossed((node.network, 1), &packet, 0, None);
-            tap.ring.peek(&mut words, 256);
+            tap.ring.peek(0, &mut words, 256);
             tap.ring.remove(words.len());
             let Some((_, Note::Packet { source, .. })) = Note::unpack(&mut &words[..]) else {
                 panic!("the packet was not noted")
