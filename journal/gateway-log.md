@@ -37,7 +37,16 @@ and a miss 0.6 µs. On a virtual disk, 3 million keys went in at 80,000 a second
 - **The trials' model** was too strict at seed 298: a tail that one start had cut came back after a power cut, before anything was durable again. Nothing can have been done on its absence, so
   the model now allows it until the next durable record. Seeds 0 to 20,000 then passed. Three mutants fail them: no sync of the folder, trusting the last group, and forgetting before open keys are carried.
 
-Left: a member that floods can shorten everybody's retention to 10 minutes, and can fill the disk, since no record is deleted. `--allow` is the only bound on that.
+## Sharing it out
+
+A member that flooded shortened everybody's retention to 10 minutes, and could take the last of the disk.
+
+- **Retention.** When a segment goes early, the keys of the smallest members are written again, with their age. Those members get half of the room, so a crowded log writes at most twice as many final records.
+  Dropping only the flooder's keys from the index would write nothing, but one modest key would then pin its whole segment for five days, which at 30,000 a second is 8 TB that nobody may move.
+  Without the age, a modest member's keys would never go, until it passed for a large one.
+- **The disk.** The rule for every other share holds here too: a member may hold 16 times the room that is left. No record is deleted, so a flood still uses the disk up to that point.
+
+The slots for POSTs do not use that rule. They order a queue by who holds least, and the log only admits or refuses.
 
 ## Speed
 

@@ -53,13 +53,45 @@ An independent model tester then found two more faults on real processes:
 - **68 booked payments stayed unknown for good,** since a batch of 200 was trusted to 2 workers of 1 s, and the gateway hung up 60 s after the deadline. It now waits while the queue before a request moves.
   Trusting no more than one worker would drain in 60 s was not built: it would refuse all but 20 of a batch to an application with many workers of 3 s.
 
+## What is in the queue, and when to trust
+
+Two faults were left: a slow application was handed a whole first batch ([GW-97](bugs/gw-97-98-misjudged-pace.md)), and slow payments among quick ones were taken for a queue (GW-98). The order of answers tells both.
+A request that three later ones have overtaken for each that is open stands in no queue, and no longer counts. One that nothing has overtaken, and that is overdue, shows a queue before any late answer does.
+That is of use only if the batch waits for it, so trust became the last resort: 10 at first, then three times the workers shown, and everything only once it can wait no longer.
+
+| Workers × time, and load | Before | Now |
+| --- | --- | --- |
+| 2 × 1 s, a batch of 100 | 8 / 4 / 0 / 88 | 8 / 4 / 88 / 0 |
+| 10 × 1 s, a batch of 250 | 40 / 20 / 0 / 190 | 40 / 16 / 194 / 0 |
+| 4 × 0.5 to 1.5 s, the same | 17 / 7 / 0 / 226 | 18 / 2 / 230 / 0 |
+| 4 × 3 s, the same with timeouts of 30 s | 36 / 4 / 0 / 210 | 36 / 3 / 211 / 0 |
+| 4 × 1 s, 50/s from cold | 20 / 8 / 800 / 172 | 96 / 1 / 903 / 0 |
+| 30 × 1 s, a batch of 250 | 120 / 60 / 0 / 70 | **100 / 60 / 0 / 90** |
+| 4 × 2 s, the same | 8 / 4 / 0 / 238 | **8 / 4 / 0 / 238** |
+| 1,000 × 1, 2, or 1 to 3 s, the same | 250 / 0 / 0 / 0 | 250 / 0 / 0 / 0 |
+| 1,000 × 4 s, the same from cold | 250 / 0 / 0 / 0 | **10 / 240 / 0 / 0** |
+| 1,000, a tenth takes 3 s, 100/s with timeouts of 1 s | 1,879 / 0 / 910 / 211 | 2,726 / 0 / 0 / 274 |
+| The same with 8 s | 808 / 0 / 2,100 / 92 | 2,689 / 0 / 0 / 311 |
+| A fifth takes 3 s | 617 / 0 / 2,223 / 160 | 2,438 / 0 / 0 / 562 |
+| A third does | 265 / 0 / 2,591 / 144 | **245 / 0 / 2,622 / 133** |
+| 8 workers, a tenth takes 3 s, 100/s | 972 / 162 / 1,825 / 41 | 1,083 / 172 / 1,718 / 27 |
+| 1 × 100 ms, which four fifths of 100/s skip | 2,190 / 41 / 389 / 380 | 2,538 / 42 / 0 / 420 |
+
+The unknown ones among many workers are the slow payments themselves. What failed on the way:
+
+- With no memory of a queue, 4 × 0.6 s drained its trial, looked idle, and got the rest: 206 unknown.
+- Serving offers in the order of their tries, so that one which comes again keeps its place, gave overloaded applications only payments with little time left: 4 × 1 s fell to 155 in time.
+- Taking any overtaken request's age for its service time gave 10 × 1 s all again, since jitter reorders a queue's answers.
+
 ## What it costs
 
-- A slow application with few workers, or one that hangs from its start, is given a member's whole share once before it is found out. Those payments are unknown until it answers.
-- An application whose slow answers take several timeouts looks like one with a queue. With one in ten at 3 s, timeouts of 1 s and lulls, two rounds of four refused 460 and 627 of 1,000, which a fixed share
-  does not. With the usual timeout, and one in ten at 3 or 8 s, none was refused.
+- The first batch to a slow application with many workers takes up to four of its answers' times, where it took one.
+- One that has shown no queue by a batch's last chance is still given a member's whole share once: it takes two fifths of the timeout or more, hangs from its start, or has passed each trial so far. Those payments are unknown until it answers.
+  Refusing them would refuse an application with many workers, which looks the same until then.
+- If over a quarter of the payments take several timeouts, that looks like a queue which the others skip.
 - A single slow worker is given too much once in about ten payments, since only trying shows whether it has gained workers.
-- A burst to an application that has never answered waits 0.5 s for its first answers.
+- A burst to an application that has never answered waits up to a quarter of its time for its first answers.
 - An offer that is declined for lack of time comes again, so overload costs the network each message about four times.
 
-On real processes, 800 a second to a 500 ms application for 60 s gave 496 booked a second and none unknown. A member's 256 slots allow 512.
+On real processes, 800 a second to a 500 ms application for 60 s gave 505 booked a second and none unknown while a slow application was trusted at once,
+and 494 with trials of three times (475 on an overloaded machine, which misses 480). Trials may now also fill 2.5 s, which is a round fewer at 500 ms. A member's 256 slots allow 512.

@@ -23,6 +23,7 @@ order of events. This entry is about what building them added.
 | The fingerprint | Type and body, computed by the receiver. The sender compares members itself | With the receiver in it, one ledger behind two networks would see false conflicts |
 | Keys of plain messages | Not looked up | 0.3 promised that two POSTs are two messages, and its applications answer a duplicate with a second reply |
 | A crashed sender's networks | The last message's paths in the first record, a record at any other path, and the receiver's list in a void's reply | A record 20 ms into each offer, which a kill could [precede](bugs/kn-18-refusals-without-a-line.md). A record before each first packet: a third record for every payment. Nothing at all was tried first, and left 9 of 46 lines without networks |
+| An offer to an instance that may have crashed | A describe every 0.5 s, if another instance of the ledger could settle it. Silence to that counts as a lost offer | A short deadline for the offer, by which the receiver would refuse a slow application its work. A second offer after 1 s, which doubles the load on a ledger just when it is slow |
 | Running the machines | A lock. Whoever has an event carries out its actions | A task that owns them, which costs two changes of thread an event. Not built |
 
 ## The trials
@@ -86,6 +87,5 @@ Each hop syncs, so a payment waits for three syncs, and every gateway needs a di
 
 ## What is left
 
-- An offer to an instance that crashes and has no successor is waited for until its deadline, although another instance of the ledger could settle it.
 - A message that goes to a peer without calls as that peer upgrades, and is then in doubt, waits for the operator.
 - A ledger is believed about keys that were booked before it had rows, unless a gateway's log still has them.

@@ -62,7 +62,14 @@ fn fill(log: &Log, keys: u64) -> Result<()> {
     let put = |number, stage, len| {
         let (member, deadline) =
             (IsdAs::new(1, number % 400), SystemTime::now() + Duration::from_secs(5));
-        log.put(Entry { key: key(number), member, deadline, stage, record: vec![1; len].into() })
+        log.put(Entry {
+            key: key(number),
+            member,
+            deadline,
+            stage,
+            kept_since: None,
+            record: vec![1; len].into(),
+        })
     };
     let (began, runtime) = (Instant::now(), tokio::runtime::Builder::new_current_thread().build()?);
     let mut last = 0;

@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::{XattrFlags, flistxattr, fremovexattr, fsetxattr};
+use rustix::fs::{XattrFlags, flistxattr, fremovexattr, fsetxattr, fstatvfs};
 
 use super::LogError;
 
@@ -41,6 +41,8 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Waits until the folder's names would survive a power cut.
     fn sync_names(&self) -> io::Result<()>;
+    /// How many more bytes it can take, if its file system says.
+    fn free_bytes(&self) -> Option<u64>;
     /// Words on the folder itself, which copying files into it does not take away. There are none on
     /// a file system that cannot keep them, and a power cut may undo the last changes.
     fn tags(&self) -> Vec<String>;
@@ -159,6 +161,11 @@ impl Disk for Folder {
 
     fn sync_names(&self) -> io::Result<()> {
         self.handle.sync_all()
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let space = fstatvfs(&self.handle).ok().filter(|it| it.f_blocks > 0)?;
+        Some(space.f_bavail.saturating_mul(space.f_frsize))
     }
 
     fn tags(&self) -> Vec<String> {

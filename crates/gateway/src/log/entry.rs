@@ -41,6 +41,8 @@ pub struct Entry {
     /// A sent key is not forgotten before it. It is stored in milliseconds.
     pub deadline: SystemTime,
     pub stage: Stage,
+    /// If the log has written it again to keep it: its age as the first one's segment ended.
+    pub kept_since: Option<Duration>,
     /// The log does not look inside.
     pub record: Bytes,
 }
@@ -107,9 +109,11 @@ impl Item {
     pub(super) fn encode(&self, written: SystemTime, out: &mut Vec<u8>) {
         out.put_u64(millis(written));
         match self {
-            Item::Entry(Entry { key, member, deadline, stage, record }, overdue) => {
-                out.put_slice(&[ENTRY, *stage as u8, *overdue as u8, key.from.is_some().into()]);
+            Item::Entry(Entry { key, member, deadline, stage, kept_since, record }, overdue) => {
+                let flags = u8::from(key.from.is_some()) | u8::from(kept_since.is_some()) << 1;
+                out.put_slice(&[ENTRY, *stage as u8, *overdue as u8, flags]);
                 key.from.iter().for_each(|from| out.put_u64(from.0));
+                kept_since.iter().for_each(|age| out.put_u64(age.as_millis() as u64));
                 out.put_u64(member.0);
                 out.put_u64(millis(*deadline));
                 out.put_u16(key.text.len() as u16);
@@ -140,16 +144,21 @@ impl Stored {
         let written = time(bytes.try_get_u64().ok()?);
         let item = match bytes.try_get_u8().ok()? {
             ENTRY => {
-                let [stage, overdue, is_received] = bytes.try_get_uint(3).map(low_bytes).ok()?;
+                let [stage, overdue, flags] = bytes.try_get_uint(3).map(low_bytes).ok()?;
                 let stage = *[Stage::Open, Stage::Ended, Stage::Noted].get(stage)?;
                 let overdue = *[Overdue::No, Overdue::Now, Overdue::Earlier].get(overdue)?;
-                let from = (is_received != 0).then(|| bytes.try_get_u64()).transpose().ok()?;
+                let mut number_if =
+                    |flag: usize| (flags & flag != 0).then(|| bytes.try_get_u64()).transpose().ok();
+                let (from, kept_since) = (number_if(1)?, number_if(2)?.map(Duration::from_millis));
                 let member = IsdAs(bytes.try_get_u64().ok()?);
                 let deadline = time(bytes.try_get_u64().ok()?);
                 let len = usize::from(bytes.try_get_u16().ok()?);
                 let text = (len <= bytes.len()).then(|| bytes.split_to(len))?;
                 let key = Key { from: from.map(IsdAs), text };
-                Item::Entry(Entry { key, member, deadline, stage, record: bytes }, overdue)
+                Item::Entry(
+                    Entry { key, member, deadline, stage, kept_since, record: bytes },
+                    overdue,
+                )
             }
             REFUSALS => {
                 let mut counts = Vec::new();

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
+use tessa_endpoint::IsdAs;
+
 use super::disk::{Disk, if_found};
-use super::entry::{LONGEST_TRY, raise};
+use super::entry::{Entry, Horizons, Item, LONGEST_TRY, Stage, millis, raise};
 use super::head::Head;
 use super::index::{KeyId, MAX_SEGMENTS, Place};
 use super::segment::{self, Header, Scan};
@@ -18,8 +21,8 @@ const HEAD_PERIOD: Duration = Duration::from_secs(5);
 const REFUSALS_PERIOD: Duration = Duration::from_secs(60);
 /// A request waits 2 s past its deadline, and is then told `unknown`.
 const OVERDUE_AFTER: Duration = Duration::from_secs(2);
-/// Forgetting pauses so long for each key that it writes again, so that a crowded log of keys which
-/// must all stay grows by under half a megabyte a second.
+/// Forgetting pauses so long for each key that it writes again since it is open or its deadline is to come,
+/// so that a crowded log of keys which must all stay grows by under half a megabyte a second.
 const CARRY_PAUSE: Duration = Duration::from_millis(1);
 /// Keys that are forgotten at one go, which holds payments up for about 0.1 ms.
 const CHUNK: usize = 1024;
@@ -33,17 +36,30 @@ pub(super) struct Keeper {
     forget_at: Duration,
     /// Segments before this one have a summary.
     summarised_before: u64,
+    /// The members whose keys outlast the oldest segment, once forgetting that has begun.
+    spared: Option<HashSet<IsdAs>>,
 }
 
 impl Keeper {
     pub fn new(shared: Arc<Shared>, head: Head) -> Keeper {
         let summarised_before = shared.table().segments.back().map_or(0, |last| last.number);
         let (head_at, refusals_at, count_at, forget_at) = Default::default();
-        Keeper { shared, head, head_at, refusals_at, count_at, forget_at, summarised_before }
+        Keeper {
+            shared,
+            head,
+            head_at,
+            refusals_at,
+            count_at,
+            forget_at,
+            summarised_before,
+            spared: None,
+        }
     }
 
     pub fn step(&mut self, now: Now) -> Result<(), LogError> {
         self.shared.change(|table| table.note_overdue(now.wall, now.wall - OVERDUE_AFTER));
+        let free_bytes = self.shared.disk.free_bytes();
+        self.shared.table().free_bytes = free_bytes;
         if now.running >= self.refusals_at && self.shared.table().disk_trouble().is_none() {
             self.refusals_at = now.running + REFUSALS_PERIOD;
             self.note_refusals();
@@ -127,15 +143,7 @@ impl Keeper {
                 break;
             }
             let summary = self.summary([oldest, next])?;
-            let mut needed = self.carry_open(&summary);
-            if summary.has_early_finals {
-                needed += self.carry_finals([oldest, next])?;
-            }
-            if needed > 0 {
-                self.forget_at = now.running + CARRY_PAUSE * needed;
-                break;
-            }
-            let mut raised = summary.horizons.clone();
+            let Some(mut raised) = self.carry(&summary, [oldest, next], now)? else { break };
             self.head.horizons.iter().for_each(|&(from, millis)| raise(&mut raised, from, millis));
             let horizons = raised.clone().into_iter().collect();
             let head = Head { remembered_from: next.first, horizons, ..self.head.clone() };
@@ -151,43 +159,56 @@ impl Keeper {
             summary.finals.iter().for_each(|(&member, &count)| table.kept.remove(member, count));
             table.segments.pop_front();
             drop(table);
+            self.spared = None;
             retire(&*self.shared.disk, oldest.number)?;
         }
         Ok(())
     }
 
-    /// How many open keys need the segment. They are written again.
-    fn carry_open(&self, summary: &Summary) -> u32 {
-        let open: Vec<_> = summary.places.iter().filter(|(_, place)| place.is_open()).collect();
-        let mut needed = 0;
-        for open in open.chunks(CHUNK) {
-            self.shared.change(|table| {
-                for &&(id, place) in open {
-                    if table.index.get(id) == Some(place) {
-                        table.carry_forward(id);
-                        needed += 1;
-                    }
-                }
-            });
+    /// Writes again the keys that are to outlast a segment. Once none needs it, returns the others' horizons.
+    fn carry(
+        &mut self,
+        summary: &Summary,
+        [segment, next]: [Header; 2],
+        now: Now,
+    ) -> Result<Option<Horizons>, LogError> {
+        let (shared, limits) = (&self.shared, &self.shared.limits);
+        // With half of the room for these, a crowded log writes each record twice at most, on average.
+        let spared =
+            self.spared.get_or_insert_with(|| shared.table().kept.smallest(limits.kept / 2));
+        let is_young = |since| shared.age + now.running < since + LONGEST_TRY + limits.keep;
+        let has_any = summary.has_early_finals
+            || is_young(next.began) && summary.finals.keys().any(|it| spared.contains(it))
+            || summary.places.iter().any(|(_, place)| place.is_open());
+        if !has_any {
+            return Ok(Some(summary.horizons.clone()));
         }
-        needed
-    }
-
-    /// The same for final keys whose deadline was still far off when they were written.
-    fn carry_finals(&self, [segment, next]: [Header; 2]) -> Result<u32, LogError> {
-        let (mut scan, mut needed) = (Scan::of(&*self.shared.disk, segment.number)?, 0);
+        let mut scan = Scan::of(&*shared.disk, segment.number)?;
+        let (mut horizons, mut is_needed) = (Horizons::new(), false);
+        self.forget_at = now.running;
         while scan.next < next.first {
             let (at, stored) = scan.next_synced()?;
-            let Some(entry) = stored.early_final() else { continue };
-            let id = KeyId::of(&entry.key, &self.shared.secret);
-            self.shared.change(|table| {
-                if table.index.get(id) == Some(Place::new(segment.number, at, false)) {
-                    table.carry_final(id, entry.clone().detached());
-                    needed += 1;
+            let Item::Entry(entry, _) = &stored.item else { continue };
+            let (is_open, since) =
+                (entry.stage == Stage::Open, entry.kept_since.unwrap_or(next.began));
+            let must_stay = is_open || stored.early_final().is_some();
+            if !(must_stay || spared.contains(&entry.member) && is_young(since)) {
+                raise(&mut horizons, entry.key.from, millis(entry.deadline));
+                continue;
+            }
+            let id = KeyId::of(&entry.key, &shared.secret);
+            shared.change(|table| {
+                if table.index.get(id) == Some(Place::new(segment.number, at, is_open)) {
+                    is_needed = true;
+                    self.forget_at += CARRY_PAUSE * u32::from(must_stay);
+                    table.carry(
+                        id,
+                        Entry { kept_since: Some(since).filter(|_| !must_stay), ..entry.clone() },
+                    );
                 }
             });
         }
-        Ok(needed)
+        Ok(Some(horizons).filter(|_| !is_needed))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tessa_endpoint::IsdAs;
 
 /// A member may hold so many times the room that is left. Alone, it can have 16/17 of the whole; as
@@ -15,7 +15,7 @@ const SHARE: u64 = 16;
 pub struct Limits {
     /// How long a final key is remembered past its deadline.
     pub keep: Duration,
-    /// With more final records than this, the oldest are forgotten sooner.
+    /// With more final records than this, the largest members' oldest are forgotten sooner.
     pub kept: u64,
     /// But none sooner than this.
     pub keep_at_least: Duration,
@@ -64,6 +64,8 @@ pub enum NoRoom {
     Open(IsdAs),
     #[error("the log has too many recent keys with {0}, and may not forget them yet")]
     Kept(IsdAs),
+    #[error("the log's disk is nearly full, and the rest is kept for other members than {0}")]
+    Disk(IsdAs),
     #[error("the log's disk is full")]
     Full,
     #[error("the log's disk is too far behind")]
@@ -100,12 +102,20 @@ impl Shares {
     }
 
     pub fn has_room_for(&self, member: IsdAs, limit: u64) -> bool {
-        self.held.get(&member).copied().unwrap_or(0) < SHARE * limit.saturating_sub(self.total)
+        self.held.get(&member).copied().unwrap_or(0)
+            < SHARE.saturating_mul(limit.saturating_sub(self.total))
     }
 
-    /// The member that holds most, if it is refused.
-    pub fn refused(&self, limit: u64) -> Option<IsdAs> {
-        let (_, &member) = self.held.iter().map(|(member, held)| (held, member)).max()?;
-        (!self.has_room_for(member, limit)).then_some(member)
+    /// The members that hold least, as many as fit into `limit` together.
+    pub fn smallest(&self, mut limit: u64) -> HashSet<IsdAs> {
+        let mut all: Vec<_> = self.held.iter().map(|(&member, &held)| (held, member)).collect();
+        all.sort_unstable();
+        let fitting =
+            |(held, member)| limit.checked_sub(held).map(|left| limit = left).and(Some(member));
+        all.into_iter().map_while(fitting).collect()
+    }
+
+    pub fn largest(&self) -> Option<IsdAs> {
+        self.held.iter().map(|(&member, held)| (held, member)).max().map(|(_, member)| member)
     }
 }

@@ -280,9 +280,9 @@ impl Log {
     /// What its operator must know.
     pub fn trouble(&self) -> Option<String> {
         let (table, limits) = (self.0.table(), &self.0.limits);
-        let refusal = (table.disk_trouble())
-            .or_else(|| table.open.refused(limits.max_open).map(NoRoom::Open))
-            .or_else(|| table.kept.refused(limits.max_kept).map(NoRoom::Kept));
+        let mut largest = [&table.open, &table.kept].into_iter().filter_map(Shares::largest);
+        let refusal =
+            table.disk_trouble().or_else(|| largest.find_map(|it| table.admit(it, limits).err()));
         let noted = |it: &Mutex<Option<String>>| it.lock().expect("nothing panics here").clone();
         (refusal.map(|why| format!("new payments are refused, since {why}")))
             .or_else(|| noted(&self.0.unreadable))

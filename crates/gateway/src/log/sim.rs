@@ -26,7 +26,7 @@ struct State {
     /// The names on the disk, and after each change since. A power cut leaves one of these.
     past_names: Vec<Names>,
     tags: BTreeSet<String>,
-    is_full: bool,
+    size: Option<u64>,
     failing_syncs: u32,
     calls_left: Option<u32>,
 }
@@ -59,7 +59,7 @@ impl SimDisk {
             names: Names::new(),
             past_names: vec![Names::new()],
             tags: BTreeSet::new(),
-            is_full: false,
+            size: None,
             failing_syncs: 0,
             calls_left: None,
         })))
@@ -72,7 +72,12 @@ impl SimDisk {
 
     /// While it is full, no file can grow.
     pub fn set_full(&self, is_full: bool) {
-        self.state().is_full = is_full;
+        self.state().size = is_full.then_some(0);
+    }
+
+    /// Its files can have so many bytes in all.
+    pub fn set_size(&self, bytes: u64) {
+        self.state().size = Some(bytes);
     }
 
     /// After so many more calls that change it, all such fail until a kill or a power cut.
@@ -104,7 +109,7 @@ impl SimDisk {
     pub fn backup(&self) -> SimDisk {
         let mut copy = self.state().clone();
         (copy.birth, copy.past_names) = (copy.birth.wrapping_add(1), vec![copy.names.clone()]);
-        (copy.is_full, copy.failing_syncs, copy.calls_left) = (false, 0, None);
+        (copy.size, copy.failing_syncs, copy.calls_left) = (None, 0, None);
         copy.files.iter_mut().for_each(|file| file.synced = file.cached.clone());
         SimDisk(Arc::new(Mutex::new(copy)))
     }
@@ -133,10 +138,15 @@ impl State {
         fails
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        let used = self.names.values().map(|&file| self.files[file].cached.len() as u64);
+        self.size.map(|size| size.saturating_sub(used.sum()))
+    }
+
     fn grow(&mut self, file: usize, len: usize) -> io::Result<()> {
-        let bytes = &mut self.files[file].cached;
+        let (free, bytes) = (self.free_bytes(), &mut self.files[file].cached);
         if len > bytes.len() {
-            if self.is_full {
+            if free.is_some_and(|free| free < (len - bytes.len()) as u64) {
                 return Err(ErrorKind::StorageFull.into());
             }
             bytes.resize(len, 0);
@@ -202,6 +212,10 @@ impl Disk for SimDisk {
         state.names.remove(name).ok_or(ErrorKind::NotFound)?;
         state.names_changed();
         Ok(())
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        self.state().free_bytes()
     }
 
     fn tags(&self) -> Vec<String> {

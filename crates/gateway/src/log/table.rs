@@ -14,6 +14,8 @@ use super::{Entry, Limits, NoRoom, Seq, Stage};
 
 /// Room on the disk for the rest of an open key's records, which take 300 to 600 bytes with two paths.
 const ROOM_FOR_A_KEY: u64 = 2 << 10;
+/// What a payment takes of the disk in all, with one path.
+const BYTES_OF_A_KEY: u64 = 700;
 /// The most room that is set aside for them: that for a key on each client's connection.
 const MAX_ROOM: u64 = 32 << 20;
 /// With so many records waiting for the disk, new keys are refused: half a second's at 100,000
@@ -58,6 +60,8 @@ pub(super) struct Table {
     pub kept: Shares,
     /// What the disk has set aside, if it has refused more.
     pub scarce_room: Option<u64>,
+    /// What it had left at the last look.
+    pub free_bytes: Option<u64>,
     pub failure: Option<String>,
     /// A file that is not as it was written. What follows it would be of no use to the next start.
     pub tampered: Option<String>,
@@ -83,6 +87,7 @@ impl Table {
             open: Shares::default(),
             kept: Shares::default(),
             scarce_room: None,
+            free_bytes: None,
             failure: None,
             tampered: None,
             is_stalled: false,
@@ -130,7 +135,13 @@ impl Table {
         if !self.kept.has_room_for(member, limits.max_kept) {
             return Err(NoRoom::Kept(member));
         }
-        self.disk_trouble().map_or(Ok(()), Err)
+        self.disk_trouble().map_or(Ok(()), Err)?;
+        let set_aside = self.scarce_room.unwrap_or(limits.slack_bytes / 2);
+        let room = self.free_bytes.unwrap_or(u64::MAX).saturating_add(set_aside) / BYTES_OF_A_KEY;
+        self.kept
+            .has_room_for(member, self.kept.total + room)
+            .then_some(())
+            .ok_or(NoRoom::Disk(member))
     }
 
     /// What must be set aside on the disk so that all that is under way can finish.
@@ -186,18 +197,15 @@ impl Table {
         }
     }
 
-    /// Writes an open key's record again, unless a later one waits, so that its segment can go.
-    pub fn carry_forward(&mut self, id: KeyId) {
+    /// Writes a key's last record on the disk again, so that its segment can go, unless a later one waits or
+    /// the disk is busy. That ends no try a second time.
+    pub fn carry(&mut self, id: KeyId, entry: Entry) {
         let live = self.recent.get(&id).or_else(|| self.overdue.get(&id));
-        if let Some(live) = live.filter(|live| live.seq <= self.durable) {
-            self.put(id, live.entry.clone());
-        }
-    }
-
-    /// The same for a final one, which ends no try a second time.
-    pub fn carry_final(&mut self, id: KeyId, entry: Entry) {
-        if !self.recent.contains_key(&id) && !self.overdue.contains_key(&id) {
-            self.put(id, Entry { stage: Stage::Noted, ..entry });
+        if live.is_none_or(|it| it.seq <= self.durable)
+            && self.last - self.durable < MAX_WAITING / 2
+        {
+            let stage = if entry.stage == Stage::Open { Stage::Open } else { Stage::Noted };
+            self.put(id, Entry { stage, ..entry.detached() });
         }
     }
 

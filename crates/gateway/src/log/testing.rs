@@ -12,6 +12,7 @@ use super::*;
 /// a place that they choose, if the first is 0: it must refuse, or else give every key its own entry.
 pub(crate) fn read_as_each_file(bytes: &[u8]) {
     let entry = |number: u8, record: &[u8]| Entry {
+        kept_since: None,
         key: Key { from: None, text: vec![number].into() },
         member: IsdAs::default(),
         deadline: UNIX_EPOCH,

@@ -59,6 +59,7 @@ impl Book {
             member: peer.unwrap_or(record.from.isd_as),
             deadline: horizon,
             stage,
+            kept_since: None,
             record: record.encode(),
         })
     }

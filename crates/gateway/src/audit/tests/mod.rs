@@ -87,7 +87,7 @@ impl Payer {
         };
         let key = log::Key { from: None, text: name.to_owned().into() };
         let (member, deadline, record) = (address.isd_as, UNIX_EPOCH, record.encode());
-        self.log.put(Entry { key, member, deadline, stage, record });
+        self.log.put(Entry { key, member, deadline, stage, kept_since: None, record });
     }
 
     fn commit(&mut self, wall: Duration) {

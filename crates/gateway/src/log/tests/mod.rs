@@ -22,7 +22,7 @@ fn key(number: u32) -> Key {
 
 fn entry(number: u32, stage: Stage) -> Entry {
     let (deadline, record) = (epoch() + MINUTE, Bytes::from(vec![number as u8; 200]));
-    Entry { key: key(number), member: BANK, deadline, stage, record }
+    Entry { key: key(number), member: BANK, deadline, stage, kept_since: None, record }
 }
 
 /// A log that is stepped by hand.
@@ -291,14 +291,38 @@ fn a_crowded_log_refuses_its_largest_member_until_it_may_forget() {
 }
 
 #[test]
-#[should_panic(expected = "the modest member's key is forgotten")]
-fn known_issue_one_members_flood_shortens_only_its_own_retention() {
-    let mut rig = Rig::with(&SimDisk::new(1), Limits { kept: 50, ..Limits::tiny() });
-    rig.commit(Entry { member: OTHER_BANK, ..entry(0, Stage::Ended) });
-    rig.pay(1..160);
-    rig.run_for(10 * MINUTE);
-    rig.run_for(2 * MINUTE);
-    assert!(rig.stage(0).is_some(), "the modest member's key is forgotten");
+fn one_members_flood_shortens_only_its_own_retention() {
+    let (disk, limits) =
+        (SimDisk::new(1), Limits { kept: 50, keep: 100 * MINUTE, ..Limits::tiny() });
+    let mut rig = Rig::with(&disk, limits.clone());
+    let key = Key { from: Some(OTHER_BANK), ..key(0) };
+    rig.commit(Entry { key: key.clone(), member: OTHER_BANK, ..entry(0, Stage::Ended) });
+    for round in 1..=10 {
+        rig.pay(1000 * round..1000 * round + 160);
+        (0..3).for_each(|_| rig.run_for(4 * MINUTE));
+        if round == 2 {
+            rig = Rig::with(&disk, limits.clone());
+        }
+        let (is_due, is_known) = (12 * round > 102, rig.log.get(&key).unwrap().is_some());
+        assert!(rig.stage(1000 * round).is_none() && is_known != is_due, "in round {round}");
+        assert_eq!(rig.log.horizon(key.from) == UNIX_EPOCH, is_known);
+    }
+}
+
+#[test]
+fn nor_does_it_take_the_last_of_the_disk() {
+    let disk = SimDisk::new(1);
+    disk.set_size(1 << 20);
+    let (mut rig, mut numbers) = (Rig::on(&disk), 0..);
+    while rig.log.admit(BANK).is_ok() {
+        rig.pay(numbers.next());
+    }
+    assert_eq!([BANK, OTHER_BANK].map(|it| rig.log.admit(it)), [Err(NoRoom::Disk(BANK)), Ok(())]);
+    assert!(rig.log.trouble().unwrap().contains("nearly full") && numbers.start > 1000);
+    for number in numbers.take(20) {
+        assert_eq!(rig.log.admit(OTHER_BANK), Ok(()));
+        rig.commit(Entry { member: OTHER_BANK, ..entry(number, Stage::Ended) });
+    }
 }
 
 #[test]

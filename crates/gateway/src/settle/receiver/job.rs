@@ -6,6 +6,7 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 
 use super::pace::Sample;
+use super::queue::Ticket;
 use super::slots::Turn;
 use super::{Action, Answer, Caller, JobId, Receiver, Request, rules};
 use crate::log::{Seq, Stage};
@@ -30,12 +31,12 @@ pub(super) struct Job<C> {
     parked: Vec<(Arc<Request>, C)>,
 }
 
-/// The last two hold a slot, and know how many were held when they took it.
+/// The last two hold a slot.
 #[derive(Clone, Copy)]
 enum Phase {
     Waiting,
-    Recording { seq: Seq, open: usize },
-    Asking { since: Mono, open: usize },
+    Recording { seq: Seq, ticket: Ticket },
+    Asking { since: Mono, ticket: Ticket },
 }
 
 impl<C> Job<C> {
@@ -57,9 +58,9 @@ impl<C: Caller> Receiver<C> {
         self.last_job += 1;
         let (id, mut expires, is_void) = (self.last_job, None, request.message.is_none());
         // A plain message that is declined does not come again.
-        let most = if request.key.is_plain() { Duration::MAX } else { MAX_WAIT };
-        let wait = ((request.answer_by - now.mono) / 2).clamp(LEAST_WAIT, most);
-        self.agenda.move_time(&id, &mut expires, Some(now.mono + wait));
+        let left = request.answer_by - now.mono;
+        let wait = if request.key.is_plain() { left * 3 / 4 } else { MAX_WAIT.min(left / 2) };
+        self.agenda.move_time(&id, &mut expires, Some(now.mono + wait.max(LEAST_WAIT)));
         self.slots[usize::from(is_void)].join(request.member(), id, request.answer_by);
         self.busy.insert((request.key.clone(), is_void), id);
         let (came, phase, parked) = (now.mono, Phase::Waiting, Vec::new());
@@ -70,7 +71,7 @@ impl<C: Caller> Receiver<C> {
     pub(super) fn fill_slots(&mut self, now: Now) {
         while let Some(turn) = self.slots.iter_mut().find_map(|slots| slots.next(now.mono)) {
             match turn {
-                Turn::Go(job, open) => self.begin(job, open, now),
+                Turn::Go(job, ticket) => self.begin(job, ticket, now),
                 Turn::TooLate(job) => self.expire(job, now),
             }
         }
@@ -81,7 +82,7 @@ impl<C: Caller> Receiver<C> {
     pub(super) fn wake(&mut self, id: JobId, durable: Seq, now: Now) {
         match self.jobs.get(&id).map(|job| job.phase) {
             Some(Phase::Waiting) => self.expire(id, now),
-            Some(Phase::Recording { seq, open }) if seq <= durable => self.ask(id, open, now),
+            Some(Phase::Recording { seq, ticket }) if seq <= durable => self.ask(id, ticket, now),
             Some(Phase::Recording { .. }) => {
                 let why = "the log has not reached the disk in time".to_owned();
                 self.finish(id, Answer::NotTaken(Why::NoRoom, why), now);
@@ -91,11 +92,11 @@ impl<C: Caller> Receiver<C> {
     }
 
     /// The job has got a slot.
-    fn begin(&mut self, id: JobId, open: usize, now: Now) {
+    fn begin(&mut self, id: JobId, ticket: Ticket, now: Now) {
         let job = self.jobs.get_mut(&id).expect("whatever waits for a slot is a job");
         let request = Arc::clone(&job.request);
         if request.message.is_none() {
-            return self.ask(id, open, now);
+            return self.ask(id, ticket, now);
         }
         match self.book.get(&request.key).map(|last| last.map(|(record, _)| record)) {
             Ok(last) if last.as_ref().is_none_or(|last| request.decided_by(last).is_none()) => {
@@ -103,14 +104,14 @@ impl<C: Caller> Receiver<C> {
                 job.is_repeat = handed.is_some_and(|it| it.deadline == request.deadline);
                 let record = request.record(last.as_ref(), State::Handed, self.address, now.wall);
                 let seq = self.book.put(&record, Stage::Open);
-                job.phase = Phase::Recording { seq, open };
+                job.phase = Phase::Recording { seq, ticket };
                 let expires = request.answer_by.max(now.mono + LEAST_WAIT);
                 self.agenda.move_time(&id, &mut job.expires, Some(expires));
                 self.agenda.after_sync(seq, &id);
             }
             // A void has overtaken it.
             _ => {
-                self.slots[0].release(request.member(), None);
+                self.slots[0].release(request.member(), ticket, None);
                 let Job { caller, parked, .. } = self.remove(id);
                 if let Some((caller, _)) = self.look_up(&request, caller) {
                     self.refuse(&request, caller, Why::NoRoom, "the log could not be read".into());
@@ -120,9 +121,9 @@ impl<C: Caller> Receiver<C> {
         }
     }
 
-    fn ask(&mut self, id: JobId, open: usize, now: Now) {
+    fn ask(&mut self, id: JobId, ticket: Ticket, now: Now) {
         let job = self.jobs.get_mut(&id).expect("only a job asks");
-        job.phase = Phase::Asking { since: now.mono, open };
+        job.phase = Phase::Asking { since: now.mono, ticket };
         self.agenda.move_time(&id, &mut job.expires, None);
         self.actions.push(Action::Ask(id, Arc::clone(&job.request), job.caller.permit()));
     }
@@ -145,19 +146,20 @@ impl<C: Caller> Receiver<C> {
             Answer::Decided(_) => self.lacks_ledger = false,
             _ => {}
         }
-        let sample = match phase {
-            Phase::Asking { since, open } if state != State::Returned => {
+        let (ticket, sample) = match phase {
+            Phase::Asking { since, ticket } if state != State::Returned => {
                 let (took, had) = (now.mono - since, request.answer_by - since);
-                Some(Sample { began: since, took, had, open })
+                (ticket, Some(Sample { began: since, took, had, open: ticket.open }))
             }
-            _ => None,
+            Phase::Asking { ticket, .. } | Phase::Recording { ticket, .. } => (ticket, None),
+            Phase::Waiting => unreachable!("only a job with a slot is finished"),
         };
-        self.slots[usize::from(is_void)].release(request.member(), sample);
+        self.slots[usize::from(is_void)].release(request.member(), ticket, sample);
         if !is_void {
             let (from, outcome, took) = (request.from, state.outcome(), now.mono - came);
             self.actions.push(Action::Count { from, outcome, took, why: answer.reason() });
         }
-        // Where the log decides, the key is open, and so in memory. A ledger keeps its own marks.
+        // Where the log decides, the key is ticket, and so in memory. A ledger keeps its own marks.
         let last = self.book.get(&request.key).ok().flatten();
         let is_decided = matches!(word, Word::Decided(_));
         // A ledger may have answered another request for the key meanwhile.

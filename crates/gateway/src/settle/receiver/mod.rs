@@ -12,6 +12,7 @@
 
 mod job;
 mod pace;
+mod queue;
 mod rules;
 mod slots;
 

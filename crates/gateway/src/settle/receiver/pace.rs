@@ -2,14 +2,16 @@
 //!
 //! A server with W workers that each take S answers the Nth request at once in `max(S, N * S / W)`. An
 //! answer that took T, with N open at its start, shows that S / W is at most T / N. That bound is safe, and
-//! a quick application soon improves it. A slow one would need many rounds, so it is trusted to have workers
-//! until its answers show a queue. `journal/handing-over-in-time.md` has the figures.
+//! a quick application soon improves it. A slow one would need many rounds, so it is trusted with more than it
+//! has shown while there is no sign of a queue. `journal/handing-over-in-time.md` has the figures.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_endpoint::DEFAULT_TIMEOUT;
+
+use super::queue::Ages;
 
 /// Enough for a median that ignores a few odd answers, and few enough to forget a stall at once.
 const SAMPLES: usize = 9;
@@ -24,6 +26,10 @@ const MOST_QUEUE: Duration = Duration::from_millis(DEFAULT_TIMEOUT.as_millis() a
 pub(super) const SLOW: Duration = Duration::from_millis(500);
 /// Each timely answer raises the ceiling by this, so a single worker is given too much once in eight times.
 const GROWTH: f64 = 1.1;
+
+/// A slow application is tried with at least so many times the workers that it has shown. From the first window, that
+/// reaches a member's whole share in four rounds, and if it has no more, the last is answered within three.
+const TRIAL: u32 = 3;
 
 /// One answer.
 #[derive(Clone, Copy)]
@@ -53,6 +59,10 @@ pub(super) struct Pace {
     alone: [Duration; 2],
     /// What a request takes with no queue.
     unqueued: Duration,
+    /// The most that it has worked on at once.
+    workers: usize,
+    /// The most that were open at the start of a request that took longer, as if it had waited for one.
+    crowd: usize,
     /// How many a slow application is trusted with.
     ceiling: f64,
 }
@@ -68,11 +78,19 @@ impl Pace {
     pub fn new() -> Pace {
         let (answers, begun, sums, quickest, usual, alone) = Default::default();
         let (each, unqueued, ceiling) = (MOST_QUEUE / FIRST_WINDOW, Duration::MAX, f64::INFINITY);
-        Pace { answers, begun, sums, quickest, usual, each, alone, unqueued, ceiling }
-    }
-
-    pub fn has_answers(&self) -> bool {
-        !self.answers.is_empty()
+        Pace {
+            answers,
+            begun,
+            sums,
+            quickest,
+            usual,
+            each,
+            alone,
+            unqueued,
+            workers: 0,
+            crowd: 0,
+            ceiling,
+        }
     }
 
     pub fn observe(&mut self, sample: Sample) {
@@ -92,6 +110,11 @@ impl Pace {
             (self.alone, self.unqueued) = ([took, self.alone[0]], took);
         } else {
             self.unqueued = self.unqueued.min(self.usual);
+        }
+        if took > self.unqueued * 3 / 2 {
+            self.crowd = self.crowd.max(open);
+        } else if took >= SLOW {
+            self.workers = self.workers.max(open);
         }
         if took > had && open > 1 {
             self.ceiling =
@@ -117,14 +140,31 @@ impl Pace {
         self.each * (open as u32 + 1) <= (left / 2).min(MOST_QUEUE) && self.quickest <= left
     }
 
-    /// Whether a slow application is trusted with it. Until it has been late it gets all, unless its answers
-    /// show a queue. After that it gets half as much again as they vouch for.
-    pub fn is_trusted(&self, open: usize, left: Duration) -> bool {
-        if self.unqueued < SLOW || self.quickest > left {
+    /// Whether a slow application is trusted with it. Until it has been
+    /// late or shows a queue, it is tried with ever more, and gets all that cannot wait for what comes of that.
+    /// Once it has been late it gets half as much again as its answers vouch for.
+    pub fn is_trusted(&self, open: usize, left: Duration, ages: Ages) -> bool {
+        // Before the first answer, silence shows that it is slow. Its wait is then as likely past half way as not.
+        let (least, unqueued) = match self.answers.is_empty() {
+            true => (ages.standing, 2 * ages.standing),
+            false => (self.unqueued, self.unqueued),
+        };
+        if least < SLOW || self.quickest > left {
             return false;
         }
         if self.ceiling.is_infinite() {
-            return self.usual <= left.min(self.unqueued.saturating_mul(2));
+            // What a much quicker request has overtaken is slow by itself. So may the next be.
+            let is_by_itself =
+                self.begun.back().is_some_and(|it| ages.overtaken > it.took + SLOW / 2);
+            let longest = if is_by_itself { unqueued.max(ages.overtaken) } else { unqueued };
+            let shows_queue = ages.standing > longest * 3 / 2
+                || self.crowd >= 2 * self.workers.max(1)
+                || self.usual > left.min(2 * unqueued);
+            let at_worst = left.min(MOST_QUEUE.max(TRIAL * unqueued));
+            let rounds = (at_worst.as_nanos() / unqueued.as_nanos()) as usize;
+            let is_last_chance = left <= longest.max(self.usual) * 7 / 5;
+            return open < rounds * self.workers
+                || !shows_queue && (open < FIRST_WINDOW as usize || is_last_chance);
         }
         let may_wait = left.min(self.unqueued * 3 / 2);
         (open + 1) as f64 <= self.ceiling && self.each * open as u32 <= may_wait

@@ -1,20 +1,24 @@
 //! The requests that are open at the application, shared out by member.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_endpoint::IsdAs;
 
 use super::JobId;
 use super::pace::{Pace, SLOW, Sample};
+use super::queue::{Queue, Ticket};
+
+/// Time alone can give a job its turn, so those that wait are looked at this often.
+const GLANCE: Duration = Duration::from_millis(SLOW.as_millis() as u64 / 10);
 
 pub(super) struct Slots {
     /// One member gets a quarter.
     most: usize,
     held: usize,
     last_taken: Mono,
-    /// When the first request since it was last idle has shown the application to be slow.
-    slow_at: Option<Mono>,
+    queue: Queue,
     pace: Pace,
     /// One for each proven member that has sent.
     last_answers: BTreeMap<IsdAs, Sample>,
@@ -32,15 +36,15 @@ struct Share {
 
 /// The end of a job's wait.
 pub(super) enum Turn {
-    /// It holds a slot, and so many are held now.
-    Go(JobId, usize),
+    /// It holds a slot.
+    Go(JobId, Ticket),
     TooLate(JobId),
 }
 
 impl Slots {
     pub fn new(most: usize) -> Slots {
-        let (last_taken, slow_at, last_answers, shares, turns) = Default::default();
-        Slots { most, held: 0, last_taken, slow_at, pace: Pace::new(), last_answers, shares, turns }
+        let (last_taken, queue, last_answers, shares, turns) = Default::default();
+        Slots { most, held: 0, last_taken, queue, pace: Pace::new(), last_answers, shares, turns }
     }
 
     pub fn held(&self) -> usize {
@@ -65,38 +69,36 @@ impl Slots {
             self.leave(member, job);
             return Some(Turn::TooLate(job));
         }
-        let is_idle = quiet >= 2 * pace.drained_in(self.held);
-        // Before the first answer, silence must show that the application is slow.
-        let may_trust = pace.has_answers() || self.slow_at.is_some_and(|at| at <= now);
+        let open = self.queue.len();
+        let is_idle = quiet >= 2 * pace.drained_in(open);
         // The application may hang on some members' messages only, which must not shut the others out.
         let last = self.last_answers.get(&member).filter(|_| own == 0);
         let has_time = is_idle
-            || pace.is_safe(self.held, left)
-            || may_trust && pace.is_trusted(self.held, left)
-            || last.is_some_and(|it| it.has_time(self.held, left));
+            || pace.is_safe(open, left)
+            || pace.is_trusted(open, left, self.queue.ages(now))
+            || last.is_some_and(|it| it.has_time(open, left));
         (has_time && self.held < self.most && own < self.most / 4).then(|| {
-            if self.held == 0 {
-                self.slow_at = Some(now + SLOW);
-            }
             (self.held, self.last_taken) = (self.held + 1, now);
             self.change(member, |share| {
                 share.waiting.remove(&job);
                 share.held += 1;
             });
-            Turn::Go(job, self.held)
+            Turn::Go(job, self.queue.begin(now))
         })
     }
 
     /// When a job that waits may get its turn although nothing else has happened.
     pub fn wakes_at(&self, now: Mono) -> Option<Mono> {
-        self.slow_at.filter(|&at| at > now && !self.pace.has_answers() && !self.turns.is_empty())
+        (!self.turns.is_empty()).then_some(now + GLANCE)
     }
 
     /// There is a `sample` if the application has worked on it.
-    pub fn release(&mut self, member: IsdAs, sample: Option<Sample>) {
+    pub fn release(&mut self, member: IsdAs, ticket: Ticket, sample: Option<Sample>) {
         self.held -= 1;
         self.change(member, |share| share.held -= 1);
-        if let Some(sample) = sample {
+        // One that was late with no queue would have been so at any pace.
+        let was_queued = self.queue.end(ticket, sample.is_some());
+        if let Some(sample) = sample.filter(|it| was_queued || it.took <= it.had) {
             self.pace.observe(sample);
             let last = self.last_answers.entry(member).or_insert(sample);
             *last = std::cmp::max_by_key(*last, sample, |it| it.began);

@@ -19,6 +19,10 @@ use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Trail};
 /// its arbiter's return.
 const VOID_PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(3200));
 
+/// An instance that has not answered an offer is asked this often whether it is there, if another could settle
+/// it. So a crash delays a payment by this and one failover.
+const CHECK_PAUSE: Duration = Duration::from_millis(500);
+
 pub(super) struct Attempt {
     /// `None` once offering has stopped.
     message: Option<Message>,
@@ -28,6 +32,9 @@ pub(super) struct Attempt {
     is_in_doubt: bool,
     /// A describe or an offer that is under way.
     offering: Option<UnderWay>,
+    /// A describe that follows the offer, and when the next does.
+    checking: Option<u64>,
+    check_at: Mono,
     voiding: Option<UnderWay>,
     void_at: Mono,
     void_pause: Duration,
@@ -96,6 +103,8 @@ impl Attempt {
             instances,
             is_in_doubt: false,
             offering: None,
+            checking: None,
+            check_at: Mono::default(),
             voiding: None,
             void_at: Mono::default(),
             void_pause: VOID_PAUSES.0,
@@ -166,7 +175,7 @@ impl Attempt {
         }
         if self.message.is_some() {
             if self.offering.is_some() {
-                return Step::Wait(Some(self.ends));
+                return self.check(record, id, now).unwrap_or(Step::Wait(Some(self.ends)));
             }
             match self.offer(record, is_durable, id, now) {
                 Some(step) => return step,
@@ -214,8 +223,19 @@ impl Attempt {
         let (key, protected) = (record.key.clone(), message.protected);
         let trail =
             arbiter.map(|_| Arc::new(Trail::after(record.route.clone().unwrap_or_default())));
-        self.trail.clone_from(&trail);
+        (self.trail, self.checking, self.check_at) = (trail.clone(), None, now + CHECK_PAUSE);
         Some(Step::Call(Box::new(Call { id, key, to, sent, deadline, leave_by, protected, trail })))
+    }
+
+    /// Only the instance can tell a slow application from its own crash.
+    fn check(&mut self, record: &Record, id: u64, now: Mono) -> Option<Step> {
+        let bound = record.bound.filter(|_| self.trail.is_some() && self.checking.is_none())?;
+        let patience = self.instances.patience_with(bound, now, self.ends)?;
+        if now < self.check_at {
+            return Some(Step::Wait(Some(self.check_at.min(self.ends))));
+        }
+        (self.checking, self.check_at) = (Some(id), now + CHECK_PAUSE);
+        Some(Step::Call(Box::new(asking(Question::Describe, record, id, bound.0, now + patience))))
     }
 
     /// The call that [`Step::Void`] asked for.
@@ -228,8 +248,7 @@ impl Attempt {
         self.void_pause = (2 * self.void_pause).min(VOID_PAUSES.1);
         let fingerprint = record.content.map(|content| content.fingerprint);
         let question = Question::Void { about: about(record, arbiter), fingerprint };
-        let (key, sent) = (record.key.clone(), Sent::Call(question, Bytes::new()));
-        Call { id, key, to, sent, deadline, leave_by: deadline, protected: false, trail: None }
+        asking(question, record, id, to, deadline)
     }
 
     /// Takes the end of a call, with an offer's way or what a void's reply says of that. Returns the arbiter's record, and who gave it, if that has come.
@@ -240,6 +259,13 @@ impl Attempt {
         heard: Heard,
         route: &Route,
     ) -> Option<(State, Address)> {
+        if self.checking.take_if(|it| *it == id).is_some() {
+            let (Heard::Lost(why) | Heard::Unsent { why, .. }) = heard else { return None };
+            // The offer is given up for lost, and may yet take further paths.
+            let (offer, route) = (self.offering?, self.trail.as_ref()?.route());
+            self.route.is_estimate = true;
+            return self.hear(record, offer.id, Heard::Lost(why), &route);
+        }
         let offer = self.offering.take_if(|call| call.id == id);
         let UnderWay { to, began, is_describe, .. } =
             offer.or_else(|| self.voiding.take_if(|call| call.id == id))?;
@@ -283,6 +309,11 @@ impl Attempt {
         }
         None
     }
+}
+
+fn asking(question: Question, record: &Record, id: u64, to: Address, deadline: Mono) -> Call {
+    let (key, sent) = (record.key.clone(), Sent::Call(question, Bytes::new()));
+    Call { id, key, to, sent, deadline, leave_by: deadline, protected: false, trail: None }
 }
 
 fn about(record: &Record, arbiter: Arbiter) -> About {

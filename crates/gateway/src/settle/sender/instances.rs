@@ -111,6 +111,19 @@ impl Instances {
         Some((next, if is_followed { share_ends } else { ends }))
     }
 
+    /// How long the bound instance may be silent, if there is another that could settle its offer.
+    pub fn patience_with(
+        &self,
+        bound: (Address, Arbiter),
+        now: Mono,
+        ends: Mono,
+    ) -> Option<Duration> {
+        let mut others = self.0.iter().filter(|it| it.address != bound.0);
+        (matches!(bound.1, Arbiter::Ledger(_))
+            && others.any(|it| it.may_serve(Some(bound)) && it.has_time(now, ends)))
+        .then(|| self.0[self.place(bound.0)].patience)
+    }
+
     pub fn for_void(&self, doubt: Doubt) -> &Instance {
         self.0.iter().find(|it| it.may_serve(doubt)).expect("the bound instance is among them")
     }

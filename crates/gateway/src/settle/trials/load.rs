@@ -150,6 +150,31 @@ fn a_burst_does_not_swamp_one_that_has_never_answered() {
 }
 
 #[test]
+fn nor_does_a_first_batch_swamp_a_slow_one() {
+    for (workers, start) in [(1, 0.0), (2, 0.0), (2, 20.0), (10, 20.0)] {
+        let batch = [Flow { batch: 250, ..usual(0.3) }];
+        let ends = &run((workers, |_, _| 1.0), &batch, start..start + 0.1, None)[0];
+        assert!(ends.in_time >= 2 * workers && ends.unknown <= 5, "{ends:?}");
+    }
+}
+
+/// Its first answers come too late to tell it from one with many workers.
+#[test]
+#[should_panic(expected = "it is handed the whole batch")]
+fn known_issue_nor_one_that_takes_two_fifths_of_the_timeout() {
+    let ends = &run((4, |_, _| 2.0), &[Flow { batch: 250, ..usual(0.3) }], 20.0..20.1, None)[0];
+    assert!(ends.unknown <= 5, "it is handed the whole batch");
+}
+
+#[test]
+fn a_tenth_that_takes_several_timeouts_has_no_other_refused() {
+    let screening = |random, _| if random < 0.9 { 0.002 } else { 3.0 };
+    let flow = [Flow { lull: 5.0, timeout: 1.0, ..usual(100.0) }];
+    let ends = &run((1000, screening), &flow, 0.0..40.0, None)[0];
+    assert_eq!(ends.not_sent, 0, "{ends:?}");
+}
+
+#[test]
 fn a_slow_one_with_few_workers_is_soon_found_out() {
     let ends = &run((4, |_, _| 1.0), &[usual(8.0)], 20.0..120.0, None)[0];
     assert!(ends.in_time >= 360 && ends.late <= 20 && ends.unknown == 0, "{ends:?}");
@@ -199,6 +224,31 @@ fn so_do_payments_on_which_the_application_hangs() {
     let hanging = |_, sender| if sender == 0 { 50.0 } else { 0.01 };
     let ends = &run((1000, hanging), &[usual(20.0), usual(5.0)], 0.0..80.0, None)[1];
     assert_eq!(ends, &Ends { in_time: 5 * 80, ..Ends::default() });
+}
+
+#[test]
+fn an_offer_to_an_instance_that_crashes_soon_settles_at_another() {
+    for crashes in [true, false] {
+        let time = Duration::from_secs;
+        let mut world = World::new(1, true, time(86_400));
+        world.workers = Some(Workers { free_at: vec![Mono::START; 2], service: |_, _| 3.0 });
+        (0..NODES).try_for_each(|at| world.start(at)).unwrap();
+        world.clients.insert((0, 0), Client::default());
+        let (key, to) = (Key::sent("0"), world.receivers.iter().map(|it| it.address).collect());
+        let (kind, body, content) = (String::new(), Bytes::new(), Content::of("", b""));
+        let order = Order { key, to, deadline: None, protected: false, kind, content, body };
+        let (who, ends) = (((0, 0), Asked::Post(None)), Mono::START + time(60));
+        world.send(0, |sender, now| sender.offer(who, order, ends, ends, now));
+        world.run_for(time(1));
+        if crashes {
+            world.receivers[0].crash(world.now, None, false);
+        }
+        world.run_for(time(5));
+        let told = world.clients[&(0, 0)].last.clone().expect("it has settled");
+        let workers = world.workers.unwrap().free_at;
+        let posts = workers.iter().filter(|&&at| at > Mono::START).count();
+        assert_eq!((told.unwrap().state.is_verdict(), posts), (true, 1 + usize::from(crashes)));
+    }
 }
 
 #[test]

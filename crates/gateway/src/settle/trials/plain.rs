@@ -14,10 +14,21 @@ use crate::settle::{Arbiter, Content, Key, Machine, State};
 /// Its sender would take a decline for final.
 #[test]
 fn a_burst_waits_for_a_slow_application_while_it_has_time() {
+    all_are_acknowledged(1, Duration::from_millis(100), Duration::from_secs(60));
+}
+
+#[test]
+fn and_while_one_shows_that_it_has_workers() {
+    for millis in [600, 1000, 1500, 2000, 3000] {
+        all_are_acknowledged(200, Duration::from_millis(millis), Duration::from_secs(5));
+    }
+}
+
+fn all_are_acknowledged(workers: usize, service: Duration, timeout: Duration) {
     let mut node = Node::new("1-2,10.0.1.1:1/0", 0, Duration::from_secs(86_400));
     node.start(0, Mono::START, |book, here, _| Receiver::new(book, here, true, None)).unwrap();
     let (from, start) = (node.address, node.now(Mono::START));
-    for n in 0..100 {
+    for n in 0..200 {
         let (kind, body, route) = (String::new(), Bytes::new(), Default::default());
         let request = Request {
             from,
@@ -25,29 +36,33 @@ fn a_burst_waits_for_a_slow_application_while_it_has_time() {
             arbiter: Arbiter::Nobody,
             opened: start.wall,
             deadline: start.wall,
-            answer_by: start.mono + Duration::from_secs(60),
+            answer_by: start.mono + timeout,
             fingerprint: None,
             message: Some(Offered { kind, body, content: Content::of("", b""), route }),
         };
         node.process.as_mut().unwrap().machine.call(request, CallId(n), start);
     }
-    // One worker answers one every 100 ms.
+    let mut free_at = vec![Mono::START; workers];
     let (mut asked, mut words) = (Vec::new(), Vec::new());
-    for tick in 0..200 {
-        let now = node.now(start.mono + tick * Duration::from_millis(100));
+    for tick in 0..1500 {
+        let now = node.now(start.mono + tick * Duration::from_millis(20));
         node.sync(now.mono);
         let receiver = &mut node.process.as_mut().unwrap().machine;
-        if !asked.is_empty() {
-            receiver.hear(asked.remove(0), Answer::Decided(State::Acknowledged), now);
+        for (job, _) in asked.extract_if(.., |(_, at)| *at <= now.mono) {
+            receiver.hear(job, Answer::Decided(State::Acknowledged), now);
         }
         receiver.poll(now);
         for action in receiver.actions() {
             match action {
-                Action::Ask(job, ..) => asked.push(job),
+                Action::Ask(job, ..) => {
+                    let first = free_at.iter_mut().min().unwrap();
+                    *first = now.mono.max(*first) + service;
+                    asked.push((job, *first));
+                }
                 Action::Reply(_, word, _) => words.push(word),
                 Action::Count { .. } => {}
             }
         }
     }
-    assert_eq!(words, [Word::Decided(State::Acknowledged); 100]);
+    assert_eq!(words, [Word::Decided(State::Acknowledged); 200]);
 }
