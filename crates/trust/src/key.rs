@@ -215,7 +215,7 @@ pub enum Hash {
 }
 
 impl Hash {
-    const ALL: [Hash; 3] = [Hash::Sha256, Hash::Sha384, Hash::Sha512];
+    pub(crate) const ALL: [Hash; 3] = [Hash::Sha256, Hash::Sha384, Hash::Sha512];
 
     /// The digest of the joined `parts`.
     pub fn of<'a>(self, parts: impl IntoIterator<Item = &'a [u8]>) -> Digest {

@@ -17,8 +17,8 @@ pub(super) struct Held {
     overdue_at: Wall,
     /// A pool is reviewed far more often than trust changes. With the [`Signers::epoch`].
     signers: Cell<Option<(Signers, [u64; 2])>>,
-    /// Whether our own entry would now be different, with the [`Local::version`].
-    outdated: Cell<Option<(u64, bool)>>,
+    /// Whether our own entry would now be different, if it can be made at all. With the [`Local::version`].
+    outdated: Cell<Option<(u64, Option<bool>)>>,
 }
 
 /// What the trust store makes of a segment's signers.
@@ -69,18 +69,16 @@ impl Held {
 
     /// Whether our own entry would say something else if it were made now, or is due for our new key.
     pub fn has_outdated_end(&self, cx: &Cx, local: &Local) -> bool {
-        let Some(ingress) = local.ingress(self.segment.last_hop().ingress) else { return false };
-        let foresee = || local.terminator(cx).foresee(&self.segment, Some(ingress), None);
-        if local.rekey_at(cx, &self.segment) <= cx.now.wall {
-            return foresee().is_ok();
-        }
-        if let Some((_, outdated)) = self.outdated.get().filter(|known| known.0 == local.version) {
-            return outdated;
-        }
-        let own = self.segment.stamp(self.segment.hops().len() - 1);
-        let outdated = foresee().is_ok_and(|(stamp, _)| Some(stamp) != own);
-        self.outdated.set(Some((local.version, outdated)));
-        outdated
+        let foresee = || {
+            let ingress = local.ingress(self.segment.last_hop().ingress)?;
+            let (stamp, _) =
+                local.terminator(cx).foresee(&self.segment, Some(ingress), None).ok()?;
+            Some(Some(stamp) != self.segment.stamp(self.segment.hops().len() - 1))
+        };
+        let known = self.outdated.get().filter(|known| known.0 == local.version);
+        let differs = known.map_or_else(foresee, |known| known.1);
+        self.outdated.set(Some((local.version, differs)));
+        differs.is_some_and(|differs| differs || local.rekey_at(cx, &self.segment) <= cx.now.wall)
     }
 
     /// Whether it is unexpired, and all its signers are trusted and will stay so.

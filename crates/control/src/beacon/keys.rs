@@ -3,8 +3,6 @@
 //! Such offers stay until they are replaced, so that no choice changes. But they would not be
 //! honoured, and must not be asked for. A case that is missed only costs a want.
 
-use std::collections::BTreeSet;
-
 use tessa_path::Segment;
 use tessa_wire::IsdAs;
 
@@ -21,13 +19,17 @@ impl KeyTags {
     }
 }
 
-/// The tags of the keys that members have moved on from, unless a present key has the same.
+/// The tags of the keys that members have moved on from, unless a present key has the same. Sorted.
 #[derive(Default)]
-pub(super) struct OldKeys(BTreeSet<(IsdAs, u8)>);
+pub(super) struct OldKeys(Vec<(IsdAs, u8)>);
 
 impl OldKeys {
+    /// Only the speaker hears offers, so a standby is spared the work.
     pub fn of(cx: &Cx) -> OldKeys {
-        let (mut old, trust) = (BTreeSet::new(), &cx.trust);
+        if !cx.speaker {
+            return OldKeys::default();
+        }
+        let (mut old, trust) = (Vec::new(), &cx.trust);
         for member in trust.warned_of(0).flat_map(|isd| trust.members(isd)) {
             let keys = trust.chains(member).iter().map(|chain| chain.key_id());
             let (superseded, present): (Vec<_>, Vec<_>) =
@@ -35,12 +37,15 @@ impl OldKeys {
             let is_telling = |old: &u8| present.iter().all(|key| tag(key) != *old);
             old.extend(superseded.into_iter().map(tag).filter(is_telling).map(|it| (member, it)));
         }
+        old.sort_unstable();
         OldKeys(old)
     }
 
     /// Whether a beacon with these steps and tags has an entry under one of them.
     pub fn are_among(&self, steps: &[Step], tags: KeyTags) -> bool {
-        steps.iter().zip(tags.0).any(|(step, tag)| self.0.contains(&(step.isd_as, tag)))
+        let (Some(&first), Some(&last)) = (self.0.first(), self.0.last()) else { return false };
+        let mut keys = steps.iter().zip(tags.0).map(|(step, tag)| (step.isd_as, tag));
+        keys.any(|key| (first..=last).contains(&key) && self.0.binary_search(&key).is_ok())
     }
 }
 

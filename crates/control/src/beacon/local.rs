@@ -24,7 +24,9 @@ pub(super) struct Local {
     peers: Vec<Port>,
     /// Where the member keeps the beacons that it has received and terminated.
     pub shelf: Shelf,
-    /// Grows whenever the member's links, keys or certificate may have changed.
+    /// The rest of what its entries say: the MTU, and the forwarding key's fingerprint.
+    inside: (u16, u32),
+    /// Grows whenever its entries may say something else.
     pub version: u64,
     pub old_keys: OldKeys,
     pub graces: Graces,
@@ -33,8 +35,7 @@ pub(super) struct Local {
 impl Local {
     /// Takes up the member's folder. It follows `earlier`, if that was read before.
     pub fn new(cx: &Cx, earlier: Option<&Local>) -> Local {
-        let (version, mut graces) =
-            earlier.map(|it| (it.version + 1, it.graces.clone())).unwrap_or_default();
+        let mut graces = earlier.map(|it| it.graces.clone()).unwrap_or_default();
         graces.follow(&cx.trust, cx.now.wall);
         let member = &cx.member;
         let ports: BTreeMap<_, _> = member
@@ -44,7 +45,18 @@ impl Local {
             .collect();
         let peers = ports.values().filter(|(_, to)| *to == LinkTo::Peer).map(|&(port, _)| port);
         let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
-        Local { peers: peers.collect(), ports, shelf, version, old_keys: OldKeys::of(cx), graces }
+        let inside = (member.topology.mtu, cx.hop_key.fingerprint());
+        let differs = |it: &Local| (&it.ports, it.shelf, &it.inside) != (&ports, shelf, &inside);
+        let version = earlier.map_or(0, |it| it.version + u64::from(differs(it)));
+        Local {
+            peers: peers.collect(),
+            ports,
+            shelf,
+            inside,
+            version,
+            old_keys: OldKeys::of(cx),
+            graces,
+        }
     }
 
     pub fn on_trust_changed(&mut self, cx: &Cx) {

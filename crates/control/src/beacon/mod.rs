@@ -223,10 +223,10 @@ impl Beaconing {
     /// An entry depends on the key, and on the certificate only where that cuts its life short.
     fn on_signer_changed(&mut self, cx: &Cx) {
         let (old, now) = (std::mem::replace(&mut self.signer, cx.signer.clone()), cx.now.wall);
-        self.local.version += 1;
         let any_life = Validity { from: now - LONGEST_LIFE, until: now + LONGEST_LIFE };
         let suffices = |signer: &Signer| signer.validity().covers(any_life);
         let is_cut_short = !suffices(&old) || !suffices(&cx.signer);
+        self.local.version += u64::from(is_cut_short);
         // What another key signed is offered anew as it is replaced.
         if is_cut_short && !cx.trust.is_superseded(cx.me, old.key_id(), now) {
             self.supply.review_all(cx, &self.local);
@@ -258,6 +258,7 @@ impl Module for Beaconing {
             }
             Event::Store(event) => self.on_store_event(cx, event),
             Event::SpeakerChanged => {
+                self.local.on_trust_changed(cx);
                 self.collector = cx.speaker.then(|| Collector::new(cx, &self.local, &self.shares))
             }
             Event::Wished(wish) if self.on_wish(cx, *wish) => {
@@ -277,17 +278,20 @@ impl Module for Beaconing {
             }
             Event::SignerChanged => self.on_signer_changed(cx),
             Event::Reloaded => {
-                let shelf = self.local.shelf;
+                let Local { shelf, version, .. } = self.local;
                 self.local = Local::new(cx, Some(&self.local));
                 // A core sorts the same offers into other pools, and shelves them elsewhere.
                 if self.local.shelf != shelf && self.collector.is_some() {
                     self.collector = Some(Collector::new(cx, &self.local, &self.shares));
                 }
                 self.greetings.judge(cx);
-                self.supply.review_all(cx, &self.local);
-                self.collector
-                    .iter_mut()
-                    .for_each(|collector| collector.on_reloaded(cx, &self.local));
+                // A rollover starts with a reload of its CAs, which have no time to spare then.
+                if self.local.version != version {
+                    self.supply.review_all(cx, &self.local);
+                    self.collector
+                        .iter_mut()
+                        .for_each(|collector| collector.on_reloaded(cx, &self.local));
+                }
                 for sender in cx.connected().collect::<Vec<_>>() {
                     Greetings::greet(cx, sender);
                 }

@@ -4,6 +4,7 @@
 //! that it is fed, and of each child that a parent has a link to.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tessa_config::Interface;
 use tessa_path::Segment;
@@ -13,6 +14,9 @@ use tessa_store::Shelf;
 use tessa_wire::{IsdAs, LinkTo};
 
 use crate::context::Cx;
+
+/// For so long after new keys, no lookup makes a refusal final anyway.
+const REKEYING: Duration = Duration::from_secs(5);
 
 /// Whether this replica takes beacons and has registered them, and has a connection to each parent or
 /// core neighbour whose link is up, and a good segment from it unless that lists the link as down.
@@ -27,6 +31,11 @@ pub(super) fn is_fed(cx: &Cx) -> bool {
         links.any(|link| cx.is_connected(Peer::Neighbour(link.id)))
     };
     if !cx.speaker || cx.links.has_unregistered || !working_links(cx, feeds).all(is_called) {
+        return false;
+    }
+    // Just after new keys few segments are good, and to find them means judging all.
+    let mut rekeyed = cx.trust.domains().filter_map(|isd| cx.trust.last_superseded(isd));
+    if cx.member.topology.core && rekeyed.any(|at| (at..at + REKEYING).contains(&cx.now.wall)) {
         return false;
     }
     let open = working_links(cx, feeds)

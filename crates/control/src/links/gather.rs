@@ -53,6 +53,7 @@ pub(super) struct Gather {
     upstream: Round,
     second: Round,
     sides: Sides,
+    told: missed::Told,
     /// A sibling wants the reports of one that it cannot reach.
     is_relaying: bool,
     /// The demand for the reports of this member, of its domain, and of all others.
@@ -78,6 +79,7 @@ impl Gather {
             round.on_gone(peer);
         }
         self.cores.on_gone(peer);
+        self.told.on_gone(peer);
     }
 
     pub fn report(&self, snapshot: &mut Snapshot) {
@@ -96,6 +98,10 @@ impl Gather {
     }
 
     pub fn on_answer(&mut self, cx: &mut Cx, from: Sender, answer: &Answer) {
+        // It comes once, so it is taken even from a source that is no longer waited for.
+        if matches!(from.peer, Peer::Member(_) | Peer::Sibling(_)) {
+            missed::take(cx, from, &answer.missed);
+        }
         let round = match answer.scope() {
             Scope::Replica => Some(&mut self.siblings),
             Scope::Member => Some(&mut self.cores.round),
@@ -106,7 +112,6 @@ impl Gather {
         };
         let Some(round) = round.filter(|round| round.knows(from.peer)) else { return };
         self.cores_asked += u64::from(matches!(answer.scope(), Scope::Member | Scope::Domain));
-        missed::take(cx, from, &answer.missed);
         let answered_at = (Mono(answer.token) + ms(answer.held_ms.into())).min(cx.now.mono);
         let members = answer.members.iter().scan(0, |member: &mut u64, step| {
             *member = member.wrapping_add(*step);
@@ -230,7 +235,7 @@ impl Gather {
             let answer = Answer {
                 token,
                 held_ms: (now - asked_at).as_millis() as u32,
-                missed: missed::since(cx, &trcs),
+                missed: self.told.news_for(cx, peer, &trcs),
                 apart,
                 ..known_reports(cx, scope)
             };

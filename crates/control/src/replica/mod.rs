@@ -332,6 +332,11 @@ impl Replica {
         &self.cx.member
     }
 
+    #[cfg(test)]
+    pub(crate) fn cx(&self) -> &Cx {
+        &self.cx
+    }
+
     /// The TRCs and chains held.
     pub fn trust(&self) -> &TrustStore {
         &self.cx.trust

@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tessa_clock::Mono;
 use tessa_proto::tessa::trust::Batch;
-use tessa_trust::{Material, TrustStore};
+use tessa_rpc::Peer;
+use tessa_trust::{Material, MaterialId, TrustStore};
 use tessa_wire::Isd;
 
 use super::live;
@@ -20,6 +22,10 @@ const NOTICE: Duration = Duration::from_millis(1_500);
 /// An answer carries so many batches at most, about 1,000 chains. The flood brings the rest.
 const MAX_BATCHES: usize = 16;
 
+/// A connection loses nothing, but release 0.3 drops an answer that it has ceased to wait for, with
+/// its news. So that is repeated before the reports that it came with would have lapsed.
+const REPEAT_AFTER: Duration = Duration::from_secs(3);
+
 /// By domain, the serial number of the newest TRC.
 pub(crate) type Serials = BTreeMap<u32, u64>;
 
@@ -29,21 +35,50 @@ pub(crate) fn serials(trust: &TrustStore) -> Serials {
     newest.map(|trc| (trc.id().isd.into(), trc.id().serial)).collect()
 }
 
-/// What has come after the asker's TRCs, of those domains where it cannot wait for the flood.
-pub(crate) fn since(cx: &Cx, theirs: &Serials) -> Vec<Batch> {
-    let overdue = |isd: Isd| {
-        let serial = *theirs.get(&isd.into())?;
-        let next = cx.trust.trcs(isd).iter().find(|trc| trc.id().serial > serial)?;
-        (next.payload().replaces_at() <= cx.now.wall + NOTICE).then(|| (isd, next.material_id()))
-    };
-    let pieces = cx.trust.domains().filter_map(overdue).flat_map(|(isd, first)| {
+/// The news that has lately been sent on each connection, and when.
+///
+/// A late asker asks four times a second until it has read the first answer. With a domain's chains in
+/// each, it would fall further behind the later it is.
+#[derive(Default)]
+pub(crate) struct Told(BTreeMap<Peer, (Vec<Missed>, Mono)>);
+
+/// A domain, the first TRC that the asker lacks, and how many we hold.
+type Missed = (Isd, MaterialId, usize);
+
+impl Told {
+    /// What has come after the asker's TRCs, of those domains where it cannot wait for the flood.
+    /// Nothing, if that is on its way.
+    pub fn news_for(&mut self, cx: &Cx, asker: Peer, theirs: &Serials) -> Vec<Batch> {
+        let overdue = |isd: Isd| {
+            let (serial, trcs) = (*theirs.get(&isd.into())?, cx.trust.trcs(isd));
+            let next = trcs.iter().find(|trc| trc.id().serial > serial)?;
+            (next.payload().replaces_at() <= cx.now.wall + NOTICE)
+                .then(|| (isd, next.material_id(), trcs.len()))
+        };
+        let missed = Vec::from_iter(cx.trust.domains().filter_map(overdue));
+        self.0.retain(|_, (_, at)| cx.now.mono < *at + REPEAT_AFTER);
+        if missed.is_empty() || self.0.get(&asker).is_some_and(|(told, _)| *told == missed) {
+            return Vec::new();
+        }
+        let batches = since(cx, &missed);
+        self.0.insert(asker, (missed, cx.now.mono));
+        batches
+    }
+
+    pub fn on_gone(&mut self, peer: Peer) {
+        self.0.remove(&peer);
+    }
+}
+
+fn since(cx: &Cx, missed: &[Missed]) -> Vec<Batch> {
+    let pieces = missed.iter().flat_map(|&(isd, first, _)| {
         let later = live(cx, 0).skip_while(move |(id, _)| *id != first);
         later.map(|(_, piece)| piece).filter(move |piece| piece.isd() == isd)
     });
     Material::pack(pieces).into_iter().take(MAX_BATCHES).collect()
 }
 
-/// Verifies and adds what [`since`] gave.
+/// Verifies and adds what [`Told::news_for`] gave.
 pub(crate) fn take(cx: &mut Cx, from: Sender, batches: &[Batch]) {
     for batch in batches {
         for piece in Material::unpack(batch, &cx.trust) {

@@ -94,7 +94,10 @@ impl Directory {
         let Some((due, _)) = self.routes.next_lookup(queue) else { return Mono::NEVER };
         let window = &self.windows[queue.place()];
         let due = due.max(self.host.refreshes.not_before(queue));
-        if !window.has_room_for_batch() {
+        // Those that are yet to be judged may be more in use.
+        if queue == Queue::Renewal && self.doubts.next_due() <= now.mono {
+            return now.mono;
+        } else if !window.has_room_for_batch() {
             return Mono::NEVER;
         } else if now.mono < due.max(window.closed_until) {
             return due.max(window.closed_until);
@@ -119,11 +122,13 @@ impl Directory {
             let since = route.failed_since.unwrap_or(now.mono);
             let max_age = max_age.saturating_add(now.mono - since);
             let (stamp, confirm) = (route.stamp, route.refusal == Refusal::Doubted);
+            let is_first_try = route.awaits_new_keys();
             let all = self.names(dst, step, is_near_enough && need > Need::NoPath, now);
             // A question is parked on what the host holds, which another route may have renewed.
             let has_news = self.fetcher.sets.stamp(&all) != stamp;
             let is_wanted = |name: &SetName| match park {
                 true => !has_news,
+                false if is_first_try && self.is_renewed(*name, now) => false,
                 false => confirm || !self.is_intact(*name, max_age, now),
             };
             let names = Names::from_iter(all.iter().copied().filter(is_wanted));
@@ -225,6 +230,19 @@ impl Directory {
         let segments =
             held.and_then(|it| it.fetched.as_ref()).map_or(&[][..], |it| it.set.segments());
         segments.iter().any(|it| it.servable(now.wall) && !self.host.is_good(it, now.wall))
+    }
+
+    /// Whether the host holds segments of the set that are all under present keys. Those do for a
+    /// route's first paths after new keys, whatever they lack: a route that they do not serve parks.
+    /// Otherwise each route would wait for the up and core sets again, which are in flux by then.
+    fn is_renewed(&mut self, name: SetName, now: Now) -> bool {
+        let held = self.fetcher.sets.fetched(name).map_or(&[][..], |it| it.set.segments());
+        let is_good = |it| self.host.is_good(it, now.wall);
+        match name.breadth {
+            // Such a set has the superseded ones too.
+            Breadth::All => held.iter().any(is_good),
+            Breadth::Few | Breadth::Usual => !held.is_empty() && held.iter().all(is_good),
+        }
     }
 
     /// Whether the host holds the set, no older than `max_age`, and has no reason to doubt it.

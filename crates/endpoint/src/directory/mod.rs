@@ -343,7 +343,7 @@ impl Directory {
             }
         }
         deadline = deadline.min(self.renew_retiring(now));
-        self.windows[Queue::Renewal.place()].fit(self.routes.waiting_in(Queue::Renewal));
+        self.fit_renewals(now);
         for queue in Queue::ALL {
             deadline = deadline.min(self.start_routes(queue, now));
         }

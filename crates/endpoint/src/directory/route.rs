@@ -114,6 +114,8 @@ pub(super) struct RouteState {
     pub is_rekeyed: bool,
     /// How many of its paths are losing trust, and when the first of them must go.
     pub doubted: (usize, Wall),
+    /// When it last carried a message, as of the last change of trust.
+    pub used_at: Mono,
 }
 
 impl RouteState {
@@ -155,6 +157,7 @@ impl RouteState {
             is_cut: false,
             is_rekeyed: false,
             doubted: (0, Wall::NEVER),
+            used_at: Mono(0),
         }
     }
 

@@ -103,7 +103,14 @@ impl Routes {
         if new_paths || why != route.why || settled != route.settled {
             events.extend(news(id, route));
         }
-        let due = if route.fetching { Mono::NEVER } else { route.plan.due };
+        let due = match route.queue() {
+            _ if route.fetching => Mono::NEVER,
+            // All are due at once, so those that have been idle for the least time go first.
+            Queue::Renewal if route.plan.due <= now.mono => {
+                Mono(0) + (route.plan.due - route.used_at)
+            }
+            _ => route.plan.due,
+        };
         reschedule(&mut self.lookups[queue.place()], lookup, Mono::NEVER, id);
         *queue = route.queue();
         reschedule(&mut self.lookups[queue.place()], lookup, due, id);

@@ -8,6 +8,9 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_path::set::Need;
+use tessa_trust::CHANGEOVER;
+
+use super::verdicts::DISTRUST_GRACE;
 
 /// Its bounds. The largest brings about 1,000 signatures, which a replica checks well within its
 /// deadline. Answers that draw on the budget would only wait for it, and grow old.
@@ -15,10 +18,14 @@ const SMALLEST: usize = 4;
 const FIRST: usize = 8;
 const LARGEST: [usize; Need::ALL.len()] = [48, 16, 8, SMALLEST];
 
-/// After new keys a host asks for its first paths in so many round trips, which at 400 ms take half
-/// of the time that its old paths last. All hosts ask at once, and more in flight would only make
-/// every process on the way wait longer for a processor, with its messages and its "busy".
-const ROUNDS: usize = 10;
+/// After new keys a host spreads the lookups for its first paths over the time that its old ones have
+/// left, in rounds that are expected to take as long as a replica may. All hosts ask at once, so more
+/// in flight only lengthens the queues while there is time. With none left, messages wait for them.
+const ROUND: Duration = Duration::from_secs(1);
+
+/// A replica checks the few down segments of so many routes within its deadline, like [`LARGEST`].
+/// Only a host whose first round is larger exceeds that.
+const LARGEST_ROUND: usize = 160;
 
 /// A round in which beaconing had nothing yet puts the next off for this long. Those lookups are
 /// parked, where no window limits them.
@@ -85,10 +92,13 @@ impl Window {
     }
 
     /// Sizes the window of [`Queue::Renewal`] for the most routes that have waited there since it
-    /// was last empty.
-    pub fn fit(&mut self, waiting: usize) {
+    /// was last empty, and for the time that is `left` until their old paths end.
+    pub fn fit(&mut self, waiting: usize, left: Duration) {
+        let share_in =
+            |time: Duration| waiting.div_ceil((time.div_duration_f32(ROUND) as usize).max(1));
+        let most = share_in(CHANGEOVER + DISTRUST_GRACE).max(LARGEST_ROUND);
         let before = if waiting + self.open == 0 { SMALLEST } else { self.largest };
-        self.largest = before.max(waiting.div_ceil(ROUNDS));
+        self.largest = before.max(share_in(left).min(most));
         self.size = self.largest;
     }
 

@@ -89,6 +89,9 @@ impl Driver {
                 }
                 directory::Event::Trust => {
                     self.membership.follow_trust(self.directory.trust(), &mut self.engine, now);
+                    for (&route, &key) in &self.route_keys {
+                        self.directory.on_used(route, self.engine.last_use(key), now);
+                    }
                 }
                 other => self.lookups.push_back(other),
             }

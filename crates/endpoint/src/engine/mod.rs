@@ -298,6 +298,11 @@ impl Engine {
         self.sender.paths(from, to)
     }
 
+    /// When a route last carried some of a message.
+    pub fn last_use(&self, route: RouteKey) -> Mono {
+        self.sender.last_use(route)
+    }
+
     /// Answers a [`Request::Want`], at first and after each change, with the fastest path first.
     pub fn set_paths(&mut self, route: RouteKey, found: Result<Arc<[Path]>, NoPaths>, now: Now) {
         self.sender(now).set_paths(route, found);

@@ -128,6 +128,11 @@ impl Certificate {
         self.key() == other.key() && self.subject() == other.subject()
     }
 
+    /// Whether one is a clone of the other. That reads neither.
+    pub(crate) fn is_shared_with(&self, other: &Certificate) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     pub(crate) fn signed(&self) -> &[u8] {
         self.part(self.0.signed)
     }

@@ -226,7 +226,10 @@ impl Folder {
                 .is_some_and(|isd: Isd| isd != oldest.isd)
         };
         let paths = self.list(CERTS, "trc")?.into_iter().filter(|path| !is_foreign(path));
-        let read = |path: PathBuf| read_trc(&path).map(|trc| (path, trc));
+        let parse = |der: &[u8]| {
+            line.iter().find(|trc| trc.raw() == der).cloned().map_or_else(|| Trc::parse(der), Ok)
+        };
+        let read = |path: PathBuf| read_one(&path, "TRC", parse).map(|trc| (path, trc));
         let mut saved = paths.map(read).collect::<Result<Vec<_>, _>>()?;
         saved.retain(|(_, trc)| trc.id().isd == oldest.isd && trc.id().base >= oldest.base);
         saved.sort_by_key(|(_, trc)| Reverse(trc.id()));

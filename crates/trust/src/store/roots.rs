@@ -132,7 +132,7 @@ impl Roots {
 
     /// The CA with this certificate, if one of its chains or its roster is held.
     pub fn known_ca(&self, cert: &Certificate) -> Option<&Ca> {
-        let shared = self.cas.iter().find(|ca| ca.cert.raw().as_ptr() == cert.raw().as_ptr());
+        let shared = self.cas.iter().find(|ca| ca.cert.is_shared_with(cert));
         shared.or_else(|| self.cas.iter().find(|ca| ca.cert.signed() == cert.signed()))
     }
 

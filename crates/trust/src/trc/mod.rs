@@ -19,7 +19,7 @@ pub use update::Update;
 
 use crate::asn1::{self, Cursor, OCTET_STRING, SEQUENCE, SET, field, oid};
 use crate::error::{FormatError, limit, require};
-use crate::{Certificate, Identity, MaterialId, PlanError, PublicKey, TrcError};
+use crate::{Certificate, Hash, Identity, MaterialId, PlanError, PublicKey, TrcError};
 use signature::Signature;
 
 const DATA: ObjectIdentifier = oid("1.2.840.113549.1.7.1");
@@ -119,10 +119,17 @@ impl Trc {
     pub fn verify(&self, predecessor: Option<&Trc>) -> Result<Update, TrcError> {
         let update = self.payload().follows(predecessor.map(Trc::payload))?;
         let mut missing = Vec::new();
+        // A large domain's payload takes as long to hash as a signature to check.
+        let mut digests = [None; Hash::ALL.len()];
+        let mut verifies = |signature: &Signature, cert| {
+            let hash = || signature.hash.of([self.raw_payload()]);
+            signature
+                .verifies(digests[signature.hash as usize].get_or_insert_with(hash).as_ref(), cert)
+        };
         for cert in &update.signers {
             match self.signature_of(cert) {
                 Some((_, good_for)) if good_for.get() == Some(cert.key()) => {}
-                Some((signature, good_for)) if signature.verifies(self.raw_payload(), cert) => {
+                Some((signature, good_for)) if verifies(signature, cert) => {
                     good_for.get_or_init(|| cert.key().clone());
                 }
                 Some(_) => return Err(TrcError::BadSignature(cert.to_string())),

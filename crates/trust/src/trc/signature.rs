@@ -74,9 +74,10 @@ impl Signature {
         self.signer() == (cert.issuer(), cert.serial())
     }
 
-    pub fn verifies(&self, payload: &[u8], cert: &Certificate) -> bool {
+    /// `digest` is the payload's, by [`Signature::hash`].
+    pub fn verifies(&self, digest: &[u8], cert: &Certificate) -> bool {
         let signed = asn1::wrap(SET, [&self.attributes]);
-        self.hash.of([payload]).as_ref() == self.payload_digest
+        digest == self.payload_digest
             && cert.key().verifies(self.hash, [&signed[..]], &self.signature)
     }
 }

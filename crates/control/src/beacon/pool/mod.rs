@@ -65,6 +65,8 @@ pub(super) struct Pool {
     refill_at: Mono,
     /// Whether it would take any way round that is offered under new keys.
     lacks_spare: bool,
+    /// The routes that have been offered since it last found none, unless more than that has changed.
+    offered_since: Option<BTreeSet<SegmentId>>,
     /// When the choice is next undermined: a kept segment goes stale.
     stale_at: Wall,
     /// When an offer that failed may be tried again.
@@ -99,6 +101,7 @@ impl Pool {
             superseded_at: None,
             refill_at: Mono(0),
             lacks_spare: false,
+            offered_since: None,
             stale_at: Wall::NEVER,
             retry_at: Mono::NEVER,
             select_at: [Mono::NEVER; Need::ALL.len()],
@@ -168,6 +171,7 @@ impl Pool {
             let is_full = self.chosen.len() >= self.share;
             self.select_for(cx, if adds == Need::TooFew && is_full { Need::Refresh } else { adds });
         }
+        self.offered_since.iter_mut().for_each(|since| _ = since.insert(id));
         if self.lacks_spare || self.is_chosen(id) {
             self.review_at = cx.now.mono;
         }
@@ -246,6 +250,7 @@ impl Pool {
 
     /// The connection on `ingress` has come or gone.
     pub fn on_upstream_changed(&mut self, cx: &Cx, local: &Local, ingress: IfId) {
+        self.offered_since = None;
         // Only an offer needs the connection.
         let offered = |entry: &Entry| entry.ingress() == ingress && entry.offer.is_some();
         if self.kept().any(offered) {
@@ -257,7 +262,7 @@ impl Pool {
     }
 
     pub fn on_conditions_changed(&mut self, keys_changed: bool) {
-        self.has_news = true;
+        (self.has_news, self.offered_since) = (true, None);
         self.lacks_trust |= keys_changed;
     }
 
@@ -338,6 +343,7 @@ impl Pool {
             self.review_at = now.mono;
         }
         if self.review_at <= now.mono {
+            let has_seen_all = self.offered_since.is_some();
             let next_turn = self.follow_graces(cx, local);
             let fresh = self.kept().map(Entry::stale_at).filter(|&at| at > now.wall);
             self.stale_at = fresh.min().unwrap_or(Wall::NEVER);
@@ -348,6 +354,9 @@ impl Pool {
                 &is_asked,
             ));
             self.pass_on_needs(cx, local);
+            if self.has_old_keys() && !has_seen_all {
+                judged += self.entries.len();
+            }
         }
         judged
     }
@@ -406,6 +415,7 @@ impl Pool {
 
     /// A route has lost its offer or its segment, or could not be had.
     fn on_lost(&mut self, cx: &Cx, id: SegmentId) {
+        self.offered_since = None;
         if self.is_chosen(id) || self.parked.contains(&id) {
             self.select_for(cx, self.need_of_any(cx));
             self.review_at = cx.now.mono;
@@ -448,7 +458,7 @@ impl Pool {
             held.filter(|id| !chosen.contains(id) && !self.parked.contains(id)).collect();
         self.hindered = with(Standing::Hindered).next().is_some();
         self.cover = cover_of(chosen.iter().filter_map(|id| self.entries.get(id)));
-        self.chosen = chosen;
+        (self.chosen, self.offered_since) = (chosen, None);
         self.select_at.fill(Mono::NEVER);
         let penalised = self.entries.values().filter(|e| e.failed && e.not_before > cx.now.mono);
         self.retry_at = penalised.map(|entry| entry.not_before).min().unwrap_or(Mono::NEVER);

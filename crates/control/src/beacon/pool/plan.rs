@@ -3,6 +3,7 @@
 //! After new keys only the first segment and the spares are replaced at once. The rest waits for
 //! the pool's refill, unless a member downstream needs it as a spare.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -33,6 +34,7 @@ impl Pool {
     ) -> Mono {
         self.tasks.iter_mut().for_each(Vec::clear);
         self.lacks_spare = false;
+        let offered_since = self.offered_since.take();
         // A new connection takes the old offers away, and others are chosen in their places.
         let displaced = self.displaced.iter().filter_map(|id| self.entries.get(id));
         let any = self.kept().chain(displaced).any(|entry| entry.has_old_key(cx));
@@ -71,7 +73,7 @@ impl Pool {
                 }
             }
             if any {
-                self.borrow_spares(cx, local, &mut cover);
+                self.borrow_spares(cx, local, &mut cover, offered_since);
             }
             if self.lacks_spare {
                 next = next.min(self.insist_on_spares(cx, cover));
@@ -82,24 +84,48 @@ impl Pool {
 
     /// The chosen spares may be ones that their neighbours replace last. But each neighbour has
     /// replaced spares of its own, so those stand in until the next choice.
-    fn borrow_spares(&mut self, cx: &Cx, local: &Local, cover: &mut Cover) {
-        while cover.weak_points() > self.cover.weak_points() && self.chosen.len() < MAX_HELD {
-            let is_new = |(id, entry): &(&SegmentId, &Entry)| {
-                entry.offer.is_some()
-                    && entry.held.is_none()
-                    && !entry.has_old_offer(local)
-                    && cover.need_of(&entry.route, u32::MAX) <= Need::NoSpare
-                    && !self.is_chosen(**id)
-                    && entry.standing(cx, local) == Standing::Usable
-            };
-            let best = self.entries.iter().filter(is_new).min_by_key(|(_, e)| e.latency_us());
-            self.lacks_spare = best.is_none();
-            let Some((&id, entry)) = best else { return };
-            let need = cover.need_of(&entry.route, u32::MAX);
-            cover.add(&entry.route, entry.latency_us());
-            self.tasks[need as usize].push(Task { rank: 0, ingress: entry.ingress(), id });
-            self.chosen.push(id);
+    fn borrow_spares(
+        &mut self,
+        cx: &Cx,
+        local: &Local,
+        cover: &mut Cover,
+        among: Option<BTreeSet<SegmentId>>,
+    ) {
+        let lacks_spare = |pool: &Pool, cover: &Cover| {
+            cover.weak_points() > pool.cover.weak_points() && pool.chosen.len() < MAX_HELD
+        };
+        if !lacks_spare(self, cover) {
+            return;
         }
+        let rank = |(&id, entry): (&SegmentId, &Entry)| {
+            let offer =
+                entry.offer.filter(|_| entry.held.is_none() && !entry.has_old_offer(local))?;
+            Some((offer.latency_us, id))
+        };
+        let mut offers = match among {
+            Some(ids) => {
+                Vec::from_iter(ids.iter().filter_map(|id| rank(self.entries.get_key_value(id)?)))
+            }
+            None => Vec::from_iter(self.entries.iter().filter_map(rank)),
+        };
+        offers.sort_unstable();
+        // What is no way round now is none once more have been added, so one pass does.
+        for (_, id) in offers {
+            let entry = &self.entries[&id];
+            let need = cover.need_of(&entry.route, u32::MAX);
+            if need <= Need::NoSpare
+                && !self.is_chosen(id)
+                && entry.standing(cx, local) == Standing::Usable
+            {
+                cover.add(&entry.route, entry.latency_us());
+                self.tasks[need as usize].push(Task { rank: 0, ingress: entry.ingress(), id });
+                self.chosen.push(id);
+                if !lacks_spare(self, cover) {
+                    return;
+                }
+            }
+        }
+        (self.lacks_spare, self.offered_since) = (true, Some(BTreeSet::new()));
     }
 
     /// A neighbour's spares avoid one thing each, and those that we need may all run through us or

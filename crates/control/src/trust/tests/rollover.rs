@@ -40,6 +40,22 @@ impl Bench {
 }
 
 #[test]
+fn a_late_asker_gets_a_rollover_with_its_first_reports_and_not_with_all() {
+    let mut bench = Bench::amid_a_rollover();
+    let (mut told, theirs) = (missed::Told::default(), missed::Serials::from([(1, 1)]));
+    let mut gets_news = |told: &mut missed::Told, asker, after| {
+        bench.sent_after(after);
+        !told.news_for(bench.replica.cx(), asker, &theirs).is_empty()
+    };
+    assert!(gets_news(&mut told, CHILD, 2 * SECOND));
+    assert!(!gets_news(&mut told, CHILD, MOMENT));
+    assert!(gets_news(&mut told, CORE, MOMENT));
+    told.on_gone(CHILD);
+    assert!(gets_news(&mut told, CHILD, MOMENT));
+    assert!(gets_news(&mut told, CHILD, 3 * SECOND));
+}
+
+#[test]
 fn a_rollover_is_offered_in_one_piece_once_its_last_chain_has_come() {
     let mut bench = Bench::amid_a_rollover();
     assert!(bench.offers_after(MOMENT).is_empty());

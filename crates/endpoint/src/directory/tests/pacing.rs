@@ -24,15 +24,37 @@ impl Bench {
 }
 
 #[test]
-fn after_new_keys_a_tenth_of_the_routes_is_looked_up_at_a_time() {
+fn after_new_keys_few_routes_are_looked_up_at_first_and_all_before_their_paths_end() {
     let (mut bench, routes) = Bench::rekeyed_among_many();
-    bench.manners = [Manner::Hangs; 3];
-    let before = bench.lookups();
-    bench.run(SECOND * 2);
-    assert!((5..=10).contains(&(bench.lookups() - before)), "{}", bench.lookups() - before);
+    bench.manners = [Manner::Busy; 3];
+    let asked_for = |bench: &Bench| {
+        let first = bench.asked.iter().filter(|it| it.need == Need::NoPath as u32);
+        BTreeSet::from_iter(first.filter(|it| it.kind() == pb::Kind::Down).map(|it| it.network))
+            .len()
+    };
+    bench.run(SECOND);
+    assert_eq!(asked_for(&bench), routes.len().div_ceil(8));
+    bench.run(SECOND * 7);
+    assert_eq!(asked_for(&bench), routes.len());
     bench.manners = [Manner::Honest; 3];
-    bench.run(SECOND * 8);
+    bench.run(SECOND * 2);
     assert!(routes.iter().all(|&route| !bench.directory.paths(route).is_empty()));
+}
+
+#[test]
+fn first_new_paths_go_to_the_routes_in_use_and_share_one_set_of_core_segments() {
+    let (mut bench, routes) = Bench::rekeyed_among_many();
+    for (place, idle) in [(17, 3), (23, 1), (5, 2)] {
+        bench.directory.on_used(routes[place], bench.now.mono - SECOND * idle, bench.now);
+    }
+    // As while beaconing is at work, no answer is whole.
+    bench.manners = [Manner::Reduces; 3];
+    bench.run(SECOND);
+    assert!(routes.iter().all(|&route| bench.old_and_new(route).1 > 0));
+    let first = bench.asked.iter().filter(|it| it.need == Need::NoPath as u32);
+    let of = |kind| first.clone().filter(move |it| it.kind() == kind).map(|it| IsdAs(it.network));
+    assert_eq!(Vec::from_iter(of(pb::Kind::Down).take(3)), ["2-123", "2-105", "2-117"].map(ia));
+    assert_eq!(of(pb::Kind::Core).count(), 1);
 }
 
 #[test]

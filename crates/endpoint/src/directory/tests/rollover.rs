@@ -72,7 +72,7 @@ impl Bench {
         attempts.collect()
     }
 
-    fn old_and_new(&mut self, route: RouteId) -> (usize, usize) {
+    pub(super) fn old_and_new(&mut self, route: RouteId) -> (usize, usize) {
         let (paths, host) = (self.directory.paths(route), &mut self.directory.host);
         let verdicts = paths.iter().map(|p| host.verdicts.of_path(p, &host.trust, self.now.wall));
         let new = verdicts.filter(|&verdict| verdict == Wall::NEVER).count();

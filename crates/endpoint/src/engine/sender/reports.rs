@@ -45,6 +45,11 @@ impl Sender {
         }
     }
 
+    pub fn last_use(&self, key: RouteKey) -> Mono {
+        let peers = self.cx.routes.all.get(key).into_iter().flat_map(|route| route.peers.values());
+        peers.map(|&peer| self.peers[peer].carried_at).max().unwrap_or_default()
+    }
+
     fn replace(&mut self, key: RouteKey, paths: Arc<[Path]>) {
         let (now, cx) = (self.cx.now.mono, &mut self.cx);
         cx.routes.replace(key, paths, &mut cx.links, now);
