@@ -6,11 +6,12 @@
 //! that suddenly fills cannot afford a round trip of plain packets.
 
 use std::net::SocketAddr;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 
+use crate::SocketPair;
 use crate::bundle::{self, Datagram, HEADER_LEN, Header, Kind, PREFIX_LEN};
 use crate::line::{FLOOR, Line, Questions};
 use crate::outbox::Queue;
@@ -48,8 +49,20 @@ struct Table {
     mtu: u16,
     /// The longest datagram for those peers to which `mtu` does not apply.
     limits: HashMap<SocketAddr, u16>,
-    peers: HashMap<SocketAddr, Peer>,
+    peers: HashMap<SocketAddr, SharedPeer>,
     swept: Instant,
+}
+
+type SharedPeer = Arc<Mutex<Peer>>;
+
+/// One thread's way to the [`Agreements`]. It goes to their table only for a peer that is new to it,
+/// so threads meet only where they talk to the same peer.
+#[derive(Debug)]
+pub(crate) struct Peers {
+    all: Arc<Agreements>,
+    known: HashMap<SocketAddr, SharedPeer>,
+    /// By socket, the one that it had last. A link's socket has no other.
+    latest: Vec<Option<(SocketAddr, SharedPeer)>>,
 }
 
 #[derive(Debug)]
@@ -64,6 +77,8 @@ struct Peer {
     counting_since: Instant,
     sent: usize,
     other_version: Option<u8>,
+    /// The table has dropped it, so whoever still holds it must ask again.
+    is_forgotten: bool,
 }
 
 /// How packets go to one peer at present.
@@ -141,32 +156,148 @@ impl Agreements {
     /// How packets go to `peer`.
     pub fn with(&self, peer: SocketAddr) -> Agreement {
         self.table().peers.get(&peer).map_or_else(Agreement::default, |peer| {
+            let peer = lock(peer);
             let declared = peer.limit(Instant::now());
             let narrowed_to = peer.line.certainly_fits().filter(|fits| Some(*fits) < declared);
             Agreement { declared, narrowed_to, other_version: peer.other_version }
         })
     }
 
-    /// Takes in what a train from `from` said, and has `reply` send bundles of some length that
-    /// hold no packets.
+    fn table(&self) -> MutexGuard<'_, Table> {
+        lock(&self.table)
+    }
+}
+
+impl Peers {
+    pub fn new(all: Arc<Agreements>) -> Peers {
+        Peers { all, known: HashMap::default(), latest: Vec::new() }
+    }
+
+    /// Takes in what a train that came by `route` said, and has `reply` send bundles of some length
+    /// that hold no packets.
     #[inline]
-    pub(crate) fn hear(
-        &self,
+    pub fn hear(
+        &mut self,
+        route: SocketPair,
+        news: News,
+        now: Instant,
+        reply: impl FnMut(Header, u16),
+    ) {
+        if news.limit.is_some() || news.is_other_version() || news.longest > FLOOR.into() {
+            self.with(route, now, |peer| peer.hear(route.remote, news, now, reply));
+        }
+    }
+
+    /// The terms for sending `queue`. `may_ask` says whether a
+    /// peer that has made no offer may be asked for one.
+    #[inline]
+    pub fn terms(&mut self, queue: &Queue, may_ask: impl FnOnce() -> bool, now: Instant) -> Terms {
+        self.with(queue.route, now, |peer| peer.terms(queue, may_ask, now)).unwrap_or_default()
+    }
+
+    /// The kernel says that `route` carries datagrams of only `fits` bytes whole.
+    pub fn refused(&mut self, route: SocketPair, fits: u16, now: Instant) {
+        self.with(route, now, |peer| peer.line.refused(fits, now));
+    }
+
+    pub fn warm(&self) {
+        crate::prefetch(&self.all.enabled);
+        self.latest.iter().take(64).flatten().for_each(|(_, peer)| crate::prefetch(&**peer));
+    }
+
+    /// Lets go of the peers that have fallen silent.
+    pub fn shed(&mut self, now: Instant) {
+        self.all.table().sweep(now);
+        self.known.retain(|_, peer| !lock(peer).is_forgotten);
+    }
+
+    /// `None` if bundles are off, or there is no room for another peer.
+    #[inline]
+    fn with<T>(
+        &mut self,
+        route: SocketPair,
+        now: Instant,
+        act: impl FnOnce(&mut Peer) -> T,
+    ) -> Option<T> {
+        let SocketPair { socket, remote } = route;
+        while self.all.enabled {
+            match self.latest.get(socket) {
+                Some(Some((addr, peer))) if *addr == remote => {
+                    let mut peer = lock(peer);
+                    if !peer.is_forgotten {
+                        return Some(act(&mut peer));
+                    }
+                    self.known.remove(&remote);
+                }
+                Some(_) => {}
+                None => self.latest.resize(socket + 1, None),
+            }
+            self.latest[socket] = Some((remote, self.find(remote, now)?));
+        }
+        None
+    }
+
+    fn find(&mut self, addr: SocketAddr, now: Instant) -> Option<SharedPeer> {
+        if let Some(peer) = self.known.get(&addr) {
+            return Some(peer.clone());
+        }
+        let peer = self.all.table().peer(addr, now)?;
+        if self.known.len() > MAX_PEERS {
+            self.known.clear();
+        }
+        self.known.insert(addr, peer.clone());
+        Some(peer)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Table {
+    fn sweep(&mut self, now: Instant) {
+        if now - self.swept >= LEASE {
+            self.swept = now;
+            self.peers.retain(|_, peer| {
+                let mut peer = lock(peer);
+                peer.is_forgotten = peer.limit(now).is_none() && now - peer.counting_since >= LEASE;
+                !peer.is_forgotten
+            });
+        }
+    }
+
+    fn peer(&mut self, addr: SocketAddr, now: Instant) -> Option<SharedPeer> {
+        self.sweep(now);
+        // A link is never crowded out.
+        if self.peers.len() >= MAX_PEERS && !self.limits.contains_key(&addr) {
+            return self.peers.get(&addr).cloned();
+        }
+        let new = || Peer {
+            ours: self.limits.get(&addr).map_or(self.mtu - overhead(addr), |it| *it).max(FLOOR),
+            offer: None,
+            longest: 0,
+            line: Line::default(),
+            counting_since: now,
+            sent: 0,
+            other_version: None,
+            is_forgotten: false,
+        };
+        Some(self.peers.entry(addr).or_insert_with(|| Arc::new(Mutex::new(new()))).clone())
+    }
+}
+
+impl Peer {
+    #[inline]
+    fn hear(
+        &mut self,
         from: SocketAddr,
         news: News,
         now: Instant,
         mut reply: impl FnMut(Header, u16),
     ) {
-        let is_news =
-            news.limit.is_some() || news.is_other_version() || news.longest > FLOOR.into();
-        if !self.enabled || !is_news {
-            return;
-        }
-        let mut table = self.table();
-        let Some(peer) = table.peer(from, now) else { return };
-        peer.longest = peer.longest.max(news.longest as u16);
+        self.longest = self.longest.max(news.longest as u16);
         if let Some(version) = news.other_version
-            && peer.other_version.replace(version).is_none()
+            && self.other_version.replace(version).is_none()
         {
             tracing::warn!(
                 peer = %from,
@@ -175,100 +306,47 @@ impl Agreements {
             );
         }
         let Some(limit) = news.limit.filter(|limit| *limit >= FLOOR) else { return };
-        let declared = limit.min(peer.ours);
-        (peer.offer, peer.other_version) = (Some((declared, now)), None);
-        peer.line.confirmed(news.confirmed);
+        let declared = limit.min(self.ours);
+        (self.offer, self.other_version) = (Some((declared, now)), None);
+        self.line.confirmed(news.confirmed);
         for (Header { kind, number, length, .. }, len) in news.talk {
             if kind == Kind::Question {
-                let answer = Header { number, length: len, ..peer.header(Kind::Answer) };
+                let answer = Header { number, length: len, ..self.header(Kind::Answer) };
                 reply(answer, HEADER_LEN as u16);
-            } else if let Some(questions) = peer.line.answered(number, length, declared, now) {
-                let question = Header { number: questions.number, ..peer.header(Kind::Question) };
+            } else if let Some(questions) = self.line.answered(number, length, declared, now) {
+                let question = Header { number: questions.number, ..self.header(Kind::Question) };
                 questions.lengths.into_iter().for_each(|len| reply(question, len));
             }
         }
     }
 
-    /// The terms for sending `queue`. `may_ask` says whether a
-    /// peer that has made no offer may be asked for one.
     #[inline]
-    pub(crate) fn terms(
-        &self,
-        queue: &Queue,
-        may_ask: impl FnOnce() -> bool,
-        now: Instant,
-    ) -> Terms {
-        if !self.enabled {
-            return Default::default();
+    fn terms(&mut self, queue: &Queue, may_ask: impl FnOnce() -> bool, now: Instant) -> Terms {
+        if now - self.counting_since >= ASK_EVERY {
+            (self.counting_since, self.sent) = (now, 0);
         }
-        let mut table = self.table();
-        let Some(peer) = table.peer(queue.route.remote, now) else { return Default::default() };
-        if now - peer.counting_since >= ASK_EVERY {
-            (peer.counting_since, peer.sent) = (now, 0);
-        }
-        let was_worth_it = peer.sent >= WORTH_ASKING;
+        let was_worth_it = self.sent >= WORTH_ASKING;
         // Only a peer that has agreed can tell us that a long packet did not arrive.
-        peer.sent += if queue.body.len() > FLOOR.into() { WORTH_ASKING } else { queue.packets };
-        let is_stale = peer.offer.is_none_or(|(_, at)| now - at >= ASK_EVERY);
-        let ask = is_stale && !was_worth_it && peer.sent >= WORTH_ASKING && may_ask();
+        self.sent += if queue.body.len() > FLOOR.into() { WORTH_ASKING } else { queue.packets };
+        let is_stale = self.offer.is_none_or(|(_, at)| now - at >= ASK_EVERY);
+        let ask = is_stale && !was_worth_it && self.sent >= WORTH_ASKING && may_ask();
         let mut terms =
-            Terms { questions: ask.then(Questions::short), ours: peer.ours, ..Terms::default() };
-        let Some(declared) = peer.limit(now) else { return terms };
+            Terms { questions: ask.then(Questions::short), ours: self.ours, ..Terms::default() };
+        let Some(declared) = self.limit(now) else { return terms };
 
-        terms.questions = peer.line.poll(declared, now).or(terms.questions);
-        terms.is_narrow = peer.line.fits().is_some();
-        let size = peer.line.fits().map_or(declared, |fits| fits.min(declared));
+        terms.questions = self.line.poll(declared, now).or(terms.questions);
+        terms.is_narrow = self.line.fits().is_some();
+        let size = self.line.fits().map_or(declared, |fits| fits.min(declared));
         let (bare, bundled) = (queue.body.len() - PREFIX_LEN, queue.body.len() + HEADER_LEN);
         if queue.packets == 1 && (bare..bundled).contains(&size.into()) {
-            peer.line.sent(bare as u16, now);
+            self.line.sent(bare as u16, now);
         } else {
-            peer.line.sent(bundled.min(size.into()) as u16, now);
-            terms.bundles = Some((size, peer.header(Kind::Packets)));
+            self.line.sent(bundled.min(size.into()) as u16, now);
+            terms.bundles = Some((size, self.header(Kind::Packets)));
         }
         terms
     }
 
-    /// The kernel says that the route to `peer` carries datagrams of only `fits` bytes whole.
-    pub(crate) fn refused(&self, peer: SocketAddr, fits: u16, now: Instant) {
-        if let Some(peer) = self.table().peers.get_mut(&peer) {
-            peer.line.refused(fits, now);
-        }
-    }
-
-    pub(crate) fn warm(&self) {
-        crate::prefetch_each(self.table().peers.values());
-    }
-
-    fn table(&self) -> MutexGuard<'_, Table> {
-        self.table.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-impl Table {
-    #[inline]
-    fn peer(&mut self, addr: SocketAddr, now: Instant) -> Option<&mut Peer> {
-        if now - self.swept >= LEASE {
-            self.swept = now;
-            self.peers
-                .retain(|_, peer| peer.limit(now).is_some() || now - peer.counting_since < LEASE);
-        }
-        // A link is never crowded out.
-        if self.peers.len() >= MAX_PEERS && !self.limits.contains_key(&addr) {
-            return self.peers.get_mut(&addr);
-        }
-        Some(self.peers.entry(addr).or_insert_with(|| Peer {
-            ours: self.limits.get(&addr).map_or(self.mtu - overhead(addr), |it| *it).max(FLOOR),
-            offer: None,
-            longest: 0,
-            line: Line::default(),
-            counting_since: now,
-            sent: 0,
-            other_version: None,
-        }))
-    }
-}
-
-impl Peer {
     #[inline]
     fn limit(&self, now: Instant) -> Option<u16> {
         self.offer.filter(|(_, at)| now - *at < LEASE).map(|(limit, _)| limit)
@@ -288,14 +366,15 @@ mod tests {
 
     #[test]
     fn a_busy_peer_is_asked_once_a_second_and_its_offer_lapses() {
-        let agreements = Agreements::new(Bundling { enabled: true, mtu: 9000 });
-        let (remote, start) = ("127.0.0.1:1".parse().unwrap(), Instant::now());
-        let terms = |packets, ms| {
+        let agreements = Arc::new(Agreements::new(Bundling { enabled: true, mtu: 9000 }));
+        let [mut sender, mut hearer] = [(); 2].map(|()| Peers::new(agreements.clone()));
+        let route = SocketPair { socket: 0, remote: "127.0.0.1:1".parse().unwrap() };
+        let (start, offer) = (Instant::now(), || News { limit: Some(60_000), ..News::default() });
+        let mut terms = |packets, ms| {
             let (mut outbox, mut said) = (Outbox::default(), (None, false));
-            (0..packets)
-                .for_each(|_| outbox.queue(SocketPair { socket: 0, remote }, |out| out.push(0)));
+            (0..packets).for_each(|_| outbox.queue(route, |out| out.push(0)));
             outbox.drain(|queue| {
-                let terms = agreements.terms(queue, || true, start + Duration::from_millis(ms));
+                let terms = sender.terms(queue, || true, start + Duration::from_millis(ms));
                 said = (terms.bundles.map(|(size, _)| size), terms.questions.is_some());
             });
             said
@@ -303,10 +382,16 @@ mod tests {
         assert_eq!(terms(1, 0), (None, false));
         assert_eq!(terms(20, 1), (None, true));
         assert_eq!(terms(20, 2), (None, false));
-        agreements.hear(remote, News { limit: Some(60_000), ..News::default() }, start, |_, _| {});
+        hearer.hear(route, offer(), start, |_, _| {});
         assert_eq!(terms(20, 3), (Some(8972), false));
         assert_eq!(terms(20, 1500), (Some(8972), true));
         assert_eq!(terms(1, 2000), (Some(8972), false));
         assert_eq!(terms(1, 3001), (None, false));
+
+        let later = start + Duration::from_secs(10);
+        hearer.shed(later);
+        assert!(agreements.table().peers.is_empty());
+        hearer.hear(route, offer(), later, |_, _| {});
+        assert_eq!(terms(1, 10_001), (Some(8972), false), "threads agree on a peer that returns");
     }
 }

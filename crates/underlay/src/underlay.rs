@@ -8,7 +8,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
-use crate::agreement::News;
+use crate::agreement::{News, Peers};
 use crate::bundle::{Header, Kind};
 use crate::line::Questions;
 use crate::sys::{self, Inbox};
@@ -35,7 +35,7 @@ pub struct Underlay {
 /// Everything above the seam.
 struct PacketLayer {
     sockets: Vec<Arc<Socket>>,
-    agreements: Arc<Agreements>,
+    peers: Peers,
     may_ask: Box<dyn Fn(SocketPair) -> bool + Send>,
     outbox: Outbox,
     joiner: Joiner,
@@ -110,7 +110,7 @@ impl Underlay {
             losses: BTreeMap::new(),
             offered: None,
             sockets,
-            agreements,
+            peers: Peers::new(agreements),
             may_ask: Box::new(may_ask),
             outbox: Outbox::default(),
             joiner: Joiner::default(),
@@ -140,7 +140,7 @@ impl Underlay {
         prefetch(self);
         prefetch_each(self.packets.sockets.iter().map(|socket| &**socket));
         self.packets.outbox.warm();
-        self.packets.agreements.warm();
+        self.packets.peers.warm();
         self.seam.iter().for_each(|seam| seam.warm());
     }
 
@@ -260,6 +260,7 @@ impl Underlay {
         self.flush();
         self.packets.outbox = Outbox::default();
         let Self { packets, .. } = self;
+        packets.peers.shed(Instant::now());
         packets.joiner.shed(Instant::now(), |route, pieces| {
             packets.traffic.bundles_broken += pieces;
             packets.losses.entry(route.socket).or_default().bundles_broken += pieces;
@@ -279,7 +280,7 @@ impl Underlay {
     pub fn flush(&mut self) {
         let PacketLayer {
             sockets,
-            agreements,
+            peers,
             may_ask,
             outbox,
             talk,
@@ -293,7 +294,8 @@ impl Underlay {
             return;
         }
         let now = Instant::now();
-        let mut send = |SocketPair { socket: at, remote }, datagrams: &Datagrams<'_>, segment| {
+        let mut send = |peers: &mut Peers, route, datagrams: &Datagrams<'_>, segment| {
+            let SocketPair { socket: at, remote } = route;
             let socket = &sockets[at];
             if let Some(offered) = offered {
                 offered.push((at, datagrams.ip_bytes(remote)));
@@ -305,20 +307,20 @@ impl Underlay {
             }
             let unsent = traffic.packets_unsent;
             if let Some(fits) = datagrams.send(socket, remote, segment, traffic) {
-                agreements.refused(remote, fits, now);
+                peers.refused(route, fits, now);
             }
             if traffic.packets_unsent > unsent {
                 losses.entry(at).or_default().packets_unsent += traffic.packets_unsent - unsent;
             }
         };
         outbox.drain(|queue| {
-            let terms = agreements.terms(queue, || may_ask(queue.route), now);
+            let terms = peers.terms(queue, || may_ask(queue.route), now);
             let mut datagrams = Datagrams::default();
             match terms.bundles {
                 Some((size, header)) => datagrams.add_bundles(&queue.body, size, header, number),
                 None => datagrams.add_plain(&queue.body),
             }
-            send(queue.route, &datagrams, !terms.is_narrow);
+            send(peers, queue.route, &datagrams, !terms.is_narrow);
             if let Some(Questions { lengths, number }) = terms.questions {
                 let (kind, limit) = (Kind::Question, terms.ours);
                 let question = Header { kind, limit, longest: 0, length: 0, number };
@@ -329,7 +331,7 @@ impl Underlay {
         for alike in talk.chunk_by(|a, b| a == b) {
             let mut datagrams = Datagrams::default();
             alike.iter().for_each(|(_, header, len)| datagrams.add_empty(*header, *len));
-            send(alike[0].0, &datagrams, true);
+            send(peers, alike[0].0, &datagrams, true);
         }
         talk.clear();
     }
@@ -360,7 +362,7 @@ impl PacketLayer {
             &mut packets,
         );
         let is_other_version = news.is_other_version();
-        self.agreements.hear(route.remote, news, now, |header, len| {
+        self.peers.hear(route, news, now, |header, len| {
             if self.talk.iter().filter(|(to, ..)| to.socket == route.socket).count() < MAX_TALK {
                 self.talk.push((route, header, len));
             }
