@@ -69,9 +69,12 @@ pub struct NodeSettings {
     /// Where it keeps its data, absolute or relative to the member's folder.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub data_dir: Option<PathBuf>,
-    /// How many threads a router shares its links among. One unless set.
+    /// How many threads a router forwards with. Unless set, one for each core, up to 8.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub threads: Option<std::num::NonZeroUsize>,
+    /// The ports that a router may open to spread a heavy link over its threads. Any, unless set.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lane_ports: Option<crate::PortRange>,
 }
 
 impl Default for Settings {

@@ -16,4 +16,4 @@ mod watch;
 pub use daemon::{Error, run};
 pub use forward::{DropReason, Forwarder};
 pub use table::{Keys, Table};
-pub use watch::Watch;
+pub use watch::{LanePorts, Lanes, Thread, Watch};

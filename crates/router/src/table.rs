@@ -8,7 +8,7 @@ use tessa_wire::status::StatusKey;
 use tessa_wire::{HopField, HopKey, IfId, InfoField, IsdAs, LinkTo};
 
 /// The socket that hosts, replicas and the member's other routers talk to. Link `n` of our own
-/// has socket `n + 1`.
+/// has socket `n + 1`. After those comes a place for the lane of each link, a sibling's too.
 pub(crate) const INTERNAL: usize = 0;
 
 /// One router's forwarding table.
@@ -71,6 +71,12 @@ impl Link {
             Far::Neighbour(interface) => Some(interface),
             Far::Sibling(_) => None,
         }
+    }
+
+    /// What makes it the same link after a reload. A zone's number changes when its device is made anew.
+    pub fn ends(&self) -> impl PartialEq + use<> {
+        let place = |addr: SocketAddr| (addr.ip(), addr.port());
+        (place(self.route.remote), self.interface().map(|i| (i.id, place(i.local), i.isd_as)))
     }
 
     pub fn bfd(&self) -> Bfd {
@@ -164,6 +170,32 @@ impl Table {
     /// Whether the rate of any link is known.
     pub(crate) fn has_rates(&self) -> bool {
         self.links.iter().any(|link| link.queue.is_some())
+    }
+
+    /// Our address on `link`.
+    pub(crate) fn near_end(&self, link: &Link) -> SocketAddr {
+        link.interface().map_or(self.addr, |interface| interface.local)
+    }
+
+    /// Whether any of the router's own sockets has this port.
+    pub(crate) fn needs_port(&self, port: u16) -> bool {
+        self.addr.port() == port || self.links.iter().any(|link| self.near_end(link).port() == port)
+    }
+
+    #[inline]
+    pub(crate) fn lane_socket(&self, link: usize) -> usize {
+        self.own_links + 1 + link
+    }
+
+    /// The link whose lane has this socket, unless it is one of the router's own.
+    #[inline]
+    pub(crate) fn lane_link(&self, socket: usize) -> Option<usize> {
+        socket.checked_sub(self.lane_socket(0))
+    }
+
+    /// The link that has this socket to itself, or for a lane.
+    pub(crate) fn link_at(&self, socket: usize) -> Option<usize> {
+        self.lane_link(socket).or(socket.checked_sub(INTERNAL + 1))
     }
 
     pub(crate) fn warm(&self) {

@@ -153,6 +153,15 @@ impl Agreements {
         self
     }
 
+    /// From now on `peer` has the longest datagram of `other`, or else the one that the MTU allows.
+    pub fn limit_like(&self, peer: SocketAddr, other: Option<SocketAddr>) {
+        let mut table = self.table();
+        match other.and_then(|other| table.limits.get(&other).copied()) {
+            Some(limit) => table.limits.insert(peer, limit),
+            None => table.limits.remove(&peer),
+        };
+    }
+
     /// How packets go to `peer`.
     pub fn with(&self, peer: SocketAddr) -> Agreement {
         self.table().peers.get(&peer).map_or_else(Agreement::default, |peer| {

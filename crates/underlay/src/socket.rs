@@ -46,6 +46,23 @@ impl Socket {
         Ok(socket)
     }
 
+    /// Another socket at its address. The kernel shares the senders among them, and keeps each on one.
+    /// [`bind`](Self::bind) still finds the address taken.
+    pub fn twin(&self) -> io::Result<Socket> {
+        let twin = Socket::new(self.local, None)?;
+        [self, &twin].into_iter().try_for_each(|it| SockRef::from(&it.udp).set_reuse_port(true))?;
+        SockRef::from(&twin.udp).bind(&self.local.into())?;
+        Ok(twin)
+    }
+
+    /// The same socket, talking to `peer` alone from now on.
+    pub fn towards(&self, peer: SocketAddr) -> io::Result<Socket> {
+        let udp = self.udp.try_clone()?;
+        udp.connect(peer)?;
+        let (unbound, refusals) = Default::default();
+        Ok(Socket { udp, peer: Some(peer), connected: true.into(), unbound, refusals, ..*self })
+    }
+
     fn new(local: SocketAddr, peer: Option<SocketAddr>) -> io::Result<Socket> {
         let socket = socket2::Socket::new(Domain::for_address(local), Type::DGRAM, None)?;
         socket.set_nonblocking(true)?;

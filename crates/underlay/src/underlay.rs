@@ -135,6 +135,11 @@ impl Underlay {
         &self.packets.sockets
     }
 
+    /// Replaces them. What is queued for a socket that has gone, or now leads elsewhere, is dropped.
+    pub fn set_sockets(&mut self, sockets: Vec<Arc<Socket>>) {
+        self.packets.sockets = sockets;
+    }
+
     /// Starts loading what a round will touch, for a thread that has slept on a crowded machine.
     pub fn warm(&self) {
         prefetch(self);
@@ -296,7 +301,7 @@ impl Underlay {
         let now = Instant::now();
         let mut send = |peers: &mut Peers, route, datagrams: &Datagrams<'_>, segment| {
             let SocketPair { socket: at, remote } = route;
-            let socket = &sockets[at];
+            let Some(socket) = sockets.get(at).filter(|it| leads_to(it, remote)) else { return };
             if let Some(offered) = offered {
                 offered.push((at, datagrams.ip_bytes(remote)));
             }

@@ -9,28 +9,35 @@ use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use nix::poll::{PollFd, PollFlags};
+use nix::sys::eventfd::EventFd;
 use tessa_underlay::Poller;
 
 /// One thread's sockets.
 pub struct Listener<'a> {
-    /// The sockets, and last the signal to stop.
+    /// The sockets, then the signal to stop, and then the bell.
     fds: Vec<PollFd<'a>>,
+    bell: Option<&'a EventFd>,
     indices: Vec<usize>,
     poller: Poller,
 }
 
 impl<'a> Listener<'a> {
-    /// Listens to those of `sockets` that `listens` picks by their index, and to `stop`.
+    /// Listens to those of `sockets` that `listens` picks by their index, to `stop`, and to a `bell` that
+    /// only ends a wait.
     pub fn new(
         sockets: impl Iterator<Item = BorrowedFd<'a>>,
         listens: impl Fn(usize) -> bool,
         stop: &'a UnixStream,
+        bell: Option<&'a EventFd>,
     ) -> Listener<'a> {
         let (indices, fds): (_, Vec<_>) =
             sockets.enumerate().filter(|(at, _)| listens(*at)).unzip();
-        let fds =
-            fds.into_iter().chain([stop.as_fd()]).map(|fd| PollFd::new(fd, PollFlags::POLLIN));
-        Listener { fds: fds.collect(), indices, poller: Poller::default() }
+        let fds = fds
+            .into_iter()
+            .chain([stop.as_fd()])
+            .chain(bell.map(AsFd::as_fd))
+            .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+        Listener { fds: fds.collect(), bell, indices, poller: Poller::default() }
     }
 
     /// Has `read` read every socket that holds datagrams. Returns whether `stop` is readable. Never
@@ -41,7 +48,11 @@ impl<'a> Listener<'a> {
         for (index, _) in self.indices.iter().zip(&mut ready).filter(|(_, is_ready)| *is_ready) {
             read(*index)?;
         }
-        Ok(ready.next() == Some(true))
+        let is_stopped = ready.next() == Some(true);
+        if let (Some(bell), Some(true)) = (self.bell, ready.next()) {
+            bell.read()?;
+        }
+        Ok(is_stopped)
     }
 
     /// Waits until anything is readable, or for `timeout` at most.
@@ -62,7 +73,7 @@ mod tests {
         let pairs = [(); 4].map(|()| UnixDatagram::pair().unwrap());
         let (stop, mut stopper) = UnixStream::pair().unwrap();
         let sockets = pairs.iter().map(|(_, socket)| socket.as_fd());
-        let mut listener = Listener::new(sockets, |index| index > 0, &stop);
+        let mut listener = Listener::new(sockets, |index| index > 0, &stop, None);
         for index in [0, 1, 3] {
             pairs[index].0.send(b"x").unwrap();
         }

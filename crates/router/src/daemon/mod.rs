@@ -1,6 +1,8 @@
 //! The router as a process: sockets, threads, signals and reloading.
 
+mod crew;
 mod listener;
+mod ports;
 mod reloader;
 mod report;
 mod setup;
@@ -10,9 +12,7 @@ mod worker;
 
 use std::io;
 use std::net::SocketAddr;
-use std::panic::resume_unwind;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::thread;
 use std::time::Duration;
 
 use tessa_clock::Clock;
@@ -20,10 +20,10 @@ use tessa_config::Member;
 use tessa_ops::Pages;
 use tessa_underlay::Seam;
 
+use self::crew::{Crew, Shift};
 use self::reloader::{Change, Reloader};
 use self::report::Board;
 use self::setup::Setup;
-use self::worker::Worker;
 use crate::watch::Watch;
 
 /// How often a link that lacks its address or its device looks for it.
@@ -86,37 +86,24 @@ pub fn run(
 
     let (mut agreements, mut since) = (setup.agreements(), clock.mono());
     let changes = reloader.start(setup.clone(), clock.clone())?;
+    let (mut crew, stop) = (Crew::default(), &changes.ready);
     loop {
-        // A seam has to see every socket.
-        let threads = if seam.is_some() { 1 } else { setup.threads.min(sockets.len()) };
-        lock(&board).begin(threads, sockets.clone(), agreements.clone());
-        let worker = |index| Worker {
-            index,
-            threads,
+        let shift = Shift {
+            setup: &setup,
             since,
-            batch_wait: setup.batch_wait,
-            batch_wait_grows: setup.batch_wait_grows,
-            table: setup.table.clone(),
-            sockets: sockets.clone(),
-            agreements: agreements.clone(),
+            sockets: &sockets,
+            agreements: &agreements,
             board: &board,
             clock: &clock,
-            stop: &changes.ready,
+            stop,
         };
-        thread::scope(|scope| {
-            let others: Vec<_> =
-                (1..threads).map(worker).map(|w| scope.spawn(|| w.run(&mut None))).collect();
-            let first = worker(0).run(&mut seam);
-            let join = |other: thread::ScopedJoinHandle<'_, _>| {
-                other.join().unwrap_or_else(|panic| resume_unwind(panic))
-            };
-            others.into_iter().map(join).fold(first, Result::and)
-        })?;
+        crew.work(&shift, &mut seam)?;
 
         let Change { at, is_asked_for, new } = changes.take()?;
         since = at;
         lock(&board).release_sockets();
         let changed = new.and_then(|new| {
+            crew.give_way(&new);
             let opened = new.open(&mut sockets)?;
             new.serve(&mut pages)?;
             Ok((opened, new))

@@ -161,6 +161,12 @@ impl Board {
 
         snapshot.counter("tessa_link_bytes_in_total", &label, watched.bytes_in);
         snapshot.counter("tessa_link_bytes_out_total", &label, watched.bytes_out);
+        for (state, is_sound) in [("up", true), ("down", false)] {
+            let lanes = watched.lanes.iter().filter(|lane| lane.is_sound == Some(is_sound)).count();
+            if self.workers.len() > 1 {
+                snapshot.gauge("tessa_link_lanes", &[label[0], ("state", state)], lanes as f64);
+            }
+        }
         if let Some(Load { wait, share }) = watched.queue.map(|queue| queue.load(now)) {
             snapshot.gauge("tessa_link_wait_seconds", &label, wait.as_secs_f64());
             snapshot.gauge("tessa_link_share", &label, share.ratio());

@@ -25,7 +25,7 @@ use self::recent::Recent;
 use self::reply::{Original, Replier};
 use self::verdict::{Onward, Refusal, Rewrite, Verdict};
 use crate::table::{INTERNAL, Sender, Table};
-use crate::watch::{Activity, Condition, Heard, Watch};
+use crate::watch::{Activity, Condition, Heard, LanePorts, Lanes, Offer, Thread, Watch};
 
 /// One link's keepalives beyond so many in one round are ignored, as are the replicas' questions.
 /// Their senders repeat them. It is more than a busy link sends in a detection time.
@@ -55,6 +55,10 @@ pub struct Forwarder {
     reporter: Reporter,
     /// The hosts that get nothing for now.
     pub(crate) unresolved: BTreeSet<IpAddr>,
+    /// A thread that is not alone replaces them.
+    pub lanes: Lanes,
+    /// Whether other threads have reason to consult the watch.
+    pub(crate) has_news: bool,
     counters: Counters,
 }
 
@@ -76,6 +80,8 @@ impl Forwarder {
         let links = table.links.len();
         Forwarder {
             reporter: Reporter::new(&table),
+            lanes: Lanes::new(table.clone(), Thread { index: 0, of: 1 }),
+            has_news: false,
             table,
             conditions: vec![(Condition::Up, false); links],
             activity: vec![Activity::default(); links],
@@ -125,7 +131,11 @@ impl Forwarder {
     /// Handles one packet that came by `route`.
     #[inline]
     pub fn handle(&mut self, now: Now, route: SocketPair, bytes: &mut [u8], out: &mut Outbox) {
-        if let Err(Refusal { reason, error }) = self.try_handle(now, route, bytes, out) {
+        let lane = self.table.lane_link(route.socket);
+        let route = lane.map_or(route, |link| self.table.links[link].route);
+        if let Err(Refusal { reason, error }) =
+            self.try_handle(now, (route, lane.is_some()), bytes, out)
+        {
             self.counters.dropped[reason as usize] += 1;
             // Those two are counted at the link that they were to leave by.
             if ![DropReason::TooBig, DropReason::LinkDown].contains(&reason)
@@ -155,18 +165,37 @@ impl Forwarder {
             watch.count_drops(link, reason, count);
         }
         let keepalives = watch.poll(now, listens, out);
-        for (link, (condition, is_busy)) in watch.conditions().enumerate() {
-            if std::mem::replace(&mut self.conditions[link], (condition, is_busy)).0
-                == Condition::Up
-                && condition != Condition::Up
-            {
-                for (original, egress) in self.recent.senders(now.mono, link) {
-                    let error = link_down(&self.table, original, Onward { link, egress });
-                    self.replier.error(&self.table, now.mono, original, error, out);
-                }
+        for (link, found) in watch.conditions().enumerate() {
+            let known = std::mem::replace(&mut self.conditions[link], found);
+            self.has_news |= known != found;
+            if known.0 == Condition::Up && found.0 != Condition::Up {
+                self.warn(now.mono, link, out);
             }
         }
         keepalives
+    }
+
+    /// After that: opens and closes lanes, and warns the recent users of any that has fallen silent.
+    pub fn tend_lanes(
+        &mut self,
+        now: Now,
+        watch: &mut Watch,
+        ports: &mut impl LanePorts,
+        out: &mut Outbox,
+    ) {
+        for link in self.lanes.tend(now, watch, ports, out) {
+            if self.conditions[link].0 == Condition::Up {
+                self.warn(now.mono, link, out);
+            }
+        }
+    }
+
+    #[cold]
+    fn warn(&mut self, now: Mono, link: usize, out: &mut Outbox) {
+        for (original, egress) in self.recent.senders(now, link) {
+            let error = link_down(&self.table, original, Onward { link, egress });
+            self.replier.error(&self.table, now, original, error, out);
+        }
     }
 
     /// How many packets it has dropped for `reason`.
@@ -188,7 +217,7 @@ impl Forwarder {
     fn try_handle(
         &mut self,
         now: Now,
-        route: SocketPair,
+        (route, by_lane): (SocketPair, bool),
         bytes: &mut [u8],
         out: &mut Outbox,
     ) -> Result<(), Refusal> {
@@ -200,7 +229,7 @@ impl Forwarder {
         let sender = table.sender(route);
         let verdict = match (packet.path_type(), packet.next_header()) {
             (PathType::Scion, _) => segments::check(table, now.wall, sender, &packet)?,
-            (_, protocol::BFD) => return self.hear_keepalive(route, &packet),
+            (_, protocol::BFD) => return self.hear_keepalive(now.mono, (route, by_lane), &packet),
             (PathType::OneHop, _) => one_hop::check(table, now.wall, sender, &packet)?,
             (PathType::Empty, _) => return Err(DropReason::Malformed.into()),
         };
@@ -210,6 +239,7 @@ impl Forwarder {
             && match sender {
                 Sender::Host => !table.replicas.contains(&route.remote),
                 Sender::Sibling(_) => false,
+                Sender::Outside(..) if by_lane => true,
                 Sender::Outside(link, _) => {
                     let share = &mut self.control_shares[link];
                     let is_within = share.ready_at(len) <= now.mono;
@@ -222,10 +252,14 @@ impl Forwarder {
             self.activity[link].received += 1;
             self.activity[link].received_for_endpoints += u64::from(!is_control);
             self.activity[link].bytes_received += len as u64;
+            self.activity[link].is_heard |= !by_lane;
+            if by_lane {
+                self.lanes.received(link);
+            }
         }
 
         let original = Original { packet, route };
-        let (next, rewrite) = match verdict {
+        let ((next, lane), rewrite) = match verdict {
             Verdict::Forward(onward, rewrite) => {
                 (self.clear_to_send(now, original, onward, is_control, out)?, rewrite)
             }
@@ -234,7 +268,7 @@ impl Forwarder {
             }
             Verdict::Deliver(remote, rewrite) => {
                 self.counters.delivered += 1;
-                (SocketPair { socket: INTERNAL, remote }, rewrite)
+                ((SocketPair { socket: INTERNAL, remote }, None), rewrite)
             }
             Verdict::Traceroute(interface) => return self.answer(now, original, interface, out),
             Verdict::Echo => return self.answer(now, original, 0, out),
@@ -251,12 +285,12 @@ impl Forwarder {
         if is_control {
             out.queue_urgent(next, fill)
         } else {
-            out.queue(next, fill)
+            out.queue(lane.unwrap_or(next), fill)
         }
         Ok(())
     }
 
-    /// Whether the link can take the packet. If it is in doubt, the sender is warned but the
+    /// The link's route and the lane to take, if it can take the packet. If it is in doubt, the sender is warned but the
     /// packet still goes, so a false alarm loses nothing.
     #[inline]
     fn clear_to_send(
@@ -266,7 +300,7 @@ impl Forwarder {
         onward: Onward,
         is_control: bool,
         out: &mut Outbox,
-    ) -> Result<SocketPair, Refusal> {
+    ) -> Result<(SocketPair, Option<SocketPair>), Refusal> {
         let (table, link) = (&*self.table, &self.table.links[onward.link]);
         let len = original.packet.as_bytes().len();
         let least_mtu = if is_control { LEAST_CONTROL_MTU } else { 0 };
@@ -285,6 +319,8 @@ impl Forwarder {
             return Err(Refusal { reason, error: Some(error) });
         }
         let activity = &mut self.activity[onward.link];
+        let lane = if is_control { None } else { self.lanes.send(onward.link) };
+        activity.has_spoken |= lane.is_none();
         activity.sent += 1;
         activity.bytes_sent += len as u64;
         self.counters.forwarded += 1;
@@ -303,7 +339,7 @@ impl Forwarder {
                 );
             }
         }
-        Ok(link.route)
+        Ok((link.route, lane))
     }
 
     #[cold]
@@ -329,7 +365,12 @@ impl Forwarder {
         Ok(())
     }
 
-    fn hear_keepalive(&mut self, route: SocketPair, packet: &Packet<&[u8]>) -> Result<(), Refusal> {
+    fn hear_keepalive(
+        &mut self,
+        now: Mono,
+        (route, by_lane): (SocketPair, bool),
+        packet: &Packet<&[u8]>,
+    ) -> Result<(), Refusal> {
         let control = bfd::Control::parse(packet.payload())?;
         let (link, expected, from_id) = match self.table.sender(route) {
             Sender::Outside(link, interface) => {
@@ -341,7 +382,13 @@ impl Forwarder {
         let claim =
             crate::watch::Claim { from: packet.src_isd_as(), from_id, to: packet.dst_isd_as() };
         let fits = claim.from == expected && claim.to == self.table.isd_as;
-        self.hear(Heard::Keepalive { link, claim, control: fits.then_some(control) });
+        if !by_lane {
+            let offer = Offer::from_label(packet.flow_id());
+            self.has_news |= offer.is_some();
+            self.hear(Heard::Keepalive { link, claim, control: fits.then_some(control), offer });
+        } else if fits {
+            self.lanes.hear(now, link, control);
+        }
         if fits { Ok(()) } else { Err(DropReason::BadSource.into()) }
     }
 

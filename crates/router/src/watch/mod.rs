@@ -1,5 +1,7 @@
 //! Which links work, and telling the replicas.
 
+mod keepalive;
+mod lanes;
 mod polling;
 mod session;
 
@@ -12,22 +14,23 @@ use fastrand::Rng;
 use tessa_clock::{Mono, Now};
 use tessa_underlay::{LineQueue, Losses, Outbox, SocketPair};
 use tessa_wire::status::{InterfaceState, LAGGING, Status};
-use tessa_wire::{Header, IfId, IsdAs, RawPath, ScionAddr, bfd, protocol};
+use tessa_wire::{IfId, IsdAs, bfd};
 
+pub(crate) use self::keepalive::Offer;
+use self::keepalive::write_keepalive;
+use self::lanes::Posted;
+pub(crate) use self::lanes::{Lane, MAX_LANES};
+pub use self::lanes::{LanePorts, Lanes, Thread};
 use self::session::Session;
 use crate::table::{Far, INTERNAL, Link, Table};
 
 /// How long a link that has never been up may still be starting.
 const STARTING: Duration = Duration::from_secs(3);
-/// How often a thread looks at a busy link that another thread listens to.
-const GLANCE_EVERY: Duration = Duration::from_millis(25);
 /// A machine that stalls this process may well stall a neighbour's for longer. For a while after,
 /// the detection time grows by a multiple of the stall.
 const STALL_COUNTS_FOR: Duration = Duration::from_secs(5);
 const GRACE_PER_STALL: u32 = 8;
 const MAX_GRACE: Duration = Duration::from_millis(1500);
-/// As the reference router marks its keepalives.
-const KEEPALIVE_CLASS: u8 = 0xb8;
 
 /// Why the underlay loses packets, as metrics name it.
 pub(crate) const BAD_BUNDLE: &str = "bad_bundle";
@@ -66,6 +69,8 @@ pub(crate) struct Watched {
     pub claim: Option<Claim>,
     /// What all threads have sent, if the link's rate is known.
     pub queue: Option<LineQueue>,
+    /// By number.
+    pub lanes: Box<[Posted; MAX_LANES]>,
     pub packets_in: u64,
     pub packets_out: u64,
     pub bytes_in: u64,
@@ -94,6 +99,9 @@ pub(crate) struct Activity {
     pub bytes_received: u64,
     pub bytes_sent: u64,
     pub keepalives: u8,
+    /// Whether any came, and went, by the link's own ports. A lane proves nothing about those.
+    pub is_heard: bool,
+    pub has_spoken: bool,
 }
 
 /// A packet for the watch.
@@ -104,6 +112,7 @@ pub(crate) enum Heard {
         link: usize,
         claim: Claim,
         control: Option<bfd::Control>,
+        offer: Option<Offer>,
     },
     Question {
         replica: SocketAddr,
@@ -140,19 +149,14 @@ impl Watch {
 
     /// Switches to `table`. A link that still leads to the same place keeps its session.
     pub fn reload(&mut self, table: Arc<Table>, now: Now) {
-        // A zone's number changes when its device is made anew.
-        let place = |addr: SocketAddr| (addr.ip(), addr.port());
-        let ends = |link: &Link| {
-            (place(link.route.remote), link.interface().map(|i| (i.id, place(i.local), i.isd_as)))
-        };
         let carry_over = |link: &Link| {
-            let old = self.table.links.iter().position(|old| ends(old) == ends(link));
+            let old = self.table.links.iter().position(|old| old.ends() == link.ends());
             let mut watched = old.map_or_else(
                 || Watched::new(link, now, &mut self.rng),
                 |at| self.links[at].clone(),
             );
             watched.session.reconfigure(link.bfd());
-            watched.queue = link.queue;
+            (watched.queue, *watched.lanes) = (link.queue, Default::default());
             watched
         };
         self.links = table.links.iter().map(carry_over).collect();
@@ -211,13 +215,9 @@ impl Watch {
 
     /// When the thread that `listens` to some sockets must consult the watch at the latest.
     pub fn deadline(&self, now: Mono, listens: impl Fn(usize) -> bool) -> Mono {
-        let deadline = |(link, watched): (&Link, &Watched)| match &watched.session {
-            _ if link.bfd().disable => Mono::NEVER,
-            session if listens(link.route.socket) => session.deadline(),
-            session if session.is_busy() => now + GLANCE_EVERY,
-            _ => Mono::NEVER,
-        };
-        self.links().map(deadline).min().unwrap_or(Mono::NEVER)
+        let judged =
+            self.links().filter(|(link, _)| !link.bfd().disable && listens(link.route.socket));
+        judged.map(|(_, watched)| watched.session.deadline()).min().unwrap_or(Mono::NEVER).max(now)
     }
 
     /// The state of each of the router's own interfaces, as replicas are told it.
@@ -261,7 +261,7 @@ impl Watch {
 
     /// The same for what the underlay lost at one socket, if that is a link's.
     pub(crate) fn count_losses(&mut self, socket: usize, losses: Losses) {
-        if let Some(link) = socket.checked_sub(INTERNAL + 1) {
+        if let Some(link) = self.table.link_at(socket) {
             self.count_drops(link, BAD_BUNDLE, losses.bundles_broken);
             self.count_drops(link, NOT_SENT, losses.packets_unsent);
         }
@@ -269,7 +269,7 @@ impl Watch {
 
     /// Notes the bytes that were sent at one socket, if that is a link's whose rate is known.
     pub(crate) fn count_offered(&mut self, now: Mono, socket: usize, bytes: u64) {
-        let link = socket.checked_sub(INTERNAL + 1);
+        let link = self.table.link_at(socket);
         if let Some(queue) = link.and_then(|link| self.links[link].queue.as_mut()) {
             queue.send(now, bytes);
         }
@@ -284,23 +284,31 @@ impl Watch {
     ) {
         for (link, activity) in self.links.iter_mut().zip(activity) {
             let activity = std::mem::take(activity);
-            if activity.received > 0 {
-                link.packets_in += activity.received;
-                link.bytes_in += activity.bytes_received;
-                link.session.received(now, activity.received_for_endpoints, self.extra_wait);
+            if activity.received + activity.sent == 0 {
+                continue;
             }
-            if activity.sent > 0 {
-                link.packets_out += activity.sent;
-                link.bytes_out += activity.bytes_sent;
-                link.session.sent(now, activity.sent_for_endpoints, self.extra_wait);
+            link.packets_in += activity.received;
+            link.bytes_in += activity.bytes_received;
+            link.packets_out += activity.sent;
+            link.bytes_out += activity.bytes_sent;
+            if activity.is_heard {
+                link.session.heard(now);
             }
+            if activity.has_spoken {
+                link.session.sent(now);
+            }
+            let for_endpoints = [activity.sent_for_endpoints, activity.received_for_endpoints];
+            link.session.count(now, for_endpoints, self.extra_wait);
         }
         for heard in heard {
             match heard {
-                Heard::Keepalive { link, claim, control } => {
+                Heard::Keepalive { link, claim, control, offer } => {
                     let link = &mut self.links[link];
                     (link.claim, link.packets_in) = (Some(claim), link.packets_in + 1);
                     control.into_iter().for_each(|control| link.session.receive(now, control));
+                    if let Some(offer) = control.and(offer) {
+                        link.lanes[usize::from(offer.number)].offer = Some(offer);
+                    }
                 }
                 Heard::Question { replica, nonce } => {
                     self.replicas.insert(replica, nonce);
@@ -318,8 +326,7 @@ impl Watch {
         listens: impl Fn(usize) -> bool,
         out: &mut Outbox,
     ) -> usize {
-        let stall = if now.mono < self.stall.1 { self.stall.0 } else { Duration::ZERO };
-        let grace = (stall * GRACE_PER_STALL).min(MAX_GRACE);
+        let grace = self.grace(now.mono);
         for (link, watched) in self.table.links.iter().zip(&mut self.links) {
             if listens(link.route.socket) {
                 watched.session.judge(now.mono, grace);
@@ -345,12 +352,29 @@ impl Watch {
                 && let Some(control) = watched.session.take_keepalive(now.mono)
             {
                 out.queue_urgent(link.route, |out| {
-                    write_keepalive(&self.table, link, now, control, out)
+                    write_keepalive(&self.table, link, now, (control, None), out)
                 });
                 keepalives += 1;
             }
         }
         keepalives
+    }
+
+    /// What recent stalls add to the detection time.
+    fn grace(&self, now: Mono) -> Duration {
+        let stall = if now < self.stall.1 { self.stall.0 } else { Duration::ZERO };
+        (stall * GRACE_PER_STALL).min(MAX_GRACE)
+    }
+
+    /// Sends a keepalive out of turn, to carry `offer`.
+    fn offer(&mut self, now: Now, link: usize, offer: Offer, out: &mut Outbox) {
+        self.resend(link);
+        if let Some(control) = self.links[link].session.take_keepalive(now.mono) {
+            let link = &self.table.links[link];
+            out.queue_urgent(link.route, |out| {
+                write_keepalive(&self.table, link, now, (control, Some(offer)), out)
+            });
+        }
     }
 
     fn report(&mut self, replica: SocketAddr, nonce: u64, out: &mut Outbox) {
@@ -378,6 +402,7 @@ impl Watched {
             condition: Condition::Up,
             claim: None,
             queue: link.queue,
+            lanes: Box::default(),
             packets_in: 0,
             packets_out: 0,
             bytes_in: 0,
@@ -422,19 +447,4 @@ impl Watched {
         (self.state, self.condition) = (state, condition);
         changed
     }
-}
-
-/// To a neighbour over a one-hop path, and to a sibling over the empty one.
-fn write_keepalive(table: &Table, link: &Link, now: Now, control: bfd::Control, out: &mut Vec<u8>) {
-    let (local, isd_as, path) = match link.interface() {
-        Some(to) => {
-            let timestamp = now.wall.as_secs() as u32;
-            (to.local, to.isd_as, RawPath::one_hop(&table.keys.current, to.id, timestamp, 0))
-        }
-        None => (table.addr, table.isd_as, RawPath::empty()),
-    };
-    let (src, dst) =
-        (ScionAddr::new(table.isd_as, local), ScionAddr::new(isd_as, link.route.remote));
-    let header = Header { traffic_class: KEEPALIVE_CLASS, ..Header::new(src, dst, &path) };
-    header.write(out, protocol::BFD, |out| control.write(out));
 }

@@ -188,7 +188,7 @@ impl Session {
 
     /// Any packet that passed its checks shows that the link works, even if an overloaded
     /// socket dropped the keepalives.
-    fn heard(&mut self, now: Mono) {
+    pub fn heard(&mut self, now: Mono) {
         if self.silent {
             self.false_alarm = (now - self.last_heard, now + FALSE_ALARM_COUNTS_FOR);
         }
@@ -205,18 +205,9 @@ impl Session {
         }
     }
 
-    /// Packets went over the link, `for_endpoints` of them not control traffic. The router
-    /// waits so much `extra` between rounds for lack of a free core.
-    pub fn sent(&mut self, now: Mono, for_endpoints: u64, extra: Duration) {
+    /// Packets went over the link.
+    pub fn sent(&mut self, now: Mono) {
         self.last_sent = self.last_sent.max(now);
-        self.count(now, [for_endpoints, 0], extra);
-    }
-
-    /// Packets came over the link, `for_endpoints` of them not control traffic. Their senders are
-    /// warned by our silence, so they make the link busy too.
-    pub fn received(&mut self, now: Mono, for_endpoints: u64, extra: Duration) {
-        self.heard(now);
-        self.count(now, [0, for_endpoints], extra);
     }
 
     /// The link's socket could not send until now.
@@ -318,7 +309,9 @@ impl Session {
         self.keepalive_at().min(verdict.unwrap_or(Mono::NEVER)).min(overdue_at).min(polling)
     }
 
-    fn count(&mut self, now: Mono, [sent, received]: [u64; 2], extra: Duration) {
+    /// Counts endpoints' packets. The senders of those received are warned by our silence, so they make the
+    /// link busy too. The router waits so much `extra` between rounds for lack of a free core.
+    pub fn count(&mut self, now: Mono, [sent, received]: [u64; 2], extra: Duration) {
         let raised = BUSY_PACKETS.start() + extra.as_millis() as u64 * BUSY_PACKETS_PER_MS;
         self.busy_packets = raised.min(*BUSY_PACKETS.end());
         self.turn_window(now);

@@ -5,6 +5,7 @@
 
 mod forwarding;
 mod keepalives;
+mod lanes;
 mod net;
 mod notices;
 mod refusals;

@@ -71,6 +71,7 @@ pub enum Routers {
 pub struct Node {
     pub network: u16,
     pub config: Router,
+    pub table: Arc<Table>,
     pub forwarder: Forwarder,
     pub watch: Watch,
     pub paused: bool,
@@ -141,6 +142,7 @@ impl Node {
         Node {
             network,
             config: topology.router(name).unwrap().clone(),
+            table: table.clone(),
             forwarder: Forwarder::new(table.clone()),
             watch: Watch::new(table, now, now.mono.0 + u64::from(network)),
             paused: false,
