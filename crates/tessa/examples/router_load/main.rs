@@ -5,15 +5,17 @@
 //! target/release/examples/router_load --sizes 172 [--stock] [--cores 4]
 //! ```
 //!
-//! The router is held to the first `--cores` cores, and the load runs on the others. Each lane
+//! The router is held to the first `--cores` cores, and the load runs on the others. Each stream
 //! sends transit packets in by one link, keeps a window of them in flight, and compares every
-//! packet that comes out of another link with what it must be.
+//! packet that comes out of another link with what it must be. With `--one-link` there are two routers
+//! of so many cores, and all streams go from hosts of the first to hosts of the second.
 
 #![allow(clippy::print_stdout)]
 
-mod lane;
+mod stream;
 mod subject;
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -21,7 +23,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use clap::{Parser, ValueEnum};
 
-use crate::lane::{Counts, Lane};
+use crate::stream::{Counts, Stream};
 use crate::subject::Subject;
 
 #[derive(Parser)]
@@ -35,10 +37,16 @@ struct Args {
     /// Cores for the router.
     #[arg(long, default_value_t = 1)]
     cores: usize,
-    /// Pairs of links, each with a thread of load.
-    #[arg(long, default_value_t = 8)]
-    lanes: u16,
-    /// Flows that share each lane.
+    /// Measure the link between two routers.
+    #[arg(long)]
+    one_link: bool,
+    /// The second router: `stock`, or another build of `tessa`.
+    #[arg(long, requires = "one_link")]
+    far_end: Option<PathBuf>,
+    /// Threads of load, each with a pair of links or of hosts.
+    #[arg(long, alias = "lanes", default_value_t = 8)]
+    streams: u16,
+    /// Flows that share each stream.
     #[arg(long, default_value_t = 16)]
     flows: u32,
     /// How the router's neighbours send and receive.
@@ -61,13 +69,13 @@ enum Neighbours {
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let mut lanes =
-        (0..args.lanes).map(|_| Lane::new(args.neighbours)).collect::<Result<Vec<_>>>()?;
-    let router = Subject::start(&args, &lanes)?;
+    let mut streams =
+        (0..args.streams).map(|_| Stream::new(args.neighbours)).collect::<Result<Vec<_>>>()?;
+    let router = Subject::start(&args, &streams)?;
     let (counts, stop) = (Counts::default(), AtomicBool::new(false));
     thread::scope(|scope| {
-        for (lane, transit) in lanes.iter_mut().zip(&router.transits) {
-            scope.spawn(|| lane.run(transit, &args, &counts, &stop));
+        for (stream, transit) in streams.iter_mut().zip(&router.transits) {
+            scope.spawn(|| stream.run(transit, &args, &counts, &stop));
         }
         let result = measure(&args, &router, &counts);
         stop.store(true, Relaxed);

@@ -14,6 +14,8 @@ use crate::{Args, Neighbours};
 
 /// Packets in flight. They fit the router's socket, so none is lost to the load itself.
 pub const WINDOW: usize = 1024;
+/// The same for all streams that share one link.
+const LINK_WINDOW: usize = 3 * WINDOW;
 const BURST: usize = 64;
 /// After so many milliseconds of silence, what is in flight is given up.
 const PATIENCE_MS: u8 = 200;
@@ -36,18 +38,18 @@ pub struct Transit {
     pub after: RawPath,
 }
 
-pub struct Lane {
+pub struct Stream {
     pub source: HostSocket,
     pub sink: HostSocket,
 }
 
-impl Lane {
-    pub fn new(neighbours: Neighbours) -> Result<Lane> {
+impl Stream {
+    pub fn new(neighbours: Neighbours) -> Result<Stream> {
         let bundling = Bundling { enabled: neighbours == Neighbours::Bundles, mtu: 1500 };
         let bind = || HostSocket::bind((Ipv4Addr::LOCALHOST, 0).into(), bundling);
         let (source, sink) = (bind()?, bind()?);
         setsockopt(&sink, sockopt::UdpGroSegment, &(neighbours != Neighbours::Single))?;
-        Ok(Lane { source, sink })
+        Ok(Stream { source, sink })
     }
 
     pub fn run(&mut self, transit: &Transit, args: &Args, counts: &Counts, stop: &AtomicBool) {
@@ -62,9 +64,14 @@ impl Lane {
             let flow = usize::from(u16::from_be_bytes([*packet.get(2)?, *packet.get(3)?]));
             after.get(flow * args.sizes.len() + args.sizes.iter().position(|s| *s == packet.len())?)
         };
+        let window = if args.one_link {
+            (LINK_WINDOW / usize::from(args.streams)).max(BURST)
+        } else {
+            WINDOW
+        };
         let mut in_flight = 0;
         while !stop.load(Relaxed) {
-            if in_flight + BURST <= WINDOW {
+            if in_flight + BURST <= window {
                 for _ in 0..BURST {
                     let packet = &before[fastrand::usize(..before.len())];
                     self.source.queue(transit.entry, |out| out.extend_from_slice(packet));
