@@ -143,9 +143,9 @@ impl Socket {
         sys::overflows(self.as_fd())
     }
 
-    /// How much of its send buffer is taken, from 0 to 1.
-    pub fn send_buffer_share(&self) -> io::Result<f64> {
-        sys::send_buffer_share(self.as_fd())
+    /// How many bytes of its send buffer are taken, and how many it has.
+    pub fn send_buffer(&self) -> io::Result<[u32; 2]> {
+        sys::send_buffer(self.as_fd())
     }
 
     /// Whether `error` is the network's verdict on an *earlier* datagram, which a connected

@@ -202,11 +202,11 @@ pub fn overflows(socket: BorrowedFd<'_>) -> io::Result<u32> {
     option::<{ DROPS + 1 }>(socket, libc::SOL_SOCKET, libc::SO_MEMINFO).map(|info| info[DROPS])
 }
 
-/// How much of its send buffer the datagrams take that have not left yet, from 0 to 1.
-pub fn send_buffer_share(socket: BorrowedFd<'_>) -> io::Result<f64> {
+/// How much of its send buffer the datagrams take that have not left yet, and its size.
+pub fn send_buffer(socket: BorrowedFd<'_>) -> io::Result<[u32; 2]> {
     const SIZE: usize = libc::SK_MEMINFO_SNDBUF as usize;
     let info = option::<{ SIZE + 1 }>(socket, libc::SOL_SOCKET, libc::SO_MEMINFO)?;
-    Ok(f64::from(info[libc::SK_MEMINFO_WMEM_ALLOC as usize]) / f64::from(info[SIZE]))
+    Ok([info[libc::SK_MEMINFO_WMEM_ALLOC as usize], info[SIZE]])
 }
 
 fn option<const N: usize>(socket: BorrowedFd<'_>, level: i32, name: i32) -> io::Result<[u32; N]> {

@@ -16,24 +16,40 @@ use netlink_packet_route::neighbour::{
     NeighbourAddress, NeighbourAttribute, NeighbourMessage, NeighbourState,
 };
 use tessa_clock::Mono;
-use tessa_underlay::Socket;
+use tessa_underlay::{Socket, Traffic};
 
 /// How often the kernel's table is read while the socket is crowded. A full one takes a millisecond.
 const READ_EVERY: Duration = Duration::from_millis(20);
-/// The socket is crowded once so much of its send buffer is taken.
-const CROWDED: f64 = 0.25;
+/// The socket is crowded once one part in so many of its send buffer is taken.
+const CROWDED: u32 = 4;
+/// The kernel charges a datagram at most twice its length, and this for its own records.
+const CHARGE: u64 = 1280;
 
 /// Decides when to read the kernel's table of neighbours.
 #[derive(Default)]
 pub struct Unresolved {
     read_at: Mono,
+    /// The socket cannot be crowded until the charge for all that has been sent reaches this.
+    roomy_until: u64,
     has_failed: bool,
 }
 
 impl Unresolved {
     /// Brings up to date the `hosts` that are to get nothing by `socket`.
-    pub fn update(&mut self, hosts: &mut BTreeSet<IpAddr>, socket: &Socket, now: Mono) {
-        if !socket.send_buffer_share().is_ok_and(|share| share >= CROWDED) {
+    pub fn update(
+        &mut self,
+        hosts: &mut BTreeSet<IpAddr>,
+        socket: &Socket,
+        sent: Traffic,
+        now: Mono,
+    ) {
+        let charged = 2 * sent.bytes_sent + CHARGE * sent.datagrams_sent;
+        if charged < self.roomy_until {
+            return;
+        }
+        let [taken, size] = socket.send_buffer().unwrap_or([0, u32::MAX]);
+        if taken < size / CROWDED {
+            self.roomy_until = charged + u64::from(size / CROWDED - taken);
             return hosts.clear();
         }
         if now < self.read_at {

@@ -181,7 +181,12 @@ impl<'a> Worker<'a> {
     fn forward(&mut self, now: Now, listener: &mut Listener<'_>) -> io::Result<(Batch, bool)> {
         let Worker { shift: Shift { clock, board, .. }, underlay, forwarder, waits, .. } = self;
         waits.begin_round(now.mono);
-        self.unresolved.update(&mut forwarder.unresolved, &self.sockets[INTERNAL], now.mono);
+        self.unresolved.update(
+            &mut forwarder.unresolved,
+            &self.sockets[INTERNAL],
+            underlay.traffic(),
+            now.mono,
+        );
         let mut batch = underlay.receive_held(handler(now, forwarder, waits));
         let mut last_sent = now.mono;
         let is_stopped = listener.round(|socket| {
