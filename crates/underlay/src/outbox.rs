@@ -40,6 +40,8 @@ pub(crate) struct Queue {
     pub packets: usize,
     /// Joins the front of `body` when the queue is drained.
     urgent: Vec<u8>,
+    /// The longest that `body` has been since the outbox was last shed.
+    peak: usize,
 }
 
 impl Outbox {
@@ -80,16 +82,30 @@ impl Outbox {
             .for_each(|queue| prefetch_at(queue.body.as_ptr().cast::<[u8; 128]>()));
     }
 
+    /// Frees the queues that have not been used since the last call, and the room that the others have not needed.
+    pub(crate) fn shed(&mut self) {
+        assert!(self.filled.is_empty(), "an outbox is drained before it is shed");
+        self.queues.retain_mut(|queue| {
+            let peak = std::mem::take(&mut queue.peak);
+            for buffer in [&mut queue.body, &mut queue.urgent] {
+                if buffer.capacity() > 4 * peak {
+                    buffer.shrink_to(peak);
+                }
+            }
+            peak > 0
+        });
+        self.index = (self.queues.iter().map(|queue| queue.route)).zip(0..).collect();
+    }
+
     /// Empties every queue through `send`.
     pub(crate) fn drain(&mut self, mut send: impl FnMut(&Queue)) {
         for at in self.filled.drain(..) {
             let queue = &mut self.queues[at];
             if !queue.urgent.is_empty() {
-                queue.urgent.extend_from_slice(&queue.body);
-                std::mem::swap(&mut queue.urgent, &mut queue.body);
-                queue.urgent.clear();
+                queue.body.splice(..0, queue.urgent.drain(..));
             }
             send(queue);
+            queue.peak = queue.peak.max(queue.body.len());
             queue.body.shrink_to(KEPT_BYTES.max(4 * queue.body.len()));
             queue.body.clear();
             queue.packets = 0;
@@ -108,7 +124,13 @@ impl Outbox {
         let latest = &mut self.latest[route.socket];
         if self.queues.get(*latest).is_none_or(|queue| queue.route != route) {
             *latest = *self.index.entry(route).or_insert_with(|| {
-                self.queues.push(Queue { route, body: Vec::new(), packets: 0, urgent: Vec::new() });
+                self.queues.push(Queue {
+                    route,
+                    body: Vec::new(),
+                    packets: 0,
+                    urgent: Vec::new(),
+                    peak: 0,
+                });
                 self.queues.len() - 1
             });
         }
@@ -139,5 +161,23 @@ mod tests {
         outbox.queue_urgent(route, |out| out.push(2));
         assert_eq!(outbox.take_packets(), [1, 2, 3, 4].map(|byte| (route, vec![byte])));
         assert_eq!((outbox.bytes(), outbox.take_packets()), (0, vec![]));
+    }
+
+    #[test]
+    fn shedding_keeps_only_the_queues_and_the_room_that_are_in_use() {
+        let [gone, stays] =
+            [1, 2].map(|port| SocketPair { socket: 0, remote: ([127, 0, 0, 1], port).into() });
+        let mut outbox = Outbox::default();
+        for (routes, len) in [(&[gone, stays][..], 60_000), (&[stays], 100), (&[stays, gone], 100)]
+        {
+            routes.iter().for_each(|route| outbox.queue(*route, |out| out.extend(vec![7; len])));
+            assert_eq!(
+                outbox.take_packets(),
+                Vec::from_iter(routes.iter().map(|it| (*it, vec![7; len])))
+            );
+            outbox.shed();
+            assert_eq!(outbox.queues.len(), routes.len());
+            assert!(outbox.queues.iter().all(|it| (len..5 * len).contains(&it.body.capacity())));
+        }
     }
 }

@@ -263,7 +263,7 @@ impl Underlay {
     /// Sends what is queued, and frees the buffers, which bursts and peers long gone have left large.
     pub fn shed(&mut self) {
         self.flush();
-        self.packets.outbox = Outbox::default();
+        self.packets.outbox.shed();
         let Self { packets, .. } = self;
         packets.peers.shed(Instant::now());
         packets.joiner.shed(Instant::now(), |route, pieces| {
