@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
+use smallvec::SmallVec;
 use tessa_wire::Packet;
 
 /// Packets move only within a group of so many, which bounds the search.
@@ -10,26 +11,37 @@ const GROUP: usize = 256;
 
 /// Reorders `packets` into few runs of equal length. The packets of one flow, which share their
 /// addresses and flow label, stay in order.
-pub(crate) fn by_length(packets: &mut [&[u8]]) {
+pub(crate) fn by_length<T: Copy + AsRef<[u8]>>(packets: &mut [T]) {
     for group in packets.chunks_mut(GROUP) {
-        if group.windows(2).all(|two| two[0].len() == two[1].len()) {
+        if group.windows(2).all(|two| two[0].as_ref().len() == two[1].as_ref().len()) {
             continue;
         }
         // Flows that share a slot only keep more order than they need.
-        let mut latest_run = [0; GROUP];
-        let mut run_lengths = Vec::new();
-        let place = |packet: &&[u8]| {
-            let latest = &mut latest_run[flow(packet) as usize % GROUP];
-            let later = run_lengths[*latest..].iter().position(|len| *len == packet.len());
-            *latest = later.map_or(run_lengths.len(), |later| *latest + later);
-            if later.is_none() {
-                run_lengths.push(packet.len());
-            }
-            *latest
-        };
-        let mut placed: Vec<_> = group.iter().map(place).zip(group.iter().copied()).collect();
-        placed.sort_by_key(|(run, _)| *run);
-        group.iter_mut().zip(placed).for_each(|(slot, (_, packet))| *slot = packet);
+        let mut latest_run = [0u8; GROUP];
+        // Each run's length of packet, and how many it has.
+        let mut runs = SmallVec::<[(usize, usize); GROUP]>::new();
+        let mut placed = SmallVec::<[(u8, T); GROUP]>::new();
+        for packet in &*group {
+            let (len, latest) =
+                (packet.as_ref().len(), &mut latest_run[flow(packet.as_ref()) as usize % GROUP]);
+            let run = (usize::from(*latest)..runs.len())
+                .find(|run| runs[*run].0 == len)
+                .unwrap_or_else(|| {
+                    runs.push((len, 0));
+                    runs.len() - 1
+                });
+            (*latest, runs[run].1) = (run as u8, runs[run].1 + 1);
+            placed.push((*latest, *packet));
+        }
+        let mut start = 0;
+        for (_, count) in &mut runs {
+            start += std::mem::replace(count, start);
+        }
+        for &(run, packet) in &placed {
+            let (_, next) = &mut runs[usize::from(run)];
+            group[*next] = packet;
+            *next += 1;
+        }
     }
 }
 

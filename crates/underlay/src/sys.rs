@@ -4,7 +4,6 @@ use std::io::{self, IoSlice};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV6};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::time::Duration;
 use std::{mem, ptr};
 
 use memmap2::{Advice, MmapMut, UncheckedAdvice};
@@ -39,8 +38,8 @@ pub struct Received<'a> {
     pub bytes: &'a mut [u8],
     /// If the kernel joined datagrams, the length of each but the last.
     pub segment_len: Option<usize>,
-    /// Since the Unix epoch.
-    pub arrived: Option<Duration>,
+    /// In nanoseconds since the Unix epoch.
+    pub arrived: Option<u64>,
 }
 
 impl Inbox {
@@ -112,7 +111,7 @@ fn read_name(name: &libc::sockaddr_in6) -> SocketAddr {
     }
 }
 
-fn read_ancillary(header: &libc::msghdr) -> (Option<usize>, Option<Duration>) {
+fn read_ancillary(header: &libc::msghdr) -> (Option<usize>, Option<u64>) {
     let (mut segment_len, mut arrived) = (None, None);
     // SAFETY: the kernel filled the live, aligned buffer that `header` points at. The macros stay
     // within it, and each message's level and type give the type of its data.
@@ -126,7 +125,7 @@ fn read_ancillary(header: &libc::msghdr) -> (Option<usize>, Option<Duration>) {
                 }
                 (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
                     let time = data.cast::<libc::timespec>().read_unaligned();
-                    arrived = Some(Duration::new(time.tv_sec as u64, time.tv_nsec as u32));
+                    arrived = Some(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64);
                 }
                 _ => {}
             }

@@ -22,6 +22,7 @@ pub(crate) struct Datagrams<'a> {
     each: SmallVec<[Datagram<'a>; MAX_SEGMENTS]>,
 }
 
+#[derive(Clone, Copy)]
 struct Datagram<'a> {
     header: Option<[u8; HEADER_LEN]>,
     body: &'a [u8],
@@ -35,16 +36,21 @@ impl Datagram<'_> {
     }
 }
 
+impl AsRef<[u8]> for Datagram<'_> {
+    fn as_ref(&self) -> &[u8] {
+        self.body
+    }
+}
+
 impl<'a> Datagrams<'a> {
     /// Adds one datagram for each packet of `stream`.
     pub fn add_plain(&mut self, stream: &'a [u8]) {
-        let mut packets: Vec<_> = bundle::packets(stream).collect();
-        regroup::by_length(&mut packets);
-        self.each.extend(packets.into_iter().map(|body| Datagram {
+        self.each.extend(bundle::packets(stream).map(|body| Datagram {
             header: None,
             body,
             packets: 1,
         }));
+        regroup::by_length(&mut self.each);
     }
 
     /// Cuts `stream` into bundles of `size` bytes, and counts `number` up for each.

@@ -6,10 +6,10 @@ use std::net::SocketAddr;
 use std::ops::AddAssign;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use crate::agreement::{News, Peers};
-use crate::bundle::{Header, Kind};
+use crate::bundle::{Datagram, Header, Kind};
 use crate::line::Questions;
 use crate::sys::{self, Inbox};
 use crate::transmit::Datagrams;
@@ -186,20 +186,14 @@ impl Underlay {
         let mut batch = Batch { more: true, ..Batch::default() };
         for slots in [FIRST_READ].into_iter().chain([sys::SLOTS; READS_PER_TURN]) {
             let Underlay { inbox, seam, packets } = self;
-            let mut clocks = None;
+            let mut stamps = None;
             let read = inbox.receive(source.as_fd(), slots, |received| {
                 if !leads_to(&source, received.from) {
                     return;
                 }
-                let (now, unix) = *clocks.get_or_insert_with(|| {
-                    (
-                        Instant::now(),
-                        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default(),
-                    )
-                });
-                let age = received.arrived.map(|at| unix.saturating_sub(at)).unwrap_or_default();
-                let route = SocketPair { socket, remote: received.from };
-                let mut arrival = Arrival { route, local, at: now.checked_sub(age).unwrap_or(now) };
+                let stamps = stamps.get_or_insert_with(Stamps::new);
+                let (route, now) = (SocketPair { socket, remote: received.from }, stamps.now);
+                let mut arrival = Arrival { route, local, at: stamps.read(received.arrived) };
                 let step = received.segment_len.unwrap_or(received.bytes.len()).max(1);
                 let train = Train { bytes: received.bytes, step };
                 if seam.as_mut().is_none_or(|seam| seam.admit(&mut arrival, &train)) {
@@ -342,6 +336,36 @@ impl Underlay {
     }
 }
 
+/// Turns the kernel's times of arrival, of one read, into instants.
+struct Stamps {
+    now: Instant,
+    unix: u64,
+    last: (u64, Instant),
+}
+
+impl Stamps {
+    /// Arrivals within so many nanoseconds count as one, as they do behind a network card's interrupt.
+    const TOGETHER: u64 = 50_000;
+
+    fn new() -> Stamps {
+        let (now, unix) = (
+            Instant::now(),
+            SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |it| it.as_nanos() as u64),
+        );
+        Stamps { now, unix, last: (0, now) }
+    }
+
+    #[inline]
+    fn read(&mut self, stamp: Option<u64>) -> Instant {
+        let stamp = stamp.unwrap_or(self.unix);
+        if stamp.abs_diff(self.last.0) > Stamps::TOGETHER {
+            let age = Duration::from_nanos(self.unix.saturating_sub(stamp));
+            self.last = (stamp, self.now.checked_sub(age).unwrap_or(self.now));
+        }
+        self.last.1
+    }
+}
+
 fn leads_to(socket: &Socket, remote: SocketAddr) -> bool {
     socket.peer_addr().is_none_or(|peer| peer == remote)
 }
@@ -357,6 +381,15 @@ impl PacketLayer {
         each: &mut impl FnMut(Arrival, &mut [&mut [u8]], &mut Outbox),
     ) -> Batch {
         let (route, bytes) = (arrival.route, train.bytes.len());
+        // All that a neighbour without offload sends, and there is nothing to take apart.
+        if train.step == bytes && seam.is_none() && Datagram::of(train.bytes) == Datagram::Plain {
+            let mut news = News::default();
+            news.note(Datagram::Plain, bytes);
+            self.peers.hear(route, news, now, |_, _| {});
+            self.traffic.datagrams_received += 1;
+            each(arrival, &mut [train.bytes], &mut self.outbox);
+            return Batch { packets: 1, bytes, more: false };
+        }
         self.traffic.datagrams_received += train.datagrams().len() as u64;
         let (mut news, mut packets) = (News::default(), Packets::new());
         self.joiner.unpack(
