@@ -60,7 +60,7 @@ impl Crew {
             let (mut lanes, mut sockets) = (Lanes::new(table.clone(), thread), sockets.to_vec());
             sockets[INTERNAL] = internal.clone();
             let open = lanes.adopt(&mut self.lanes);
-            let ports = Ports::new(table.clone(), agreements.clone(), None, open);
+            let ports = Ports::new(table.clone(), agreements.clone(), setup.lane_ports, open);
             Worker::new(shift, (thread, &bells), sockets, lanes, ports)
         };
         let mut workers = Vec::from_iter(
@@ -80,8 +80,11 @@ impl Crew {
         Ok(())
     }
 
-    /// Closes the lanes whose ports `setup` needs for a link.
+    /// Closes the lanes whose ports `setup` needs for a link, or does not allow.
     pub fn give_way(&mut self, setup: &Setup) {
-        self.lanes.retain(|(_, socket)| !setup.table.needs_port(socket.local_addr().port()));
+        let is_free = |port| {
+            !setup.table.needs_port(port) && setup.lane_ports.is_none_or(|it| it.contains(port))
+        };
+        self.lanes.retain(|(_, socket)| is_free(socket.local_addr().port()));
     }
 }

@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::thread::available_parallelism;
 use std::time::Duration;
 
-use tessa_config::{Interface, Member, Topology, read_text};
+use tessa_config::{Interface, Member, PortRange, Topology, read_text};
 use tessa_ops::Pages;
 use tessa_trust::ActId;
 use tessa_trust::folder::Folder;
@@ -14,6 +15,7 @@ use tessa_wire::status::StatusKey;
 
 use super::Error;
 use crate::table::{Keys, Table};
+use crate::watch::MAX_LANES;
 
 /// What one reading of the member's folder says.
 #[derive(Clone)]
@@ -25,6 +27,7 @@ pub struct Setup {
     pub batch_wait: Duration,
     pub batch_wait_grows: bool,
     pub threads: usize,
+    pub lane_ports: Option<PortRange>,
     name: String,
     member: Member,
     /// The topology's text, if one of this router's links has a zone. Its name stands only there.
@@ -110,13 +113,18 @@ impl Setup {
             let most = settings.underlay_mtu - overhead(*remote);
             (*remote, if settings.wide_lines.contains(id) { most } else { most.min(*mtu) })
         };
+        let node = settings.nodes.get(name);
+        // A wait that grows is for a machine on which nodes outnumber the cores.
+        let cores = available_parallelism().ok().filter(|_| !settings.batch_wait_grows);
+        let usual_threads = cores.map_or(1, |cores| cores.get().min(MAX_LANES));
         Ok(Setup {
             limits: table.links.iter().filter_map(|link| link.interface()).map(limit).collect(),
             batch_wait_grows: settings.batch_wait_grows,
             table: Arc::new(table.with_lines(settings)),
             batch_wait: settings.batch_wait(),
             bundling: Bundling { enabled: settings.bundles, mtu: settings.underlay_mtu },
-            threads: settings.nodes.get(name).and_then(|node| node.threads).map_or(1, usize::from),
+            threads: node.and_then(|node| node.threads).map_or(usual_threads, usize::from),
+            lane_ports: node.and_then(|node| node.lane_ports),
             name: name.to_owned(),
             member,
             zoned,
