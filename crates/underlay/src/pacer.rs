@@ -43,6 +43,8 @@ pub struct Pacer {
     empty_waits: u32,
     back_off: Duration,
     not_before: Mono,
+    /// This thread's timer slack, or zero for the default.
+    leeway: Duration,
 }
 
 /// What has happened since one round.
@@ -66,6 +68,7 @@ impl Pacer {
             empty_waits: 0,
             back_off: Duration::ZERO,
             not_before: Mono(0),
+            leeway: Duration::ZERO,
         }
     }
 
@@ -102,23 +105,31 @@ impl Pacer {
             }
             self.window = Window { began, ..Window::default() };
         }
+        if self.wait.is_zero() {
+            self.set_leeway(Duration::ZERO);
+        }
         (!self.wait.is_zero() && !batch.more).then(|| began + self.wait)
     }
 
     /// Sleeps for at least three quarters of the time until `next`, and notes how late it woke.
     ///
     /// The leeway lets the kernel wake many processes with one timer interrupt, which is dear in a
-    /// virtual machine.
+    /// virtual machine. It stays set for as long as the waiting lasts.
     pub fn nap(&mut self, next: Mono, clock: &Clock) {
         let time = next - clock.mono();
-        let leeway = time / 4;
-        // A refusal only costs the saving.
-        _ = set_timerslack(leeway.as_nanos() as _);
-        std::thread::sleep(time - leeway);
-        // Zero restores the default.
-        _ = set_timerslack(0);
+        if !(time / 6..=time / 4).contains(&self.leeway) && !time.is_zero() {
+            self.set_leeway(time * 2 / 9);
+        }
+        std::thread::sleep(time.saturating_sub(self.leeway));
         let now = clock.mono();
         self.crowding.note(now, now - next);
+    }
+
+    fn set_leeway(&mut self, leeway: Duration) {
+        if std::mem::replace(&mut self.leeway, leeway) != leeway {
+            // A refusal only costs the saving.
+            _ = set_timerslack(leeway.as_nanos() as _);
+        }
     }
 
     /// Notes a timer that was set in place of a wait, so that its lateness counts too.
