@@ -1,5 +1,6 @@
 //! The router as a process: sockets, threads, signals and reloading.
 
+mod chorus;
 mod crew;
 mod listener;
 mod ports;

@@ -11,6 +11,7 @@ use tessa_clock::{Mono, Now};
 use tessa_ops::Trimmer;
 use tessa_underlay::{Arrival, Batch, Outbox, Pacer, Seam, Socket, SocketPair, Underlay};
 
+use super::chorus::{Chorus, Round};
 use super::crew::Shift;
 use super::listener::Listener;
 use super::ports::Ports;
@@ -28,8 +29,6 @@ const STALL: Duration = Duration::from_millis(20);
 const EXPECTED_WAIT: Duration = Duration::from_millis(12);
 /// A round takes so long only under overload. It then sends keepalives as it goes.
 const LONG_ROUND: Duration = Duration::from_millis(10);
-/// Neighbours send their keepalives when we send ours. So many are worth reading in one round.
-const CHORUS: usize = 4;
 /// What a round takes beyond this is a stall.
 const LONGEST_ROUND: Duration = Duration::from_millis(100);
 /// While another thread has the watch, one that has packets goes on without it for so long. That is
@@ -48,6 +47,7 @@ pub struct Worker<'a> {
     underlay: Underlay,
     forwarder: Forwarder,
     pacer: Pacer,
+    chorus: Chorus,
     waits: Waits,
     unresolved: Unresolved,
     trimmer: Trimmer,
@@ -55,6 +55,8 @@ pub struct Worker<'a> {
     planned: Mono,
     consulted: Mono,
     mend_at: Mono,
+    /// Those sent since it last slept.
+    keepalives: usize,
     rounds: u64,
 }
 
@@ -87,12 +89,14 @@ impl<'a> Worker<'a> {
             underlay,
             forwarder,
             pacer: Pacer::new(setup.batch_wait, setup.batch_wait_grows),
+            chorus: Chorus::new(setup.batch_wait, setup.batch_wait_grows),
             waits: Waits::new(since),
             unresolved: Unresolved::default(),
             trimmer: Trimmer::new(since),
             planned: since,
             consulted: Mono(0),
             mend_at: since,
+            keepalives: 0,
             rounds: 0,
         }
     }
@@ -164,10 +168,14 @@ impl<'a> Worker<'a> {
 
         let next = self.pacer.next_round(now.mono, batch);
         match consulted.filter(|_| !batch.more && !self.ports.have_changed) {
-            Some((keepalives, deadline)) => {
-                let wait = self.shift.setup.batch_wait;
-                let gather = (keepalives >= CHORUS && !wait.is_zero()).then(|| now.mono + wait);
-                match next.or(gather) {
+            Some(deadline) => {
+                let round = Round {
+                    began: now.mono,
+                    received: batch.packets,
+                    keepalives_sent: std::mem::take(&mut self.keepalives),
+                    for_endpoints: self.forwarder.for_endpoints,
+                };
+                match self.chorus.next_round(round, next) {
                     Some(next) => self.nap(next),
                     None => self.wait(listener, deadline)?,
                 }
@@ -193,7 +201,7 @@ impl<'a> Worker<'a> {
             batch += underlay.receive(socket, handler(now, forwarder, waits))?;
             if clock.mono() - last_sent > LONG_ROUND {
                 batch += underlay.receive_held(handler(now, forwarder, waits));
-                lock(board).watch.keep_alive(clock.now(), underlay.outbox());
+                self.keepalives += lock(board).watch.keep_alive(clock.now(), underlay.outbox());
                 forwarder.lanes.keep_alive(clock.now(), underlay.outbox());
                 underlay.flush();
                 last_sent = clock.mono();
@@ -203,8 +211,8 @@ impl<'a> Worker<'a> {
         Ok((batch, is_stopped))
     }
 
-    /// Returns the number of keepalives sent, and when to consult again.
-    fn consult(&mut self, now: Now, mut board: MutexGuard<'_, Board>) -> (usize, Mono) {
+    /// Returns when to consult again.
+    fn consult(&mut self, now: Now, mut board: MutexGuard<'_, Board>) -> Mono {
         let (thread, watch) = (self.thread, &mut board.watch);
         let listens = |socket| thread.listens(socket);
         self.consulted = now.mono;
@@ -220,7 +228,7 @@ impl<'a> Worker<'a> {
         watch.advance_to(self.shift.clock.mono());
         watch.be_patient(now.mono, pacer.longest_wait().saturating_sub(EXPECTED_WAIT));
         watch.set_extra_wait(pacer.extra_wait());
-        let keepalives = forwarder.consult(now, watch, listens, underlay.outbox());
+        self.keepalives += forwarder.consult(now, watch, listens, underlay.outbox());
         forwarder.tend_lanes(now, watch, &mut self.ports, underlay.outbox());
         let deadline =
             watch.deadline(now.mono, listens).min(forwarder.lanes.deadline()).min(self.mend_at);
@@ -235,7 +243,7 @@ impl<'a> Worker<'a> {
         if let Some(load) = self.waits.end_round() {
             board.backlogs.record(load);
         }
-        (keepalives, deadline)
+        deadline
     }
 
     /// Sees to the sockets of the links that are not proven. Returns how soon to do so again.

@@ -59,6 +59,8 @@ pub struct Forwarder {
     pub lanes: Lanes,
     /// Whether other threads have reason to consult the watch.
     pub(crate) has_news: bool,
+    /// How many packets have passed their checks that were not control traffic.
+    pub(crate) for_endpoints: u64,
     counters: Counters,
 }
 
@@ -82,6 +84,7 @@ impl Forwarder {
             reporter: Reporter::new(&table),
             lanes: Lanes::new(table.clone(), Thread { index: 0, of: 1 }),
             has_news: false,
+            for_endpoints: 0,
             table,
             conditions: vec![(Condition::Up, false); links],
             activity: vec![Activity::default(); links],
@@ -248,6 +251,7 @@ impl Forwarder {
                 }
             };
         is_control &= !demote;
+        self.for_endpoints += u64::from(!is_control);
         if let Some(link) = sender.link() {
             self.activity[link].received += 1;
             self.activity[link].received_for_endpoints += u64::from(!is_control);
