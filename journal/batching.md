@@ -111,3 +111,31 @@ drives the wait to 32 ms even if it would have yielded. That errs towards delay,
 A delay queue at the sender would release a datagram at the sender's next round, and it would then
 wait for the receiver's: two waits per link where a real cable has one. So the receiver holds it,
 counting from the kernel's arrival time, and releases it in its own next round.
+
+## A second look: the worst delay is not the wait's
+
+Calm seconds at the peak had a worst delay of about 295 ms. My guess was a sawtooth: replicas all work on one tick, which fills the machine for a moment, so the wait
+would leap towards 32 ms each time. `patches/wait-by-class.patch` switched rules every 7 s within one full-size run, at 300,000 messages a second on a slow
+machine that lost 0.4 to 2.1 cores to other tenants. Rows are in the order of the run, and the first ones met the most of that.
+
+| Rule | The median node's wait, ms | Routers' cores | Idle cores | Mean delay, ms | Worst of 100 ms, typically |
+| --- | --- | --- | --- | --- | --- |
+| One time constant of 1.5 s, no hurry | 16 to 18 | 12.7 | 4.0 | 93 | 331 |
+| **As it is** | 14 to 18 | 13.1 | 4.5 | 84 | 291 |
+| One time constant | 15 to 17 | 12.7 | 4.4 | 85 | 302 |
+| **As it is** | 13 to 16 | 13.3 | 5.0 | 76 | 286 |
+| One time constant of 3 s | 13 to 15 | 13.4 | 4.6 | 76 | 288 |
+| 1.5 s, and each member's tick at a phase of its own | 14 to 15 | 12.9 | 4.6 | 74 | 288 |
+| As it is, with those phases | 14 to 17 | 12.8 | 4.4 | 75 | 285 |
+| Fixed: 5 ms in core routers, 18 elsewhere | | 14.3 | 4.9 | 71 | 263 |
+| Fixed: 14 ms | | 13.3 | 5.1 | 66 | 301 |
+
+**The guess was wrong.** The wait ripples by 3 or 4 ms, and taking the ripple away changes nothing. So the rule stays.
+
+Short waits in core routers gained 8% in that one sample, and cost those routers 2.3 cores. With 105 members, 24 ms with cores at 6 gave 218 ms where 24 for all gave 260, and 12 with cores at 4 gave 157 where 12 for all gave
+188; each cost 0.4 to 0.5 cores of 8. There, with one wait for all, the mean was about 15 ms plus 2.9 waits, and the worst 50 ms plus 8.7 waits, so a shorter wait for all buys about as much.
+That agrees with [waits by traffic](spending-the-wait.md).
+
+By that line a wait of 15 ms explains 180 to 200 ms. The rest is messages that need more than one trip: resends and [knocks](keeping-leases.md).
+
+No wait cures an overload. On another slow machine 500,000 a second tipped at the start, with 32 ms fixed, and stayed so for 94 s under every wait from 8 to 48 ms.
