@@ -1,7 +1,8 @@
-//! Signed link states and withdrawals.
+//! Signed link states, withdrawals, link lists and requests for ways.
 #![no_main]
 
 use tessa_fuzz::*;
+use tessa_path::map::{LinkList, Way, WayRequest};
 use tessa_path::{LinkState, Withdrawal};
 
 libfuzzer_sys::fuzz_target!(init: seeds(), |bytes: &[u8]| {
@@ -13,6 +14,12 @@ libfuzzer_sys::fuzz_target!(init: seeds(), |bytes: &[u8]| {
         assert_eq!(Withdrawal::decode(withdrawal.bytes()).unwrap().id(), withdrawal.id());
         _ = withdrawal.expiry();
     }
+    if let Ok(list) = LinkList::decode(bytes) {
+        assert_eq!(LinkList::decode(list.bytes()).unwrap().links(), list.links());
+    }
+    if let Ok(request) = WayRequest::decode(bytes) {
+        assert_eq!(Way::decode(&request.way().encode()).as_ref(), Some(request.way()));
+    }
 });
 
 fn seeds() {
@@ -20,5 +27,5 @@ fn seeds() {
     let segment = (*net.segment(&[CORE, MIDDLE])).clone();
     let state = LinkState::sign(net.signer(MIDDLE), 7, [1, 2], NOW.wall);
     let withdrawals = Withdrawal::sign(net.signer(MIDDLE), &[segment], NOW.wall);
-    seed("statement", [state.bytes(), withdrawals[0].bytes()]);
+    seed("statement", [state.bytes(), withdrawals[0].bytes(), net.link_list(MIDDLE).bytes()]);
 }

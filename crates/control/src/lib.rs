@@ -6,7 +6,7 @@
 //! Imports point one way:
 //!
 //! ```text
-//! daemon ─► grpc ─► handle ─► replica ─► lookup, register ─► beacon, links ─► trust ─► context
+//! daemon ─► grpc ─► handle ─► replica ─► lookup, register, map ─► beacon, links ─► trust ─► context
 //! ```
 
 mod backlog;
@@ -17,6 +17,7 @@ mod grpc;
 mod handle;
 mod links;
 mod lookup;
+mod map;
 mod register;
 mod replica;
 mod trust;

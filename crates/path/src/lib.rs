@@ -2,6 +2,7 @@
 
 mod combine;
 mod link_state;
+pub mod map;
 mod policy;
 mod segment;
 pub mod set;

@@ -17,6 +17,7 @@ use tessa_clock::Wall;
 use tessa_trust::{Domain, Signer, TrustStore};
 use tessa_wire::{HopKey, IfId, Isd, IsdAs, LinkTo};
 
+use crate::map::{LinkList, ListedLink};
 use crate::{Extender, Port, Segment, Verifiable, Verified, Verifier};
 
 /// Parses an ISD-AS.
@@ -174,6 +175,16 @@ impl Net {
     /// A network's signer.
     pub fn signer(&self, isd_as: IsdAs) -> &Signer {
         &self.members[&isd_as].signer
+    }
+
+    /// A network's signed list of its links.
+    pub fn link_list(&self, isd_as: IsdAs) -> LinkList {
+        let mut links = Vec::from_iter(self.ports(isd_as).iter().map(|&(port, link_to)| {
+            let Port { id, neighbour, remote, latency_us, .. } = port;
+            ListedLink { id, neighbour, link_to, remote, latency_us }
+        }));
+        links.sort_by_key(|link| link.id);
+        LinkList::sign(self.signer(isd_as), &links, self.now).expect("they are few, and in order")
     }
 
     /// A network's forwarding key.

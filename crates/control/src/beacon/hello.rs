@@ -8,20 +8,14 @@ use std::collections::BTreeMap;
 use serde_json::json;
 use tessa_config::Interface;
 use tessa_ops::Snapshot;
+use tessa_path::map::RELATIONS;
+use tessa_proto::tessa::beacon::Hello;
 use tessa_proto::tessa::beacon::beacon_message::Kind;
-use tessa_proto::tessa::beacon::{Hello, Relation};
 use tessa_rpc::Peer;
 use tessa_wire::{IfId, LinkTo};
 
 use super::send;
 use crate::context::{Cx, Event, Sender};
-
-const RELATIONS: [(LinkTo, Relation); 4] = [
-    (LinkTo::Core, Relation::Core),
-    (LinkTo::Parent, Relation::Parent),
-    (LinkTo::Child, Relation::Child),
-    (LinkTo::Peer, Relation::Peer),
-];
 
 /// What each neighbour last said, and on which connection, by our interface.
 #[derive(Default)]
@@ -41,6 +35,7 @@ impl Greetings {
 
     pub fn on_hello(&mut self, cx: &mut Cx, peer: Peer, interface: IfId, hello: Hello) {
         self.0.insert(interface, (peer, hello));
+        cx.links.far_ends.insert(interface, hello.interface.try_into().unwrap_or(0));
         self.judge(cx);
     }
 

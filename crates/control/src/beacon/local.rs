@@ -142,7 +142,7 @@ pub fn port(member: &Member, link: &Interface) -> Port {
 }
 
 /// Whether others would accept what this replica signs now.
-pub(super) fn can_sign(cx: &Cx) -> bool {
+pub(crate) fn can_sign(cx: &Cx) -> bool {
     let now = cx.now.wall;
     cx.trust.key(cx.me, cx.signer.key_id(), Validity { from: now, until: now }, now).is_ok()
 }

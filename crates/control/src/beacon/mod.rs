@@ -47,6 +47,7 @@ use tessa_wire::IsdAs;
 use self::collect::Collector;
 use self::hello::Greetings;
 use self::local::Local;
+pub(crate) use self::local::can_sign;
 pub use self::local::port;
 pub(crate) use self::pool::MAX_HELD;
 use self::share::Shares;

@@ -42,6 +42,8 @@ pub(crate) struct LinkView {
     pub has_unregistered: bool,
     /// When it last stored a segment over a route that it did not have.
     pub gained_at: Mono,
+    /// What each neighbour has last called its end of the link, by ours.
+    pub far_ends: BTreeMap<IfId, IfId>,
     pub clock_is_off: bool,
     /// It was off, or has jumped, since trust was last judged by a clock that is right.
     pub clock_was_off: bool,

@@ -35,6 +35,7 @@ use crate::context::sessions::{Admission, Proven, Sessions};
 use crate::context::{Action, Cx, Event, Footing, Module, Sender};
 use crate::links::Links;
 use crate::lookup::Lookup;
+use crate::map::Map;
 use crate::register::Registration;
 use crate::trust::{Credentials, Trust};
 
@@ -78,6 +79,7 @@ struct Modules {
     beaconing: Beaconing,
     registration: Registration,
     lookup: Lookup,
+    map: Map,
 }
 
 impl Modules {
@@ -89,6 +91,7 @@ impl Modules {
             &mut self.beaconing,
             &mut self.registration,
             &mut self.lookup,
+            &mut self.map,
         ]
         .into_iter()
     }
@@ -140,6 +143,7 @@ impl Replica {
             beaconing: Beaconing::new(&mut cx),
             registration: Registration::new(&mut cx),
             lookup: Lookup::new(&mut cx),
+            map: Map::default(),
         };
         cx.act(Action::Identity(cx.signer.clone()));
         Replica {
@@ -393,6 +397,7 @@ impl Replica {
             (Body::Beacon(message), _) => modules.beaconing.on_message(cx, sender, message),
             (Body::Register(message), _) => modules.registration.on_message(cx, sender, message),
             (Body::Lookup(message), _) => modules.lookup.on_message(cx, sender, message),
+            (Body::Map(message), _) => modules.map.on_message(cx, sender, message),
             (Body::Store(message), Peer::Sibling(sibling)) => {
                 let now = cx.now;
                 let (store, mut checks) = cx.store_and_checks();

@@ -86,6 +86,7 @@ impl RouteState {
         let found =
             host.combine(&reading.stock, (self.dst, &self.policy), &reading.unvouched, limit, now);
         let forbidden = found.is_empty().then(|| self.rejection(&reading, host, now)).flatten();
+        let found = self.or_requested(found, forbidden.is_some(), host, now);
         if found.is_empty() {
             reading.gaps.partial |=
                 self.may_be_misled(&reading, forbidden.is_some(), host, now.wall);
@@ -406,7 +407,7 @@ fn fall_to_two_core_links(paths: &[Path], host: &Host, now: Wall) -> bool {
 
 /// How long until the first of these paths needs newer segments. Origins refresh a segment by 70%
 /// of the time that it can be served; if that has not happened, each try waits a part of what life is left.
-fn renew_in(paths: &[Path], rng: &mut fastrand::Rng, now: Wall) -> Duration {
+pub(super) fn renew_in(paths: &[Path], rng: &mut fastrand::Rng, now: Wall) -> Duration {
     let share = 0.74 + 0.06 * rng.f32();
     let segments = paths.iter().flat_map(Path::segments);
     let waits = segments.map(|segment| {

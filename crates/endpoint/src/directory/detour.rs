@@ -50,7 +50,7 @@ const BEACON_CROSSES_IN: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct Detour {
     /// The interfaces that its sender last suspected. It keeps a few paths that avoid them.
-    avoid: Arc<[(IsdAs, IfId)]>,
+    pub avoid: Arc<[(IsdAs, IfId)]>,
     /// A hash of the suspects, segments and paths that last gave nothing.
     spent: u64,
     /// The lookups that its sender has caused in the present trouble, and when the next may follow.
@@ -81,6 +81,7 @@ impl Directory {
             if route.detour.has_lasted(now.mono) && !has_no_need && host.pleas.take_spare(now.mono)
             {
                 route.detour.reread_from = now.mono + LONGEST_PAUSE;
+                route.requests.iter_mut().for_each(|it| it.renew_all());
                 route.hurry(Need::Refresh, route.plan.step.max(Step::Usual), RECENT, now.mono);
             }
             let detour = &mut route.detour;
@@ -101,6 +102,7 @@ impl Directory {
                 }
             }
         });
+        self.map.iter_mut().for_each(|map| map.wake(id, &self.routes, &self.host));
         if let Some(breadth) = wanted {
             self.ask_around(id, breadth, now);
         }
@@ -360,7 +362,7 @@ fn likeliest<T>(suspects: &[T]) -> impl Iterator<Item = &[T]> {
 }
 
 /// Whether the interface is down, or its member shut out by a decision that can be undone.
-fn is_out(host: &Host, &(member, id): &(IsdAs, IfId)) -> bool {
+pub(super) fn is_out(host: &Host, &(member, id): &(IsdAs, IfId)) -> bool {
     host.link_states.is_down(member, id)
         || host.trust.is_banned(member)
         || host.trust.is_withdrawn(member.isd())

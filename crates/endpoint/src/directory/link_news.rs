@@ -143,6 +143,7 @@ impl Directory {
         let changes = std::mem::take(&mut self.link_news.unsorted);
         if !changes.downs.is_empty() || !changes.ups.is_empty() || changes.has_unnamed_ups {
             self.find_concerned(&changes, now);
+            self.map.iter_mut().for_each(|map| map.on_links_changed(&self.routes, &self.host));
         }
         for _ in 0..ROUTES_PER_POLL {
             let Some((id, change)) = self.link_news.take_turn(now.mono) else { break };

@@ -68,6 +68,9 @@ impl Directory {
                                     self.top_ups.on_answer(now.mono);
                                 }
                                 route.on_answer(sets, host, now);
+                                if route.requests.as_ref().is_some_and(|it| it.is_new()) {
+                                    self.map.get_or_insert_default().serve(id, now.mono);
+                                }
                                 if queue == Queue::Renewal && route.awaits_new_keys() {
                                     window.on_too_early(now.mono);
                                 }

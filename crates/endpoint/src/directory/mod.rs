@@ -17,10 +17,12 @@ mod held;
 mod host;
 mod link_news;
 mod lookups;
+mod map;
 mod news;
 mod refresh;
 mod reminders;
 mod replicas;
+mod requests;
 mod retiring;
 mod route;
 mod routes;
@@ -57,6 +59,7 @@ pub use self::elsewhere::{Asker, Question};
 use self::fetch::{Fetcher, Owner};
 use self::host::Host;
 use self::link_news::LinkNews;
+use self::map::Map;
 pub use self::news::{
     Attempt, Event, Found, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats,
 };
@@ -119,6 +122,8 @@ pub struct Directory {
     elsewhere: Elsewhere,
     reminders: Reminders,
     link_news: LinkNews,
+    /// Present while some route needs it.
+    map: Option<Box<Map>>,
     stats: Stats,
 }
 
@@ -168,6 +173,7 @@ impl Directory {
             elsewhere: Elsewhere::new(seed),
             reminders: Reminders::default(),
             link_news: LinkNews::default(),
+            map: None,
             stats: Stats::default(),
         }
     }
@@ -231,6 +237,7 @@ impl Directory {
     /// Undoes one [`Directory::want`].
     pub fn release(&mut self, route: RouteId) {
         self.routes.release(route);
+        self.map.iter_mut().for_each(|map| map.wake(route, &self.routes, &self.host));
     }
 
     /// The route's present paths, fastest first.
@@ -286,6 +293,7 @@ impl Directory {
         match body {
             Body::Lookup(message) => self.fetcher.on_answers(replica, message.answers, now.mono),
             Body::Trust(TrustMessage { kind: Some(Kind::Ways(ways)) }) => self.on_ways(&ways),
+            Body::Map(message) => self.on_map_message(replica, message, now),
             Body::Trust(message) => self.on_trust_material(replica, message, now),
             Body::Links(LinksMessage { kind: Some(links_message::Kind::States(states)) }) => {
                 let states = states.states.iter().take(LinkState::PER_MESSAGE);
@@ -348,7 +356,7 @@ impl Directory {
             deadline = deadline.min(self.start_routes(queue, now));
         }
         deadline = deadline.min(self.start_uncached(now)).min(self.top_up(now));
-        deadline = deadline.min(self.keep_ways(now));
+        deadline = deadline.min(self.keep_ways(now)).min(self.use_map(now));
         self.fetcher.flush(&self.host.trust, now.mono);
         deadline = deadline.min(self.fetcher.check_patience(now.mono));
         deadline = deadline.min(self.fetcher.replicas.poll(&self.host.trust, now.mono));

@@ -72,13 +72,26 @@ pub enum NoPaths {
     /// The policy alone rules out every path, as by denying one of the two ends.
     #[error("the policy forbids every path: {0}")]
     Policy(Rejection),
-    /// The policy allows none of the paths that the servers have. It may allow another way, since
-    /// members keep only their best segments, and choose them without any sender's policy.
-    #[error("no allowed path is known; the policy rejects all that members keep: {0}")]
+    /// The policy allows none of the paths that the servers have, and no way on the map of links.
+    #[error(
+        "no allowed path is known; the policy rejects every way over the links that are up: {0}"
+    )]
     NoneAllowed(Rejection),
     /// The same, but links or keys have just changed, and a path that it allows may yet come.
     #[error("no allowed path is known yet, but a detour may still come: {0}")]
     PolicyForNow(Rejection),
+    /// The policy allows none of the paths that the servers have. A way may lead through this member,
+    /// whose list of links has not come.
+    #[error(
+        "no allowed path is known yet, and the links of {0} are not on the map; are its replicas down, or on release 0.3? Of the known paths, {1}"
+    )]
+    Unlisted(IsdAs, Rejection),
+    /// The same, but the map shows a way, and the members on it have yet to sign it. They never do if
+    /// it has over 32 networks, or joins domains that have not admitted each other.
+    #[error(
+        "no allowed path is known yet, but the map shows a way that its members have not signed; try again. Of the known paths, {0}"
+    )]
+    Unsigned(Rejection),
     /// No path follows from an answer that may lack segments.
     #[error(
         "no path to {0} is known yet, but the path servers may lack some; check the ISD-AS, or try again"
@@ -101,9 +114,9 @@ pub enum NoPaths {
 }
 
 impl NoPaths {
-    /// Whether the servers gave all that they have, and only beaconing could still add to it.
+    /// Whether the servers gave all that they have, and only beaconing or the map could still add to it.
     pub fn awaits_detour(&self) -> bool {
-        matches!(self, NoPaths::NoneForNow(_) | NoPaths::PolicyForNow(_))
+        matches!(self, NoPaths::NoneForNow(_) | NoPaths::PolicyForNow(_) | NoPaths::Unlisted(..))
     }
 
     /// Whether the next try may well end differently, so that a sender should wait for it.
@@ -197,6 +210,10 @@ pub struct Stats {
     pub route_answers: u64,
     /// How often a route was judged again because a link went down or came up.
     pub routes_told: u64,
+    /// Searches of the map of links.
+    pub map_searches: u64,
+    /// Ways that members were asked to sign.
+    pub way_requests: u64,
     /// Tries of uncached lookups.
     pub uncached_lookups: u64,
     /// Segments in answers that did not verify.

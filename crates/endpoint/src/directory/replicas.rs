@@ -1,6 +1,6 @@
 //! Which replicas a host is connected to, and which of them it asks.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -60,6 +60,8 @@ pub(super) struct Replicas {
     stays_until: Mono,
     /// Those with which no link states have been compared on their present connection.
     uncompared: BTreeSet<usize>,
+    /// How many connections it has begun to each.
+    connections: BTreeMap<usize, u64>,
     pub currency: Currency,
     pub outputs: VecDeque<Output>,
 }
@@ -96,6 +98,7 @@ impl Replicas {
             majority_call: None,
             stays_until: now,
             uncompared: BTreeSet::new(),
+            connections: BTreeMap::new(),
             currency: Currency::new(count.max(1), now),
             outputs: VecDeque::new(),
         }
@@ -118,6 +121,12 @@ impl Replicas {
     /// The replica to ask.
     pub fn primary(&self) -> usize {
         self.primary
+    }
+
+    /// The number of the connection to this replica, if there is one.
+    pub fn connection(&self, replica: usize) -> Option<u64> {
+        let is_open = self.closed_until.get(replica) == Some(&None);
+        self.connections.get(&replica).copied().filter(|_| is_open)
     }
 
     /// Stops asking this replica until the others have failed too.
@@ -293,6 +302,7 @@ impl Replicas {
     fn connect(&mut self, replica: usize, trust: &TrustStore) {
         if self.closed_until.get_mut(replica).and_then(Option::take).is_some() {
             self.uncompared.insert(replica);
+            *self.connections.entry(replica).or_default() += 1;
             let links = LinksMessage { kind: Some(links_message::Kind::Subscribe(Subscribe {})) };
             self.outputs.extend([
                 Output::Connect(replica),

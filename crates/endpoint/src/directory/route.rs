@@ -15,6 +15,7 @@ use tessa_wire::{IfId, IsdAs};
 use super::detour::Detour;
 use super::fetch::Names;
 use super::host::Host;
+use super::requests::Requests;
 use super::verdicts::next_review;
 use super::window::Queue;
 use super::{NoPaths, Outcome};
@@ -95,6 +96,8 @@ pub(super) struct RouteState {
     /// Whether it has had an answer, and no wider lookup is under way.
     pub settled: bool,
     pub detour: Detour,
+    /// Present while its policy allows none of the paths that members keep.
+    pub requests: Option<Box<Requests>>,
     /// What all of its paths depended on when the servers last had no more to give.
     pub unavoidable: Vec<Risk>,
     /// Lookups in a row that got no answer, and answers in a row that left something to wish for.
@@ -147,6 +150,7 @@ impl RouteState {
             topped_up_from: 0,
             settled: false,
             detour: Detour::default(),
+            requests: None,
             unavoidable: Vec::new(),
             failures: 0,
             shortfalls: 0,

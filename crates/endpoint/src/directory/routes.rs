@@ -91,7 +91,7 @@ impl Routes {
         let Some(Slot { route, footprint, queue, lookup, review }) = self.slots.get_mut(&id) else {
             return;
         };
-        let (paths, why, settled) = (Arc::clone(&route.paths), route.why.clone(), route.settled);
+        let (paths, why, settled) = (Arc::clone(&route.paths), route.told(), route.settled);
         change(route);
         if !Arc::ptr_eq(&paths, &route.paths) && are_same(&paths, &route.paths) {
             route.paths = Arc::clone(&paths);
@@ -100,7 +100,7 @@ impl Routes {
         if new_paths {
             *footprint = Footprint::of(&route.paths);
         }
-        if new_paths || why != route.why || settled != route.settled {
+        if new_paths || why != route.told() || settled != route.settled {
             events.extend(news(id, route));
         }
         let due = match route.queue() {
@@ -140,7 +140,7 @@ impl Routes {
 /// The route's state as an event, unless there is nothing to tell yet.
 pub(super) fn news(id: RouteId, route: &RouteState) -> Option<Event> {
     if route.paths.is_empty() {
-        return route.why.clone().map(|why| Event::NoPaths { route: id, why });
+        return route.told().map(|why| Event::NoPaths { route: id, why });
     }
     Some(Event::Paths { route: id, paths: Arc::clone(&route.paths), settled: route.settled })
 }

@@ -84,9 +84,9 @@ impl Policies {
 
     /// Whether a send to `peer` has failed because of the two policies.
     pub fn apart(&self, peer: Address, error: &SendError) -> Option<Apart> {
-        use NoPaths::{NoneAllowed, Policy, PolicyForNow};
+        use NoPaths::{NoneAllowed, Policy, PolicyForNow, Unlisted};
         let SendError::NotSent(NotSent::NoPaths(
-            Policy(why) | PolicyForNow(why) | NoneAllowed(why),
+            Policy(why) | PolicyForNow(why) | NoneAllowed(why) | Unlisted(_, why),
         )) = error
         else {
             return None;

@@ -329,7 +329,10 @@ impl Chaos {
             Fault::CutOneWay(slot) => format!("cut {} one way", end(slot)),
             Fault::Cut(slot) => format!("cut {}", end(slot)),
             Fault::KillRouter(isd_as, router) => format!("kill router {} of {isd_as}", router + 1),
-            Fault::Withhold(node) | Fault::KeepToOwn(node) | Fault::HideLinkStates(node) => {
+            Fault::Withhold(node)
+            | Fault::KeepToOwn(node)
+            | Fault::SkipMap(node)
+            | Fault::HideLinkStates(node) => {
                 format!("have {} withhold", name(node))
             }
             Fault::MuteRouter(isd_as, router) => format!("mute router {} of {isd_as}", router + 1),

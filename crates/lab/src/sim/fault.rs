@@ -26,6 +26,8 @@ pub enum Fault {
     KeepToOwn(NodeId),
     /// It takes in no link state, and so serves and reports as if nobody had one.
     HideLinkStates(NodeId),
+    /// It skips all messages of the map, as release 0.3 does.
+    SkipMap(NodeId),
     /// Every write fails.
     FullDisk(NodeId),
     /// Every write takes this much longer.
@@ -103,6 +105,7 @@ impl World {
             Fault::Withhold(node) => self.nodes[node].withholds = on,
             Fault::KeepToOwn(node) => self.nodes[node].keeps_to_own = on,
             Fault::HideLinkStates(node) => self.nodes[node].hides_link_states = on,
+            Fault::SkipMap(node) => self.nodes[node].skips_map = on,
             Fault::Block(from, to) if on => drop(self.transport.blocked.insert((from, to))),
             Fault::Block(from, to) => drop(self.transport.blocked.remove(&(from, to))),
             Fault::Skew(node, millis) => {

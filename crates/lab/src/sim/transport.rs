@@ -216,6 +216,9 @@ impl World {
             }
         }
         let far = self.transport.connections.get(&id).map(|it| it.ends[1 - side].node);
+        if matches!(body, Body::Map(_)) && far.is_some_and(|far| self.nodes[far].skips_map) {
+            return;
+        }
         if let Body::Links(LinksMessage { kind: Some(Kind::States(states)) }) = &mut body
             && far.is_some_and(|far| self.nodes[far].hides_link_states)
         {
@@ -452,6 +455,7 @@ fn protocol(body: &Body) -> &'static str {
         Body::Links(_) => "links",
         Body::Beacon(_) => "beacon",
         Body::Register(_) => "register",
+        Body::Map(_) => "map",
         Body::Lookup(_) => "lookup",
         Body::Store(_) | Body::Heartbeat(_) => "replication",
     }

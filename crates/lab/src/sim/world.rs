@@ -81,6 +81,7 @@ pub(super) struct Node {
     pub isolated: bool,
     pub withholds: bool,
     pub hides_link_states: bool,
+    pub skips_map: bool,
     pub keeps_to_own: bool,
     /// What has arrived during a pause. `None` while it runs.
     pub backlog: Option<Vec<Input>>,
@@ -253,6 +254,7 @@ impl World {
             isolated: false,
             withholds: false,
             hides_link_states: false,
+            skips_map: false,
             keeps_to_own: false,
             backlog: None,
             wake_at: Duration::MAX,

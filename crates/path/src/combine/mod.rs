@@ -168,7 +168,7 @@ impl<'a> Search<'a, '_> {
 }
 
 /// Whether no network comes twice, and no trust domain is entered again after it was left.
-fn is_simple(hops: &[PathHop]) -> bool {
+pub(crate) fn is_simple(hops: &[PathHop]) -> bool {
     (1..hops.len()).all(|index| {
         let (earlier, here) = (&hops[..index], hops[index].isd_as);
         let enters_domain = hops[index - 1].isd_as.isd() != here.isd();

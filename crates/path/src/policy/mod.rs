@@ -7,6 +7,7 @@ mod file;
 mod inclusion;
 mod peer;
 mod predicate;
+mod progress;
 mod sequence;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use self::acl::Acl;
 pub(crate) use self::acl::Direction;
 use self::file::File;
 pub use self::peer::PeerPolicy;
+pub(crate) use self::progress::Progress;
 use self::sequence::Sequence;
 pub use self::trap::YamlTrap;
 use crate::PathHop;

@@ -57,7 +57,8 @@ impl Sequence {
         self.among(States::MAX >> (States::BITS as usize - self.states.len()), hop)
     }
 
-    fn among(&self, candidates: States, hop: &PathHop) -> States {
+    /// Those of `candidates` that match `hop`.
+    pub fn among(&self, candidates: States, hop: &PathHop) -> States {
         let matching = each(candidates).filter(|&at| self.states[at].0.matches_hop(hop));
         matching.fold(0, |states, at| states | 1 << at)
     }

@@ -4,11 +4,13 @@ mod batch;
 mod memory;
 
 use std::ops::Deref;
+use std::time::Duration;
 
-use tessa_clock::Wall;
+use tessa_clock::{MAX_SKEW, Wall};
 use tessa_trust::{PublicKey, TrustError, TrustStore, Validity};
 use tessa_wire::{IsdAs, hop_expiry};
 
+use crate::map::{LinkList, WayRequest};
 use crate::segment::EXP_TIME_UNIT;
 use crate::statement::Statement;
 use crate::{Extender, Hop, LinkState, Malformed, Port, Segment, Withdrawal};
@@ -143,7 +145,7 @@ impl Verifier {
     }
 }
 
-/// What a [`Verifier`] takes: [`Segment`], [`LinkState`] and [`Withdrawal`].
+/// What a [`Verifier`] takes: [`Segment`], [`LinkState`], [`Withdrawal`], [`LinkList`] and [`WayRequest`].
 pub trait Verifiable: sealed::Checks {}
 
 impl<T: sealed::Checks> Verifiable for T {}
@@ -229,6 +231,46 @@ impl sealed::Checks for Withdrawal {
     ) -> Result<(), Rejected> {
         self.check_trust(trust, now)?;
         verifier.check_statement(self.statement(), statement_key(self.statement(), trust, now)?)
+    }
+}
+
+/// A statement that counts for a fixed time from its signing.
+trait Passing {
+    fn statement_and_life(&self) -> (&Statement, Duration);
+}
+
+impl Passing for LinkList {
+    fn statement_and_life(&self) -> (&Statement, Duration) {
+        (self.statement(), LinkList::LIFE)
+    }
+}
+
+impl Passing for WayRequest {
+    fn statement_and_life(&self) -> (&Statement, Duration) {
+        (self.statement(), WayRequest::LIFE)
+    }
+}
+
+impl<T: Passing> sealed::Checks for T {
+    fn check_trust(&self, trust: &TrustStore, now: Wall) -> Result<(), Rejected> {
+        let (statement, life) = self.statement_and_life();
+        match statement.signed.timestamp {
+            at if at + life <= now => Err(Rejected::Expired(at + life)),
+            // Both clocks may be off.
+            at if at > now + 2 * MAX_SKEW => Err(Rejected::Future(at)),
+            _ => statement_key(statement, trust, now).map(drop),
+        }
+    }
+
+    fn check_signatures(
+        &self,
+        verifier: &mut Verifier,
+        trust: &TrustStore,
+        now: Wall,
+    ) -> Result<(), Rejected> {
+        self.check_trust(trust, now)?;
+        let (statement, _) = self.statement_and_life();
+        verifier.check_statement(statement, statement_key(statement, trust, now)?)
     }
 }
 

@@ -17,6 +17,7 @@ use tessa_path::set::{Gaps, Need, PARK_FOR, SegmentSet, SetName};
 use tessa_path::testing::{Link, Net, ia};
 use tessa_proto::tessa::links::States;
 use tessa_proto::tessa::lookup::{self as pb, answer};
+use tessa_proto::tessa::map::{Lists, MapMessage, map_message};
 
 use super::*;
 
@@ -136,6 +137,12 @@ impl Bench {
             (Output::Send(_, Body::Lookup(message)), manner) if manner != Manner::Hangs => {
                 self.asked.extend_from_slice(&message.questions);
                 self.reply(replica, message.questions, self.now.mono + PARK_FOR);
+            }
+            (Output::Send(_, Body::Map(_)), Manner::Honest) => {
+                let lists = self.net.members().into_iter().map(|it| self.net.link_list(it));
+                let lists = lists.map(|it| it.bytes().clone()).collect();
+                let kind = Some(map_message::Kind::Lists(Lists { lists }));
+                self.directory.on_message(replica, Body::Map(MapMessage { kind }), self.now);
             }
             _ => {}
         }

@@ -190,7 +190,11 @@ fn a_refusal_by_policy_ends_soon_after_a_permitted_path_has_come() {
         let policy = Policy::new(&["- 2-1", "+"], None).unwrap();
         let route = bench.directory.want(ia(BOB), &policy, bench.now);
         bench.run(SECOND * 200);
-        assert!(matches!(bench.last_refusal(), Some(NoPaths::NoneAllowed(_))));
+        // Without the ban the map shows a way, which this replica never has signed.
+        match bench.last_refusal() {
+            Some(NoPaths::NoneAllowed(_)) => assert!(is_ban),
+            other => assert!(!is_ban && matches!(other, Some(NoPaths::Unsigned(_))), "{other:?}"),
+        }
         if is_ban {
             bench.decide(ia("2-2"), true);
         }

@@ -12,6 +12,7 @@ mod lone;
 mod lookups;
 mod news;
 mod no_path;
+mod on_request;
 mod partitions;
 mod peering;
 mod replicas;

@@ -95,7 +95,7 @@ fn no_refusal_is_final_while_a_beacon_is_on_a_long_way() {
 
 /// Eight links lead into the middle core and eight out. That makes 64 ways, of which a core keeps 50.
 #[test]
-fn a_way_over_known_links_that_is_not_kept_is_promptly_called_unknown() {
+fn a_way_over_known_links_that_is_not_kept_is_signed_on_request() {
     let cores @ [first, middle, last] = ["1-1", "1-2", "1-3"];
     let links = (1..=8)
         .flat_map(|id| [(first, id, middle, id, "CORE"), (middle, id + 8, last, id, "CORE")]);
@@ -107,16 +107,12 @@ fn a_way_over_known_links_that_is_not_kept_is_promptly_called_unknown() {
         let (directory, now) = script.world.directory(script.host(first));
         directory.want(ia(last), &policy, now)
     };
-    let mut not_kept = 0;
     for ids in (1..=8).flat_map(|into| (9..=16).map(move |out| [into, out])) {
         let route = want(&mut script, ids);
-        let told = script.refusals_in(Duration::from_secs(1)).remove(&route);
-        if script.paths(first, route) == 0 {
-            assert!(matches!(told, Some(NoPaths::NoneAllowed(_))), "{ids:?}: {told:?}");
-            not_kept += 1;
-        }
+        script.assert_nothing_is_final(route, 10);
+        assert_eq!(script.paths(first, route), 1, "{ids:?}");
     }
-    assert_eq!(not_kept, 64 - 50);
+    assert!(script.world.directory(script.host(first)).0.stats().way_requests >= 64 - 50);
     let no_way_out = want(&mut script, [1, 2]);
     script.assert_policy_refuses(no_way_out);
 }
@@ -124,7 +120,7 @@ fn a_way_over_known_links_that_is_not_kept_is_promptly_called_unknown() {
 /// Three stages of five cores lie between the ends, and each is linked to all of the next. That makes
 /// 125 ways, of which a core keeps 50. Each policy allows just one, over a link that is on none of those.
 #[test]
-fn a_way_that_no_core_keeps_is_promptly_called_unknown_and_not_forbidden() {
+fn a_way_that_no_core_keeps_is_found_on_the_map() {
     let names = Vec::from_iter((1..=17).map(|it| format!("1-{it}")));
     let cores = Vec::from_iter(names.iter().map(String::as_str));
     let stages = [0..1, 1..6, 6..11, 11..16, 16..17];
@@ -134,22 +130,16 @@ fn a_way_that_no_core_keeps_is_promptly_called_unknown_and_not_forbidden() {
     let links = pairs.map(|(a, b)| (cores[a], b as IfId + 1, cores[b], a as IfId + 1, "CORE"));
     let mut script = Script::small(&cores, &Vec::from_iter(links));
     script.run_ms(65_000);
-    let mut not_kept = 0;
     for last in 11..16 {
         let mut rules = Vec::from_iter([0, 5, 10, last, 16].map(|at| format!("+ {}", cores[at])));
         rules.push("-".into());
         let policy = Policy::new(&Vec::from_iter(rules.iter().map(String::as_str)), None).unwrap();
         let (directory, now) = script.world.directory(script.host(cores[0]));
         let route = directory.want(ia(cores[16]), &policy, now);
-        let told = script.refusals_in(Duration::from_secs(3)).remove(&route);
-        if script.paths(cores[0], route) == 0 {
-            assert!(told.as_ref().is_some_and(|it| !it.is_transient()), "{told:?}");
-            let told = told.unwrap().to_string();
-            assert!(told.starts_with("no allowed path is known;"), "{told}");
-            not_kept += 1;
-        }
+        script.assert_nothing_is_final(route, 20);
+        assert_eq!(script.paths(cores[0], route), 1, "{last}");
     }
-    assert!(not_kept > 0);
+    assert!(script.world.directory(script.host(cores[0])).0.stats().way_requests > 0);
 }
 
 /// The member stalls at the network's start, or once that has settled.
