@@ -22,4 +22,4 @@
 - **Left.** A whole core set is 4 MiB on the rich topology, and stays until its segments expire. So the mean of six replicas moves by 5% for each that one of them is asked for.
   With segments that last for hours, a cache fills for as long, within its bounds.
 - **Test.** `a_cached_set_that_nobody_uses_goes_once_its_segments_have_expired`, `large_messages_leave_no_memory_in_the_threads_heaps`,
-  `a_tight_heap_keeps_no_large_block_and_no_hole_for_long`, and those of `directory/tests/memory.rs`, of which one is expected to fail.
+  `a_replicas_heap_keeps_no_large_block_and_no_hole_for_long`, and those of `directory/tests/memory.rs`, of which one is expected to fail.

@@ -1,4 +1,4 @@
-# KN-4: Replicas replied after their second (partly fixed)
+# KN-4: Replicas replied after their second
 
 - **Found by** the lab, once it timed replies inside the replica.
 - **Showed as** 26 to 120 replies of 1.0 to 1.1 s in every full-size run, at members' standbys.
@@ -18,9 +18,9 @@
   It is back now that a retry goes on from its first try.
 - **Failed attempt.** Always leaving 0.5 s passes the open test below. But a sound lookup in another domain takes 0.5 to 0.7 s, so most were told busy
   once, and `a_host_keeps_its_paths_through_four_lifetimes_with_few_lookups` failed with 27 lookups for 19.
-- **Tests.** `a_reply_does_not_wait_for_the_end_of_a_long_turn`, `a_replica_that_has_just_been_run_late_says_busy_early`.
-- **Still open.** A wait for a processor that comes with no warning and is longer than the margin makes a reply late.
-  `kn_4_a_replica_says_busy_in_time_although_it_is_not_run_for_half_a_second` is expected to fail.
+- **That was not enough.** A wait for a processor that came with no warning still made a reply late. [The door](../the-door.md) now keeps the deadlines, and the looks between steps are gone.
+- **Tests.** `busy_gets_out_while_the_worker_hangs_and_no_question_gets_a_second_reply`, `a_replica_says_busy_in_time_although_its_worker_is_not_run_for_half_a_second`,
+  `a_replica_that_has_just_been_run_late_says_busy_early`.
 
 | Late replies, one run each | In the start | In new keys |
 | --- | --- | --- |

@@ -1,21 +1,23 @@
 //! How tasks and threads reach the replica.
 
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use prost::Message;
-use tessa_clock::Now;
+use tessa_clock::{Mono, Now};
 use tessa_ops::Snapshot;
-use tessa_proto::tessa::Envelope;
 use tessa_proto::tessa::envelope::Body;
-use tessa_proto::tessa::lookup::Answer;
+use tessa_proto::tessa::lookup::{Answer, Interface, Question};
 use tessa_rpc::Peer;
+use tessa_trust::Chain;
+use tessa_wire::IsdAs;
 use tokio::signal::unix::Signal;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use crate::backlog::{Backlog, Charge};
+use crate::context::Sender;
 use crate::replica::Replica;
 
 /// When this many inputs wait, connections are not read. They take turns as room comes.
@@ -30,31 +32,88 @@ pub(crate) type Room = Option<OwnedSemaphorePermit>;
 
 type Call = Box<dyn FnOnce(&mut Replica, Now) + Send>;
 
-/// Something for the driver. `u64`s number the connections.
-pub(crate) enum Input {
+/// How long a [`Place`] is used before it is read from the TRCs again.
+const PLACE_LIFE: Duration = Duration::from_secs(1);
+
+/// Something for the door. `u64`s number the connections.
+pub(crate) enum Knock {
     Opened(Peer, Outbox),
     Message(Peer, u64, Body, Room),
     Closed(Peer, u64),
+    Input(Input),
+    Stop,
+}
+
+/// Something for the replica.
+pub(crate) enum Input {
+    Opened(Sender, Option<Chain>),
+    Message {
+        from: Peer,
+        body: Body,
+        read: Mono,
+        _room: Room,
+    },
+    NewKey(Peer, Chain),
+    Closed(Peer),
+    /// A status datagram or an SCMP message, from this address.
+    Router(SocketAddr, Vec<u8>),
+    /// The question of another member's host, by this router.
+    Guest(SocketAddr, Vec<u8>),
     Written(io::Result<()>),
     Call(Call),
     Snapshot(oneshot::Sender<Snapshot>),
     Reload,
-    Stop,
+}
+
+/// What a connection's task may know of the replica without waiting for it.
+#[derive(Default)]
+pub(crate) struct Place {
+    pub me: IsdAs,
+    /// Of all domains, in order.
+    pub cores: Vec<IsdAs>,
+    /// The replica may not have heard of everybody yet.
+    pub is_starting: bool,
+    /// The trust store's generation that it was read at, and until when it is used.
+    read: (u64, Mono),
 }
 
 /// A way into the replica from another task or thread.
 #[derive(Clone)]
 pub(crate) struct Handle {
-    inputs: mpsc::Sender<Input>,
+    inputs: mpsc::Sender<Knock>,
     room: Arc<Semaphore>,
     last_connection: Arc<AtomicU64>,
+    place: watch::Sender<Place>,
 }
 
 impl Handle {
-    pub fn new() -> (Handle, mpsc::Receiver<Input>) {
+    pub fn new() -> (Handle, mpsc::Receiver<Knock>) {
         let (inputs, receiver) = mpsc::channel(INPUT_QUEUE);
         let room = Arc::new(Semaphore::new(LARGE_FRAMES_BYTES));
-        (Handle { inputs, room, last_connection: Arc::default() }, receiver)
+        (
+            Handle { inputs, room, last_connection: Arc::default(), place: Default::default() },
+            receiver,
+        )
+    }
+
+    pub fn place(&self) -> watch::Ref<'_, Place> {
+        self.place.borrow()
+    }
+
+    /// Keeps [`Handle::place`] current.
+    pub fn note_place(&self, replica: &Replica, now: Now) {
+        let (trust, (generation, until)) = (replica.trust(), self.place().read);
+        if generation != trust.generation() || until <= now.mono {
+            let cores = trust.domains().flat_map(|isd| trust.cores(isd, now.wall));
+            let mut cores = Vec::from_iter(cores.copied());
+            cores.sort();
+            self.place.send_replace(Place {
+                me: replica.member().topology.isd_as,
+                cores,
+                is_starting: replica.is_starting(now.mono),
+                read: (trust.generation(), now.mono + PLACE_LIFE),
+            });
+        }
     }
 
     /// Runs `work` on the replica. `None` if it is shutting down.
@@ -64,7 +123,7 @@ impl Handle {
     ) -> Option<T> {
         let (reply, result) = oneshot::channel();
         let call: Call = Box::new(move |replica, now| drop(reply.send(work(replica, now))));
-        self.inputs.send(Input::Call(call)).await.ok()?;
+        self.inputs.send(Knock::Input(Input::Call(call))).await.ok()?;
         result.await.ok()
     }
 
@@ -75,13 +134,18 @@ impl Handle {
         result.blocking_recv().unwrap_or_default()
     }
 
-    pub fn send_blocking(&self, input: Input) {
+    /// For the disk's thread.
+    pub fn on_written(&self, result: io::Result<()>) {
+        self.send_blocking(Input::Written(result));
+    }
+
+    fn send_blocking(&self, input: Input) {
         // This fails only during shutdown.
-        let _ = self.inputs.blocking_send(input);
+        let _ = self.inputs.blocking_send(Knock::Input(input));
     }
 
     /// From now on, turns `signal` into an input.
-    pub fn pass_on(&self, mut signal: Signal, input: fn() -> Input) {
+    pub fn pass_on(&self, mut signal: Signal, input: fn() -> Knock) {
         let inputs = self.inputs.clone();
         tokio::task::spawn_local(async move {
             while signal.recv().await.is_some() && inputs.send(input()).await.is_ok() {}
@@ -93,7 +157,7 @@ impl Handle {
         let ends = self.open(Peer::Host, backlog).await;
         let host = ends.0.peer;
         let locate: Call = Box::new(move |replica, _| replica.on_located(host, from));
-        let _ = self.inputs.send(Input::Call(locate)).await;
+        let _ = self.inputs.send(Knock::Input(Input::Call(locate))).await;
         ends
     }
 
@@ -107,10 +171,11 @@ impl Handle {
         let peer = name(connection);
         let (messages, receiver) = mpsc::unbounded_channel();
         let limit = if let Peer::Sibling(_) = peer { 128 << 20 } else { 32 << 20 };
-        let outbox = Outbox { connection, messages, backlog: backlog.clone(), limit };
-        let _ = self.inputs.send(Input::Opened(peer, outbox)).await;
+        let (hold, is_held) = watch::channel(false);
+        let outbox = Outbox { connection, messages, backlog: backlog.clone(), limit, hold };
+        let _ = self.inputs.send(Knock::Opened(peer, outbox)).await;
         let (inputs, room) = (self.inputs.clone(), self.room.clone());
-        (Inlet { peer, connection, inputs, room, backlog }, Outlet { receiver })
+        (Inlet { peer, connection, inputs, room, backlog, is_held }, Outlet { receiver })
     }
 }
 
@@ -118,9 +183,10 @@ impl Handle {
 pub(crate) struct Inlet {
     peer: Peer,
     connection: u64,
-    inputs: mpsc::Sender<Input>,
+    inputs: mpsc::Sender<Knock>,
     room: Arc<Semaphore>,
     backlog: Arc<Backlog>,
+    is_held: watch::Receiver<bool>,
 }
 
 impl Inlet {
@@ -144,13 +210,15 @@ impl Inlet {
 
     /// The same for a message that holds `room` until the replica has taken it.
     pub async fn send_in(&self, room: Room, body: Body) {
-        let _ = self.inputs.send(Input::Message(self.peer, self.connection, body, room)).await;
+        // This fails only once the door has hung up.
+        let _ = self.is_held.clone().wait_for(|is_held| !is_held).await;
+        let _ = self.inputs.send(Knock::Message(self.peer, self.connection, body, room)).await;
     }
 }
 
 impl Drop for Inlet {
     fn drop(&mut self) {
-        let (inputs, closed) = (self.inputs.clone(), Input::Closed(self.peer, self.connection));
+        let (inputs, closed) = (self.inputs.clone(), Knock::Closed(self.peer, self.connection));
         if let Ok(runtime) = tokio::runtime::Handle::try_current() {
             runtime.spawn(async move { drop(inputs.send(closed).await) });
         }
@@ -183,26 +251,41 @@ pub(crate) struct Outbox {
     messages: mpsc::UnboundedSender<(Body, Charge)>,
     backlog: Arc<Backlog>,
     limit: usize,
+    hold: watch::Sender<bool>,
 }
 
 impl Outbox {
     /// Queues a message. Returns false if the far end has fallen too far behind to be kept.
     pub fn push(&self, body: Body) -> bool {
-        // A short answer takes far more room here than on the wire.
-        let answers = if let Body::Lookup(it) = &body { it.answers.capacity() } else { 0 };
-        let envelope = Envelope { body: Some(body) };
-        let size = envelope.encoded_len() + size_of::<Body>() + answers * size_of::<Answer>();
+        let size = size_in_memory(&body);
         self.backlog.behind().is_none_or(|(bytes, _)| bytes < self.limit)
-            && envelope
-                .body
-                .is_some_and(|body| self.messages.send((body, self.backlog.charge(size))).is_ok())
+            && self.messages.send((body, self.backlog.charge(size))).is_ok()
     }
+
+    /// Whether the connection's further messages wait where they are.
+    pub fn set_held(&self, is_held: bool) {
+        self.hold.send_replace(is_held);
+    }
+}
+
+/// Roughly. A question or a short answer takes far more room here than on the wire.
+pub(crate) fn size_in_memory(body: &Body) -> usize {
+    let of_question =
+        |it: &Question| size_of::<Question>() + it.avoid.len() * size_of::<Interface>();
+    size_of::<Input>()
+        + match body {
+            Body::Lookup(it) if it.answers.is_empty() => it.questions.iter().map(of_question).sum(),
+            Body::Lookup(it) => {
+                body.encoded_len()
+                    + it.answers.capacity() * size_of::<Answer>()
+                    + it.questions.capacity() * size_of::<Question>()
+            }
+            _ => body.encoded_len(),
+        }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::time::timeout;
 
     use super::*;

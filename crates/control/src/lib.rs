@@ -6,13 +6,14 @@
 //! Imports point one way:
 //!
 //! ```text
-//! daemon ─► grpc ─► handle ─► replica ─► lookup, register, map ─► beacon, links ─► trust ─► context
+//! daemon ─► door, grpc ─► handle ─► replica ─► lookup, register, map ─► beacon, links ─► trust ─► context
 //! ```
 
 mod backlog;
 mod beacon;
 mod context;
 mod daemon;
+mod door;
 mod grpc;
 mod handle;
 mod links;
@@ -24,6 +25,7 @@ mod trust;
 
 pub use beacon::{Trimmed, port};
 pub use context::{Action, Sender};
-pub use daemon::{Error, Logic, run, run_wrapped};
+pub use daemon::{Error, Heap, Witness, run, run_witnessed};
+pub use door::Owed;
 pub use replica::{Replica, Setup, routes};
 pub use trust::Credentials;

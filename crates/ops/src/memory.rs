@@ -20,21 +20,6 @@ impl Trimmer {
         Trimmer { due: now + GAP * (std::process::id() % 1_000) / 1_000 }
     }
 
-    /// For a process that keeps many small things, and has large ones pass through. Left to itself,
-    /// the C library puts those into the heap once one has been freed. Each then leaves a hole that
-    /// the next few small ones split, and ever more of a growing heap is touched between two turns.
-    ///
-    /// So large blocks are mapped on their own, and all threads share one heap. Threads that run
-    /// already keep their heaps.
-    pub fn tight(now: Mono) -> Trimmer {
-        #[cfg(target_env = "gnu")]
-        {
-            set(libc::M_MMAP_THRESHOLD, 128 << 10);
-            set(libc::M_ARENA_MAX, 1);
-        }
-        Trimmer::new(now)
-    }
-
     /// When it next has work.
     pub fn due(&self) -> Mono {
         self.due

@@ -29,4 +29,4 @@ pub use memo::Memo;
 pub use record::{Checks, Record, Shelf};
 pub use store::{Config, Counters, Event, Output, Store, Ticket};
 pub use table::Quotas;
-pub use write::Refused;
+pub use write::{Refused, has_only_link_states};

@@ -5,11 +5,11 @@ use std::mem;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
-use tessa_proto::tessa::store::{Confirm, Confirmed, Entries, store_message::Kind};
+use tessa_proto::tessa::store::{Confirm, Confirmed, Entries, StoreMessage, store_message::Kind};
 use tessa_wire::IsdAs;
 
 use crate::group::State;
-use crate::record::{Head, Key, Record};
+use crate::record::{self, Head, Key, Record};
 use crate::store::{Event, PAGE_BYTES, Store, Ticket};
 
 /// How long a put may wait for its majority.
@@ -108,6 +108,13 @@ impl Writes {
     }
 }
 
+/// Whether a sibling's message brings link states and nothing else.
+pub fn has_only_link_states(message: &StoreMessage) -> bool {
+    let Some(Kind::Push(push)) = &message.kind else { return false };
+    let mut heads = push.entries.iter().map(|entry| Head::from_bytes(&entry.head));
+    heads.all(|head| head.is_some_and(|it| it.key.kind == record::Kind::LinkState))
+}
+
 impl Store {
     /// Stores `records`, all or none. They can be read at once; [`Event::Saved`] or
     /// [`Event::NotSaved`] follows.
@@ -189,7 +196,8 @@ impl Store {
     }
 
     /// Sends new records to the siblings, in key order: trust material precedes what it verifies.
-    fn push(&mut self) {
+    /// Each [`poll`](Store::poll) does so too.
+    pub fn push(&mut self) {
         let mut keys = mem::take(&mut self.writes.unpushed).into_iter().peekable();
         while keys.peek().is_some() {
             let entries = self.page(&mut keys, PAGE_BYTES);

@@ -15,6 +15,9 @@ struct Cli {
     command: commands::Command,
 }
 
+#[global_allocator]
+static HEAP: tessa_control::Heap = tessa_control::Heap;
+
 fn main() -> ExitCode {
     // Every thread inherits this, so a file at the limit on its size fails like a full disk.
     _ = SigSet::from(Signal::SIGXFSZ).thread_block();

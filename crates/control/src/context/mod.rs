@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tessa_clock::{Mono, Now};
 use tessa_config::{Member, Secret};
 use tessa_ops::Snapshot;
-use tessa_path::set::{HANDSHAKE, Work};
+use tessa_path::set::{HANDSHAKE, Waits, Work};
 use tessa_path::{LinkState, Segment, Verified, Verifier, Withdrawal};
 use tessa_proto::tessa::beacon::Wish;
 use tessa_proto::tessa::envelope::Body;
@@ -53,6 +53,8 @@ pub(crate) struct Cx {
     pub store: Store,
     pub links: LinkView,
     pub work: Work,
+    /// How late the thread that owns the sockets has been run.
+    pub stalls: Waits,
     /// Whether an [`Event::Wished`] could bring more core segments.
     pub can_keep_more: bool,
     /// Origins whose share has just been raised: to how many segments, and until when they are

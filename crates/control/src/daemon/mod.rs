@@ -1,29 +1,38 @@
-//! A replica as a process: one thread for the protocol and all sockets, one for the disk.
+//! A replica as a process.
 //!
 //! ```text
-//! hosts, gRPC, siblings (a task per TCP connection) ─┐
-//! the disk thread, the operator's thread ────────────┴─ Input ─▶ Driver ◀─ UDP: members, routers
+//! TCP: hosts, gRPC, siblings ─┐           ┌─ news of links, while the desk is free ─┐
+//!                             ├─▶ door ───┤                                         ├─▶ desk ─▶ disk
+//! UDP: members, routers ──────┘    │      └─ all else ─▶ worker ────────────────────┘
+//!                                  └─▶ "busy", if no reply has come in time
 //! ```
+//!
+//! The door is the main thread, and keeps the process's rank. The worker ranks lower, and the door
+//! never waits for it.
 
 mod acts;
 mod alarm;
 mod certs;
 mod complaints;
+mod desk;
 mod driver;
 mod edge;
 mod fixed;
 mod guests;
+#[allow(unsafe_code)]
+mod heap;
 mod interfaces;
 mod listen;
 mod moves;
 mod seats;
 mod siblings;
 mod silence;
+mod sockets;
 mod stream;
+mod worker;
 
 use std::io;
 use std::net::SocketAddr;
-use std::ops::DerefMut;
 use std::path::{Path, PathBuf};
 
 use tessa_clock::Clock;
@@ -31,24 +40,24 @@ use tessa_config::Member;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 
+pub use self::heap::Heap;
 use crate::context::Action;
-use crate::replica::{Replica, Setup};
+use crate::replica::Setup;
 use crate::trust::Credentials;
 
-/// What the daemon drives: a replica, or another program that is built round one.
-pub trait Logic: DerefMut<Target = Replica> {
-    /// Sees each message just before the replica does.
-    fn will_read(&mut self, _from: Peer, _body: &Body) {}
+/// Sees what passes a replica's sockets.
+pub trait Witness {
+    /// A message has been read.
+    fn on_read(&mut self, _from: Peer, _body: &Body) {}
 
-    /// The next thing to carry out.
-    fn take_action(&mut self) -> Option<Action>;
+    /// A message is about to be sent.
+    fn on_send(&mut self, _to: Peer, _body: &mut Body) {}
+
+    /// One of the actions that are for the record only.
+    fn on_record(&mut self, _action: &Action) {}
 }
 
-impl Logic for Box<Replica> {
-    fn take_action(&mut self) -> Option<Action> {
-        self.next_action()
-    }
-}
+impl Witness for () {}
 
 /// Whether to exchange nothing with routers and other replicas for now.
 type IsIsolated = Box<dyn Fn() -> bool>;
@@ -79,9 +88,6 @@ pub enum Error {
         /// Where the replica keeps its acts.
         data_dir: PathBuf,
     },
-    /// Some of the folder's files are older than its chain of acts.
-    #[error("the folder has files from before this act: {0}; export it again, and copy all of it")]
-    Undone(String),
     /// A file in the member's folder is wrong.
     #[error(transparent)]
     Config(#[from] tessa_config::Error),
@@ -104,20 +110,21 @@ pub enum Error {
 
 /// Runs the replica called `name` until SIGTERM or SIGINT. SIGHUP reloads `netdir`.
 pub fn run(netdir: &Path, name: &str, clock: Clock) -> Result<(), Error> {
-    run_wrapped(netdir, name, clock, Box::new, Box::new(|| false))
+    run_witnessed(netdir, name, clock, (), Box::new(|| false))
 }
 
-/// The same for what `wrap` makes of the replica. It is compiled anew for each caller, so
+/// The same with a witness. It is compiled anew for each caller, so
 /// [`run`] has no place at which a message could be changed.
-pub fn run_wrapped<L: Logic>(
+pub fn run_witnessed(
     netdir: &Path,
     name: &str,
     clock: Clock,
-    wrap: impl FnOnce(Replica) -> L,
+    witness: impl Witness,
     is_isolated: IsIsolated,
 ) -> Result<(), Error> {
+    Heap::suit_a_replica();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let work = driver::run(netdir, name, clock, wrap, is_isolated);
+    let work = driver::run(netdir, name, clock, witness, is_isolated);
     tokio::task::LocalSet::new().block_on(&runtime, work)
 }
 

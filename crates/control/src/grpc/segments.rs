@@ -18,13 +18,14 @@ use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{self, Answer, LookupMessage, Segments};
 use tessa_wire::IsdAs;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::MAX_CALLS;
 use super::call::{Call, Code, Status, frame};
 use crate::backlog::Backlog;
 use crate::beacon::{ASK_AGAIN_AFTER, PATIENCE};
-use crate::handle::Handle;
+use crate::handle::{Handle, Place};
+use crate::lookup::last_moment;
 
 /// A connection forgets the sets and responses that it keeps once all keep this much together, or
 /// when it has been idle this long.
@@ -35,9 +36,6 @@ static KEPT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// The retry time for a call that needs a TRC or a signature which may be on its way, or a new connection.
 pub(super) const RETRY_MS: u32 = 300;
-
-/// How long the list of cores is used before it is read from the TRCs again.
-const CORES_LIFE: Duration = Duration::from_secs(1);
 
 pub(super) type Asked = (api::SegmentsRequest, Call);
 
@@ -53,18 +51,14 @@ pub(super) async fn serve(
 ) {
     let (inlet, mut outlet) = handle.open_host(from, backlog).await;
     let (mut lookups, mut batch) = (Lookups::default(), Vec::new());
-    let (mut place, mut place_until) = (Place::default(), Instant::now());
     loop {
         tokio::select! {
             count = queue.recv_many(&mut batch, MAX_CALLS as usize) => {
-                if place_until <= Instant::now() {
-                    place = Place::read(handle).await.unwrap_or_default();
-                    place_until = Instant::now() + CORES_LIFE;
-                }
                 if count == 0 {
                     return;
                 }
-                inlet.send(Body::Lookup(lookups.ask(&place, batch.drain(..)))).await;
+                let questions = lookups.ask(&handle.place(), batch.drain(..));
+                inlet.send(Body::Lookup(questions)).await;
             }
             body = outlet.recv() => match body {
                 Some((Body::Lookup(message), _)) => {
@@ -79,36 +73,15 @@ pub(super) async fn serve(
                 Some(_) => {}
                 None => return,
             },
-            () = sleep_until(lookups.resume_at.unwrap_or(place_until).into()),
+            () = sleep_until(lookups.resume_at.unwrap_or_else(Instant::now).into()),
                 if lookups.resume_at.is_some() => inlet.send(Body::Lookup(lookups.resume())).await,
             () = sleep(KEPT_FOR), if !lookups.kept.is_empty() => lookups.forget(),
         }
     }
 }
 
-/// What it takes to tell up, core and down requests apart.
-#[derive(Default)]
-struct Place {
-    me: IsdAs,
-    /// Of all domains, in order.
-    cores: Vec<IsdAs>,
-    /// The replica may not have heard of everybody yet.
-    is_starting: bool,
-}
-
 impl Place {
-    async fn read(handle: &Handle) -> Option<Place> {
-        let read = handle.call(|replica, now| {
-            let trust = replica.trust();
-            let cores = trust.domains().flat_map(|isd| trust.cores(isd, now.wall));
-            let mut cores: Vec<IsdAs> = cores.copied().collect();
-            cores.sort();
-            let is_starting = replica.is_starting(now.mono);
-            Place { me: replica.member().topology.isd_as, cores, is_starting }
-        });
-        read.await
-    }
-
+    /// Tells up, core and down requests apart.
     fn classify(&self, request: api::SegmentsRequest) -> Result<(SetName, Ends), Status> {
         let (src, dst) = (IsdAs(request.src_isd_as), IsdAs(request.dst_isd_as));
         let is_core = |ia: IsdAs| ia.asn() == 0 || self.cores.binary_search(&ia).is_ok();
@@ -172,6 +145,13 @@ struct Question {
     calls: Vec<(Ends, Call)>,
 }
 
+impl Question {
+    /// When its calls are told "busy" at the latest.
+    fn due(&self) -> Instant {
+        self.began + last_moment(!self.name.local, Duration::ZERO)
+    }
+}
+
 impl Lookups {
     /// One question for each set that these calls need.
     fn ask(&mut self, place: &Place, calls: impl Iterator<Item = Asked>) -> LookupMessage {
@@ -233,7 +213,11 @@ impl Lookups {
                 if question.held.lists_peers() {
                     let (kind, all) = (question.name.kind, Arc::clone(&question.held.segments));
                     let trimmed = handle.call(move |replica, now| replica.trim(kind, &all, now));
-                    let Some(trimmed) = trimmed.await.flatten() else {
+                    // The connection's other replies wait meanwhile, so their time counts too.
+                    let until =
+                        self.open.values().map(Question::due).fold(question.due(), Ord::min);
+                    let trimmed = timeout_at(until.into(), trimmed).await;
+                    let Ok(Some(Some(trimmed))) = trimmed else {
                         self.pause(question);
                         return None;
                     };

@@ -1,4 +1,4 @@
-//! The door: a bounded queue for each client. Machines are served in turn, and so are the clients of each.
+//! A bounded queue for each client. Machines are served in turn, and so are the clients of each.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;

@@ -15,12 +15,7 @@ const START_UP: Duration = Duration::from_secs(60);
 /// registers.
 pub(super) const DETOURS_WITHIN: Duration = Duration::from_secs(6);
 
-/// For this long after its start or after new keys, a replica expects its machine to run it this late.
-/// It has no tick to tell by until the first question has been read.
-const CROWDED_FOR: Duration = Duration::from_secs(8);
-const CROWDED_LATENESS: Duration = Duration::from_millis(100);
-
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Conditions {
     /// How often the link states have changed, and when last.
     pub link_changes: u64,
@@ -42,11 +37,6 @@ impl Conditions {
     /// Whether the replica may not have heard of everybody yet.
     pub fn is_starting(&self, now: Mono) -> bool {
         now < self.started + START_UP
-    }
-
-    pub fn expected_lateness(&self, now: Mono) -> Duration {
-        let since = self.trust_shrank.unwrap_or(self.started);
-        if now < since + CROWDED_FOR { CROWDED_LATENESS } else { Duration::ZERO }
     }
 
     /// Whether beaconing has no reason to be at work everywhere.

@@ -1,9 +1,11 @@
 //! Tells "busy" to the questions that would otherwise get their reply too late.
+//!
+//! That is done here, where the cause is known, a tick before the [door](crate::door) would.
 
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::Breadth;
+use tessa_path::set::{Breadth, PARK_FOR};
 use tessa_proto::tessa::lookup::Cause;
 
 use super::admission::Request;
@@ -26,7 +28,7 @@ const DEADLINE_FOR_ALL: Duration = Duration::from_millis(1_300);
 const MARGIN: Duration = Duration::from_millis(200);
 const MARGIN_FOR_ALL: Duration = Duration::from_millis(100);
 
-/// A machine that fills up makes a process wait ten times as long as it has just done, so that much is
+/// A machine that fills up makes the door wait ten times as long as it has just done, so that much is
 /// left too. The retry goes on where the question left off.
 const WAITS_LEFT: u32 = 10;
 
@@ -37,62 +39,80 @@ const FEWEST_WAITS_LEFT: u32 = 3;
 /// A question is always given the time that a source nearby takes.
 const LEAST_TIME: Duration = Duration::from_millis(200);
 
-/// Between ticks, deadlines are looked at this often.
-const LOOK_GAP: Duration = Duration::from_millis(50);
+/// How long after reading a question the door says "busy", if it keeps being run this `late`.
+pub(crate) fn last_moment(is_gathered: bool, late: Duration) -> Duration {
+    time_leaving(is_gathered, FEWEST_WAITS_LEFT * late)
+}
+
+/// How long a question may take if so much is left `for_waits`.
+fn time_leaving(is_gathered: bool, for_waits: Duration) -> Duration {
+    let (deadline, margin) =
+        if is_gathered { (DEADLINE_FOR_ALL, MARGIN_FOR_ALL) } else { (DEADLINE, MARGIN) };
+    deadline.saturating_sub(margin.max(for_waits)).max(LEAST_TIME + TICK)
+}
+
+fn is_gathered(request: &Request) -> bool {
+    request.name.breadth == Breadth::All && !request.name.local
+}
 
 impl Lookup {
-    /// Stands in for a tick that other work holds up, and returns whether it has sent anything. It
-    /// gives no answer, since news of a link or a key may not have been read yet.
-    pub fn reply_to_overdue(&mut self, cx: &mut Cx) -> bool {
-        let now = cx.now.mono;
-        let is_held_up = |tick: &Mono| self.looked_at.max(*tick) + LOOK_GAP <= now;
-        let Some(tick) = self.next_tick.filter(is_held_up) else { return false };
-        self.say_busy(cx, now - tick);
-        let has_replies = !self.replies.is_empty();
-        self.replies.flush(cx);
-        has_replies
+    /// Ends the requests that the door has told "busy", since this tick is late. An answer would be
+    /// dropped, and their retries would not be known for such.
+    pub(super) fn note_turned_away(&mut self, cx: &Cx) {
+        let (now, late) = (cx.now.mono, cx.stalls.usual(cx.now.mono));
+        let is_told = |it: &Request| {
+            let parking = PARK_FOR * u32::from(it.park.is_some());
+            it.arrived + parking + last_moment(is_gathered(it), late) <= now
+        };
+        for request in self.turn_away(now, is_told) {
+            self.tell_busy(&request, Cause::Overloaded);
+        }
     }
 
-    /// Says it to all who have had their time, at a tick that is so `late`.
-    pub(super) fn say_busy(&mut self, cx: &Cx, late: Duration) {
+    /// Says it to all who have had their time.
+    pub(super) fn say_busy(&mut self, cx: &Cx) {
         let (now, readiness) = (cx.now.mono, readiness(cx));
-        self.looked_at = now;
-        let (usual, longest) = (cx.work.strain(now), cx.work.longest_wait(now));
-        let expected = self.conditions.expected_lateness(now);
+        let (usual, longest) = (cx.stalls.usual(now), cx.stalls.longest(now));
+        let conditions = self.conditions;
         let wait_for = |request: &Request| {
-            let for_waits = match starts_anew(cx, request, &self.conditions) {
-                true => FEWEST_WAITS_LEFT * late.max(usual),
-                false => WAITS_LEFT * late.max(longest),
-            };
-            let (deadline, margin) = match request.name.breadth {
-                Breadth::All if !request.name.local => (DEADLINE_FOR_ALL, MARGIN_FOR_ALL),
-                _ => (DEADLINE, MARGIN.max(3 * expected)),
+            let for_waits = match starts_anew(cx, request, &conditions) {
+                true => FEWEST_WAITS_LEFT * usual,
+                false => WAITS_LEFT * longest,
             };
             match readiness {
                 Freshness::Stale => Duration::ZERO,
-                _ => deadline.saturating_sub(TICK + margin.max(for_waits)).max(LEAST_TIME),
+                _ => time_leaving(is_gathered(request), for_waits) - TICK,
             }
         };
         let queued = self.admission.take_overdue(|it| it.arrived + wait_for(it) <= now);
-        let mut overdue: Vec<_> = queued.into_iter().map(|r| (r, Cause::Overloaded)).collect();
-        self.awaited.retain(|&name| {
-            let Some(entry) = self.cache.get(name) else { return false };
-            let is_late =
-                |it: &Request| wait_for(it).is_zero() || it.owed_from() + wait_for(it) <= now;
-            overdue
-                .extend(entry.turn_away(now, is_late).into_iter().map(|it| (it, Cause::Fetching)));
-            !entry.waiting.is_empty()
-        });
-        for (request, cause) in overdue {
+        let is_late = |it: &Request| wait_for(it).is_zero() || it.owed_from() + wait_for(it) <= now;
+        let waiting = self.turn_away(now, is_late).into_iter().map(|it| (it, Cause::Fetching));
+        for (request, cause) in queued.into_iter().map(|it| (it, Cause::Overloaded)).chain(waiting)
+        {
             let cause = match readiness {
                 Freshness::Fresh => cause,
                 // The reports have not had their full time, and a sibling is no better off.
                 Freshness::Refreshing => Cause::Fetching,
                 Freshness::Stale => Cause::Stale,
             };
-            self.admission.close(request.client);
-            self.replies.push(request.client, request.id, busy(cause));
+            self.tell_busy(&request, cause);
         }
+    }
+
+    /// Takes those of the requests that wait for a set.
+    fn turn_away(&mut self, now: Mono, is_late: impl Fn(&Request) -> bool) -> Vec<Request> {
+        let mut late = Vec::new();
+        self.awaited.retain(|&name| {
+            let Some(entry) = self.cache.get(name) else { return false };
+            late.append(&mut entry.turn_away(now, &is_late));
+            !entry.waiting.is_empty()
+        });
+        late
+    }
+
+    fn tell_busy(&mut self, request: &Request, cause: Cause) {
+        self.admission.close(request.client);
+        self.replies.push(request.client, request.id, busy(cause));
     }
 }
 

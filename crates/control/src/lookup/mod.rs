@@ -39,6 +39,8 @@ use self::admission::{Admission, Request};
 use self::cache::Cache;
 use self::conditions::Conditions;
 use self::deadlines::DEADLINE;
+pub(crate) use self::deadlines::last_moment;
+pub(crate) use self::replies::retry_ms;
 use self::replies::{Replies, busy};
 pub(crate) use self::sources::{has_way, live_cores, up_segments};
 use self::upstream::Upstreams;
@@ -83,8 +85,6 @@ pub(crate) struct Lookup {
     unsynced_since: Mono,
     /// `None` while there is nothing to do.
     next_tick: Option<Mono>,
-    /// When deadlines were last looked at.
-    looked_at: Mono,
     /// The last poll checked no signatures, so that its replies could leave.
     has_put_off_checks: bool,
     /// The trust store's count, when it was last acted on.
@@ -107,7 +107,6 @@ impl Lookup {
             wants_sync: false,
             unsynced_since: Mono::NEVER,
             next_tick: None,
-            looked_at: Mono(0),
             has_put_off_checks: false,
             warnings: 0,
         }
@@ -129,14 +128,20 @@ impl Lookup {
         }
     }
 
-    pub fn on_message(&mut self, cx: &mut Cx, sender: Sender, message: LookupMessage) {
+    /// Whether questions have waited for reports, which have come.
+    pub fn can_go_on(&self, cx: &Cx) -> bool {
+        (self.admission.has_queued() || !self.stirred.is_empty())
+            && readiness(cx) == Freshness::Fresh
+    }
+
+    pub fn on_message(&mut self, cx: &mut Cx, sender: Sender, message: LookupMessage, read: Mono) {
         if matches!(sender.peer, Peer::Host(_)) && message == LookupMessage::default() {
             return cx.send(sender.peer, Body::Lookup(message));
         }
         let mut questions = message.questions.iter();
         while let Some(question) = questions.next() {
             self.next_tick.get_or_insert(cx.now.mono);
-            if let Err(mut outcome) = self.admit(cx, sender, question) {
+            if let Err(mut outcome) = self.admit(cx, sender, question, read) {
                 if let Outcome::Busy(busy) = &mut outcome {
                     busy.also.extend(questions.by_ref().map(|question| question.id));
                 }
@@ -148,8 +153,14 @@ impl Lookup {
         }
     }
 
-    fn admit(&mut self, cx: &mut Cx, sender: Sender, question: &Question) -> Result<(), Outcome> {
-        let mut request = Request::of(sender.peer, question, cx.now.mono)
+    fn admit(
+        &mut self,
+        cx: &mut Cx,
+        sender: Sender,
+        question: &Question,
+        read: Mono,
+    ) -> Result<(), Outcome> {
+        let mut request = Request::of(sender.peer, question, read)
             .map_err(|bad| Outcome::Refused(bad.to_string()))?;
         if let Some(reason) = refusal(cx, sender, request.name) {
             return Err(Outcome::Refused(reason.to_owned()));
@@ -395,8 +406,9 @@ impl Module for Lookup {
             self.upstreams.client.discard(|(name, _)| !self.awaited.contains(name));
             self.take_replies(cx);
             let now = cx.now.mono;
-            let tick = Some(self.next_tick.unwrap_or(now)).filter(|&tick| tick <= now);
-            if tick.is_some() {
+            let is_tick = self.next_tick.is_none_or(|tick| tick <= now);
+            if is_tick {
+                self.note_turned_away(cx);
                 self.tick(cx, readiness);
             }
             if readiness == Freshness::Fresh {
@@ -405,8 +417,8 @@ impl Module for Lookup {
                     deadline = now;
                 }
             }
-            if let Some(tick) = tick {
-                self.say_busy(cx, now - tick);
+            if is_tick {
+                self.say_busy(cx);
             }
             self.upstreams.flush(cx);
             self.has_put_off_checks = !self.has_put_off_checks && !self.replies.is_empty();

@@ -71,15 +71,10 @@ impl Replies {
     /// Clients that are told together come back apart, but each with all its questions at once:
     /// one message costs far less than many.
     fn set_retry_times(answers: &mut [Answer], cx: &mut Cx) {
-        let spread = 0.5 + cx.rng.f32();
+        let draw = cx.rng.f32();
         for answer in answers {
             let Some(Outcome::Busy(busy)) = &mut answer.outcome else { continue };
-            let typical = match busy.cause() {
-                Cause::Fetching => RETRY / 3,
-                Cause::Overloaded | Cause::Stale => RETRY,
-            };
-            busy.retry_ms =
-                (typical + cx.work.strain(cx.now.mono)).mul_f32(spread).as_millis() as u32;
+            busy.retry_ms = retry_ms(busy.cause(), cx.work.strain(cx.now.mono), draw);
         }
     }
 
@@ -93,6 +88,15 @@ impl Replies {
 /// "Busy". The retry time is filled in when it is sent.
 pub(super) fn busy(cause: Cause) -> Outcome {
     Outcome::Busy(Busy { cause: cause.into(), retry_ms: 0, also: Vec::new() })
+}
+
+/// The retry time of a replica under so much `strain`, spread by a `draw` between 0 and 1.
+pub(crate) fn retry_ms(cause: Cause, strain: Duration, draw: f32) -> u32 {
+    let typical = match cause {
+        Cause::Fetching => RETRY / 3,
+        Cause::Overloaded | Cause::Stale => RETRY,
+    };
+    (typical + strain).mul_f32(0.5 + draw).as_millis() as u32
 }
 
 /// Roughly, on the wire.

@@ -1,16 +1,16 @@
 //! One control replica, without I/O.
 //!
-//! The driver reports what happened through the `on_*` methods, then calls [`Replica::poll`] and
-//! carries out every [`Replica::next_action`].
+//! The driver reports what happened through the `on_*` methods, then makes the [`turns`] that
+//! are due, and carries out every [`Replica::next_action`].
 
 mod neighbours;
 pub mod routes;
 mod speaker;
 mod survivor;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
-use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 use tessa_config::{Member, Secret};
@@ -28,6 +28,7 @@ use tessa_wire::{HopKey, IfId, IsdAs, ScionAddr};
 use self::neighbours::Neighbours;
 use self::speaker::{Beat, Speaker};
 use self::survivor::Survivor;
+use self::turns::Turns;
 use crate::beacon::{Beaconing, Trimmed};
 use crate::context::links::LinkView;
 use crate::context::rounds::Rounds;
@@ -38,11 +39,6 @@ use crate::lookup::Lookup;
 use crate::map::Map;
 use crate::register::Registration;
 use crate::trust::{Credentials, Trust};
-
-/// How often connections are checked for expired keys and for disuse.
-const SWEEP_GAP: Duration = Duration::from_secs(5);
-/// A sweep waits this long for a wake-up that happens anyway.
-const SWEEP_SLACK: Duration = Duration::from_secs(1);
 
 /// Threads for a large batch of segments, as in a catch-up. They last only as long as the batch.
 const VERIFIER_THREADS: usize = 6;
@@ -67,10 +63,8 @@ pub struct Replica {
     neighbours: Neighbours,
     trust_generation: u64,
     routes_generation: u64,
-    next_sweep: Mono,
     survivor: Survivor,
-    /// When it last asked to be polled.
-    due_at: Mono,
+    turns: Turns,
 }
 
 struct Modules {
@@ -127,6 +121,7 @@ impl Replica {
             member,
             rounds: Rounds::new(&mut rng),
             work: Work::new(),
+            stalls: Default::default(),
             can_keep_more: false,
             filling: BTreeMap::new(),
             rng,
@@ -153,9 +148,8 @@ impl Replica {
             speaker: Speaker::new(index, replicas),
             neighbours,
             routes_generation: 0,
-            next_sweep: now.mono + SWEEP_GAP,
             survivor: Survivor::new(now.mono),
-            due_at: Mono::NEVER,
+            turns: Turns::new(now.mono),
         }
     }
 
@@ -231,25 +225,35 @@ impl Replica {
         self.settle();
     }
 
-    /// A message has arrived on an open connection.
+    /// A message has just arrived on an open connection.
     pub fn on_message(&mut self, peer: Peer, body: Body, now: Now) {
+        self.on_message_read(peer, body, now.mono, now);
+    }
+
+    /// The same for one that was `read` earlier. A question's time runs from then.
+    pub fn on_message_read(&mut self, peer: Peer, body: Body, read: Mono, now: Now) {
         self.cx.now = now;
+        let is_link_news = Replica::is_link_news(peer, &body);
         match self.cx.sessions.admit(peer, body) {
-            Admission::Deliver(sender, body) => self.deliver(sender, body),
+            Admission::Deliver(sender, body) => self.deliver(sender, body, read),
             Admission::NotNow => {}
             Admission::TooMuchHeld => {
                 self.cx.hang_up(peer);
                 self.on_closed(peer, now);
             }
         }
-        self.settle();
+        if is_link_news {
+            self.pass_on_link_news();
+        } else {
+            self.settle();
+        }
     }
 
     /// A status datagram or an SCMP message has come from the router at this place in the topology.
     pub fn on_router(&mut self, router: usize, datagram: &[u8], now: Now) {
         self.cx.now = now;
         self.modules.links.on_router(&mut self.cx, router, datagram);
-        self.settle();
+        self.pass_on_link_news();
     }
 
     /// Answers a [question](tessa_trust::news) of another member's host, which has come in by `link`.
@@ -269,45 +273,6 @@ impl Replica {
         self.cx.now = now;
         self.cx.store.on_written(result, now);
         self.settle();
-    }
-
-    /// Does what is due, and returns when to be polled again at the latest.
-    pub fn poll(&mut self, now: Now) -> Mono {
-        self.cx.now = now;
-        self.cx.work.on_late(now.mono - self.due_at, now.mono);
-        self.modules.links.on_late(now.mono - self.due_at, now.mono);
-        if self.cx.work.is_starved(now.mono) {
-            self.speaker.on_starved(now.mono);
-        }
-        self.modules.links.check_clock(&mut self.cx);
-        if self.next_sweep <= now.mono {
-            self.sweep();
-        }
-        loop {
-            self.find_footing();
-            self.choose_speaker();
-            self.settle();
-            let mut deadline = (self.next_sweep + SWEEP_SLACK)
-                .min(self.survivor.deadline(&self.cx))
-                .min(self.speaker.deadline(now.mono))
-                .min(self.neighbours.poll(&mut self.cx));
-            for module in self.modules.each() {
-                deadline = deadline.min(module.poll(&mut self.cx));
-            }
-            let (store, mut checks) = self.cx.store_and_checks();
-            deadline = deadline.min(store.poll(&mut checks, now));
-            if !self.settle() && !self.cx.links.is_wanted() {
-                self.due_at = deadline.max(now.mono);
-                return deadline;
-            }
-        }
-    }
-
-    /// Says "busy" to the questions that cannot wait for the next poll, and returns whether there
-    /// were any. Call it between any two steps: on a starved machine each may wait for a processor.
-    pub fn reply_to_overdue(&mut self, now: Now) -> bool {
-        self.cx.now = now;
-        self.modules.lookup.reply_to_overdue(&mut self.cx)
     }
 
     /// The next thing for the driver to do.
@@ -389,14 +354,14 @@ impl Replica {
         self.cx.store.state() != State::CatchingUp
     }
 
-    fn deliver(&mut self, sender: Sender, body: Body) {
+    fn deliver(&mut self, sender: Sender, body: Body, read: Mono) {
         let (cx, modules) = (&mut self.cx, &mut self.modules);
         match (body, sender.peer) {
             (Body::Trust(message), _) => modules.trust.on_message(cx, sender, message),
             (Body::Links(message), _) => modules.links.on_message(cx, sender, message),
             (Body::Beacon(message), _) => modules.beaconing.on_message(cx, sender, message),
             (Body::Register(message), _) => modules.registration.on_message(cx, sender, message),
-            (Body::Lookup(message), _) => modules.lookup.on_message(cx, sender, message),
+            (Body::Lookup(message), _) => modules.lookup.on_message(cx, sender, message, read),
             (Body::Map(message), _) => modules.map.on_message(cx, sender, message),
             (Body::Store(message), Peer::Sibling(sibling)) => {
                 let now = cx.now;
@@ -423,7 +388,7 @@ impl Replica {
             self.tell_modules(&Event::Connected(sender));
         }
         for body in held {
-            self.deliver(sender, body);
+            self.deliver(sender, body, self.cx.now.mono);
         }
     }
 
@@ -437,14 +402,6 @@ impl Replica {
     fn judge_sessions(&mut self) {
         for proven in self.cx.sessions.judge_all(&self.cx.trust, self.cx.now.wall) {
             self.welcome(proven);
-        }
-    }
-
-    fn sweep(&mut self) {
-        self.next_sweep = self.cx.now.mono + SWEEP_GAP;
-        self.judge_sessions();
-        for member in self.cx.sessions.take_unwanted(self.cx.now.mono) {
-            self.cx.act(Action::Release(Peer::Member(member)));
         }
     }
 
@@ -476,8 +433,24 @@ impl Replica {
         }
     }
 
-    /// Passes on the store's outputs and all events. Returns whether there was an event.
+    /// Passes on all events, those of trust too, for a full turn to follow. Returns whether there was one.
     fn settle(&mut self) -> bool {
+        self.turns.stir(self.cx.now.mono);
+        let mut eventful = self.pass_on_events();
+        while self.has_trust_changed() {
+            self.cx.raise(Event::TrustChanged);
+            eventful = self.pass_on_events();
+        }
+        eventful
+    }
+
+    fn has_trust_changed(&mut self) -> bool {
+        self.trust_generation != self.cx.trust.generation()
+            && !self.modules.trust.is_gathering(&self.cx)
+    }
+
+    /// Passes on the store's outputs and the events that were raised. Returns whether there was an event.
+    fn pass_on_events(&mut self) -> bool {
         let mut eventful = false;
         loop {
             while let Some(output) = self.cx.store.next_output() {
@@ -489,12 +462,7 @@ impl Replica {
                     Output::Event(event) => self.cx.raise(Event::Store(event)),
                 }
             }
-            let event = match self.cx.events.pop_front() {
-                Some(event) => event,
-                None if self.trust_generation == self.cx.trust.generation() => return eventful,
-                None if self.modules.trust.is_gathering(&self.cx) => return eventful,
-                None => Event::TrustChanged,
-            };
+            let Some(event) = self.cx.events.pop_front() else { return eventful };
             eventful = true;
             self.handle(&event);
         }

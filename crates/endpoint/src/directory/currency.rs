@@ -102,6 +102,10 @@ impl Currency {
         sure.filter_map(|feed| feed.heard).max().map_or(Mono(0), |at| at + DOUBTED_AFTER)
     }
 
+    pub fn heard(&self, replica: usize) -> Option<Mono> {
+        self.feeds.get(replica)?.heard
+    }
+
     pub fn unsure_since(&self, replica: usize) -> Option<Mono> {
         self.feeds.get(replica)?.unsure_since
     }

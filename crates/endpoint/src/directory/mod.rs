@@ -48,7 +48,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message};
 use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
-use tessa_trust::{TrustStore, feed};
+use tessa_trust::TrustStore;
 use tessa_wire::{IfId, IsdAs};
 
 pub use self::client::Client;
@@ -287,9 +287,7 @@ impl Directory {
 
     /// A message has arrived from a replica.
     pub fn on_message(&mut self, replica: usize, body: Body, now: Now) {
-        self.fetcher.replicas.on_heard(replica, now.mono);
-        let end = if let Body::Trust(message) = &body { feed::end(message) } else { None };
-        self.fetcher.replicas.currency.on_heard(replica, end, now.mono);
+        self.fetcher.replicas.on_message(replica, &body, now.mono);
         match body {
             Body::Lookup(message) => self.fetcher.on_answers(replica, message.answers, now.mono),
             Body::Trust(TrustMessage { kind: Some(Kind::Ways(ways)) }) => self.on_ways(&ways),

@@ -7,6 +7,7 @@ use tessa_clock::Mono;
 use tessa_path::set::SetName;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, Subscribe, links_message};
+use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_trust::{TrustStore, feed};
 
 use super::Output;
@@ -133,6 +134,19 @@ impl Replicas {
     pub fn pass_over(&mut self, replica: usize) {
         if self.primary == replica {
             (self.primary, self.standing) = ((replica + 1) % self.count(), Standing::default());
+        }
+    }
+
+    /// Any message shows that a replica runs. "Busy" does not show that it passes news on, since it is
+    /// said even while the replica's work stands still.
+    pub fn on_message(&mut self, replica: usize, body: &Body, now: Mono) {
+        self.on_heard(replica, now);
+        let answers = if let Body::Lookup(message) = body { &message.answers[..] } else { &[] };
+        if answers.is_empty()
+            || !answers.iter().all(|it| matches!(it.outcome, Some(Outcome::Busy(_))))
+        {
+            let end = if let Body::Trust(message) = body { feed::end(message) } else { None };
+            self.currency.on_heard(replica, end, now);
         }
     }
 
@@ -280,7 +294,8 @@ impl Replicas {
     }
 
     fn watch_primary(&mut self, trust: &TrustStore, now: Mono) -> Mono {
-        let Some(heard) = self.heard[self.primary] else { return Mono::NEVER };
+        let heard = self.currency.heard(self.primary).or(self.heard[self.primary]);
+        let Some(heard) = heard else { return Mono::NEVER };
         if heard.max(self.idle_call) + IDLE_CALL_GAP <= now {
             self.idle_call = now;
             self.send(self.primary, Body::Lookup(Default::default()), trust);
@@ -315,6 +330,8 @@ impl Replicas {
 
 #[cfg(test)]
 mod tests {
+    use tessa_proto::tessa::lookup::{Answer, LookupMessage};
+
     use super::*;
 
     /// Replicas whose primary has answered and then died, and that primary.
@@ -364,6 +381,21 @@ mod tests {
         replicas.settle_on(lone);
         assert_eq!(primary_after(&mut replicas, 0, None, at(3)), lone);
         assert_eq!(primary_after(&mut replicas, 0, None, at(3) + MOVE_GAP), 0);
+    }
+
+    #[test]
+    fn a_replica_that_says_only_busy_is_called_and_vouches_for_no_news() {
+        let mut replicas = Replicas::new(1, &mut fastrand::Rng::with_seed(1), Mono(0));
+        replicas.currency.on_heard(0, Some(feed::End::Complete), Mono(0));
+        let answers = vec![Answer { id: 1, outcome: Some(Outcome::Busy(Default::default())) }];
+        let busy = Body::Lookup(LookupMessage { questions: Vec::new(), answers });
+        let later = Mono(0) + 2 * IDLE_CALL_GAP;
+        replicas.on_message(0, &busy, later);
+        assert!(!replicas.currency.is_settled(later));
+        replicas.poll(&TrustStore::new(), later);
+        assert!(matches!(replicas.outputs.back(), Some(Output::Send(0, Body::Lookup(_)))));
+        replicas.on_message(0, &Body::Lookup(Default::default()), later);
+        assert!(replicas.currency.is_settled(later));
     }
 
     #[test]

@@ -49,18 +49,14 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
             let faults = FaultTable::open(&dir.faults())?;
             let is_isolated = Box::new(move || faults.is_isolated(node));
             let (name, stopwatch) = (spec.node.name.clone(), Stopwatch::default());
-            let wrap = |replica| Watched {
-                replica,
-                table,
-                node,
-                name,
-                network,
-                liar,
-                tap,
-                stopwatch,
-                interfaces,
-            };
-            tessa_control::run_wrapped(&netdir, spec.node.local_name(), clock, wrap, is_isolated)?;
+            let witness = Watched { table, node, name, network, liar, tap, stopwatch, interfaces };
+            tessa_control::run_witnessed(
+                &netdir,
+                spec.node.local_name(),
+                clock,
+                witness,
+                is_isolated,
+            )?;
         }
         Role::Host => load::host::run(dir, &spec, clock)?,
     }
@@ -71,18 +67,16 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
 ///
 /// With equal shares the busiest routers starve first, their links are taken for dead, and the
 /// news of that starves more. Hosts come after routers, since a message that has not left yet sets
-/// off no timeout. Other replicas come after even the idlest host, whose peers would take its stall
-/// for loss. A core's work for a dozen members each, and rank like a busy host. All yield to the lab itself, which must play events on time.
+/// off no timeout. A replica starts like a router, and lowers its worker by itself, to below even the
+/// idlest host. All yield to the lab itself, which must play events on time.
 /// Where the nodes are few, a low rank would only hand a replica's share to other programs, and
 /// leave a host waiting for seconds beside a few busy routers.
 fn niceness(spec: &NodeSpec) -> i32 {
     match (spec.node.role, spec.core) {
         _ if spec.is_among_few => 2,
         (Role::Router, true) => 1,
-        (Role::Router, false) => 5,
+        (Role::Router, false) | (Role::Control, _) => 5,
         // A host adds up to 9 to this, once it knows its load.
         (Role::Host, _) => 5,
-        (Role::Control, true) => 8,
-        (Role::Control, false) => 17,
     }
 }

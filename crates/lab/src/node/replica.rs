@@ -1,8 +1,6 @@
 //! The lab's replica: a real one, whose actions are recorded and, in a `lie`, falsified.
 
-use std::ops::{Deref, DerefMut};
-
-use tessa_control::{Action, Logic, Replica};
+use tessa_control::{Action, Witness};
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_wire::IsdAs;
@@ -13,7 +11,6 @@ use crate::events::lie::Liar;
 use crate::load::{Tap, now};
 
 pub(super) struct Watched {
-    pub replica: Replica,
     pub table: FaultTable,
     pub node: usize,
     pub name: String,
@@ -24,23 +21,27 @@ pub(super) struct Watched {
     pub interfaces: usize,
 }
 
-impl Logic for Watched {
-    fn will_read(&mut self, from: Peer, body: &Body) {
+impl Witness for Watched {
+    fn on_read(&mut self, from: Peer, body: &Body) {
         if let Body::Lookup(message) = body {
             self.stopwatch.read(now(), from, message);
         }
     }
 
-    fn take_action(&mut self) -> Option<Action> {
-        let mut action = self.replica.next_action()?;
-        if let Action::Send(to, Body::Lookup(message)) = &action {
+    fn on_send(&mut self, to: Peer, body: &mut Body) {
+        if let Body::Lookup(message) = body {
             let t = now();
-            for question in self.stopwatch.sent(t, *to, message) {
+            for question in self.stopwatch.sent(t, to, message) {
                 self.tap.replied(t, &self.name, question);
             }
         }
-        match &mut action {
-            Action::Send(_, body) if self.table.is_lying(self.node) => self.liar.alter(body),
+        if self.table.is_lying(self.node) {
+            self.liar.alter(body);
+        }
+    }
+
+    fn on_record(&mut self, action: &Action) {
+        match action {
             Action::Saved(shelf, segment, replicas) => {
                 self.tap.saved(*shelf, segment, replicas, self.interfaces)
             }
@@ -52,20 +53,5 @@ impl Logic for Watched {
             Action::LinkState(state) => self.tap.link_state(state),
             _ => {}
         }
-        Some(action)
-    }
-}
-
-impl Deref for Watched {
-    type Target = Replica;
-
-    fn deref(&self) -> &Replica {
-        &self.replica
-    }
-}
-
-impl DerefMut for Watched {
-    fn deref_mut(&mut self) -> &mut Replica {
-        &mut self.replica
     }
 }

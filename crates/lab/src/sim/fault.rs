@@ -14,6 +14,8 @@ pub enum Fault {
     Kill(NodeId, DiskAfter),
     /// The process is stopped.
     Pause(NodeId),
+    /// The replica's worker is not run, in the middle of a turn. Its door is.
+    Starve(NodeId),
     /// The replica reaches no router and no other replica, but hosts reach it.
     Isolate(NodeId),
     /// Nothing passes from the first replica to the second.
@@ -100,6 +102,10 @@ impl World {
                     .flatten()
                     .for_each(|input| self.give(node, input));
                 self.wake(node, Mono(0));
+            }
+            Fault::Starve(node) => {
+                self.nodes[node].door_runs = on;
+                self.set(Fault::Pause(node), on);
             }
             Fault::Isolate(node) => self.nodes[node].isolated = on,
             Fault::Withhold(node) => self.nodes[node].withholds = on,

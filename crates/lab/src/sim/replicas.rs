@@ -4,16 +4,17 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_config::Member;
-use tessa_control::{Action, Replica, Setup};
+use tessa_control::{Action, Owed, Replica, Setup};
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::NewKey;
 use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::lookup::Cause;
 use tessa_rpc::Peer;
 use tessa_store::Shelf;
 use tessa_trust::Chain;
 use tessa_wire::IsdAs;
 
-use super::world::{NodeId, Observation, Process, World};
+use super::world::{Node, NodeId, Observation, Process, World};
 
 impl World {
     /// A replica, unless it is dead.
@@ -120,16 +121,41 @@ impl World {
         let replica =
             Replica::new(self.setup(node), index, &self.nodes[node].disk.open(), seed, now);
         self.nodes[node].process = Process::Replica(Box::new(replica));
+        (self.nodes[node].owed, self.nodes[node].door_due) = (Owed::new(seed), Mono::NEVER);
         (0..index).for_each(|earlier| self.dial(node, Peer::Sibling(earlier)));
         let delay = Duration::from_millis(self.rng.u64(..100));
         self.wake(node, now.mono + delay);
     }
 
+    pub(super) fn read_at_door(&mut self, node: NodeId, from: Peer, body: &Body) {
+        if let (Body::Lookup(message), Some(_)) = (body, self.replica(node)) {
+            let now = self.now(node).mono;
+            self.nodes[node].owed.on_read(from, &message.questions, now);
+            self.wake(node, Mono(0));
+        }
+    }
+
+    /// The door's turn, and then the worker's if that is due.
     pub(super) fn poll_replica(&mut self, node: NodeId) {
         let now = self.now(node);
-        let deadline = self.replica_mut(node).map_or(Mono::NEVER, |replica| replica.poll(now));
+        let Node { process, backlog, owed, door_due, .. } = &mut self.nodes[node];
+        owed.on_late(now.mono - *door_due, now.mono);
+        let mut deadline = Mono::NEVER;
+        if let (Process::Replica(replica), None) = (process, backlog) {
+            replica.on_stalls(owed.stalls());
+            deadline = replica.poll_links(now).min(replica.work_due());
+            if replica.work_due() <= now.mono {
+                deadline = replica.poll(now);
+            }
+        }
         self.wake(node, deadline);
         self.carry_out(node);
+        for (client, busy) in self.nodes[node].owed.take_overdue(Cause::Overloaded, now.mono) {
+            self.send(node, client, Body::Lookup(busy));
+        }
+        deadline = deadline.min(self.nodes[node].owed.next_due());
+        self.nodes[node].door_due = deadline.max(now.mono);
+        self.wake(node, deadline);
         // As in the daemon, one that lets no caller in keeps none.
         if self.replica(node).is_some_and(|replica| !replica.accepts_callers()) {
             let peers = self.nodes[node].connections.keys().copied();
@@ -157,6 +183,11 @@ impl World {
     pub(super) fn carry_out(&mut self, node: NodeId) {
         while let Some(action) = self.replica_mut(node).and_then(Replica::next_action) {
             match action {
+                Action::Send(peer, Body::Lookup(mut message)) => {
+                    if self.nodes[node].owed.settle(peer, &mut message) {
+                        self.send(node, peer, Body::Lookup(message));
+                    }
+                }
                 Action::Send(peer, body) => self.send(node, peer, body),
                 Action::Dial(peer) => self.dial(node, peer),
                 Action::Release(peer) => {

@@ -274,6 +274,7 @@ impl World {
 
     /// Ends a connection without telling this node's process. Returns whether there was one.
     pub(super) fn hang_up(&mut self, node: NodeId, peer: Peer) -> bool {
+        self.nodes[node].owed.forget(peer);
         let open = self.nodes[node].connections.remove(&peer);
         open.map(|(id, side)| self.abandon(id, side, true)).is_some()
     }
@@ -393,7 +394,7 @@ impl World {
             );
         }
         // A paused process's socket takes packets, but only a kernel acknowledges them.
-        !(is_mesh && self.nodes[node].backlog.is_some())
+        !is_mesh || self.nodes[node].reads()
     }
 
     fn passes(&self, id: ConnectionId, side: usize) -> bool {

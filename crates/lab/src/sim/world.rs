@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now, Wall};
 use tessa_config::Member;
-use tessa_control::Replica;
+use tessa_control::{Owed, Replica};
 use tessa_endpoint::directory;
 use tessa_path::{Segment, SegmentId, Version};
 use tessa_proto::tessa::envelope::Body;
@@ -85,6 +85,11 @@ pub(super) struct Node {
     pub keeps_to_own: bool,
     /// What has arrived during a pause. `None` while it runs.
     pub backlog: Option<Vec<Input>>,
+    /// That pause is only the worker's.
+    pub door_runs: bool,
+    pub owed: Owed,
+    /// When the door has asked to be run, by the node's clock.
+    pub door_due: Mono,
     pub wake_at: Duration,
     pub disk: Disk,
     pub identity: Option<Chain>,
@@ -92,6 +97,12 @@ pub(super) struct Node {
     pub dials: BTreeMap<Peer, Dial>,
     /// By member, the replica after the last that was silent. A new dial begins there.
     pub first_called: BTreeMap<usize, usize>,
+}
+
+impl Node {
+    pub fn reads(&self) -> bool {
+        self.backlog.is_none() || self.door_runs
+    }
 }
 
 pub(super) enum Process {
@@ -116,6 +127,8 @@ pub(super) enum Input {
     Attempt(Peer),
     Opened(ConnectionId, usize),
     Message(ConnectionId, Peer, Box<Body>),
+    /// The same, which the door read then.
+    Read(ConnectionId, Peer, Box<Body>, Mono),
     Closed(ConnectionId, Peer),
     Router(usize, Vec<u8>),
     /// From another member's host, with the link ends that it has left by.
@@ -257,6 +270,9 @@ impl World {
             skips_map: false,
             keeps_to_own: false,
             backlog: None,
+            door_runs: false,
+            owed: Owed::new(self.seed),
+            door_due: Mono::NEVER,
             wake_at: Duration::MAX,
             disk: Disk::default(),
             identity: None,
@@ -299,6 +315,13 @@ impl World {
     }
 
     pub(super) fn give(&mut self, node: NodeId, input: Input) {
+        let input = match input {
+            Input::Message(id, peer, body) if self.nodes[node].reads() => {
+                self.read_at_door(node, peer, &body);
+                Input::Read(id, peer, body, self.now(node).mono)
+            }
+            input => input,
+        };
         if let Some(backlog) = &mut self.nodes[node].backlog {
             return backlog.push(input);
         }
@@ -310,19 +333,21 @@ impl World {
         match input {
             Input::Attempt(peer) => return self.attempt(node, peer),
             Input::Opened(id, side) => self.on_opened(id, side),
-            Input::Message(id, peer, body) if is_current(id, peer) => {
+            Input::Read(id, peer, body, read) if is_current(id, peer) => {
                 match (&mut self.nodes[node].process, *body) {
                     (Process::Replica(replica), Body::NewKey(new)) => {
                         let chain = Chain::parse(&new.member, &new.ca).expect("a replica sent it");
                         replica.on_new_key(peer, chain, now);
                     }
-                    (Process::Replica(replica), body) => replica.on_message(peer, body, now),
+                    (Process::Replica(replica), body) => {
+                        replica.on_message_read(peer, body, read, now)
+                    }
                     (Process::Host(host), body) => host.on_message(peer, body, now),
                     (Process::Dead, _) => {}
                 }
             }
             Input::Closed(id, peer) if is_current(id, peer) => self.close(node, peer),
-            Input::Message(..) | Input::Closed(..) => return,
+            Input::Message(..) | Input::Read(..) | Input::Closed(..) => return,
             Input::Router(router, datagram) => {
                 self.replica_mut(node)
                     .into_iter()
@@ -350,7 +375,7 @@ impl World {
         self.nodes[node].clock_offset_ns += 1;
         self.nodes[node].wake_at = Duration::MAX;
         match self.nodes[node].process {
-            _ if self.nodes[node].backlog.is_some() => {}
+            _ if !self.nodes[node].reads() => {}
             Process::Replica(_) => self.poll_replica(node),
             Process::Host(_) => self.poll_host(node),
             Process::Dead => {}

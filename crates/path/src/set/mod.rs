@@ -22,7 +22,7 @@ pub use self::intake::{Fetched, Gaps, each_answer};
 pub use self::name::{BadQuestion, Breadth, SetKind, SetName};
 pub use self::need::Need;
 pub use self::standing::Standing;
-pub use self::work::{HANDSHAKE, Work};
+pub use self::work::{HANDSHAKE, Waits, Work};
 use crate::segment::truncated;
 use crate::{Segment, Verified};
 

@@ -41,8 +41,38 @@ pub struct Work {
     budget: Budget,
     /// Since when each need has been refused, if it is.
     refused_since: [Option<Mono>; Need::ALL.len()],
-    /// The two longest recent waits for a processor, and when each is forgotten.
-    waits: [(Duration, Mono); 2],
+    waits: Waits,
+}
+
+/// A thread's two longest recent waits for a processor, and when each is forgotten.
+#[derive(Clone, Copy, Default)]
+pub struct Waits([(Duration, Mono); 2]);
+
+impl Waits {
+    /// It was run this much later than it asked to be.
+    pub fn note(&mut self, late: Duration, now: Mono) {
+        let shorter = self.0.iter_mut().min_by_key(|(wait, until)| (now < *until, *wait));
+        let late = late.min(MAX_STRAIN);
+        if let Some(slot) = shorter.filter(|(wait, until)| *until <= now || *wait <= late) {
+            *slot = (late, now + LATENESS_MEMORY);
+        }
+    }
+
+    /// How long it has lately had to wait. One stall does not count.
+    pub fn usual(&self, now: Mono) -> Duration {
+        let [first, second] = self.recent(now);
+        first.min(second)
+    }
+
+    /// The longest that it has lately had to wait, if only once.
+    pub fn longest(&self, now: Mono) -> Duration {
+        let [first, second] = self.recent(now);
+        first.max(second)
+    }
+
+    fn recent(&self, now: Mono) -> [Duration; 2] {
+        self.0.map(|(wait, until)| wait * u32::from(now < until))
+    }
 }
 
 impl Default for Work {
@@ -63,18 +93,7 @@ impl Work {
 
     /// How long the process has lately had to wait for a processor. One stall does not count.
     pub fn strain(&self, now: Mono) -> Duration {
-        let [first, second] = self.recent_waits(now);
-        first.min(second)
-    }
-
-    /// The longest that it has lately had to wait, if only once.
-    pub fn longest_wait(&self, now: Mono) -> Duration {
-        let [first, second] = self.recent_waits(now);
-        first.max(second)
-    }
-
-    fn recent_waits(&self, now: Mono) -> [Duration; 2] {
-        self.waits.map(|(wait, until)| wait * u32::from(now < until))
+        self.waits.usual(now)
     }
 
     /// Whether that is more than a busy machine explains.
@@ -110,11 +129,7 @@ impl Work {
     /// that can wait slows down on a machine that is short of processors.
     pub fn on_late(&mut self, late: Duration, now: Mono) {
         self.spend((late.as_secs_f64() * RATE as f64) as usize, now);
-        let shorter = self.waits.iter_mut().min_by_key(|(wait, until)| (now < *until, *wait));
-        let late = late.min(MAX_STRAIN);
-        if let Some(slot) = shorter.filter(|(wait, until)| *until <= now || *wait <= late) {
-            *slot = (late, now + LATENESS_MEMORY);
-        }
+        self.waits.note(late, now);
     }
 }
 

@@ -42,6 +42,8 @@ pub struct Connection {
     pub waiting_since: Option<Instant>,
     /// Since when packets have arrived on this route while the stream has had a gap.
     pub stuck_since: Option<Instant>,
+    /// Its owner has no room for more of its messages.
+    pub is_held: bool,
     /// Whether an authentic packet has come since the last read.
     is_heard: bool,
     /// How many bytes of the incoming stream have been read.
@@ -91,6 +93,7 @@ impl Connection {
             last_heard: now,
             waiting_since: None,
             stuck_since: None,
+            is_held: false,
             is_heard: false,
             read_to: 0,
             measuring_since: None,
@@ -206,7 +209,7 @@ impl Connection {
     pub fn read(&mut self, mut deliver: impl FnMut(MeshEvent)) -> Result<(), Broken> {
         let is_heard = std::mem::take(&mut self.is_heard);
         self.incoming = self.incoming.or_else(|| self.quic.streams().accept(Dir::Uni));
-        let Some(incoming) = self.incoming else { return Ok(()) };
+        let Some(incoming) = self.incoming.filter(|_| !self.is_held) else { return Ok(()) };
         let mut stream = self.quic.recv_stream(incoming);
         // Only an unordered read tells a gap from a repeated frame. It gives the lowest offset first, and
         // with a length of 0 it takes nothing, so what lies behind a gap stays under flow control.

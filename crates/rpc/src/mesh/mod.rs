@@ -59,6 +59,8 @@ pub struct Mesh {
     dials: BTreeMap<Peer, Dial>,
     /// By member, the replica that last answered in place of a silent one. A new dial begins there.
     last_answered: BTreeMap<IsdAs, u16>,
+    /// The dials that are due, and wait for routes.
+    untended: BTreeSet<Peer>,
     /// Connections that may have something to do.
     stirred: BTreeSet<ConnectionHandle>,
     timers: Timers,
@@ -130,6 +132,7 @@ impl Mesh {
             open: BTreeMap::new(),
             dials: BTreeMap::new(),
             last_answered: BTreeMap::new(),
+            untended: BTreeSet::new(),
             stirred: BTreeSet::new(),
             timers: Timers::default(),
             wake_at: None,
@@ -209,6 +212,16 @@ impl Mesh {
         }
     }
 
+    /// Whether to leave the messages on the open connection to `peer` unread. Flow control then stops it.
+    pub fn set_held(&mut self, peer: Peer, is_held: bool) {
+        if let Some(handle) = self.open.get(&peer)
+            && let Some(connection) = self.connections.get_mut(handle)
+        {
+            (connection.is_held, connection.stuck_since) = (is_held, None);
+            self.stirred.insert(*handle);
+        }
+    }
+
     /// The next thing that happened.
     pub fn next_event(&mut self) -> Option<MeshEvent> {
         self.events.pop_front()
@@ -251,6 +264,25 @@ impl Mesh {
         &mut self,
         routes: &dyn Routes,
         now: Instant,
+        out: impl FnMut(SocketAddr, &[u8]),
+    ) -> Option<Instant> {
+        std::mem::take(&mut self.untended).into_iter().for_each(|peer| self.schedule_dial(peer));
+        self.advance(Some(routes), now, out)
+    }
+
+    /// The same, but new calls and changes of route wait for the next [`Mesh::poll`].
+    pub fn poll_without_routes(
+        &mut self,
+        now: Instant,
+        out: impl FnMut(SocketAddr, &[u8]),
+    ) -> Option<Instant> {
+        self.advance(None, now, out)
+    }
+
+    fn advance(
+        &mut self,
+        routes: Option<&dyn Routes>,
+        now: Instant,
         mut out: impl FnMut(SocketAddr, &[u8]),
     ) -> Option<Instant> {
         if let Some(due) = self.wake_at {
@@ -258,15 +290,18 @@ impl Mesh {
         }
         let calls_due = self.answer_calls(now);
         while let Some(timer) = self.timers.pop(now) {
-            match timer {
-                Timer::Connection(handle) => self.on_timeout(handle, now),
-                Timer::Dial(peer) => self.tend_dial(peer, routes, now),
+            match (timer, routes) {
+                (Timer::Connection(handle), _) => self.on_timeout(handle, now),
+                (Timer::Dial(peer), Some(routes)) => self.tend_dial(peer, routes, now),
+                (Timer::Dial(peer), None) => drop(self.untended.insert(peer)),
             }
         }
         while let Some(handle) = self.stirred.pop_first() {
             self.digest(handle, now);
-            self.refresh_route(handle, routes, now);
-            self.fit_to_link(handle, routes);
+            if let Some(routes) = routes {
+                self.refresh_route(handle, routes, now);
+                self.fit_to_link(handle, routes);
+            }
             self.transmit(handle, now, &mut out);
         }
         for (carrier, datagram) in self.loose.drain(..) {

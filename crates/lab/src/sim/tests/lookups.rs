@@ -128,13 +128,13 @@ fn a_dead_link_does_not_keep_routes_waiting_for_the_refill_after_new_keys() {
     assert!(later - settled <= 2, "{settled}, then {later}");
 }
 
-/// Whether a replica that is not run from 550 ms after a question has replied within the second.
+/// Whether a replica that has this fault from 550 ms after a question has replied within the second.
 /// Shortly before the question, it has waited for a processor for `warning_ms`.
-fn replies_before_a_stall(warning_ms: u64) -> bool {
+fn replies_before_a_stall(fault: fn(NodeId) -> Fault, warning_ms: u64) -> bool {
     let mut script = Script::cold(21_600);
     script.run_ms(15_000);
     script.world.replicas_of(ia(X)).for_each(|node| script.world.begin(Fault::Pause(node)));
-    let stall = Fault::Pause(script.replica(D, 0));
+    let stall = fault(script.replica(D, 0));
     if warning_ms > 0 {
         script.world.begin(stall);
         script.world.run_for(Duration::from_millis(warning_ms));
@@ -151,13 +151,12 @@ fn replies_before_a_stall(warning_ms: u64) -> bool {
 
 #[test]
 fn a_replica_that_has_just_been_run_late_says_busy_early() {
-    assert!(replies_before_a_stall(500), "no reply in 1 s");
+    assert!(replies_before_a_stall(Fault::Pause, 500), "no reply in 1 s");
 }
 
 #[test]
-#[should_panic = "no reply in 1 s"]
-fn kn_4_a_replica_says_busy_in_time_although_it_is_not_run_for_half_a_second() {
-    assert!(replies_before_a_stall(0), "no reply in 1 s");
+fn a_replica_says_busy_in_time_although_its_worker_is_not_run_for_half_a_second() {
+    assert!(replies_before_a_stall(Fault::Starve, 0), "no reply in 1 s");
 }
 
 /// The answer to a lookup at the first replica of `from`, which is not run for 150 ms in every 250.

@@ -215,6 +215,26 @@ fn a_replica_that_is_not_ready_or_is_paused_is_passed_over() {
 }
 
 #[test]
+fn a_connection_that_is_held_loses_nothing_and_keeps_its_route() {
+    let mut world = World::connected();
+    world.meshes[0].set_held(PEER, true);
+    (0..1_000).for_each(|_| world.meshes[1].send(Peer::Caller(1), BEAT));
+    world.run(3_000);
+    assert_eq!(world.seen(0), "");
+    world.meshes[0].set_held(PEER, false);
+    world.run(10);
+    assert_eq!((world.seen(0).len(), world.meshes[0].counters().silent_routes), (1_000, 0));
+}
+
+#[test]
+fn a_call_that_was_due_without_routes_is_made_at_the_next_poll() {
+    let mut world = World::new();
+    let due = world.meshes[0].poll_without_routes(world.now, |_, _| panic!("it has no route"));
+    world.run(100);
+    assert_eq!((due, world.seen(0)), (None, "O".into()));
+}
+
+#[test]
 fn a_new_dial_begins_with_the_replica_that_last_answered() {
     let mut world = World::new();
     world.paused = vec![1, 2];

@@ -1,11 +1,14 @@
 //! The allocator's settings hold for a whole process, so this test has one to itself.
-#![cfg(target_env = "gnu")]
 
 use std::hint::black_box;
 use std::time::Duration;
 
 use tessa_clock::Mono;
+use tessa_control::Heap;
 use tessa_ops::Trimmer;
+
+#[global_allocator]
+static HEAP: Heap = Heap;
 
 fn private_mib() -> usize {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
@@ -25,14 +28,18 @@ fn burst(bytes: usize, kept: &mut Vec<Vec<u8>>) {
 
 /// KN-15.
 #[test]
-fn a_tight_heap_keeps_no_large_block_and_no_hole_for_long() {
-    let (mut trimmer, before, mut kept) = (Trimmer::tight(Mono(0)), private_mib(), Vec::new());
+fn a_replicas_heap_keeps_no_large_block_and_no_hole_for_long() {
+    Heap::suit_a_replica();
+    let (mut trimmer, before, mut kept) = (Trimmer::new(Mono(0)), private_mib(), Vec::new());
     drop(black_box(vec![1u8; 4 << 20]));
     burst(256 << 10, &mut kept);
     assert!(private_mib() < before + 16, "{} MiB after large blocks", private_mib());
     burst(32 << 10, &mut kept);
     let mut buffer = black_box(vec![1u8; 32 << 20]);
-    trimmer.keep_up(Mono(0) + Duration::from_secs(5), || buffer = Vec::new());
+    trimmer.keep_up(Mono(0) + Duration::from_secs(5), || {
+        buffer = Vec::new();
+        Heap::shed();
+    });
     assert!(private_mib() < before + 16, "{} MiB after small ones and a buffer", private_mib());
     black_box((kept, buffer));
 }

@@ -1,0 +1,237 @@
+//! The replica with its files, and what waits for it. One thread at a time sits here: the worker
+//! for its turns, and between those the door, for news of links.
+
+use std::collections::HashSet;
+use std::io;
+use std::mem::{Discriminant, discriminant};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use tessa_clock::{Clock, Mono};
+use tessa_ops::Snapshot;
+use tessa_proto::tessa::envelope::Body;
+use tessa_rpc::Peer;
+use tessa_rpc::tls::SiblingTls;
+use tessa_store::{Disk, Memo};
+use tokio::sync::oneshot;
+
+use super::certs::Certs;
+use super::fixed::Fixed;
+use super::moves::MovesFile;
+use super::{Error, Heap, acts, guests, interfaces, load};
+use crate::context::Action;
+use crate::handle::{Handle, Input};
+use crate::replica::{Replica, Setup};
+
+pub(super) struct Desk {
+    pub replica: Replica,
+    /// For the worker's next turn.
+    inbox: Vec<Input>,
+    /// Whose messages of which protocol wait there. With `None`, something that none may overtake.
+    waiting: HashSet<(Peer, Option<Discriminant<Body>>)>,
+    pub outbox: Vec<Output>,
+    /// The worker has been called, and has not ended its turn.
+    pub awaits_worker: bool,
+    /// The worker is to return its free memory after its next turn.
+    pub is_to_shed: bool,
+    index: u8,
+    clock: Clock,
+    disk: Disk,
+    memo: Memo,
+    certs: Certs,
+    moves: MovesFile,
+    netdir: PathBuf,
+    data_dir: PathBuf,
+    /// The administrative acts that it runs with.
+    acts: tessa_trust::Acts,
+    fixed: Fixed,
+    reloads: u64,
+    /// Why the last reload was refused, if it was.
+    reload_error: Option<Error>,
+}
+
+/// Something for the door to do.
+pub(super) enum Output {
+    Action(Action),
+    /// The replica has heard of this peer's new connection. Earlier actions were meant for another.
+    Opened(Peer),
+    Packet(SocketAddr, Vec<u8>),
+    Snapshot(oneshot::Sender<Snapshot>, Snapshot),
+    SiblingTls(SiblingTls),
+}
+
+impl Desk {
+    /// Reads the data folder of the replica at place `index`.
+    pub fn open(
+        netdir: PathBuf,
+        setup: Setup,
+        index: u8,
+        clock: Clock,
+        handle: Handle,
+    ) -> Result<Desk, Error> {
+        let (member, secret) = (setup.member.clone(), setup.internal_key.as_bytes().to_vec());
+        let name = &member.topology.replicas[usize::from(index)].name;
+        let data_dir = member.data_dir(name);
+        let (disk, log) = Disk::open(&data_dir, move |result| handle.on_written(result))?;
+        let acts = acts::follow(&acts::recall(&data_dir), &member, &data_dir)?;
+        acts::save(&acts, &data_dir);
+
+        let mut seed = [0; 8];
+        aws_lc_rs::rand::fill(&mut seed).map_err(|_| io::Error::other("no random bytes"))?;
+        let mut replica = Replica::new(setup, index, &log, u64::from_le_bytes(seed), clock.now());
+        let removed = interfaces::note(&data_dir, &member.topology, clock.now().wall);
+        replica.on_former_interfaces(removed, clock.now());
+        let moves = MovesFile::new(&data_dir);
+        replica.on_saved_moves(&moves.read());
+        let memo = Memo::open(&data_dir, &secret, index, replica.verifier(), clock.mono());
+        Ok(Desk {
+            replica,
+            inbox: Vec::new(),
+            waiting: HashSet::new(),
+            outbox: Vec::new(),
+            awaits_worker: false,
+            is_to_shed: false,
+            index,
+            clock,
+            disk,
+            memo,
+            certs: Certs::default(),
+            moves,
+            netdir,
+            data_dir,
+            acts,
+            fixed: Fixed::of(&member, name),
+            reloads: 0,
+            reload_error: None,
+        })
+    }
+
+    /// Takes in news of links at once, and leaves all else for the worker.
+    ///
+    /// Such news overtakes its sender's beacons and lookups, but not its trust material, nor the
+    /// opening of its connection.
+    pub fn hand_in(&mut self, input: Input) {
+        let place = match &input {
+            Input::Router(..) => return self.take(input),
+            Input::Message { from, body: Body::Trust(_), .. } => Some((*from, None)),
+            Input::Message { from, body, .. } => {
+                let place = (*from, Some(discriminant(body)));
+                let is_next = ![place, (*from, None)].iter().any(|it| self.waiting.contains(it));
+                if is_next && Replica::is_link_news(*from, body) {
+                    return self.take(input);
+                }
+                Some(place)
+            }
+            Input::Opened(sender, _) => Some((sender.peer, None)),
+            Input::NewKey(peer, _) | Input::Closed(peer) => Some((*peer, None)),
+            _ => None,
+        };
+        self.waiting.extend(place);
+        self.inbox.push(input);
+    }
+
+    /// When the worker is next needed.
+    pub fn work_due(&self) -> Mono {
+        if self.inbox.is_empty() { self.replica.work_due() } else { Mono(0) }
+    }
+
+    /// The worker's turn.
+    pub fn work(&mut self) {
+        std::mem::take(&mut self.inbox).into_iter().for_each(|input| self.take(input));
+        self.waiting.clear();
+        self.replica.poll(self.clock.now());
+        self.collect();
+        self.memo.keep_up(self.replica.verifier(), self.clock.mono());
+        if std::mem::take(&mut self.is_to_shed) {
+            Heap::shed();
+        }
+        self.awaits_worker = false;
+    }
+
+    /// Starts the replica's writes, and puts its other actions into the outbox.
+    pub fn collect(&mut self) {
+        while let Some(action) = self.replica.next_action() {
+            match action {
+                Action::Disk(write) => self.disk.submit(write),
+                Action::SaveTrcs(trcs) => self.certs.save(&self.replica.member().dir, trcs),
+                Action::SaveMoves(moves) => self.moves.save(moves),
+                action => self.outbox.push(Output::Action(action)),
+            }
+        }
+    }
+
+    fn take(&mut self, input: Input) {
+        let (replica, now) = (&mut self.replica, self.clock.now());
+        match input {
+            Input::Opened(sender, chain) => {
+                replica.on_closed(sender.peer, now);
+                self.collect();
+                self.outbox.push(Output::Opened(sender.peer));
+                self.replica.on_opened(sender, chain, now);
+            }
+            Input::Message { from, body, read, .. } => {
+                replica.on_message_read(from, body, read, now)
+            }
+            Input::NewKey(peer, chain) => replica.on_new_key(peer, chain, now),
+            Input::Closed(peer) => replica.on_closed(peer, now),
+            Input::Router(from, packet) => {
+                let routers = &replica.member().topology.routers;
+                if let Some(router) = routers.iter().position(|it| it.internal_addr == from) {
+                    replica.on_router(router, &packet, now);
+                }
+            }
+            Input::Guest(from, packet) => {
+                let answer = guests::answer(replica, self.index, &packet, now);
+                self.outbox.extend(answer.map(|answer| Output::Packet(from, answer)));
+            }
+            Input::Written(result) => replica.on_written(result, now),
+            Input::Call(call) => call(replica, now),
+            Input::Snapshot(reply) => {
+                let snapshot = self.snapshot();
+                self.outbox.push(Output::Snapshot(reply, snapshot));
+            }
+            Input::Reload => self.reload(),
+        }
+    }
+
+    fn reload(&mut self) {
+        self.reload_error = self.take_up().err();
+        match &self.reload_error {
+            None => {
+                self.reloads += 1;
+                tracing::info!("reloaded");
+            }
+            Some(error) => tracing::error!(%error, "not reloaded: the old configuration stays"),
+        }
+    }
+
+    fn take_up(&mut self) -> Result<(), Error> {
+        let setup = load(&self.netdir)?;
+        let (old, new) = (&self.replica.member().topology, &setup.member.topology);
+        if (old.isd_as, &old.replicas) != (new.isd_as, &new.replicas) {
+            return Err(Error::NeedsRestart);
+        }
+        let acts = acts::follow(&self.acts, &setup.member, &self.data_dir)?;
+        setup.credentials.check(self.replica.trust(), self.clock.now().wall)?;
+        self.outbox.push(Output::SiblingTls(SiblingTls::new(setup.internal_key.as_bytes())?));
+        acts::save_before_reload(&self.acts, &acts, &self.data_dir);
+        self.acts = acts;
+        self.replica.on_reload(setup, self.clock.now());
+        let topology = &self.replica.member().topology;
+        interfaces::note_later(&self.data_dir, topology, self.clock.now().wall);
+        Ok(())
+    }
+
+    fn snapshot(&mut self) -> Snapshot {
+        let mut snapshot = self.replica.snapshot(self.clock.now());
+        self.certs.report(&mut snapshot);
+        self.fixed.report(self.replica.member(), &mut snapshot);
+        let addr = self.replica.member().topology.replicas[usize::from(self.index)].addr;
+        snapshot.status("node_address", addr.to_string());
+        snapshot.counter("tessa_reloads_total", &[], self.reloads);
+        if let Some(error) = &self.reload_error {
+            snapshot.alarm(format!("the last reload was refused: {error}"));
+        }
+        snapshot
+    }
+}

@@ -1,0 +1,169 @@
+//! The replica's two kinds of turn.
+//!
+//! [`Replica::poll_links`] keeps link states, reports and heartbeats going. It is short, and may rank
+//! with the routers. [`Replica::poll`] does all the rest too, and yields to payments.
+
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now, TICK};
+use tessa_path::set::Waits;
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::links::{LinksMessage, links_message::Kind};
+use tessa_rpc::Peer;
+
+use super::Replica;
+use crate::context::{Action, Module};
+
+/// How often connections are checked for expired keys and for disuse.
+const SWEEP_GAP: Duration = Duration::from_secs(5);
+/// A sweep waits this long for a wake-up that happens anyway.
+const SWEEP_SLACK: Duration = Duration::from_secs(1);
+
+/// Other modules read the links' state without being told of each change. So a full turn follows a
+/// short one if there has been none for this long, which is once for each heartbeat.
+const LOOK_GAP: Duration = TICK.saturating_add(Duration::from_millis(300));
+
+pub(super) struct Turns {
+    /// When each kind was last asked for.
+    links_due: Mono,
+    work_due: Mono,
+    /// Since when a full one has been waited for.
+    called_at: Mono,
+    worked_at: Mono,
+    next_sweep: Mono,
+}
+
+impl Turns {
+    pub fn new(now: Mono) -> Turns {
+        Turns {
+            links_due: Mono::NEVER,
+            work_due: Mono::NEVER,
+            called_at: Mono::NEVER,
+            worked_at: Mono(0),
+            next_sweep: now + SWEEP_GAP,
+        }
+    }
+
+    /// Something has happened that a full turn must follow up.
+    pub fn stir(&mut self, now: Mono) {
+        self.called_at = self.called_at.min(now);
+    }
+}
+
+impl Replica {
+    /// Whether a short turn may take this message in.
+    pub fn is_link_news(from: Peer, body: &Body) -> bool {
+        match (from, body) {
+            (Peer::Host(_), _) => false,
+            (Peer::Sibling(_), Body::Store(message)) => tessa_store::has_only_link_states(message),
+            // It may bring a thousand chains.
+            (_, Body::Links(LinksMessage { kind: Some(Kind::Answer(it)) })) => it.missed.is_empty(),
+            (_, body) => matches!(body, Body::Links(_) | Body::Heartbeat(_)),
+        }
+    }
+
+    /// How late the thread that owns the sockets has lately been run. "Busy" is said that much sooner.
+    pub fn on_stalls(&mut self, stalls: Waits) {
+        self.cx.stalls = stalls;
+    }
+
+    /// The driver has input for a full turn, and has asked for a processor to make it.
+    pub fn on_worker_called(&mut self, now: Mono) {
+        self.turns.stir(now);
+    }
+
+    /// When [`Replica::poll`] is due.
+    pub fn work_due(&self) -> Mono {
+        self.turns.work_due.min(self.turns.called_at)
+    }
+
+    /// Does what is due about links and the speaker, and returns when to be called again at the latest.
+    pub fn poll_links(&mut self, now: Now) -> Mono {
+        let turns = &mut self.turns;
+        let due = turns.links_due.min(turns.work_due);
+        if turns.work_due.min(turns.worked_at + LOOK_GAP) <= now.mono {
+            // From here on it is the full turn that is late, so no wait counts twice.
+            turns.work_due = Mono::NEVER;
+            turns.stir(now.mono);
+        }
+        self.begin_turn(due, now);
+        loop {
+            self.choose_speaker();
+            self.pass_on_link_news();
+            let due = self.speaker.deadline(now.mono).min(self.modules.links.poll(&mut self.cx));
+            self.cx.store.push();
+            if !self.pass_on_link_news() {
+                if self.modules.lookup.can_go_on(&self.cx) {
+                    self.turns.stir(now.mono);
+                }
+                self.turns.links_due = due.max(now.mono);
+                return due;
+            }
+        }
+    }
+
+    /// Does all that is due, and returns when a turn of either kind is due next.
+    pub fn poll(&mut self, now: Now) -> Mono {
+        self.begin_turn(self.turns.links_due.min(self.work_due()), now);
+        if self.turns.next_sweep <= now.mono {
+            self.sweep();
+        }
+        loop {
+            self.find_footing();
+            self.choose_speaker();
+            self.settle();
+            let (cx, modules) = (&mut self.cx, &mut self.modules);
+            let mut work_due = (self.turns.next_sweep + SWEEP_SLACK)
+                .min(self.survivor.deadline(cx))
+                .min(self.neighbours.poll(cx))
+                // Trust is first, so that keys travel ahead of what they sign.
+                .min(modules.trust.poll(cx));
+            let links_due = self.speaker.deadline(now.mono).min(modules.links.poll(cx));
+            work_due = work_due
+                .min(modules.beaconing.poll(cx))
+                .min(modules.registration.poll(cx))
+                .min(modules.lookup.poll(cx))
+                .min(modules.map.poll(cx));
+            let (store, mut checks) = cx.store_and_checks();
+            work_due = work_due.min(store.poll(&mut checks, now));
+            if !self.settle() && !self.cx.links.is_wanted() {
+                self.turns = Turns {
+                    links_due: links_due.max(now.mono),
+                    work_due: work_due.max(now.mono),
+                    called_at: Mono::NEVER,
+                    worked_at: now.mono,
+                    ..self.turns
+                };
+                return links_due.min(work_due);
+            }
+        }
+    }
+
+    /// Passes on the events that news of links has raised, and returns whether there were any. They
+    /// call for a full turn.
+    pub(super) fn pass_on_link_news(&mut self) -> bool {
+        let eventful = self.pass_on_events();
+        if eventful {
+            self.turns.stir(self.cx.now.mono);
+        }
+        eventful
+    }
+
+    fn begin_turn(&mut self, due: Mono, now: Now) {
+        self.cx.now = now;
+        self.cx.work.on_late(now.mono - due, now.mono);
+        self.modules.links.on_late(now.mono - due, now.mono);
+        if self.cx.work.is_starved(now.mono) {
+            self.speaker.on_starved(now.mono);
+        }
+        self.modules.links.check_clock(&mut self.cx);
+    }
+
+    fn sweep(&mut self) {
+        self.turns.next_sweep = self.cx.now.mono + SWEEP_GAP;
+        self.judge_sessions();
+        for member in self.cx.sessions.take_unwanted(self.cx.now.mono) {
+            self.cx.act(Action::Release(Peer::Member(member)));
+        }
+    }
+}
