@@ -206,7 +206,7 @@ fn a_lane_that_fails_alone_warns_its_senders_and_is_left_within_80_ms() {
 
 #[test]
 fn a_cut_warns_every_threads_senders_and_lanes_keep_no_link_up() {
-    let cuts: [fn(u16, u16) -> bool; 2] = [|_, _| true, |from, _| from <= 2];
+    let cuts: [fn(u16, u16) -> bool; 3] = [|_, _| true, |from, _| from == 1, |from, _| from == 2];
     for drops in cuts {
         let mut pair = Pair { drops, ..Pair::with_lanes() };
         assert_eq!(pair.load(1, 80).warned.len(), 4);
