@@ -13,3 +13,6 @@ send on the same tick, which takes a shared machine 40 ms or more, and a router 
 
 The first version rested three times whatever came, and missed the tick if a slow round had sent the keepalives as it went. Side by side with 105 members, it took routers
 from 0.563 cores to 0.491, and from 20.9 rounds a second to 17.5. Now the rest ends when as many packets have come as keepalives left, or when a round finds none.
+That version has not been measured by itself. One full-size run, on a slow machine with other tenants and with 5 s in place of that second, had 2.5 cores for routers and 2.5 for replicas.
+
+**What is left.** Replicas alone take about the whole target: 6 to 8 wake-ups a second each, at about 200 µs. They read each router's report and each sibling's heartbeat as it comes, and have no batching wait.

@@ -77,3 +77,30 @@ growth is a setting that only crowded labs turn on.
 Nodes that are set to wait were meant to stop when senders wait for answers. In a row of five they did not: while one waited, the others took
 the slow exchange for a thin stream. In a simulated row, 1,549 of 2,321 exchanges were delayed. Now a wait that gathers no more than one and a half
 packets a round pauses for 40 ms, and only a real batch resets the back-off: 126 of 39,145.
+
+## Flattening the round
+
+A packet's checks and copy take 110 to 120 ns when hot, and its share of a full-size lab's routers is about 3,600 ns. The kernel has 57% of that, and the rest is mostly first touches of
+cold memory. So the target of a few microseconds a message **is missed by far:** these changes gain about 3%.
+
+Side by side, the first four together could not be told from noise (1.85 cores against 1.84). So half the routers of one lab ran with a switch and half without, and changed places every 0.9 s
+(`patches/router-switches.patch`). That was 105 members at a fixed 12 ms on 6 cores, which the load overfilled. Each figure is the mean of four pairs; with no switch they gave -0.4 to +0.7%.
+
+| Change | Routers' CPU, by itself | Kept |
+| --- | --- | --- |
+| A thread finds a link's agreement by its socket, with no hash and no common lock | Not measured alone | Yes, for [lanes](lanes.md) |
+| The send buffer is asked about only when it could be crowded | -0.3%, within the noise | Yes |
+| Queues in use outlive the trimming | Not measured alone. Shedding nothing would now gain 0.6% | Yes |
+| A lone plain datagram skips the joiner, arrivals within 50 µs share a time, and regrouping does not allocate | See below | Yes |
+| The timer slack is set only when the wait changes | -0.8% | Yes |
+| The room for a queue's next packet is prefetched | -2.1% | Yes |
+| The same for the log of recent senders | +0.2% | No |
+| No log of recent senders; no sampling by the lab's links (bounds) | -2.4%; -2.2% | |
+| No prefetching on waking; no timer slack | +5.3%; +4.4% | |
+| All checks inlined | None, when hot | No |
+
+**Single datagrams.** `router_load` on one core of a busy machine, five runs in turn, in thousands a second: 352 to 473 for release 0.3, 304 to 352 with times of arrival, and 308 to 533 after the
+fourth change. The medians are 382, 330 and 326, so **the 13% are not shown to be won back.** The kernel has 88% of that core, and under 1% is in its functions for stamps.
+
+**Whole-program link-time optimisation** with one code unit had not finished after 9 minutes on a busy machine, where the usual build of our crates took 1.5 to 4.5. It was not run; [three](batching.md)
+[earlier](peak-ceiling.md) [tries](spending-the-wait.md) at such optimisation gained nothing.

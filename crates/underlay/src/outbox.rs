@@ -10,6 +10,8 @@ use crate::{bundle, prefetch, prefetch_at, prefetch_each};
 const KEPT_BYTES: usize = 256 << 10;
 /// Queues beyond so many are freed after each flush.
 const KEPT_QUEUES: usize = 256;
+/// The mean length at the peak. So much room is loaded ahead of a queue's next packet.
+const USUAL_PACKET: usize = 512;
 
 /// One of our sockets, by its index, and an address at the other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -139,6 +141,7 @@ impl Outbox {
         let before = buffer.len();
         if bundle::append(buffer, fill) {
             self.bytes += buffer.len() - before;
+            prefetch_at(buffer.as_ptr_range().end.cast::<[u8; USUAL_PACKET]>());
             if queue.packets == 0 {
                 self.filled.push(*latest);
             }
