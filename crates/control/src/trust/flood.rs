@@ -37,6 +37,9 @@ const FOLLOW_UPS: u8 = 2;
 const FOLLOW_UP_GAP: Duration = Duration::from_secs(2);
 /// After this long, a piece is asked of the next neighbour that offered it.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A TRC that is overdue is sent on unasked up to this size, QUIC's first window. A larger one takes
+/// more round trips anyway, and a member would get a copy from each of its parents.
+const MAX_PUSHED_BYTES: usize = 12_000;
 /// How soon holdings are compared when a neighbour sent what we cannot place.
 const COMPARE_SOON: Duration = Duration::from_secs(1);
 /// How many offers are remembered per connection. The next comparison brings the rest.
@@ -140,7 +143,7 @@ impl Flood {
         match link {
             Some((_, link_to)) if is_dialled(peer) => {
                 if link_to != LinkTo::Peer {
-                    offer_all(cx, peer);
+                    offer_all(cx, peer, None);
                 }
                 // The far end may take its own connection to an earlier start of ours for open.
                 self.compare_by(peer, soon);
@@ -223,7 +226,9 @@ impl Flood {
         let (ours, cost) =
             (self.digest(cx), || cx.trust.since(0).count() * size_of::<MaterialId>());
         if ours != theirs && self.charge(cx, from, cost()) {
-            offer_all(cx, from.peer);
+            // What is being gathered goes out in one piece, and not with whichever round comes first.
+            let is_gathering = self.offered_up_to < self.gathered_up_to;
+            offer_all(cx, from.peer, is_gathering.then_some(self.offered_up_to));
             // There is no connection the other way on which we could ask.
             if is_far_caller(from) {
                 send(cx, from.peer, Kind::Digest(ours.to_vec().into()));
@@ -489,13 +494,15 @@ impl Flood {
         };
         let overdue =
             Vec::from_iter(live(cx, since).filter(is_overdue).map(|(id, it)| (id, it.clone())));
+        let is_small =
+            |it: &Material| matches!(it, Material::Trc(it) if it.raw().len() <= MAX_PUSHED_BYTES);
         let usual =
             self.neighbours.iter().filter(|(peer, to)| is_dialled(**peer) && !to.is_spare());
         for (&peer, to) in usual {
             let is_held = |id| {
                 self.neighbours.values().any(|it| it.isd_as == to.isd_as && it.holds.contains(id))
             };
-            let lacking = overdue.iter().filter(|(id, _)| !is_held(id));
+            let lacking = overdue.iter().filter(|(id, trc)| !is_held(id) && is_small(trc));
             send_batches(cx, peer, &Material::pack(lacking.map(|(_, trc)| trc)));
         }
         !overdue.is_empty()
@@ -507,7 +514,7 @@ impl Flood {
         let open = |id: &MaterialId| !self.asked.contains_key(id) && !cx.trust.holds(*id);
         let ids: Vec<MaterialId> = neighbour.holds.iter().copied().filter(open).collect();
         if !ids.is_empty() {
-            let until = cx.now.mono + ANSWER_TIMEOUT;
+            let until = cx.now.mono + ANSWER_TIMEOUT + cx.work.allowance(cx.now.mono);
             self.asked.extend(ids.iter().map(|&id| (id, Asked { peer, until, has_come: false })));
             self.next_timeout = self.next_timeout.min(until);
             send(cx, peer, Kind::Want(MaterialId::join(ids)));
@@ -568,7 +575,9 @@ fn is_far_caller(from: Sender) -> bool {
     from.interface.is_none() && matches!(from.peer, Peer::Caller(_))
 }
 
-fn offer_all(cx: &mut Cx, to: Peer) {
-    let ids = MaterialId::join(live(cx, 0).map(|(id, _)| id));
+/// Offers all that is held, or only what was at the generation `up_to`.
+fn offer_all(cx: &mut Cx, to: Peer, up_to: Option<u64>) {
+    let end = up_to.and_then(|it| live(cx, it).next()).map(|(id, _)| id);
+    let ids = MaterialId::join(live(cx, 0).map(|(id, _)| id).take_while(|&id| Some(id) != end));
     send(cx, to, Kind::Have(ids));
 }

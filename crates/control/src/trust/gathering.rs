@@ -17,27 +17,43 @@ use crate::context::Cx;
 /// second of the changeover for the others to spread. Nor does a clock that is behind wait longer.
 const LONGEST: Duration = CHANGEOVER.saturating_sub(Duration::from_secs(1));
 
+/// With a grace period there is no such hurry, and they are waited for until none has come for that
+/// long. That ends this long before the grace does.
+const MARGIN: Duration = Duration::from_secs(30);
+
 pub struct Gathering {
     /// The trust store's generation at the last look, and the last at which nothing was missing.
     looked_at: u64,
     whole_at: u64,
     /// The domain whose chains are still coming in, and until when they are waited for.
     waits: Option<(Isd, Mono)>,
+    /// How many members lacked theirs at the last look.
+    lacking: usize,
 }
 
 impl Gathering {
     pub fn new(cx: &Cx) -> Gathering {
-        Gathering { looked_at: cx.trust.generation(), whole_at: cx.trust.generation(), waits: None }
+        Gathering {
+            looked_at: cx.trust.generation(),
+            whole_at: cx.trust.generation(),
+            waits: None,
+            lacking: 0,
+        }
     }
 
     /// The domain whose news waits for more.
     pub fn domain(&mut self, cx: &Cx) -> Option<Isd> {
         let (generation, now) = (cx.trust.generation(), cx.now.mono);
         if std::mem::replace(&mut self.looked_at, generation) != generation {
-            let trc = lone_rollover(cx, self.whole_at).filter(|trc| lacks_chains(cx, trc));
-            self.waits = trc.map(|trc| {
+            let trc = lone_rollover(cx, self.whole_at).map(|trc| (trc, lacking_chains(cx, trc)));
+            self.waits = trc.filter(|&(_, lacking)| lacking > 0).map(|(trc, lacking)| {
                 let left = (trc.payload().validity.from + LONGEST - cx.now.wall).min(LONGEST);
-                self.waits.unwrap_or((trc.id().isd, now + left))
+                let spare = (trc.payload().replaces_at() - MARGIN - cx.now.wall).min(LONGEST);
+                let has_gained = std::mem::replace(&mut self.lacking, lacking) > lacking;
+                match self.waits {
+                    Some((isd, until)) if has_gained => (isd, until.max(now + spare)),
+                    waits => waits.unwrap_or((trc.id().isd, now + left.max(spare))),
+                }
             });
         }
         self.waits.take_if(|(_, until)| *until <= now);
@@ -68,13 +84,14 @@ fn lone_rollover(cx: &Cx, generation: u64) -> Option<&Trc> {
     news().all(belongs).then_some(trc)
 }
 
-/// Whether the TRC has started, and some member is trusted only under an earlier one.
-fn lacks_chains(cx: &Cx, trc: &Trc) -> bool {
+/// How many members are trusted only under an earlier TRC, if this one has started.
+fn lacking_chains(cx: &Cx, trc: &Trc) -> usize {
     let (trust, now, id) = (&cx.trust, cx.now.wall, trc.id());
     let is_behind = |member| {
         let standing = |chain: &Chain| trust.standing(chain, now).ok();
         let newest = trust.chains(member).iter().filter_map(standing).max();
         newest.is_some_and(|newest| newest < id) && !trust.is_banned(member)
     };
-    trust.latest(id.isd, now) == Some(trc) && trust.members(id.isd).any(is_behind)
+    let has_started = trust.latest(id.isd, now) == Some(trc);
+    trust.members(id.isd).filter(|&member| has_started && is_behind(member)).count()
 }

@@ -254,7 +254,7 @@ impl Folder {
     pub(super) fn own_line(&self) -> Result<Vec<Trc>, FolderError> {
         let Some(me) = self.member() else { return Ok(Vec::new()) };
         // An export mends a machine's damaged TRC.
-        let trcs = self.list(CERTS, "trc")?.into_iter().flat_map(|it| super::read_trc(&it));
+        let trcs = self.trc_files(me.isd())?.flat_map(|it| super::read_trc(&it));
         let mut line = Vec::from_iter(trcs.filter(|trc| trc.id().isd == me.isd()));
         line.sort_by_key(Trc::id);
         let base = line.last().map(|trc| trc.id().base);

@@ -67,7 +67,7 @@ pub fn read_blocks(path: &Path, label: &str) -> Result<Vec<Vec<u8>>, FolderError
         .collect())
 }
 
-fn read(path: &Path) -> Result<Vec<u8>, FolderError> {
+pub(super) fn read(path: &Path) -> Result<Vec<u8>, FolderError> {
     let mut bytes = Vec::new();
     at(
         path,

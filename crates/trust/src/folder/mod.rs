@@ -219,17 +219,17 @@ impl Folder {
     /// `*.replaced`.
     pub fn keep_trcs(&self, line: &[Trc], admitted: bool) -> Result<(), FolderError> {
         let Some(oldest) = line.first().map(Trc::id) else { return Ok(()) };
-        // Every replica does this at once in a rollover, so other domains' files are left unread.
-        let is_foreign = |path: &Path| {
-            let name = path.file_name().and_then(|name| name.to_str()?.strip_prefix("ISD"));
-            name.and_then(|name| name.split_once("-B")?.0.parse().ok())
-                .is_some_and(|isd: Isd| isd != oldest.isd)
+        // Every replica does this at once in a rollover, so what it has written itself is not parsed.
+        let read = |path: PathBuf| {
+            let is_there = |trc: &&Trc| {
+                path.ends_with(trc_name(trc))
+                    && files::read(&path)
+                        .is_ok_and(|it| it == to_pem("TRC", [trc.raw()]).as_bytes())
+            };
+            let trc = line.iter().find(is_there).cloned().map_or_else(|| read_trc(&path), Ok);
+            trc.map(|trc| (path, trc))
         };
-        let paths = self.list(CERTS, "trc")?.into_iter().filter(|path| !is_foreign(path));
-        let parse = |der: &[u8]| {
-            line.iter().find(|trc| trc.raw() == der).cloned().map_or_else(|| Trc::parse(der), Ok)
-        };
-        let read = |path: PathBuf| read_one(&path, "TRC", parse).map(|trc| (path, trc));
+        let paths = self.trc_files(oldest.isd)?;
         let mut saved = paths.map(read).collect::<Result<Vec<_>, _>>()?;
         saved.retain(|(_, trc)| trc.id().isd == oldest.isd && trc.id().base >= oldest.base);
         saved.sort_by_key(|(_, trc)| Reverse(trc.id()));
@@ -247,6 +247,16 @@ impl Folder {
         }
         let mut lacking = line.iter().filter(|trc| saved.iter().all(|(_, old)| old != *trc));
         lacking.try_for_each(|trc| self.save_trc(trc).map(drop))
+    }
+
+    /// The files of TRCs, but for those that are named after another domain.
+    fn trc_files(&self, isd: Isd) -> Result<impl Iterator<Item = PathBuf>, FolderError> {
+        let is_foreign = move |path: &Path| {
+            let name = path.file_name().and_then(|name| name.to_str()?.strip_prefix("ISD"));
+            name.and_then(|name| name.split_once("-B")?.0.parse().ok())
+                .is_some_and(|named: Isd| named != isd)
+        };
+        Ok(self.list(CERTS, "trc")?.into_iter().filter(move |path| !is_foreign(path)))
     }
 
     /// Removes the TRCs that `unwanted` picks.

@@ -10,6 +10,10 @@ impl Bench {
     /// It has dialled a core and its child, holds every chain, and has just been sent a new TRC,
     /// an admission that was signed again, and the new chains of all but the child.
     fn amid_a_rollover() -> Bench {
+        Bench::amid_a_rollover_with(Duration::ZERO)
+    }
+
+    fn amid_a_rollover_with(grace: Duration) -> Bench {
         let mut bench = Bench::new();
         let other = Domain::with_members(&[IsdAs::new(2, 1)], &[], START);
         let admission = bench.domain.admit(other.trc(), START).unwrap().clone();
@@ -20,7 +24,7 @@ impl Bench {
             bench.replica.on_opened(sender, Some(bench.chain(isd_as)), bench.now);
         }
         bench.sent_after(10 * SECOND);
-        bench.domain.roll_over(Duration::ZERO, true, bench.now.wall).unwrap();
+        bench.domain.roll_over(grace, true, bench.now.wall).unwrap();
         let trc = bench.domain.trc().clone();
         let again = bench.domain.authority(NEIGHBOURS[0]).unwrap().carry_over([&admission], &trc);
         let chains = [ME, NEIGHBOURS[0], NEIGHBOURS[1]].map(|it| Material::Chain(bench.chain(it)));
@@ -68,6 +72,34 @@ fn a_chain_that_does_not_come_holds_the_others_up_for_two_seconds() {
     let mut bench = Bench::amid_a_rollover();
     assert!(bench.offers_after(2 * SECOND - MOMENT).is_empty());
     assert_eq!(bench.offers_after(MOMENT), [5]);
+}
+
+#[test]
+fn a_round_that_falls_amid_a_rollover_lets_none_of_it_out() {
+    let mut bench = Bench::amid_a_rollover();
+    bench.sent_after(MOMENT);
+    bench.hear(3, Kind::Digest(Default::default()));
+    let offers = bench.sent_after(MOMENT).into_iter().filter_map(|sent| match sent {
+        (Peer::Caller(3), Kind::Have(ids)) => Some(Vec::from_iter(MaterialId::split(&ids))),
+        _ => None,
+    });
+    let trc = bench.domain.trc().material_id();
+    assert_eq!(Vec::from_iter(offers.map(|ids| ids.contains(&trc))), [false]);
+}
+
+#[test]
+fn with_a_grace_the_chains_of_a_trc_that_started_long_ago_are_waited_for_while_they_come() {
+    let mut bench = Bench::amid_a_rollover_with(3_600 * SECOND);
+    bench.give(1, Material::Chain(bench.chain(NEIGHBOURS[2])));
+    bench.sent_after(10 * SECOND);
+    bench.domain.roll_over(3_600 * SECOND, false, bench.now.wall).unwrap();
+    bench.sent_after(10 * SECOND);
+    let chains = [ME, NEIGHBOURS[0]].map(|it| Material::Chain(bench.chain(it)));
+    for piece in [Material::Trc(bench.domain.trc().clone())].into_iter().chain(chains) {
+        bench.give(1, piece);
+        assert!(bench.offers_after(2 * SECOND - MOMENT).is_empty());
+    }
+    assert_eq!(bench.offers_after(MOMENT), [3]);
 }
 
 #[test]
