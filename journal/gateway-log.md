@@ -76,17 +76,44 @@ My guesses were the disk, and the 256 POSTs that one member may have at once. Bo
 The split sides first each learnt arbiters alone, so a payment to a paused receiver was `not_sent` or `unknown` by its key's hash. They now share that table.
 
 A quarter of the sender's time was in the C library, mostly in `malloc` and `free`, which locks the arena of the thread that made a block. mimalloc was [turned down](cold-caches.md) for all processes,
-for its memory. So [a patch](patches/gateway-mimalloc.patch) has only `tessa gateway` switch to it. That costs every other process 43 more page faults at its start. In turn, on a machine that others used too, 3 s each:
+for its memory. So [a patch](patches/gateway-mimalloc.patch) has `tessa gateway` switch to it. That costs every other process 43 more page faults at its start. In turn, on a machine that others used too, 3 s each:
 
 | | 20,000 offered: median delay, ms | Sender's cores when it kept up | 31,000 offered: a second (p99, ms) | Added to one, ms |
 | --- | --- | --- | --- | --- |
 | 0.3 with `--audit` | | | 30,674 (385); 30,973 (256) | 3.1; 2.8 |
-| **The C library's heap** | 135; 9.6; 1,518 | 2.46 | 23,987 (933); 26,368 (685) | 2.7; 2.4 |
+| The C library's heap | 135; 9.6; 1,518 | 2.46 | 23,987 (933); 26,368 (685) | 2.7; 2.4 |
 | mimalloc | 5.0; 4.8; 4.2 | 1.79 to 1.93 | 30,897 (17); 21,653 (1,293) | 2.7; 2.9 |
 
-**The patch is not applied, so 31,000 a second is missed, and 0.3 with an audit file is faster.** With it, `large_messages_leave_no_memory_in_the_threads_heaps` had not ended when the run was cut off after three and a half minutes;
-without it, all of the gateway's tests take two. The other 65 passed. The cause was not traced. Perhaps idle threads never give their freed pages back; the trimmer reaches only the C library's. A gateway that falls behind gets slower, since its clients open thousands of cold connections.
-Three syncs of 0.55 ms are most of what one payment gains in delay. mimalloc's memory over a long run was not measured.
-Next: have each thread call `mi_collect` when the trimmer runs, and apply the patch. Then fewer allocations in a payment's way, and the log's thread, which takes a third of a core.
+**The patch is not applied.** Replicas have since got such a heap, into which it must be merged. With all blocks in mimalloc, `large_messages_leave_no_memory_in_the_threads_heaps` had not ended after three and a half minutes. It passes since blocks of 10 KiB or more stay with the C library and the trimmer
+calls `mi_collect`; the two were made together. mimalloc's memory over a long run was not measured. A gateway that falls behind gets slower, since its clients open thousands of cold connections.
+Three syncs of 0.55 ms are most of what one payment gains in delay.
 
 On a quiet machine, 0da8b45a, which has the C library's heap, acknowledged 24,248, 20,080 and 26,738 a second of 31,000 offered for 5 s. In turn with it, 0.3 with `--audit` acknowledged 28,011, 30,994 and 30,928.
+
+### Where a payment waits
+
+**31,000 a second is still missed.** Past capacity the backlog is in the receiver's inbox, all 256 slots are held, and every core is a third idle or more. A payment crosses six threads there, and on these virtual
+machines a sixth of the receiver's time goes to waking and switching. One run of 3 s each, first on a quiet machine with older cores (no AVX-512):
+
+| Variant, each with mimalloc and [the patch](patches/gateway-claims.patch) | Offered | A second | Kept |
+| --- | --- | --- | --- |
+| As it is | 31,000; 50,000 | 21,419; 20,711 | |
+| The C library's heap | 31,000 | 20,369 | For now |
+| Without the patch's first part: a key goes to a random thread, and not to its request's | 31,000 | 24,535 | The patch is not applied |
+| Without its second: each POST is started by itself, and not a thread's worth at once | 31,000 | 21,935 | |
+| 1,024 slots for one member | 50,000 | 15,407 | No |
+| That, with two HTTP threads | 50,000 | 17,162 | No |
+| That, with no extended attribute at each commit | 50,000 | 17,224 | No |
+
+So the slots were a wrong guess again. With three threads the receiver used 2.4 cores in every row, which pointed at its one lock. Its threads now queue their answers for the first, which feeds them in together.
+On a busy machine that took it from 2.1 to 2.4 cores to 1.8, at 19,000 to 22,700 a second. One thread is then 73% busy, and two 34%.
+
+The queue is kept, and was timed only together with mimalloc. In turn with f5a2d216, on a busy machine that shared its disk, with 31,000 offered:
+
+| | A second | Sender's cores | Receiver's | Added to one, ms |
+| --- | --- | --- | --- | --- |
+| Before | 15,556; 17,313; 17,816 | 2.66 to 2.72 | 2.01 to 2.29 | 3.8 to 5.5 |
+| With both | 20,695; 22,390; 19,521 | 2.28 to 2.48 | 1.74 to 1.92 | 3.3 to 5.4 |
+
+That includes all else that changed between the two, such as the record of paths that slow payments no longer need.
+Next: merge the heap's patch. Then take the body's digest, the look-up and a task for each call off the receiver's first thread, and split the log's table, whose lock each payment takes five times or more.

@@ -1,13 +1,14 @@
 //! Carries what arrives to the receiving side, and its requests to the application.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
 use hyper::{HeaderMap, Method, StatusCode};
 use tessa_endpoint::{Address, Deadline, HostError, IsdAs, Message, Pending, Permit, Reply};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
@@ -32,6 +33,31 @@ const FINGERPRINT: HeaderName = HeaderName::from_static("tessa-fingerprint");
 const OUTCOME: HeaderName = HeaderName::from_static("tessa-outcome");
 
 pub(super) type Receiver = receiver::Receiver<Pending>;
+
+/// The application's answers, on their way to the first thread. There is one for each job at most.
+///
+/// A thread that fed its own to the receiving side would sleep on that one's lock, with all of its connections.
+#[derive(Default)]
+pub(super) struct Answers {
+    waiting: Mutex<Vec<(JobId, Answer)>>,
+    added: Notify,
+}
+
+impl Answers {
+    fn add(&self, job: JobId, answer: Answer) {
+        self.waiting().push((job, answer));
+        self.added.notify_one();
+    }
+
+    async fn take(&self) -> Vec<(JobId, Answer)> {
+        self.added.notified().await;
+        std::mem::take(&mut self.waiting())
+    }
+
+    fn waiting(&self) -> MutexGuard<'_, Vec<(JobId, Answer)>> {
+        self.waiting.lock().expect("nothing panics while it holds the answers")
+    }
+}
 
 impl Caller for Pending {
     type Permit = Permit;
@@ -134,7 +160,20 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
 
 /// Keeps the receiving side going.
 pub(super) async fn run(gateway: &Arc<Gateway>) {
-    gateway.receiver.run(&gateway.book.0, |actions| act(gateway, actions)).await
+    let hearing = async {
+        loop {
+            let answers = gateway.answers.take().await.into_iter();
+            let hear = |it: &mut Receiver, now| {
+                answers.for_each(|(job, answer)| it.hear(job, answer, now))
+            };
+            act(gateway, gateway.receiver.feed(hear).1);
+        }
+    };
+    tokio::select! {
+        biased;
+        never = hearing => never,
+        never = gateway.receiver.run(&gateway.book.0, |actions| act(gateway, actions)) => never,
+    }
 }
 
 fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Pending>>) {
@@ -202,7 +241,7 @@ async fn ask(
         Err(Failure::Unanswered(why)) => Answer::Unanswered(why.clone()),
     };
     drop(request);
-    act(&gateway, gateway.receiver.feed(|receiver, now| receiver.hear(job, answer, now)).1);
+    gateway.answers.add(job, answer);
     if let Ok(answer) = result {
         application.finish(thread, answer).await;
     }

@@ -96,6 +96,7 @@ pub struct Gateway {
     book: Book,
     senders: send::Senders,
     receiver: Driver<deliver::Receiver>,
+    answers: deliver::Answers,
     received: Meter,
     /// The second in which a failed delivery was last logged.
     warned_in: AtomicU64,
@@ -120,6 +121,7 @@ impl Gateway {
             receiver: Driver::new(receiver, clock),
             station,
             options,
+            answers: deliver::Answers::default(),
             received: Meter::default(),
             warned_in: AtomicU64::new(0),
             server: server::State::default(),
