@@ -195,6 +195,14 @@ impl Domain {
         Ok(())
     }
 
+    /// Has every CA move every member on to its next key, under the same roots.
+    pub fn retire_keys(&mut self) -> Result<(), PlanError> {
+        let mut entries = self.authorities.values_mut().flat_map(|it| &mut it.register);
+        entries.try_for_each(|(&isd_as, entry)| {
+            entry.retire_key().then_some(()).ok_or(PlanError::NoNextKey(isd_as))
+        })
+    }
+
     /// Has the first root admit the domain that `trc` founds. Every issuing member keeps a copy.
     pub fn admit(&mut self, trc: &Trc, now: Wall) -> Result<&Decision, PlanError> {
         let authority = self.authorities.values().next().ok_or(PlanError::Nobody("issuing"))?;

@@ -3,18 +3,25 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now, Wall};
+use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_config::{Interface, Member, Router};
 use tessa_path::{Extender, Port, Segment, Verified};
 use tessa_store::Shelf;
-use tessa_trust::{Grace, Graces, Validity};
-use tessa_wire::{IfId, LinkTo};
+use tessa_trust::{Chain, Grace, Graces, Validity};
+use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use super::keys::OldKeys;
 use crate::context::Cx;
 
 /// How often to look again while [`can_sign`] says no. A clock may be set right unannounced.
 pub(super) const UNSIGNED_RETRY: Duration = Duration::from_secs(5);
+
+/// One member's new key may follow a theft, and its old one be revoked in a moment. Keys of so many
+/// members that are certified together are a planned change.
+const PLANNED_FROM: usize = 3;
+
+/// That is spread like a grace of this length, so all is signed within two minutes.
+const PLANNED_SPREAD: Duration = Duration::from_secs(240);
 
 /// The member's links, as its entries describe them, and the keys that nobody signs onto any more.
 pub(super) struct Local {
@@ -30,6 +37,8 @@ pub(super) struct Local {
     pub version: u64,
     pub old_keys: OldKeys,
     pub graces: Graces,
+    /// When the member's key was changed, if that was planned.
+    planned_at: Option<Wall>,
 }
 
 impl Local {
@@ -56,12 +65,31 @@ impl Local {
             version,
             old_keys: OldKeys::of(cx),
             graces,
+            planned_at: earlier.and_then(|it| it.planned_at),
         }
     }
 
     pub fn on_trust_changed(&mut self, cx: &Cx) {
         self.old_keys = OldKeys::of(cx);
         self.graces.follow(&cx.trust, cx.now.wall);
+    }
+
+    /// The member signs with another key than `old` from now on.
+    pub fn on_new_key(&mut self, cx: &Cx, old: &[u8]) {
+        let issued = cx.signer.validity().from;
+        let has_changed_too = |&member: &IsdAs| {
+            let mut chains = cx.trust.chains(member).iter();
+            let is_as_new =
+                |it: &&Chain| (issued - MAX_SKEW..issued + MAX_SKEW).contains(&it.validity().from);
+            chains
+                .clone()
+                .rfind(is_as_new)
+                .is_some_and(|new| chains.any(|it| it.key() != new.key()))
+        };
+        let count = cx.trust.members(cx.me.isd()).filter(has_changed_too).count();
+        self.planned_at = (count >= PLANNED_FROM
+            && !cx.trust.is_superseded(cx.me, old, cx.now.wall))
+        .then_some(cx.now.wall);
     }
 
     /// When our entry, the last of `segment`, is to be made again only because we have another key.
@@ -72,12 +100,25 @@ impl Local {
             return Wall::NEVER;
         }
         let Some(grace) = self.graces.of_key((cx.me, segment.key_id(own)), &cx.trust, now) else {
-            return Wall(0);
+            let can_wait = |_: &Wall| {
+                !has_moved_on(cx, segment, own) && segment.still_trusted(&cx.trust, now).is_ok()
+            };
+            // If the signers above it have changed too, it will have come anew by then.
+            let is_first = segment.hops()[..own].iter().all(|hop| hop.isd_as.isd() != cx.me.isd());
+            let turns =
+                if is_first { Grace::SIGNING } else { [Grace::SIGNING[1], Grace::FETCHING] };
+            let wait = PLANNED_SPREAD.mul_f64(drawn(segment, turns));
+            return self.planned_at.filter(can_wait).map_or(Wall(0), |at| at + wait);
         };
         match segment.retiring(&self.graces, &cx.trust, now).find(|it| it.1 == grace) {
             Some((first, _)) if first == own => grace.at(drawn(segment, Grace::SIGNING)),
             _ => Wall::NEVER,
         }
+    }
+
+    /// Whether some entries may be waiting for their turn under the new key.
+    pub fn has_turns(&self, now: Wall) -> bool {
+        !self.graces.is_empty() || self.planned_at.is_some_and(|at| now < at + PLANNED_SPREAD)
     }
 
     /// When what retiring keys have signed of `segment` should have been replaced.

@@ -224,6 +224,9 @@ impl Beaconing {
     /// An entry depends on the key, and on the certificate only where that cuts its life short.
     fn on_signer_changed(&mut self, cx: &Cx) {
         let (old, now) = (std::mem::replace(&mut self.signer, cx.signer.clone()), cx.now.wall);
+        if old.key_id() != cx.signer.key_id() {
+            self.local.on_new_key(cx, old.key_id());
+        }
         let any_life = Validity { from: now - LONGEST_LIFE, until: now + LONGEST_LIFE };
         let suffices = |signer: &Signer| signer.validity().covers(any_life);
         let is_cut_short = !suffices(&old) || !suffices(&cx.signer);

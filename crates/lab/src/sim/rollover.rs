@@ -74,6 +74,19 @@ impl World {
         let new_key =
             &mut super::keys::maker(self.blueprint.seed.map(|seed| (seed, domain.trc().id())));
         domain.roll_over_with(grace, new_keys, new_key, now).expect("next keys are enrolled");
+        self.reload_issuers(isd)
+    }
+
+    /// Moves all of a domain's members on to their next keys, as `tessa pki retire --all` does.
+    pub fn retire_keys(&mut self, isd: Isd) {
+        let domain = self.rolled.entry(isd).or_insert_with(|| self.blueprint.domains[&isd].clone());
+        domain.retire_keys().expect("next keys are enrolled");
+        self.reload_issuers(isd);
+    }
+
+    /// Has a changed domain's issuing members read their folders, and returns its TRC.
+    fn reload_issuers(&mut self, isd: Isd) -> TrcId {
+        let domain = &self.rolled[&isd];
         let (trc, members) = (domain.trc().id(), domain.chains().map(|chain| chain.isd_as()));
         let issuers: Vec<IsdAs> = members.filter(|&ia| domain.authority(ia).is_some()).collect();
         issuers.into_iter().for_each(|issuer| self.reload(issuer, |_| {}));

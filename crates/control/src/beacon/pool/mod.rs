@@ -363,7 +363,7 @@ impl Pool {
 
     /// Returns when a grace period next calls for a review.
     fn follow_graces(&mut self, cx: &Cx, local: &Local) -> Wall {
-        if local.graces.is_empty() {
+        if !local.has_turns(cx.now.wall) {
             return Wall::NEVER;
         }
         for id in self.chosen.iter().chain(&self.parked) {

@@ -15,14 +15,18 @@ struct Planned {
 
 impl Planned {
     fn with_grace(seconds: u64) -> Planned {
-        let shape = Shape { cores: Some(8), link_factor: 2, ..Shape::new(16, 2, 5) };
+        Planned::by(8, |world| _ = world.roll_over_within(Duration::from_secs(seconds), 1, true))
+    }
+
+    fn by(cores: usize, change: impl FnOnce(&mut World)) -> Planned {
+        let shape = Shape { cores: Some(cores), link_factor: 2, ..Shape::new(16, 2, 5) };
         let life = Duration::from_secs(21_600);
         let blueprint = Blueprint::with_keys(shape.generate().unwrap(), life, Some(0));
         let mut world = World::new(&blueprint.unwrap(), 1);
         world.run_for(Duration::from_secs(60));
         let routes = world.keep_routes(8);
         let paths_before = routes.paths(&mut world).iter().map(|it| it.len()).collect();
-        world.roll_over_within(Duration::from_secs(seconds), 1, true);
+        change(&mut world);
         Planned { world, routes, paths_before }
     }
 
@@ -71,6 +75,19 @@ fn a_shorter_grace_spreads_the_work_and_has_it_done_before_its_end() {
     assert!(steps.iter().all(|it| it[0] < signed / 4 && it[1] < lookups / 4), "{steps:?}");
     assert_eq!(net.run(40)[0], 0, "{steps:?}");
     assert_eq!(net.short_in(0), 0);
+}
+
+#[test]
+fn keys_that_are_all_retired_under_the_same_roots_are_replaced_over_two_minutes() {
+    // Only a domain's one CA can retire keys that are in use.
+    let mut net = Planned::by(2, |world| world.retire_keys(1));
+    let steps = Vec::from_iter((0..25).map(|_| net.run(5)[0]));
+    let signed = steps.iter().sum::<u64>();
+    // All that stems from one beacon goes together, and a third stems from one of this core's few.
+    assert!(steps[0] == 0 && steps.iter().all(|&it| it < signed / 2), "{steps:?}");
+    // No stored segment depends on an old key any more.
+    net.world.roll_over(1, false);
+    assert_eq!(net.run(20)[0], 0);
 }
 
 #[test]
