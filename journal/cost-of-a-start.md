@@ -35,6 +35,8 @@ threads of a core are busy. No prefix is checked twice in a process, and keys ar
 | --- | --- |
 | Do not check the entry that a member has just signed | Kept (d60b773). A fifth of beaconing's checks in the simulator, but 1% of a start's |
 | Another library: graviola | 56 µs a check at best, on a busy machine. aws-lc had been measured at 41 |
+| The same again, graviola 0.4.6 beside aws-lc on one quiet core | 45.7 µs against 41.5, the best of 100 rounds of 200 checks |
+| Intel's crypto_mb, eight checks at once | A trial took 14 µs a check, and gave 73,000 to 99,000 segments a second on six cores. Not kept: it was built outside cargo, and we found no crate that builds it. The crates for several checks at once that a search of crates' documentation found are for Ed25519 (`ed25519-simd`) and secp256k1 (`asmcrypto`). Some of our machines lack AVX-512 too |
 | Tables for each signer's key, or eight checks at once with AVX-512 | Not built. aws-lc offers neither, and we write no cryptography |
 | Verify only what a path uses | Not built. By their numbers, 32 paths for each route should use nearly all of an answer |
 | Five down segments in place of eight | Not built. It would save about a fifth, and cost ways round failures |

@@ -22,8 +22,15 @@ learned of it when the grace had ended, and had 6 s for new paths where no grace
 One case needs care. A beacon that is first wanted during the grace is signed with the new key, so its stamp is not the offered one.
 The sender corrects the offer ahead of the beacon, or the receiver would fetch it for ever.
 
-Only a key that ends with a TRC's grace waits. After one member's own change of key, its operator may revoke the old one a moment later,
-so that is still passed on at once.
+At first only a key that ends with a TRC's grace waited. Following the manual showed that this misses its own planned change,
+`retire --all` under the same roots. That is now spread over two minutes, and not over a lifetime: an operator may retire keys in order to
+replace the root soon after. One member's new key is still passed on at once, since its old one may be revoked a moment later.
+A member tells the two apart by whether three keys were certified together, as far as it knows when its own comes. With four CAs that each
+moved two members, it mostly did not know yet, and 3,831 of 6,132 signatures came at once.
+
+**Beside release 0.3.** Five members in a chain with two shortcuts had 70 s of grace, with a gateway paying throughout. With 0.3 at two
+of the middle members, and then at the core and one other, 778 and 760 payments were all acknowledged. Nothing was signed after 25 s.
+A member on 0.3 signs its own entries at once, and those below it follow.
 
 ## Shorter graces
 
@@ -41,3 +48,10 @@ pressing all signatures into a grace of 10 s would be the same storm again, wher
 | None | 19,120 | 56,194 in 20 s | Not counted | 824 | 33,071 in 20 s |
 
 Replacing every affected entry takes at least 120,830. What is left with six hours is the TRC and its chains: about 70 checks in each process.
+
+## At full size
+
+One run of `transit-planned-rollover.yaml` made no signature in the 5 s after the event. It still refused 503,079 messages and left 51,077 unknown.
+That machine was slow (ready after 98 s) and was being profiled. Its mean delay was 2 s before the event, so it says little about the rollover.
+But it showed the chains spreading in fragments for 10 s, since the CAs took longer than the 2 s for which they were gathered.
+With a grace they are now gathered for as long as they keep coming. [Other causes](emergency-rollover.md) were mended too.

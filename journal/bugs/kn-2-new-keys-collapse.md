@@ -106,6 +106,10 @@ The last two rows differ in the machine too, so whether the stricter gathering g
   `a_starved_ca_gives_the_one_before_it_longer`, `a_trc_that_is_being_saved_again_is_no_change`, `a_new_trc_is_kept_without_reading_those_of_other_domains`,
   `after_new_keys_routes_that_are_short_of_paths_are_refilled_before_those_that_lack_none`.
 
+## Since release 0.3
+
+A planned rollover [signs nothing at once](../planned-rollover.md). For one with no grace, see [the second profile](../emergency-rollover.md).
+
 ## A small form
 
 Take `tessa lab topology --networks 72 --domains 4 --neighbours 25 --cores 36 --endpoints 3000` for the topology of

@@ -22,6 +22,7 @@
 - **Tests.** `after_new_keys_a_route_has_enough_paths_before_its_own_refill`, `a_route_that_a_cut_has_left_short_of_paths_makes_do_for_a_minute_at_most`.
 - **Still open.** The rest waits for the cores' own refill, of 10 to 50 s ([KN-2](kn-2-new-keys-collapse.md)).
   `kn_7_routes_have_their_20_paths_again_22_s_after_new_keys_on_a_starved_machine` is expected to fail: 164 of 324 routes are short, and none if replicas are run on time.
+  Refilling on demand was [weighed and not built](../emergency-rollover.md#not-built).
 
 | Flows short at the end; refused. Seed 1, one run each, with [KN-4's wider margin](kn-4-late-replies.md) | Without | With |
 | --- | --- | --- |
