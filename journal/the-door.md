@@ -29,6 +29,29 @@ That is our reading of the allocator; the figures show only that another one end
 Each is one run, and all had collapsed. The full-size run with arenas also had the busier host. mimalloc [was turned down](cold-caches.md) for all processes, so only replicas turn to it.
 These runs did not yet have each thread return its free pages every 5 s. Its feature `no_thp` would switch huge pages off in routers too, so the replica does that for itself.
 
+## A low rank, and short turns
+
+A test that allows 2 s for a payment after a repair took 2.3 s once, beside a build. Unloaded, it took as long as before: 28 to 889 ms, against 33 to 907.
+So the likely cause is the worker's rank, which small labs had been spared. Linux lets a thread that wakes wait in proportion to its slice and its niceness,
+and since 6.12 it may ask for a shorter slice. Milliseconds for `tessa paths --fresh`, beside six busy loops on two shared cores, 20 tries each:
+
+| Worker | Median | Longest |
+| --- | --- | --- |
+| One thread, at the process's rank | 38 | 48 |
+| **10 steps lower** | 86; 73 | 237; 131 |
+| The same, with a slice of 0.1 ms | 60; 53 | 76; 74 |
+| With 0.3 ms | 61 | 79 |
+
+But a crowded machine seems to lose by it. Four starts of 100 members ran side by side, on 3 cores each of a badly overloaded machine, and were cut off after 220 s:
+
+| | Flows connected, of 48,000 | Late replies noted | By at most |
+| --- | --- | --- | --- |
+| One thread | 33,797 | 1,771 | 9,659 ms |
+| **The door** | 43,716 | 85 | 1,410 ms |
+| The door, and a slice of 0.3 ms | 15,252; 10,334 | 214; 163 | 1,593; 1,242 ms |
+
+So [the patch](patches/worker-slice.patch) is not applied. The table also shows the door's limit: where threads of the routers' rank starve too, replies are still late.
+
 ## A starved asker
 
 In that full-size run the checker counted 1,124 tries with "no reply in 2 s", beside those 3 late replies. Hosts had taken a busy out of their socket up to 8.6 s after asking.

@@ -228,6 +228,9 @@ pub struct Lookup {
     pub replica: String,
     /// How it ended.
     pub outcome: Outcome,
+    /// The asker watched its socket, and never found the reply missing 2 s after the question had
+    /// left. If the try took longer, the asker was late itself.
+    pub never_silent: bool,
     /// No further try follows.
     pub last: bool,
     /// The ids of the segments in the answer.

@@ -98,6 +98,13 @@ fn busy_when_overloaded_is_broken_by_silence_from_a_running_replica() {
 }
 
 #[test]
+fn a_reply_that_is_taken_late_counts_against_the_replica_unless_it_was_in_the_socket() {
+    let late = |lookup| History::new().lookup(1000, 4000, lookup);
+    late(json!({"outcome": "busy"})).breaks("busy_when_overloaded");
+    late(json!({"outcome": "busy", "never_silent": true})).keeps("busy_when_overloaded");
+}
+
+#[test]
 fn busy_when_overloaded_is_broken_by_staying_busy() {
     let healed = History::new().cut().with(15_000, json!({"type": "undo", "index": 0}));
     let answered =

@@ -18,6 +18,7 @@ use tessa_rpc::HostLink;
 use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
+use super::silences::Silences;
 use super::skew::Skew;
 use super::{Directory, Event, Found, NoPaths, Options, Output};
 
@@ -49,6 +50,7 @@ pub struct Client {
     /// When it last had nothing left to read.
     drained: Mono,
     skew: Skew,
+    silences: Silences,
 }
 
 struct Connection {
@@ -82,6 +84,7 @@ impl Client {
             epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
             drained: now.mono,
             skew: Skew::default(),
+            silences: Silences::new(now.mono),
         })
     }
 
@@ -101,12 +104,23 @@ impl Client {
         self.directory.alarms(now).chain(self.skew.alarm(now))
     }
 
+    /// When this replica was last found not to have replied to a question that had left 2 s before.
+    /// That is judged at the socket, so this host's own waits for a processor do not count.
+    pub fn last_silence(&self, replica: usize) -> Option<Mono> {
+        self.silences.last(replica)
+    }
+
     /// Reads, polls the directory and writes. Returns when to be called again at the latest.
     pub fn drive(&mut self, now: Now) -> Mono {
         self.wait(EpollTimeout::ZERO);
         let mut again = false;
         for replica in 0..self.connections.len() {
-            if let Err(error) = self.read(replica, now) {
+            let read = self.read(replica, now);
+            if read.is_err() || !self.connections[replica].readable {
+                let asked = self.directory.fetcher.client.oldest_asked(replica);
+                self.silences.on_drained(replica, asked, now.mono);
+            }
+            if let Err(error) = read {
                 self.fail(replica, &error, now);
             }
             again |= self.connections[replica].readable;
@@ -114,7 +128,7 @@ impl Client {
         if !again {
             self.drained = now.mono;
         }
-        let deadline = self.directory.poll(now);
+        let mut deadline = self.directory.poll(now);
         let mut failed = Vec::new();
         while let Some(output) = self.directory.next_output() {
             failed.extend(self.carry_out(output, now).err());
@@ -129,6 +143,14 @@ impl Client {
         }
         for (replica, error) in &failed {
             self.fail(*replica, error, now);
+        }
+        for replica in 0..self.connections.len() {
+            let asked = self.directory.fetcher.client.oldest_asked(replica);
+            if asked != Mono::NEVER {
+                self.silences.on_written(now.mono);
+            }
+            let limit = Some(self.silences.limit(asked)).filter(|&it| now.mono < it);
+            deadline = deadline.min(limit.unwrap_or(Mono::NEVER));
         }
         if again || !failed.is_empty() { now.mono } else { deadline }
     }

@@ -26,6 +26,7 @@ mod requests;
 mod retiring;
 mod route;
 mod routes;
+mod silences;
 mod skew;
 #[cfg(test)]
 mod tests;

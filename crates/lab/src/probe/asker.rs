@@ -27,6 +27,8 @@ pub struct Asker {
     asked: Option<Nanos>,
     /// The replica's [`FaultTable::honest_spell`] then.
     spell: Option<u64>,
+    /// When it last found no reply.
+    missed: Nanos,
     next: Nanos,
     tries: u64,
     answer: Answer,
@@ -52,13 +54,16 @@ pub struct Ended {
     complete: bool,
     /// The replica was not made to lie meanwhile, by whomever.
     honest: bool,
+    never_silent: bool,
 }
 
 /// The pause between questions while something is about to change, and otherwise.
 const KEEN: Nanos = SECOND / 10;
 const CALM: Nanos = SECOND / 2;
-/// A question is given up a little after the 2 s that a replica has for its reply.
-const PATIENCE: Nanos = 2 * SECOND + KEEN;
+/// The time that a replica has for its reply. A question is given up a little later.
+const SILENCE: Nanos = 2 * SECOND;
+const PATIENCE: Nanos = SILENCE + KEEN;
+const TICK: Nanos = super::TICK_MS as Nanos * SECOND / 1_000;
 
 impl Asker {
     pub fn new(watch: Watch) -> Asker {
@@ -68,6 +73,7 @@ impl Asker {
             link: None,
             asked: None,
             spell: None,
+            missed: 0,
             next,
             tries: 0,
             answer: Answer::default(),
@@ -89,7 +95,10 @@ impl Asker {
         if self.asked.is_none() {
             self.spell = faults.honest_spell(self.watch.replica);
         }
-        let result = self.exchange(layout);
+        let (looked, result) = (now(), self.exchange(layout));
+        if !matches!(result, Ok(Some(_))) {
+            self.missed = looked;
+        }
         let (t, start) = (now(), self.asked.or_else(|| self.drop_link_if(result.is_err()))?);
         let (outcome, complete) = match result {
             Ok(Some(reply)) => reply,
@@ -99,7 +108,9 @@ impl Asker {
         self.drop_link_if(outcome == Outcome::Unanswered);
         (self.asked, self.next) = (None, start + KEEN);
         let honest = self.spell.is_some() && self.spell == faults.honest_spell(self.watch.replica);
-        Some(Ended { t, start, outcome, complete, honest })
+        // It looks at least once a tick, unless it is held up itself.
+        let never_silent = self.missed + TICK < start + SILENCE;
+        Some(Ended { t, start, outcome, complete, honest, never_silent })
     }
 
     fn drop_link_if(&mut self, broken: bool) -> Option<Nanos> {
@@ -154,7 +165,7 @@ impl Asker {
         layout: &Layout,
         watchlist: &Watchlist,
     ) -> Vec<(Nanos, Fact)> {
-        let Ended { t, start, outcome, complete, honest } = *ended;
+        let Ended { t, start, outcome, complete, honest, never_silent } = *ended;
         let replica = &layout.nodes[self.watch.replica].name;
         let mut lookup = Lookup {
             by: history::Asker::Checker,
@@ -162,6 +173,7 @@ impl Asker {
             start,
             replica: replica.clone(),
             outcome,
+            never_silent,
             ..Lookup::default()
         };
         let mut facts = Vec::new();

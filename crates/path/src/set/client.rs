@@ -320,6 +320,12 @@ impl<S: Copy + Ord, T> Client<S, T> {
         self.servers.get(&server).map_or(Mono::NEVER, Server::silent_since)
     }
 
+    /// When the oldest question was sent that `server` has not replied to, parked ones aside.
+    pub fn oldest_asked(&self, server: S) -> Mono {
+        let oldest = self.servers.get(&server).and_then(|it| it.sent[0].values().next());
+        oldest.map_or(Mono::NEVER, |open| open.owed_from)
+    }
+
     /// The server whose patience runs out first, and when. [Give it up](Client::give_up) then.
     pub fn next_timeout(&self) -> Option<(Mono, S)> {
         let due = |server: &Server<T>| {

@@ -1,7 +1,7 @@
 //! A real connection to a replica, in virtual time.
 
 use std::io::{Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::os::fd::AsFd;
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -12,9 +12,9 @@ use tessa_proto::tessa::links::States;
 
 use super::*;
 
-/// What comes of a lookup whose reply, a long refusal, arrives at so many bytes a second.
-fn outcome_at(rate: usize) -> Outcome {
-    let (Bench { net, mut now, .. }, listener) =
+/// A host that has made a lookup, its replica's end of the connection, and the questions read there.
+fn asking() -> (Client, TcpStream, Vec<pb::Question>, Now) {
+    let (Bench { net, now, .. }, listener) =
         (Bench::new(1), TcpListener::bind("127.0.0.1:0").unwrap());
     let mut topology = topology(&net);
     topology.replicas.truncate(1);
@@ -35,6 +35,27 @@ fn outcome_at(rate: usize) -> Outcome {
             _ => {}
         }
     };
+    (client, replica, questions, now)
+}
+
+#[test]
+fn a_replica_is_silent_only_if_its_reply_is_not_in_the_socket() {
+    for unanswered in [0, 1] {
+        let (mut client, mut replica, questions, now) = asking();
+        let outcome = Some(answer::Outcome::Busy(Default::default()));
+        let busy = |it: &pb::Question| pb::Answer { id: it.id, outcome: outcome.clone() };
+        let answers = questions[unanswered..].iter().map(busy).collect();
+        let reply = Body::Lookup(pb::LookupMessage { questions: Vec::new(), answers });
+        replica.write_all(&frame::encode(reply)).unwrap();
+        poll(&mut [PollFd::new(client.as_fd(), PollFlags::POLLIN)], PollTimeout::NONE).unwrap();
+        client.drive(now + SECOND * 60);
+        assert_eq!(client.last_silence(0).is_some(), unanswered > 0);
+    }
+}
+
+/// What comes of a lookup whose reply, a long refusal, arrives at so many bytes a second.
+fn outcome_at(rate: usize) -> Outcome {
+    let (mut client, mut replica, questions, mut now) = asking();
     let outcome = Some(answer::Outcome::Refused("no".repeat(10_000)));
     let answers = vec![pb::Answer { id: questions[0].id, outcome }];
     let reply = frame::encode(Body::Lookup(pb::LookupMessage { questions: Vec::new(), answers }));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use tessa_check::history::{self, Asker, Fact, Nanos, SECOND};
-use tessa_clock::Clock;
+use tessa_clock::{Clock, Mono};
 use tessa_endpoint::Driver;
 use tessa_endpoint::directory::{Attempt, Lookup, LookupId, Outcome};
 use tessa_wire::IsdAs;
@@ -77,8 +77,15 @@ impl<'a> Lookups<'a> {
         }
     }
 
-    /// One try has ended at `t`.
-    pub fn ended(&mut self, t: Nanos, attempt: &Attempt, board: &Board, pen: &mut Pen) {
+    /// One try has ended at `t`. Its replica was last found `silent` then.
+    pub fn ended(
+        &mut self,
+        t: Nanos,
+        attempt: &Attempt,
+        silent: Option<Mono>,
+        board: &Board,
+        pen: &mut Pen,
+    ) {
         let Some(&(by, asked)) = self.open.get(&attempt.id) else { return };
         if attempt.last {
             self.open.remove(&attempt.id);
@@ -117,6 +124,7 @@ impl<'a> Lookups<'a> {
                 Outcome::Refused(_) => history::Outcome::Refused,
                 Outcome::NoReply => history::Outcome::Unanswered,
             },
+            never_silent: silent.is_none_or(|at| at <= attempt.started.mono),
             last: attempt.last,
             holds: board.cuts().filter(held).map(|(link, _)| link).collect(),
             segments: listed.map(|segment| segment.id().to_string()).collect(),

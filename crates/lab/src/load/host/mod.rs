@@ -188,7 +188,8 @@ impl Host<'_> {
                     self.sessions.ended(t, from, to, result.map(drop))
                 }
                 Event::Directory(directory::Event::Lookup(attempt)) => {
-                    self.lookups.ended(now(), &attempt, &self.board, pen);
+                    let silent = driver.directory().last_silence(attempt.replica);
+                    self.lookups.ended(now(), &attempt, silent, &self.board, pen);
                 }
                 Event::Directory(_) => {}
             }
