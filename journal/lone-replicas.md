@@ -22,6 +22,9 @@ The mark is 0.3's own bit, so its hosts take no such answer for final. Tried wit
 unknown member says that the servers may lack some. A registrant on 0.3 does not know `unsaved`. It is told that nothing is saved, sends all its segments,
 and is told busy; they are served all the same. Its member stayed reachable for three lifetimes.
 
+With 72 members on 6 cores and 8,000 messages a second, two replicas of every member were killed at once. All 200,134 messages arrived and every promise held.
+Of 1,017 lookups, 99% had their answer within 3.3 s. That is one run.
+
 ## Calls to dead replicas
 
 We expected the first step to meet the second everywhere. It did not where a lookup needs a new connection over a long way. Simulated milliseconds until

@@ -57,6 +57,9 @@ So [the patch](patches/worker-slice.patch) is not applied. The table also shows 
 In that full-size run the checker counted 1,124 tries with "no reply in 2 s", beside those 3 late replies. Hosts had taken a busy out of their socket up to 8.6 s after asking.
 That check is now made at the asker's socket: a replica is silent if the reply is found missing 2 s after the question was written.
 
+Past capacity, with 72 members on 6 cores offered 400,000 messages a second, no reply was late in one run. 38 tries took over 2 s, and in none was the replica silent.
+The single thread had no late reply there either. Nothing past capacity has been run at full size.
+
 ## Not chosen
 
 - **A door for hosts only.** Other members' questions come in QUIC, so the door must own that too.
