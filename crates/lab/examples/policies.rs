@@ -10,11 +10,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tessa_check::{Name, Towards};
+use tessa_check::{End, Name, Towards};
 use tessa_endpoint::directory::{Event, NoPaths};
 use tessa_lab::Topology;
 use tessa_lab::sim::{Blueprint, Fault, Observation, World};
-use tessa_path::Policy;
+use tessa_path::{Link, Path, Policy};
 use tessa_wire::{IsdAs, LinkTo};
 
 /// How long each host is watched.
@@ -28,6 +28,11 @@ struct Case {
     refused_after: Option<Duration>,
     told: Option<NoPaths>,
     checks: u64,
+    judge: tessa_check::Policy,
+    /// At the end, all of its paths were signed on request.
+    has_none_kept: bool,
+    /// At the end, all of its paths cross one link that an allowed way goes round.
+    lacks_spare: bool,
 }
 
 fn main() -> Result<()> {
@@ -55,6 +60,11 @@ fn main() -> Result<()> {
             println!("    a path: {}; within 2 s: {in_time}", spread(paths));
             println!("    refused: {}", spread(cases.iter().filter_map(|it| it.refused_after)));
             println!("    a host's checks: {}", spread(cases.iter().map(|it| it.checks)));
+        }
+        for (name, none_kept) in [("kept", false), ("only requested", true)] {
+            let some = cases.iter().filter(|it| it.has_way && it.has_none_kept == none_kept);
+            let lacking = some.clone().filter(|it| it.lacks_spare).count();
+            println!("  with {name} paths: {}, of which {lacking} lack a spare", some.count());
         }
         println!("  messages and bytes: {:?}", world.traffic.take().unwrap_or_default());
     }
@@ -94,6 +104,9 @@ fn draw(
                 refused_after,
                 told: None,
                 checks: 0,
+                judge,
+                has_none_kept: false,
+                lacks_spare: false,
             });
         }
     }
@@ -106,12 +119,11 @@ fn play(world: &mut World, cases: &mut [Case]) {
     for case in cases {
         let host = world.add_host(case.ends[0]);
         let (directory, now) = world.directory(host);
-        directory.want(case.ends[1], &case.policy, now);
-        hosts.insert(host, case);
+        hosts.insert(host, (directory.want(case.ends[1], &case.policy, now), case));
     }
     while let Some(observation) = world.next_observation(began + WATCH) {
         let Observation::Directory(host, event) = observation else { continue };
-        let Some(case) = hosts.get_mut(&host) else { continue };
+        let Some((_, case)) = hosts.get_mut(&host) else { continue };
         match event {
             Event::Paths { paths, .. } => {
                 assert!(paths.iter().all(|path| case.policy.check(path.hops()).is_ok()));
@@ -124,7 +136,21 @@ fn play(world: &mut World, cases: &mut [Case]) {
             _ => {}
         }
     }
-    for (host, case) in hosts {
+    let (graph, lately) = (world.blueprint.topology.graph(), world.wall() - 2 * WATCH);
+    for (host, (route, case)) in hosts {
+        let paths = world.directory(host).0.paths(route);
+        let mut segments = paths.iter().flat_map(Path::segments);
+        case.has_none_kept = segments.all(|it| it.originated_at() > lately);
+        let mut links = paths.first().into_iter().flat_map(Path::links);
+        let has_way_round = |Link([(member, id), _])| {
+            let [src, dst] = case.ends.map(|it| graph.position(Name(it.0)));
+            let down = [graph.exit(End(Name(member.0), id))?.link];
+            Some(Towards::new(&graph, &case.judge, &down, dst?).reachable(src?))
+        };
+        case.lacks_spare = links.any(|link| {
+            paths.iter().all(|path| path.links().any(|it| it == link))
+                && has_way_round(link) == Some(true)
+        });
         case.checks = world.directory(host).0.stats().signatures_checked;
         if case.path_after.or(case.refused_after).is_none() {
             println!("{} to {} still waits: {:?}", case.ends[0], case.ends[1], case.told);
