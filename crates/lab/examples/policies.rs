@@ -28,6 +28,7 @@ struct Case {
     refused_after: Option<Duration>,
     told: Option<NoPaths>,
     checks: u64,
+    has_used_map: bool,
     judge: tessa_check::Policy,
     /// At the end, all of its paths were signed on request.
     has_none_kept: bool,
@@ -64,7 +65,8 @@ fn main() -> Result<()> {
         for (name, none_kept) in [("kept", false), ("only requested", true)] {
             let some = cases.iter().filter(|it| it.has_way && it.has_none_kept == none_kept);
             let lacking = some.clone().filter(|it| it.lacks_spare).count();
-            println!("  with {name} paths: {}, of which {lacking} lack a spare", some.count());
+            let (users, all) = (some.clone().filter(|it| it.has_used_map).count(), some.count());
+            println!("  with {name} paths: {all}; {users} used the map, {lacking} lack a spare");
         }
         println!("  messages and bytes: {:?}", world.traffic.take().unwrap_or_default());
     }
@@ -104,6 +106,7 @@ fn draw(
                 refused_after,
                 told: None,
                 checks: 0,
+                has_used_map: false,
                 judge,
                 has_none_kept: false,
                 lacks_spare: false,
@@ -151,7 +154,8 @@ fn play(world: &mut World, cases: &mut [Case]) {
             paths.iter().all(|path| path.links().any(|it| it == link))
                 && has_way_round(link) == Some(true)
         });
-        case.checks = world.directory(host).0.stats().signatures_checked;
+        let stats = world.directory(host).0.stats();
+        (case.checks, case.has_used_map) = (stats.signatures_checked, stats.map_searches > 0);
         if case.path_after.or(case.refused_after).is_none() {
             println!("{} to {} still waits: {:?}", case.ends[0], case.ends[1], case.told);
         }

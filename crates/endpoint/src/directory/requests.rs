@@ -101,9 +101,11 @@ impl RouteState {
             self.requests = None;
             return found;
         }
-        // While earlier paths serve, there is time to see what wider sets have.
+        // Wider sets cost less than the map, and whole sets far more. While earlier paths serve,
+        // there is time to see what those have too.
+        let has_tried = self.plan.step == Step::Wide || self.refusal != Refusal::None;
         let mut is_served = || self.paths.iter().any(|path| is_usable(path, host, now.wall));
-        if is_forbidden && (self.plan.step == Step::All || !is_served()) {
+        if is_forbidden && (self.plan.step == Step::All || has_tried && !is_served()) {
             self.requests.get_or_insert_default();
         }
         self.requests.as_ref().map_or(found, |it| it.usable(host, now.wall))

@@ -7,6 +7,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::map::map_message::Kind;
 use tessa_proto::tessa::map::{Asker, MapMessage, Walk};
 use tessa_rpc::Peer;
+use tessa_store::Shelf;
 
 use super::*;
 use crate::sim::{DiskAfter, Fault};
@@ -162,6 +163,22 @@ fn a_replica_that_hangs_holds_up_no_renewal() {
             assert!(!script.usable(route).is_empty(), "replica {place}, after {second} s");
         }
     }
+}
+
+#[test]
+fn a_route_whose_only_kept_way_is_cut_has_another_signed() {
+    let mut script = Script::line(21_600, None);
+    let store = script.world.replica(script.replica(E, 0)).unwrap().store();
+    let ups = store.segments(Shelf::Up).map(|up| (up.hops()[2].egress, up.hops()[1].clone()));
+    let kept = Vec::from_iter(ups.map(|(first, at_c)| [first, at_c.egress, at_c.ingress]));
+    let [first, second, third] = kept[0];
+    let spare = (31..=38).find(|&id| !kept.contains(&[first, second, id])).unwrap();
+    let route = script.want_only(&[(D, &[first, second]), (C, &[second, third, spare])]);
+    script.run_ms(10_000);
+    assert!(script.paths(E, route) > 0 && script.requests() == 0);
+    script.world.begin(Fault::Cut(script.slot(C, third)));
+    script.assert_nothing_is_final(route, 25);
+    assert!(!script.usable(route).is_empty() && script.requests() > 0);
 }
 
 #[test]
