@@ -17,7 +17,7 @@ An independent model reader listed 23 such places in the manual of 0.2. Each was
 | E12 | 50,000 checks a second were measured on 0.1, on fast cores | Measured again: 31,000 to 34,000 segments a second on 6 cores of an older processor, so a known issue there. Floods on `transit.topo` are still unmeasured |
 | E14 | A restarted replica trusts its seal | Breaks no promise of the brief. Who has a replica's key and disk can make it lie in any case, and hosts verify for themselves |
 | E15 | Slow links are not left, and hostile ones not revoked | By design, in the README. Only a link's owners can sign it down |
-| E16 | One core can make "no path" final | Removed where a second core has the segments. Where one core alone has them, nobody can tell that it withholds them, and the brief lets servers give fewer. No refusal is final while a beacon is travelling or stuck ([KN-12](bugs/kn-12-final-and-false.md)). A way that no member keeps is not found, and not denied either (STO-79) |
+| E16 | One core can make "no path" final | Removed where a second core has the segments. Where one core alone has them, nobody can tell that it withholds them, and the brief lets servers give fewer. No refusal is final while a beacon is travelling or stuck ([KN-12](bugs/kn-12-final-and-false.md)). A way that no member keeps is [signed on request](ways-on-request.md) (STO-79) |
 | E17 | Stock clients get less | By design, in the README. Their dead peering links are mended ([STO-13](bugs/sto-13-dead-peering-link.md)), at the price of fewer paths while a signer is away (STO-78) |
 | E18 | A member can copy or tunnel packets | Inherent, and in the README's limits: a packet does not show where else its bytes have been. The 48 bits are SCION's format |
 | E19 | Disks sync, and a majority stays | Inherent: the brief defines "saved" by a majority, and no program can see past a disk's word |

@@ -23,3 +23,10 @@ since the host cannot know of links that it was never shown. The fault was the c
 - **Measured.** In the simulator a host's first such refusal takes 1.1 s, for four lookups and 448 signatures, and later ones under 0.2 s.
 - **Left.** The message is still not delivered. That needs beacons on request.
 - **Tests.** The two above are now `a_way_over_known_links_that_is_not_kept_is_promptly_called_unknown` and `a_way_that_no_core_keeps_is_promptly_called_unknown_and_not_forbidden`. The second was the expected failure.
+
+## The third fix: deliver it
+
+- **Fix.** The host searches a map of links, and has the way [signed on request](../ways-on-request.md). A refusal is final only if the map shows no way.
+- **Left.** A way through a member on 0.3 is not found, and not denied either.
+- **Tests.** The two above are now `a_way_over_known_links_that_is_not_kept_is_signed_on_request` and `a_way_that_no_core_keeps_is_found_on_the_map`, and demand a path.
+  `on_request.rs` has renewals, cuts, new keys and limits. `sto79_allowed_way_that_no_member_keeps.py` failed before it, with no payment sent.
