@@ -73,7 +73,8 @@ impl Renewal {
 }
 
 impl Rollover {
-    /// Whether the new TRC vouches for every signature on the path that comes from its domain.
+    /// Whether the new TRC vouches for every signature on the path that comes from its domain, or
+    /// the path expires within the grace period and so needs no replacement.
     fn covers<'a>(
         &self,
         path: &'a Path,
@@ -81,6 +82,10 @@ impl Rollover {
         now: Wall,
         signers: &mut HashMap<(IsdAs, &'a [u8]), bool>,
     ) -> bool {
+        let trc = trust.trcs(self.isd).iter().find(|trc| trc.id().serial == self.serial);
+        if trc.is_some_and(|trc| path.expiry() <= trc.payload().replaces_at()) {
+            return true;
+        }
         path.segments().all(|segment| {
             let mut inside =
                 segment.hops().iter().enumerate().filter(|(_, hop)| hop.isd_as.isd() == self.isd);
