@@ -44,6 +44,7 @@ The second to fourth were found by reading, after the second run below. None of 
 | Before | 19,553; 43,446 | Over 2,700; over 26,000 | 390; 194 | Not in the run |
 | Workers ranked below payments, and rows 1, 5, 6 and 7, with the order by use | 2,544; 867; 12,152 | About 800; 650; 7,400 | 0; 0; 12 | 16.0; not in the run; 21.4 |
 | Also rounds by the time left | 520; 103 | 2; 0 | 0; 0 | 14.6; 13.3 |
+| Also rows 2 to 4, with no sampling | 314 | Not read | 0 | 14.1 |
 
 The rest were refused by senders that had taken the first seconds' delays for loss. A message waits 5 s for a path, which is why late routes refuse so few.
 About 1,800 flows still had under 20 paths at the end ([KN-7](bugs/kn-7-short-of-paths.md)).
@@ -53,7 +54,7 @@ About 1,800 flows still had under 20 paths at the end ([KN-7](bugs/kn-7-short-of
 | `transit-rollover.yaml`, seed 1, sampled, one run each | Ready, s | Refused | Unknown |
 | --- | --- | --- | --- |
 | Before | 79 | 667,829 | 51,310 |
-| The last row of the small form | 76 | 708,973 | 38,546 |
+| Without rows 2 to 4, which have had no run at this size | 76 | 708,973 | 38,546 |
 
 That is no gain. These machines had about 6 cores to spare, the chains still took 7 s to spread, and first paths came at 1,300 a second from the 12th second.
 The small form has one member for each core, where this has four, and so hides the flood.

@@ -49,9 +49,18 @@ pressing all signatures into a grace of 10 s would be the same storm again, wher
 
 Replacing every affected entry takes at least 120,830. What is left with six hours is the TRC and its chains: about 70 checks in each process.
 
+## Real processes
+
+72 members, 36 of them cores, with 8,000 messages a second on 6 cores; six hours of grace, and a cut 12 s later. One run each.
+
+| | Refused | Unknown | Longest delay, ms | Promises |
+| --- | --- | --- | --- | --- |
+| Release 0.3 | 4,001 | 310 | 5,384 | Two broke |
+| Now, also with workers ranked below payments | 0 | 0 | 1,064 | All held |
+
 ## At full size
 
 One run of `transit-planned-rollover.yaml` made no signature in the 5 s after the event. It still refused 503,079 messages and left 51,077 unknown.
 That machine was slow (ready after 98 s) and was being profiled. Its mean delay was 2 s before the event, so it says little about the rollover.
 But it showed the chains spreading in fragments for 10 s, since the CAs took longer than the 2 s for which they were gathered.
-With a grace they are now gathered for as long as they keep coming. [Other causes](emergency-rollover.md) were mended too.
+With a grace they are now gathered for as long as they keep coming. [Other causes](emergency-rollover.md) were mended too. It has not been run at full size since.
