@@ -23,7 +23,7 @@ Only the chosen ones were built. The others' figures are estimates.
 | **One request that walks the way and back** | Chosen: one round trip, on connections that are open already. It rests on routers not caring whether a segment starts at a core, which `sto79_…py` shows on ours |
 
 Nobody announces that a map is whole. The search treats all members without a list as one place that leads anywhere. So one bank that is switched off,
-or on 0.3, keeps open only the refusals that it could overturn. The search is held against trying every path, on 4,000 random policies with sequences.
+or on 0.3, is named only in the refusals that it could overturn. The search is held against trying every path, on 4,000 random policies with sequences.
 
 There is no refusal of a request. A dead replica, a full share and a domain that is not admitted all end as a timeout, after which the search goes round that way.
 
@@ -52,6 +52,8 @@ In a lab of eight members, `tessa paths` takes 0.15 s and `tessa send` 0.11 s. A
 
 - **We turned to the map at the first rejected answer,** fearing for the 2 s. The slowest of 100 pairs at 70% then took 0.69 s. But on `tessaline.topo` at 25%, where no pair needs it,
   that moved 25 MB of lists for 200 pairs. Now the first wider sets are tried before it. Waiting for whole sets too would put 10,000 checks ahead of 420.
+- **We kept such refusals open.** During a rolling upgrade that makes most payments that a policy forbids wait out their timeout, for a member that will never sign.
+  Now they come once the map has not grown for 2 s, and name the member. The price: a host cannot tell 0.3 from a list that is over 2 s late.
 - **We expected a topology to name both ends of a link.** It must only for peering links. Parallel links are paired by the neighbours' `hello`.
 - **The first two rules for sharing a rate failed their test.** Charging each taker once for every other starved a modest member among 20 flooders.
   Charging an equal part let four flooders' bursts empty the whole. It takes both an equal part and a smaller burst.

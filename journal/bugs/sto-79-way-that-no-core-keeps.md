@@ -27,6 +27,6 @@ since the host cannot know of links that it was never shown. The fault was the c
 ## The third fix: deliver it
 
 - **Fix.** The host searches a map of links, and has the way [signed on request](../ways-on-request.md). A refusal is final only if the map shows no way.
-- **Left.** A way through a member on 0.3 is not found, and not denied either.
+- **Left.** A way through a member on 0.3 is not found. The refusal names that member.
 - **Tests.** The two above are now `a_way_over_known_links_that_is_not_kept_is_signed_on_request` and `a_way_that_no_core_keeps_is_found_on_the_map`, and demand a path.
   `on_request.rs` has renewals, cuts, new keys and limits. `sto79_allowed_way_that_no_member_keeps.py` failed before it, with no payment sent.

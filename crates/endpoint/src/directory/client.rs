@@ -34,7 +34,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// brings only what the host lacks.
 const LONGEST_READ: Duration = Duration::from_millis(400);
 
-/// How long [`Client::find`] waits for more paths once it has some: enough for two wider lookups.
+/// How long [`Client::find`] waits for more paths once it has some, or for the map: enough for two
+/// wider lookups.
 const WIDER_WAIT: Duration = Duration::from_secs(3);
 
 /// How long [`Client::find`] waits for a detour: enough to look past the servers' caches.
@@ -173,8 +174,11 @@ impl Client {
                 Event::NoPaths { route, why } if route == wanted => (!why.is_transient(), Err(why)),
                 _ => continue,
             };
+            let requests = self.routes.get(wanted).and_then(|it| it.requests.as_ref());
+            let awaits_lists = requests.is_some_and(|it| it.awaits_lists());
             if best.as_ref().is_err_and(NoPaths::awaits_detour) {
-                until = until.min(clock.mono() + DETOUR_WAIT);
+                until =
+                    until.min(clock.mono() + if awaits_lists { WIDER_WAIT } else { DETOUR_WAIT });
             } else if best.is_ok() {
                 until = until.min(clock.mono() + WIDER_WAIT);
             }

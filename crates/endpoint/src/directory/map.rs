@@ -26,6 +26,10 @@ const REQUESTS: Budget = Budget::new(20, 200);
 /// dropped, and asked for again.
 const MAX_UNCHECKED: usize = 8 << 20;
 
+/// Once the map has not grown for this long, the lists that it lacks are not waited for. By then
+/// replicas have turned from a silent core to the next.
+const GROWN_AFTER: Duration = Duration::from_secs(2);
+
 pub(super) struct Map {
     links: LinkMap,
     feed: Feed,
@@ -51,6 +55,8 @@ struct Feed {
     afresh: bool,
     /// Requests have gone to the replica, so it must show that it runs.
     is_relied_on: bool,
+    /// When it began, or last brought a member that the map lacked.
+    grown_at: Option<Mono>,
     unchecked: VecDeque<Bytes>,
     unchecked_bytes: usize,
 }
@@ -119,7 +125,11 @@ impl Feed {
         for bytes in self.unchecked.drain(..self.unchecked.len().min(LISTS_PER_MESSAGE)) {
             self.unchecked_bytes -= weight(&bytes);
             let Ok(list) = LinkList::decode(&bytes) else { continue };
+            let was_lacking = links.get(list.isd_as()).is_none();
             let is_new = links.insert(list, verifier, trust, now.wall);
+            if was_lacking && is_new.is_ok() {
+                self.grown_at = Some(now.mono);
+            }
             has_news |= is_new == Ok(true);
             self.has_missed |= is_new.is_err();
         }
@@ -203,8 +213,9 @@ impl Directory {
             return if has_checked { now.mono } else { due };
         };
         map.searches.remove(&id);
+        let links = (&map.links, *map.feed.grown_at.get_or_insert(now.mono) + GROWN_AFTER);
         self.routes.update(id, &mut self.events, now, |route| {
-            let Some((ways, due)) = route.search(&map.links, &mut map.requests, host, now) else {
+            let Some((ways, due)) = route.search(links, &mut map.requests, host, now) else {
                 return;
             };
             map.searches.insert(id, due);

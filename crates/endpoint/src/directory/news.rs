@@ -83,7 +83,7 @@ pub enum NoPaths {
     /// The policy allows none of the paths that the servers have. A way may lead through this member,
     /// whose list of links has not come.
     #[error(
-        "no allowed path is known yet, and the links of {0} are not on the map; are its replicas down, or on release 0.3? Of the known paths, {1}"
+        "no allowed path is known; one may lead through {0}, which is not on the map: is it on release 0.3, or are its replicas down? Of the known paths, {1}"
     )]
     Unlisted(IsdAs, Rejection),
     /// The same, but the map shows a way, and the members on it have yet to sign it. They never do if
@@ -116,7 +116,7 @@ pub enum NoPaths {
 impl NoPaths {
     /// Whether the servers gave all that they have, and only beaconing or the map could still add to it.
     pub fn awaits_detour(&self) -> bool {
-        matches!(self, NoPaths::NoneForNow(_) | NoPaths::PolicyForNow(_) | NoPaths::Unlisted(..))
+        matches!(self, NoPaths::NoneForNow(_) | NoPaths::PolicyForNow(_))
     }
 
     /// Whether the next try may well end differently, so that a sender should wait for it.
@@ -126,6 +126,7 @@ impl NoPaths {
             NoPaths::NoneExists(_)
                 | NoPaths::Policy(_)
                 | NoPaths::NoneAllowed(_)
+                | NoPaths::Unlisted(..)
                 | NoPaths::Refused(_)
         )
     }

@@ -52,6 +52,8 @@ pub(super) struct Requests {
 enum Shown {
     AWay,
     NoWay,
+    /// A way may lead through a member whose list may be about to come.
+    Growing,
     Unlisted(IsdAs),
 }
 
@@ -59,6 +61,10 @@ impl Requests {
     /// Whether it has yet to search.
     pub fn is_new(&self) -> bool {
         self.shown.is_none()
+    }
+
+    pub fn awaits_lists(&self) -> bool {
+        matches!(self.shown, Some(Shown::Growing))
     }
 
     pub fn has_enough(&self, host: &Host) -> bool {
@@ -111,12 +117,13 @@ impl RouteState {
         self.requests.as_ref().map_or(found, |it| it.usable(host, now.wall))
     }
 
-    /// What its users are told of why it has no path. No refusal by policy is final unless the map agrees.
+    /// What its users are told of why it has no path. No refusal by policy is final while the map may give one.
     pub fn told(&self) -> Option<NoPaths> {
         let Some(NoPaths::NoneAllowed(why)) = self.why.clone() else { return self.why.clone() };
         Some(match self.requests.as_ref()?.shown? {
             Shown::AWay => NoPaths::Unsigned(why),
             Shown::NoWay => NoPaths::NoneAllowed(why),
+            Shown::Growing => NoPaths::PolicyForNow(why),
             Shown::Unlisted(member) => NoPaths::Unlisted(member, why),
         })
     }
@@ -130,7 +137,7 @@ impl RouteState {
     /// Returns the ways to ask for and when to search again, unless it no longer needs the map.
     pub fn search(
         &mut self,
-        map: &LinkMap,
+        (map, grows_until): (&LinkMap, Mono),
         budget: &mut Budget,
         host: &mut Host,
         now: Now,
@@ -157,6 +164,7 @@ impl RouteState {
             Finding::Ways(ways) => (Shown::AWay, ways),
             Finding::TooLong => (Shown::AWay, Vec::new()),
             Finding::NoWay => (Shown::NoWay, Vec::new()),
+            Finding::Unlisted(_) if now.mono < grows_until => (Shown::Growing, Vec::new()),
             Finding::Unlisted(member) => (Shown::Unlisted(member), Vec::new()),
         };
         it.shown = Some(shown);
@@ -183,6 +191,7 @@ impl RouteState {
         }
         let rest = if ways.len() < lacking { SECOND } else { LONGEST_RETRY };
         let timers = it.pending.iter().map(|it| it.1).chain(it.granted.iter().map(|it| it.1));
+        let timers = timers.chain(it.awaits_lists().then_some(grows_until));
         Some((ways, timers.filter(|&due| now.mono < due).fold(now.mono + rest, Mono::min)))
     }
 
