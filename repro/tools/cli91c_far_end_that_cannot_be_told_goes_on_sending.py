@@ -27,8 +27,11 @@ try:
         if not connection.recv(65536):
             fault("the stream was ended in order")
 except ConnectionResetError:
+    took = time.monotonic() - reloaded
+    # The reason is logged after the reset.
+    while not fetcher.errors() and time.monotonic() - reloaded < 10:
+        time.sleep(0.05)
     if CONTROL or "cannot be told" not in str(fetcher.errors()):
         fault(f"the connection was reset for another reason: {fetcher.errors()}")
-    took = time.monotonic() - reloaded
     (held if took < 5 else fault)(f"the connection was reset {took:.1f} s after the reload")
 (held if CONTROL else fault)("the stream went on for 10 s after the reload")
