@@ -21,10 +21,11 @@ use super::frame::{FAILING, Kind};
 use super::peer::PATIENCE;
 use super::reader;
 use super::stream::{Broken, DONE, Stream};
-use super::window::{FRAME_COST, cost};
+use super::window::{FRAME_BYTES, FRAME_COST, cost};
 use crate::tcp;
 
-/// The most frames under way in one direction. Beyond it, small writes gather in the socket.
+/// Beyond so many frames under way in one direction, small writes gather in the socket. Only the credit
+/// bounds full frames.
 const FRAMES_UNDER_WAY: usize = 32;
 /// A program's own keepalives end at the tunnel, which must therefore ask the other program itself.
 /// It does so after this much silence: half of the minute after which load balancers commonly forget a connection.
@@ -161,11 +162,20 @@ struct Upload<'a> {
     /// How much of the other side's credit is used.
     spent: u64,
     buffer: BytesMut,
+    /// The last frame had no room for more.
+    was_full: bool,
 }
 
 impl<'a> Upload<'a> {
     fn new(stream: &'a Arc<Stream>) -> Upload<'a> {
-        Upload { stream, sends: JoinSet::new(), sequence: 0, spent: 0, buffer: BytesMut::new() }
+        Upload {
+            stream,
+            sends: JoinSet::new(),
+            sequence: 0,
+            spent: 0,
+            buffer: BytesMut::new(),
+            was_full: false,
+        }
     }
 
     /// Sends the socket's data and its end, and waits until the other side has written them.
@@ -189,7 +199,8 @@ impl<'a> Upload<'a> {
 
     /// Reads one frame's data, when there is credit and it is this connection's turn. Safe to cancel.
     async fn read(&mut self, socket: &TcpStream) -> io::Result<usize> {
-        if self.sends.len() == FRAMES_UNDER_WAY {
+        while self.sends.try_join_next().is_some() {}
+        if self.sends.len() >= FRAMES_UNDER_WAY && !self.was_full {
             self.sends.join_next().await;
         }
         let used = self.spent + FRAME_COST;
@@ -215,6 +226,7 @@ impl<'a> Upload<'a> {
             charge.acknowledged();
         });
         (self.sequence, self.spent) = (self.sequence + 1, self.spent + cost(len));
+        self.was_full = len == FRAME_BYTES;
         peer.tunnel.counts.bytes_sent.fetch_add(len as u64, Relaxed);
     }
 

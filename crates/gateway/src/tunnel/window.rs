@@ -13,10 +13,11 @@ pub(super) const FRAME_BYTES: usize = 64 << 10;
 pub(super) const FRAME_COST: u64 = 128;
 /// What a writer may send before its first credit, and the least that it is kept ahead by.
 pub(super) const MIN_WINDOW: u64 = 128 << 10;
-/// Enough for 160 Mbit/s over a round trip of 100 ms.
-const MAX_WINDOW: u64 = 2 << 20;
+/// A writer is kept ahead by as much as its reader has taken in all, but by this at first, and by that at most:
+/// enough for 600 Mbit/s over a round trip of 150 ms.
+const WINDOW: (u64, u64) = (2 << 20, 16 << 20);
 /// Shared equally by the open connections. Credit cannot be taken back, so 1,024 connections that
-/// stall one after the other hold about 300 MiB.
+/// stall one after the other hold up to 450 MiB.
 const ALL_WINDOWS: u64 = 64 << 20;
 
 /// What a frame with `len` bytes of data uses of a credit.
@@ -76,12 +77,13 @@ impl Window {
     }
 
     /// Notes that a frame's `len` bytes are in the socket. Returns a new limit to tell the writer,
-    /// once that has moved by a quarter of this connection's share.
+    /// once that has moved by a quarter of this connection's share, or of a first window.
     pub fn wrote(&mut self, len: usize, connections: usize) -> Option<u64> {
         (self.written, self.is_writing) = (self.written + cost(len), false);
         debug_assert!(self.written <= self.taken);
-        let share = (ALL_WINDOWS / connections.max(1) as u64).clamp(MIN_WINDOW, MAX_WINDOW);
-        (self.written + share >= self.granted + share / 4).then(|| {
+        let most = self.written.clamp(WINDOW.0, WINDOW.1);
+        let share = (ALL_WINDOWS / connections.max(1) as u64).clamp(MIN_WINDOW, most);
+        (self.written + share >= self.granted + share.min(WINDOW.0) / 4).then(|| {
             self.granted = self.written + share;
             self.granted
         })
@@ -104,6 +106,20 @@ mod tests {
         let mut window = Window::new();
         let taken = (1..).take_while(|&sequence| window.take(data(sequence, 0)).is_ok()).count();
         assert_eq!(taken as u64, MIN_WINDOW / FRAME_COST);
+    }
+
+    #[test]
+    fn credit_grows_with_what_the_reader_has_taken() {
+        let ahead = |frames, connections| {
+            let mut window = Window::new();
+            for sequence in 0..frames {
+                window.take(data(sequence, FRAME_BYTES)).unwrap();
+                window.pop().unwrap();
+                window.wrote(FRAME_BYTES, connections);
+            }
+            (window.granted - window.written).div_ceil(1 << 20)
+        };
+        assert_eq!([ahead(1, 1), ahead(1000, 1), ahead(1000, 16)], [2, 16, 4]);
     }
 
     proptest! {
