@@ -1,5 +1,7 @@
 # The next sender: its split by state, and the study's model on the real code
 
+[Limits](limits.md) has what was built from this.
+
 **Problem.** The sender is 7,000 lines that share one `Peer` and one `Context`. Timers now know of queues ([reported waits](reported-waits.md)), but nothing limits the load by them.
 
 To find out what the transport study's rules are worth, I hooked them into the present sender, in place of its ladder, trials, windows and intake.

@@ -1,0 +1,85 @@
+# One limit for each queue, in place of windows
+
+**Problem.** Windows, an intake, a baseline and patience all guessed at queues from silence, for each peer by itself. Overfull lines took 5 s and left outcomes unknown, and two spares
+could not share a trunk's load. [The prototype](next-sender.md) showed that reported limits mend that, but collapsed on a heavy flow, on large messages and behind stock routers.
+
+**Built, and not taken yet:** `patches/next-sender.patch`, together with a loss estimate for each link. [What is open](#open) says why.
+
+**The design.** A rate for each reported link and router, a bound on what is in flight to a strained host, and a guessed rate for each silent link. `window`, `rate`, `intake`, `baseline` and `patience` are gone.
+Unless a row says otherwise, a figure is one seed of [the trials](trials.md) from the build of that moment, so compare within a row.
+
+## Reported lines and routers
+
+| Change | Without it | With it |
+| --- | --- | --- |
+| A line's limit from its first report, once 25 ms have been counted, and not from its second | `OverloadCut` 72% | 82% |
+| Its share applies to all that was sent since the last, resends too. Else their burst cuts the limit twice | 82% | 88% |
+| Timers count lines' waits, for packets that nothing has overtaken | 85%; 2,805 false timeouts | 88%; 352 |
+| No search for a loss at a reported queue, on a path that delivers | 79% | 82% |
+| The second row for routers too (not kept: their share lags) | `SlowRouters` 75% | 67% |
+| A standing toll of 250 ms on limited parts, as in the study (not kept) | 78% | 73% |
+
+Peers wait in turn, and book no tokens: booked times would go on at an old rate after a report. Resends after a down notice are spread only by the peer's pace, since no limit exists yet when they leave.
+
+## Hosts: a rate was wrong
+
+| | `PeakCut` refused | `TwiceCapacity` unknown; goodput |
+| --- | --- | --- |
+| A rate for each receiver | 0 | 185,717; 44% |
+| And for the host's own socket | 11,441 | 0; 62% |
+| A bound in flight, by the receiver's wait | 0 | 26,518; 84% |
+| **By both waits** | 0 | 0; 108% |
+
+A starved host sends nothing between two reports, so its measured rate is zero. A bound in flight needs no rate.
+
+**The trials flatter this.** Their hosts never stall within a turn. At full size, 300,000 messages a second leapt to 1.2 million for 12 s, on a machine that tips near 500,000:
+
+| | Delivered of 18 million | Unknown | False timeouts |
+| --- | --- | --- | --- |
+| Waits that end by the clock | 5.1 million | 1,466,012 | 1.7 million |
+| The same with no guesses, and 100 ms in flight for 250 | 8.9 | 216,749 | 1.4 |
+| Waits that fade by evidence; no guesses while starved; refusal by the lasting wait. The processors waited 42 s for their host, against 2 | 6.3 | 167,475 | 1.4 |
+| Nearly the same, with 572 s of such waiting. It had not recovered 8 s after the load fell | 5.8 | 328,056 | 1.8 |
+| The old sender just before that, with 666 s. Its refusals ended after 4 s | 7.8 | 744,896 | 1.8 |
+
+On that same machine `peak-cut` at 500,000 a second took 509 ms at worst and 27.2 cores, against the old sender's 851 ms and 27.4, in one run each.
+
+**The target for overload is far from met.** Delivery fell to 150,000 a second with all cores busy, which wants a profile. A sparse pair also learns late of its receiver's lag,
+so a host should probably assume of all receivers what most have said.
+
+## Silent queues
+
+| Tried | Failed on |
+| --- | --- |
+| Trouble for each path, so that a fresh detour is free | Detours to the same bottleneck flooded it: 75% of a link, 1.9 s |
+| Every timeout as a loss | A cut or a reroute limited the links that the next path shares |
+| Any delay over 80 ms that has risen three times | Jitter: 708 late messages in a stampede. Taking jitter off the delay made its fading look like growth |
+| A limit on every link of a path | Each branch got its own noisy rate, and unlucky peers were refused |
+| Resends that never wait | `OverloadCut` on older routers: 139 repeats in 100 and 1,087 unknown, against 26 and none if the third try is paced |
+| The host's usual batching as part of the way | A host that starts behind a queue takes that for usual |
+| Less than what arrives, for as long as loss lasts | A link that lost 20 to 50% had nearly all payments refused. Such a limit now ends |
+
+The guess is the weakest part. Its tests of shares and of deep queues pass or fail with small changes of its factors.
+
+## In the small scenarios
+
+One run each, on six cores of a busy machine.
+
+| | 0.3 | Now |
+| --- | --- | --- |
+| `overload-cut` | 5,107 ms; 485 unknown; 329,000 delivered | 1,521 ms; none; 355,000 |
+| `spares` | 1,915 to 2,370 ms, on a quiet machine | 768 and 853 ms, and 417 in a later build; none refused |
+| `heavy-flow` | 569 ms; 2.6 cores | 222 and 167 ms; 2.4 and 2.0 cores |
+| `thin-line`, p99; longest (an early build) | 47; 1,669 ms | 39; 1,870 ms |
+| A tunnel over 150 ms and back | 73 Mbit/s | 800, from its third second. Its own credit had been the bound: the old sender reaches 840 with the new credit |
+
+## Open
+
+- **Engine tests that fail at their limits,** a set that changes with each small change: `a_message_stops_waiting_for_its_knock…` (a busy flow is held for over a second on a growing line), `a_line_that_slows_and_a_thin_spare…` (shares),
+  `a_queue_that_passes_for_a_longer_line…` (37 unknown), `a_queue_on_one_uplink…` (refusals), `large_messages_fill_a_long_line…` (410 ms for 400), and single seeds of `Tangle`.
+- **A link that blinks** (cut for 0.2 s of each 0.6 s, with no spare) has 14,775 of 32,000 refused and delays of 4.9 s, against 5,053 and 1.4 s on 0.3.
+- **A host that stutters** (stopped for 0.5 s of each 0.7 s) had half of its messages refused. That is mended in simulation only.
+- **Behind older routers** `OverloadCut` fills 60 to 70% of the lines and leaves up to 900 unknown, and `LongLine` takes 486 ms.
+- `SlowRouters` reaches 74 to 87%, with up to 70 unknown. `Stampede` takes 630 to 980 ms.
+
+Routers' queues are still not [bounded in time](busy-notices.md#queues-bounded-in-time). The turnstile stays: it orders one session's tries at a full inbox, which no limit here does.
