@@ -79,6 +79,9 @@ One run each, on six cores of a busy machine.
   `a_queue_that_passes_for_a_longer_line…` (37 unknown), `a_queue_on_one_uplink…` (refusals), `large_messages_fill_a_long_line…` (410 ms for 400), and single seeds of `Tangle`.
 - **A link that blinks** (cut for 0.2 s of each 0.6 s, with no spare) has 14,775 of 32,000 refused and delays of 4.9 s, against 5,053 and 1.4 s on 0.3.
 - **A host that stutters** (stopped for 0.5 s of each 0.7 s) had half of its messages refused. That is mended in simulation only.
+- **A bulk tunnel starves a gateway beside it.** On two lines of 10 Mbit/s with known rates, 266 and 64 of 1,000 payments (100 a second, of 5 kB) were not sent, and delays reached 4.8 s. A gateway on 0.3 paid all within 0.5 s.
+  Beside a tunnel and routers on 0.3, 53 and 0 failed.
+- **A cut delays a protected flow** of 20 Mbit/s, whose spare has 30, by 213 and 390 ms, against 48 and 69 on 0.3.
 - **Behind older routers** `OverloadCut` fills 60 to 70% of the lines and leaves up to 900 unknown, and `LongLine` takes 486 ms.
 - `SlowRouters` reaches 74 to 87%, with up to 70 unknown. `Stampede` takes 630 to 980 ms.
 
