@@ -203,3 +203,44 @@ An independent model reader, who wrote none of them, read these.
 | gateway.md | Any `Sec-Fetch-Site` was refused | `none` is served |
 
 Most of these say what 0.2 did without saying so. The knock, the swamped host's step, the longer `close`, the standby and the earliest arrival are costs of fixes.
+
+## From f5a2d216 to 07c59fe9
+
+An independent model reader, who wrote none of it, read the changed and deleted tests, scripts and checker rules. Tests that were only added were not judged.
+
+### Weaker
+
+| Change | What was lost, and what became of it |
+| --- | --- |
+| OP-49's script takes the step that a refusal names | The ban had to be kept with no step, which [no safe rule can do](deposits.md). A silent restore still fails it. That `pull` works afterwards had gone unjudged: **restored** |
+| KN-4's expected failure passes, but starves only the worker | With the whole process stopped from 550 ms on, it still fails. **Restored** as `known_issue_a_replica_says_busy_in_time_although_it_is_not_run…` |
+| `slow_turn.rs` became `door.rs` | Stricter in its fault, a worker that hangs, and in allowing no second reply. But it waits 20 s for a reply. Only the simulator and the lab now hold the 1 s |
+| STO-19's script is unchanged, but a lone core answers | No registration goes unanswered for long, so it misses the fix. **Restored** in the simulator with disks that hang: `registrations_that_have_long_had_no_answer_resume_promptly`. It asserts that the pause has reached its limit |
+| So are STO-67, STO-74 and `a_replica_that_keeps_stalling_still_answers_in_part` | The lone core's own answer is partial, so no source need be waited out. **Restored** for pauses as `…still_does_without_a_core_that_only_says_busy`, which asserts a retry. STO-74's ban has no such test. Both scripts held once with that core on 0.3 |
+| `after_new_keys_a_tenth_of_the_routes…` | Replicas say busy where they hung. That case is **restored** as `after_new_keys_replicas_that_hang…`, with its 8 s. Its old limit of 10 lookups fails: there are 14, as [the window is larger by design](emergency-rollover.md). The limit is now 14 |
+| "No reply in 2 s" is judged at the asker's socket | It no longer counts the host's own queue and verification, and gives each of a lookup's questions its own 2 s. A late reply passes if the asker looks later still. A silent replica is caught as before, and its own 1 s is unchanged. Kept, as the rule is about replicas. Counts from before and after cannot be compared |
+| The lab counts a path as renewed if it expires within the grace | A new excuse, though a sound one. With no grace it covers only paths that expire within 3 s of the TRC's start |
+| TR-42's expected failure passes with a roster | An easier case and no fix: it played a relay of 0.2, which is no longer a peer. A relay that has missed the roster is not played. Not restored |
+
+### As strict, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| `a_backup_from_before_a_theft_is_restored` | Stricter: the restore must be refused, and no stolen key be left after it. Every earlier check stands |
+| The seeded orders after a total loss | Stricter ledger. Their operator repeats lost acts unprompted, so only the test beside them shows that he is told |
+| TR-29's two tests, the repaired link's, and a flood's retention | Stricter: expected failures that must pass, with the same or more asked |
+| Replicas that are cut off | Stricter: 5 s, where it waited for their connections to end |
+| The gateway's pace | Stricter: no old limit changed, and the burst is 200 for 100. GW-97 and GW-98 must hold |
+| The audit copy, the simulated disk, `heap.rs`, TR-48, the underlay's agreement, the grace period in `store.rs` | As strict. Audit lines must also parse |
+| The map: two tests in `stuck_beacons.rs` | Stricter: a path for every way, in the same time or less |
+| `a_refusal_by_policy_ends_soon…`, and the refusal that names a member without the map | As strict, under a new contract: each asks for one exact reason, in the same time |
+| CLI-91c waits for the log line | As strict: the reset is timed before that wait |
+
+### Open bugs that had no test
+
+| Bug | Expected failure | It shows |
+| --- | --- | --- |
+| GW-98 | `known_issue_nor_has_a_third_that_takes_several_timeouts` | 2,622 of 3,000 refused, with 1,000 workers |
+| TR-29 | `known_issue_a_revocation_takes_second_links_below_two_dead_cores` | News stops for one of four pairs of cuts |
+| OP-49 | `repro/run OP-49b` | The ban is lost. There is an alarm, but no refusal names the step |
+| OP-94 | `repro/run OP-94b` | The router runs on the replaced key, also once its replica is back |

@@ -5,43 +5,7 @@ The restore must be refused, and the operator does nothing but take the step tha
 Control: the backup is from after the reset, and still from before the ban.
 """
 
-import shutil
+from harness import run
+from restoring import restore_after_a_trust_reset
 
-from clearing import house_bank_and_shop
-from harness import CONTROL, ceremony, need, pki, run, tell, verdict, within
-
-
-def main() -> None:
-    house, bank, shop, _ = house_bank_and_shop()
-    need(within(30, lambda: bank.reaches(shop)), "no paths")
-    shutil.copytree("bank", "before")
-    pki(f"cert {house.isd_as} sensitive regular root --net house --out new.crt")
-    base = ceremony("B2", [house], f"new.crt --cores {house.isd_as} --base 2")
-    for member in house, bank, shop:
-        pki(f"trc publish {base} --reset --net {member.name}")
-        member.reload()
-    need(within(30, lambda: bank.has_trc("ISD7-B2-S2") and bank.reaches(shop)), "the reset did not work")
-    pki("pull --net bank")
-    shutil.copytree("bank", "after")
-    tell(f"ban {shop.isd_as} --net house")
-    need(within(8, lambda: bank.status()["banned"]), "the ban did not arrive")
-
-    bank.stop()
-    for folder in "bank", "bank-1", "bank-router":
-        shutil.rmtree(folder)
-    shutil.copytree("after" if CONTROL else "before", "bank")
-    bank.export()
-    bank.start()
-
-    def has_ban() -> bool:
-        pulled = pki("pull --net bank", check=False)
-        if pulled.returncode and "base TRC 2" in pulled.stdout and "trc publish --reset" in pulled.stdout:
-            pki(f"trc publish {base} --reset --net bank")
-            bank.reload()
-        return bool(bank.status().get("banned"))
-
-    is_kept = within(15, has_ban)
-    verdict(not is_kept, f"the bank lacks the ban, and says: {bank.page('/health').strip()}", "the ban is kept")
-
-
-run(main)
+run(lambda: restore_after_a_trust_reset(neighbour_restarts=False))

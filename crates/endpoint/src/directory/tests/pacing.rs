@@ -42,6 +42,18 @@ fn after_new_keys_few_routes_are_looked_up_at_first_and_all_before_their_paths_e
 }
 
 #[test]
+fn after_new_keys_replicas_that_hang_are_asked_for_few_routes() {
+    let (mut bench, routes) = Bench::rekeyed_among_many();
+    bench.manners = [Manner::Hangs; 3];
+    let before = bench.lookups();
+    bench.run(SECOND * 2);
+    assert!((5..=14).contains(&(bench.lookups() - before)), "{}", bench.lookups() - before);
+    bench.manners = [Manner::Honest; 3];
+    bench.run(SECOND * 8);
+    assert!(routes.iter().all(|&route| !bench.directory.paths(route).is_empty()));
+}
+
+#[test]
 fn first_new_paths_go_to_the_routes_in_use_and_share_one_set_of_core_segments() {
     let (mut bench, routes) = Bench::rekeyed_among_many();
     for (place, idle) in [(17, 3), (23, 1), (5, 2)] {

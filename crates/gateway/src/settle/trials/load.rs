@@ -174,6 +174,16 @@ fn a_tenth_that_takes_several_timeouts_has_no_other_refused() {
     assert_eq!(ends.not_sent, 0, "{ends:?}");
 }
 
+/// So many look like a queue which the others skip.
+#[test]
+#[should_panic(expected = "some are refused beside idle workers")]
+fn known_issue_nor_has_a_third_that_takes_several_timeouts() {
+    let screening = |random, _| if random < 0.67 { 0.002 } else { 3.0 };
+    let flow = [Flow { lull: 5.0, timeout: 1.0, ..usual(100.0) }];
+    let ends = &run((1000, screening), &flow, 0.0..40.0, None)[0];
+    assert_eq!(ends.not_sent, 0, "some are refused beside idle workers");
+}
+
 #[test]
 fn a_slow_one_with_few_workers_is_soon_found_out() {
     let ends = &run((4, |_, _| 1.0), &[usual(8.0)], 20.0..120.0, None)[0];

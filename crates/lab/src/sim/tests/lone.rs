@@ -110,6 +110,23 @@ fn what_a_lone_core_serves_is_saved_only_once_its_majority_is_back() {
     assert!(script.saved_in(5).contains(&Shelf::Down));
 }
 
+/// A lone core answers them, but one whose disks hang does not. The segments expire meanwhile.
+#[test]
+fn registrations_that_have_long_had_no_answer_resume_promptly() {
+    for seconds in [60, 65, 70, 75, 80] {
+        let mut script = Script::cold(20);
+        script.run_ms(15_000);
+        let hangs = script.each_replica(X, |it| Fault::SlowDisk(it, Duration::from_secs(600)));
+        script.world.run_for(Duration::from_secs(seconds));
+        let alarms = String::from_iter((0..3).map(|at| script.alarms(script.replica(Y, at))));
+        assert!(alarms.contains("keeps failing: it does not answer"), "{alarms}");
+        hangs.into_iter().for_each(|hang| script.world.end(hang));
+        (0..3).for_each(|at| script.start_anew(script.replica(X, at), DiskAfter::Synced));
+        let waited = script.new_host_waits_ms(X, Y);
+        assert!(waited <= 6_000, "{waited} ms after {seconds} s");
+    }
+}
+
 #[test]
 fn no_path_is_not_final_if_the_senders_replica_or_a_core_is_alone() {
     for lone in [None, Some(D), Some(A), Some(X)] {

@@ -159,6 +159,12 @@ fn a_replica_says_busy_in_time_although_its_worker_is_not_run_for_half_a_second(
     assert!(replies_before_a_stall(Fault::Starve, 0), "no reply in 1 s");
 }
 
+#[test]
+#[should_panic = "no reply in 1 s"]
+fn known_issue_a_replica_says_busy_in_time_although_it_is_not_run_for_half_a_second() {
+    assert!(replies_before_a_stall(Fault::Pause, 0), "no reply in 1 s");
+}
+
 /// The answer to a lookup at the first replica of `from`, which is not run for 150 ms in every 250.
 fn answer_under_stalls(script: &mut Script, from: &str, lookup: Lookup) -> Option<Attempt> {
     let (stall, mut id) = (Fault::Pause(script.replica(from, 0)), None);
@@ -189,6 +195,17 @@ fn a_replica_that_keeps_stalling_still_answers_in_part() {
     let answer = answer_under_stalls(&mut script, A, Lookup { dst: ia(E), ..Lookup::default() });
     let answer = answer.expect("an answer");
     assert!(!is_complete(&answer) && answer.segments().any(|it| it.last() == ia(E)));
+}
+
+#[test]
+fn a_replica_that_keeps_stalling_still_does_without_a_core_that_only_says_busy() {
+    let mut script = Script::new();
+    script.each_replica(B, Fault::Starve);
+    let answer = answer_under_stalls(&mut script, A, Lookup { dst: ia(E), ..Lookup::default() });
+    let answer = answer.expect("an answer");
+    assert!(!is_complete(&answer) && answer.segments().any(|it| it.last() == ia(E)));
+    let tries = script.world.directory(script.host(A)).0.stats().uncached_lookups;
+    assert!(tries > 1, "the first try was answered, so no retry is tested");
 }
 
 #[test]

@@ -196,6 +196,30 @@ fn a_revocation_takes_second_links_past_a_dead_core_and_dead_hubs() {
     }
 }
 
+/// Two dead cores have a member each, with two links to it. Whether news passes once each of
+/// those has lost the link that `cuts` names.
+fn passes_between_dead_cores(cuts: &[IfId]) -> bool {
+    let down = [1, 2].map(|id| [(A, id, C, id, "CHILD"), (B, id, D, id, "CHILD")]);
+    let mut script =
+        Script::small(&[A, B], &[down.as_flattened(), &[(A, 3, B, 3, "CORE")]].concat());
+    script.run_ms(30_000);
+    for core in [A, B] {
+        script.each_replica(core, |replica| Fault::Kill(replica, DiskAfter::Kept));
+    }
+    for (member, &id) in [C, D].into_iter().zip(cuts) {
+        script.world.begin(Fault::Cut(script.slot(member, id)));
+    }
+    left_out(script, &[], 10_000, C).is_empty()
+}
+
+#[test]
+#[should_panic(expected = "it has stopped")]
+fn known_issue_a_revocation_takes_second_links_below_two_dead_cores() {
+    assert!(passes_between_dead_cores(&[]), "it does not pass with no cut");
+    let passes = [[1, 1], [1, 2], [2, 1], [2, 2]].map(|cuts| passes_between_dead_cores(&cuts));
+    assert_eq!(passes, [true; 4], "it has stopped");
+}
+
 /// TR-36. The cores have three links, and the slowest stays.
 #[test]
 fn a_revocation_passes_a_dead_core_whatever_became_of_its_fastest_links() {

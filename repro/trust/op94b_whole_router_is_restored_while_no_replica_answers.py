@@ -1,0 +1,39 @@
+"""What is left of OP-94: a router's whole machine is restored from before its secrets were replaced, while the replica is down.
+
+Its folder agrees with itself, and it asks the replicas only at its start. So it runs on the replaced key, also once they are back.
+Control: the replica runs throughout.
+"""
+
+import shutil
+
+from clearing import house_bank_and_shop
+from harness import CONTROL, need, pki, run, verdict, within
+
+
+def main() -> None:
+    _, bank, shop, _ = house_bank_and_shop()
+    shutil.copytree("bank-router", "before")
+    pki("keys --replace forwarding --net bank")
+    bank.export()
+    bank.stop()
+    bank.start()
+    need(within(30, lambda: bank.reaches(shop)), "no paths")
+
+    bank.stop("router")
+    if not CONTROL:
+        bank.stop(1)
+    shutil.rmtree("bank-router")
+    shutil.copytree("before", "bank-router")
+    bank.start("router")
+
+    def is_refused() -> bool:
+        return not bank.running["router"].is_running()
+
+    if not CONTROL:
+        within(3, is_refused)
+        bank.start(1)
+        need(within(15, bank.status), "the replica is not back")
+    verdict(not within(5, is_refused), "the router runs on the replaced key", "it does not")
+
+
+run(main)
