@@ -5,7 +5,8 @@
 //! `cargo run --release -p tessa-lab --example stranded SCENARIO EPISODES`
 //!
 //! An episode takes three core routers or four core links. With `domain` for EPISODES there is one,
-//! which takes the first router of each member of domain 1.
+//! which takes the first router of each member of domain 1. With `@25` it takes the named links and
+//! whole members that the scenario cuts or kills at 25 s.
 //!
 //! Senders are a model: every 100 ms they learn of the first dead link of each path that they have,
 //! and ask for paths that avoid all that they know of.
@@ -17,8 +18,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tessa_endpoint::directory::RouteId;
+use tessa_lab::scenario::{Action, LinkChoice, NodeChoice};
 use tessa_lab::sim::{Blueprint, Fault, NodeId, World};
 use tessa_lab::{Scenario, load};
 use tessa_path::Policy;
@@ -43,10 +45,14 @@ fn main() -> Result<()> {
     let blueprint = Blueprint::new(scenario.topology.clone(), Duration::from_secs(21_600))?;
     let (mut waits, mut routes) = (Vec::new(), 0);
     let (is_domain, mut spent) = (episodes == "domain", [0; 3]);
-    for seed in 0..if is_domain { 1 } else { episodes.parse()? } {
+    let at_s: Option<f64> = episodes.strip_prefix('@').map(str::parse).transpose()?;
+    for seed in 0..if is_domain || at_s.is_some() { 1 } else { episodes.parse()? } {
         let rng = &mut fastrand::Rng::with_seed(seed);
-        let (all, cost) =
-            episode(&scenario, &blueprint, draw_faults(&blueprint, is_domain, rng), rng)?;
+        let faults = match at_s {
+            Some(at_s) => named_faults(&scenario, &blueprint, at_s)?,
+            None => draw_faults(&blueprint, is_domain, rng),
+        };
+        let (all, cost) = episode(&scenario, &blueprint, faults, rng)?;
         spent = [0, 1, 2].map(|kind| spent[kind] + cost[kind]);
         routes += all.len();
         waits.extend(all.into_iter().filter(|&wait| wait > 0));
@@ -162,4 +168,34 @@ fn draw_faults(
         dead.extend(ends.filter_map(|end| Some(blueprint.slot(member.isd_as, end.id)? / 2)));
     }
     (faults, dead)
+}
+
+/// The same for the scenario's own events at one time.
+fn named_faults(
+    scenario: &Scenario,
+    blueprint: &Blueprint,
+    at_s: f64,
+) -> Result<(Vec<Fault>, Vec<usize>)> {
+    let (mut faults, mut slots) = (Vec::new(), Vec::new());
+    for event in scenario.events.iter().filter(|event| event.at_s == at_s) {
+        match &event.action {
+            Action::Cut { link: LinkChoice::End(end), .. } => {
+                let slot = blueprint.slot(end.isd_as, end.id).context("no such link")?;
+                faults.push(Fault::Cut(slot));
+                slots.push(slot);
+            }
+            Action::Kill { nodes: NodeChoice::Named(names), .. } => {
+                for name in names {
+                    let isd_as = name.strip_suffix("/*").context("only whole members")?.parse()?;
+                    let member = &blueprint.members[blueprint.member_index(isd_as)].topology;
+                    faults
+                        .extend((0..member.routers.len()).map(|it| Fault::KillRouter(isd_as, it)));
+                    let ends = member.routers.iter().flat_map(|router| &router.interfaces);
+                    slots.extend(ends.filter_map(|end| blueprint.slot(isd_as, end.id)));
+                }
+            }
+            other => anyhow::bail!("it cannot play {other:?}"),
+        }
+    }
+    Ok((faults, slots.into_iter().map(|slot| slot / 2).collect()))
 }
