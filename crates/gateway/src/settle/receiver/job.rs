@@ -164,7 +164,7 @@ impl<C: Caller> Receiver<C> {
         let is_decided = matches!(word, Word::Decided(_));
         // A ledger may have answered another request for the key meanwhile.
         let is_known = |it: &Record| match request.decided_by(it) {
-            _ if is_decided && (it.state, it.deadline) == (state, request.deadline) => true,
+            _ if is_decided && it.state == state && request.is_about(it) => true,
             decided => decided.is_some_and(|it| it == state || !is_decided),
         };
         let written = match last {

@@ -54,6 +54,11 @@ impl Request {
         matches!(self.arbiter, Arbiter::Ledger(_))
     }
 
+    /// Whether it asks about the try of this record. One that names no message asks for any verdict.
+    pub(super) fn is_about(&self, record: &Record) -> bool {
+        record.deadline == self.deadline || self.fingerprint.is_none() && record.state.is_verdict()
+    }
+
     /// The answer that the key's `last` record gives for good, if any.
     pub(super) fn decided_by(&self, last: &Record) -> Option<State> {
         let recorded = last.content.map(|content| content.fingerprint);

@@ -1,0 +1,8 @@
+# GW-100: A void gave a paid key a second verdict in the receiver's audit record
+
+- **Found by** an independent model tester, whose senders lost their logs and then deleted keys that had been paid through a ledger.
+- **Showed as** a second `acknowledged` line, with no digest, for each of 3,106 keys. Each was booked once, and every reply was true.
+- **Cause.** Such a void names no message, so the gateway asks the ledger. It then took the answer for known only if the deadlines matched, and a void of every try has its own.
+- **Fix.** A request that names no message is about any verdict that the key has.
+- **Test.** `a_void_of_a_paid_key_is_told_so_and_adds_no_record`, which failed before. The tester's run was not repeated.
+- **Left.** Another instance of the same ledger, or one that has forgotten the key, has no record to compare with, and writes a line.
