@@ -17,6 +17,12 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [A host's revocation lasts as long as its grant](lasting-revocations.md)
 - [Administrative acts form a chain](chained-acts.md)
 - [A host without replicas takes trust news from other members](news-from-other-members.md)
+- [Neighbours keep what a member has given up](deposits.md)
+- [A lone replica answers](lone-replicas.md)
+- [The door: busy always gets out](the-door.md)
+- [One link on several cores](lanes.md)
+- [What wakes an idle router](idle-routers.md)
+- [Evidence on links, for the whole host](shared-evidence.md)
 - [Trust and policies, tried from the manual](testing-trust.md)
 - [Trials that fail as the lab does](trials.md)
 - [Where the peak's worst delay goes, and keeping leases](keeping-leases.md)
@@ -95,6 +101,13 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 | [The simulator](simulator.md) | Its seeds play differently now |
 | [The fastest path for all, or spreading](spreading.md) | The rule is kept; its sender is gone |
 | [A million messages a second from a standing start](sudden-peak.md) | Only crowded labs wait |
+
+## Designs that are built, but not taken yet
+
+Both are in `patches/next-sender.patch`.
+
+- [One limit for each queue, in place of windows](limits.md)
+- [One loss estimate, with the blame shared out in hindsight](link-health.md)
 
 ## Designs that were replaced
 

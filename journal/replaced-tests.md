@@ -217,7 +217,7 @@ An independent model reader, who wrote none of it, read the changed and deleted 
 | `slow_turn.rs` became `door.rs` | Stricter in its fault, a worker that hangs, and in allowing no second reply. But it waits 20 s for a reply. Only the simulator and the lab now hold the 1 s |
 | STO-19's script is unchanged, but a lone core answers | No registration goes unanswered for long, so it misses the fix. **Restored** in the simulator with disks that hang: `registrations_that_have_long_had_no_answer_resume_promptly`. It asserts that the pause has reached its limit |
 | So are STO-67, STO-74 and `a_replica_that_keeps_stalling_still_answers_in_part` | The lone core's own answer is partial, so no source need be waited out. **Restored** for pauses as `…still_does_without_a_core_that_only_says_busy`, which asserts a retry. STO-74's ban has no such test. Both scripts held once with that core on 0.3 |
-| `after_new_keys_a_tenth_of_the_routes…` | Replicas say busy where they hung. That case is **restored** as `after_new_keys_replicas_that_hang…`, with its 8 s. Its old limit of 10 lookups fails: there are 14, as [the window is larger by design](emergency-rollover.md). The limit is now 14 |
+| `after_new_keys_a_tenth_of_the_routes…` | Replicas say busy where they hung. That case is **restored** as `after_new_keys_replicas_that_hang…`, with its 8 s. Its old limit of 10 lookups fails: there are 14, as [the window is larger by design](emergency-rollover.md). The limit is now 14, which is looser; a second reader agrees that it follows from rounds of 13 |
 | "No reply in 2 s" is judged at the asker's socket | It no longer counts the host's own queue and verification, and gives each of a lookup's questions its own 2 s. A late reply passes if the asker looks later still. A silent replica is caught as before, and its own 1 s is unchanged. Kept, as the rule is about replicas. Counts from before and after cannot be compared |
 | The lab counts a path as renewed if it expires within the grace | A new excuse, though a sound one. With no grace it covers only paths that expire within 3 s of the TRC's start |
 | TR-42's expected failure passes with a roster | An easier case and no fix: it played a relay of 0.2, which is no longer a peer. A relay that has missed the roster is not played. Not restored |
