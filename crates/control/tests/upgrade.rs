@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now, Wall};
@@ -59,7 +60,18 @@ fn a_store_opens_whole() {
 
 #[test]
 fn a_cas_folder_still_issues_and_can_be_split_by_role() {
-    let (old, out) = (Folder::new(&folder("core")), tempfile::tempdir().unwrap());
+    // An export writes to the folder.
+    let copy = tempfile::tempdir().unwrap();
+    assert!(
+        Command::new("cp")
+            .arg("-rT")
+            .arg(folder("core"))
+            .arg(copy.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    let (old, out) = (Folder::new(copy.path()), tempfile::tempdir().unwrap());
     let trust = start(setup(&folder("core")), "core").trust().clone();
     let own = tessa_trust::Credentials::load(&folder("core")).unwrap();
     assert_eq!((own.keys().len(), own.decisions.len(), own.trcs.len()), (3, 1, 3));
