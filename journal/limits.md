@@ -3,7 +3,7 @@
 **Problem.** Windows, an intake, a baseline and patience all guessed at queues from silence, for each peer by itself. Overfull lines took 5 s and left outcomes unknown, and two spares
 could not share a trunk's load. [The prototype](next-sender.md) showed that reported limits mend that, but collapsed on a heavy flow, on large messages and behind stock routers.
 
-**Built, and not taken yet:** `patches/next-sender.patch`, together with a loss estimate for each link. [What is open](#open) says why.
+**Built, and not taken yet:** `patches/next-sender.patch`, for 0a5331db, together with [a loss estimate for each link](link-health.md). [What is open](#open) says why.
 
 **The design.** A rate for each reported link and router, a bound on what is in flight to a strained host, and a guessed rate for each silent link. `window`, `rate`, `intake`, `baseline` and `patience` are gone.
 Unless a row says otherwise, a figure is one seed of [the trials](trials.md) from the build of that moment, so compare within a row.
@@ -58,6 +58,9 @@ so a host should probably assume of all receivers what most have said.
 | Resends that never wait | `OverloadCut` on older routers: 139 repeats in 100 and 1,087 unknown, against 26 and none if the third try is paced |
 | The host's usual batching as part of the way | A host that starts behind a queue takes that for usual |
 | Less than what arrives, for as long as loss lasts | A link that lost 20 to 50% had nearly all payments refused. Such a limit now ends |
+| Counting an outage's losses as they time out | A link that blinks had 14,775 of 32,000 refused. Now none is |
+| Believing any steady delay | Senders that had found their shares took the queue for the way, and let their backlogs loose. A delay that has once fallen now needs 3 s |
+| One threshold for bulk and payments, on reported lines | A tunnel had 266 of another host's 1,000 payments refused. Payments now ignore a queue under 25 ms, and none is |
 
 The guess is the weakest part. Its tests of shares and of deep queues pass or fail with small changes of its factors.
 
@@ -67,22 +70,22 @@ One run each, on six cores of a busy machine.
 
 | | 0.3 | Now |
 | --- | --- | --- |
-| `overload-cut` | 5,107 ms; 485 unknown; 329,000 delivered | 1,521 ms; none; 355,000 |
-| `spares` | 1,915 to 2,370 ms, on a quiet machine | 768 and 853 ms, and 417 in a later build; none refused |
-| `heavy-flow` | 569 ms; 2.6 cores | 222 and 167 ms; 2.4 and 2.0 cores |
-| `thin-line`, p99; longest (an early build) | 47; 1,669 ms | 39; 1,870 ms |
+| `overload-cut` | 5,107 ms; 485 unknown; 329,000 delivered | 1,521 and 1,400 ms; none; 355,000 and 349,000 |
+| `spares` | 1,915 to 2,370 ms, on a quiet machine | 768, 853, 417 and 636 ms, in four builds; none refused |
+| `heavy-flow` | 569 ms; 2.6 cores | 222, 167 and 366 ms; 2.4, 2.0 and 3.1 cores |
+| `thin-line`, p99; longest | 47; 1,669 ms | 39; 1,870 and 1,814 ms |
 | A tunnel over 150 ms and back | 73 Mbit/s | 800, from its third second. Its own credit had been the bound: the old sender reaches 840 with the new credit |
 
 ## Open
 
-- **Engine tests that fail at their limits,** a set that changes with each small change: `a_message_stops_waiting_for_its_knock…` (a busy flow is held for over a second on a growing line), `a_line_that_slows_and_a_thin_spare…` (shares),
-  `a_queue_that_passes_for_a_longer_line…` (37 unknown), `a_queue_on_one_uplink…` (refusals), `large_messages_fill_a_long_line…` (410 ms for 400), and single seeds of `Tangle`.
-- **A link that blinks** (cut for 0.2 s of each 0.6 s, with no spare) has 14,775 of 32,000 refused and delays of 4.9 s, against 5,053 and 1.4 s on 0.3.
-- **A host that stutters** (stopped for 0.5 s of each 0.7 s) had half of its messages refused. That is mended in simulation only.
-- **A bulk tunnel starves a gateway beside it.** On two lines of 10 Mbit/s with known rates, 266 and 64 of 1,000 payments (100 a second, of 5 kB) were not sent, and delays reached 4.8 s. A gateway on 0.3 paid all within 0.5 s.
-  Beside a tunnel and routers on 0.3, 53 and 0 failed.
-- **A cut delays a protected flow** of 20 Mbit/s, whose spare has 30, by 213 and 390 ms, against 48 and 69 on 0.3.
-- **Behind older routers** `OverloadCut` fills 60 to 70% of the lines and leaves up to 900 unknown, and `LongLine` takes 486 ms.
-- `SlowRouters` reaches 74 to 87%, with up to 70 unknown. `Stampede` takes 630 to 980 ms.
+- **Overload at full size,** above. Profile it before changing any rule.
+- `a_message_stops_waiting_for_its_knock…` fails, with 1,010 ms for 1,000: a busy flow is held back on a growing line. The guess's factors were tuned until its other tests passed, so those prove little until they hold on fresh seeds.
+- **Beside a bulk sender on 0.3, behind its routers,** 4 of 1,000 payments were refused and the slowest took 4.9 s, against none and 0.5 s.
+- **Behind stock routers** `OverloadCut` takes 4.7 s and fills 68% of the lines, and `LongLine` takes 634 ms.
+- Since payments ignore short queues, `OverloadCut` is normal again after 4.4 s and not 0.6. It fills 85 to 88% of the lines.
+- In the worst of three seeds, `SlowRouters` reaches 73% with 26 unknown, `Stampede` takes 1,185 ms, `Spares` 528 and `PeakCut` 333.
+- The sender has 7,487 lines and 73 named constants, against 7,294 and 82, and the guess has unnamed factors besides. The aim was half the lines and 40.
 
 Routers' queues are still not [bounded in time](busy-notices.md#queues-bounded-in-time). The turnstile stays: it orders one session's tries at a full inbox, which no limit here does.
+
+In one full-size run of `carrier-outage` on a draft, the two slowest messages were not tried for 2 s after the duct's cut, probably until its link state came ([link news](link-news.md)). That is not traced.
