@@ -72,3 +72,13 @@ At the duct, the two slowest messages were not tried for 2 s, and left at the sa
 But my log had each host create a file at time 0, and hosts submitted their first messages up to 1 s late. That may have caused the tipping or worsened it; I made no run without it.
 
 **Next:** find why flows wait over 400 ms for a resend, and why those at the duct stop trying. Then profile a start with no log.
+
+## A second look at full size
+
+Clean builds, in turn with 0.3, on slow machines at 300,000 a second; [performance.md](../docs/performance.md) has the runs. They hold the door and the routers' changes too.
+
+The first pair of `carrier-outage` looked like a bad regression: 1.8 million refused against 4,031. In that run the processors waited 15 s for their host, against 3.5, and the idle network
+took 5.7 cores. Three more pairs, with waits of 2 s at most, did not repeat it: 404, 0 and 0 refused, against 110,828, 1,131 and 0. `failover_1s` broke 9,540, 198 and 27 times, against 3,915, 6,021 and 27.
+
+0.3's worst moment there is at 16 to 20 s, with mean delays of up to 780, 150 and 109 ms, where ac75f7f8 has 103, 98 and 124. But its replicas take a core more throughout, which routers and hosts only just
+give back, and it starts 2 to 8 s later in 1 to 2.8 GiB more. The door's second thread and its allocator are the suspects; they have not been timed alone.
