@@ -56,6 +56,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Measuring two million messages a second, exactly](measuring.md)
 - [One sender: its round trip and its rate](one-sender.md)
 - [Placing a lab on many machines](placement.md)
+- [Shipping the workloads, and guessing their memory](shipped-workloads.md)
 - [The re-signing storm: spreading refreshes](refresh-spread.md)
 - [A million a second on one machine: what the cores buy](spending-the-wait.md)
 - [Replacing a replica, and a link that flapped](replacing-a-replica.md)

@@ -1,6 +1,7 @@
 //! Bringing a lab up: routers first, then replicas, then waiting until beaconing has gone quiet.
 
 mod advance;
+mod memory;
 mod progress;
 mod ready;
 
@@ -8,6 +9,7 @@ use std::path::Path;
 
 pub(crate) use advance::{Advance, PATIENCE};
 use anyhow::{Context, Result, bail, ensure};
+pub use memory::ensure_room;
 pub use progress::Progress;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;

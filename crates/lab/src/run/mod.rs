@@ -15,7 +15,7 @@ use tessa_clock::{Clock, Wall};
 use self::census::Census;
 use crate::events::{self, Senders};
 use crate::keeper::Keeper;
-use crate::launch::{Advance, Lab, PATIENCE, Progress};
+use crate::launch::{Advance, Lab, PATIENCE, Progress, ensure_room};
 use crate::layout::{self, Role, Underlay};
 use crate::load::{self, Load};
 use crate::measure::Meter;
@@ -38,6 +38,8 @@ pub struct Options {
     pub seed: Option<u64>,
     /// If the user asked for one.
     pub underlay: Option<Underlay>,
+    /// Whether to start a lab that is not expected to fit the memory.
+    pub ignore_memory: bool,
     /// Where to write the history.
     pub history: Option<PathBuf>,
     /// In a plan for many machines: which this is, and time 0.
@@ -48,8 +50,7 @@ pub struct Options {
 pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
     tessa_ops::map_large_blocks();
     let time_0 = options.share.as_ref().map(|(_, at)| instant_of(*at)).transpose()?;
-    let (lab, mut scenario) = open(&mut options, progress)?;
-    scenario.replace(options.messages_per_s, options.seed);
+    let (lab, scenario) = open(&mut options, progress)?;
 
     lab.keeper.begin_run()?;
     layout::remove(&lab.dir.run())?;
@@ -103,6 +104,10 @@ pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
 /// Finds or makes the lab, and settles which scenario it plays.
 fn open(options: &mut Options, progress: &Progress) -> Result<(Lab, Scenario)> {
     let given = options.scenario.take();
+    let changed = |mut scenario: Scenario| {
+        scenario.replace(options.messages_per_s, options.seed);
+        scenario
+    };
     let (lab, scenario) = match (&options.dir, &options.share) {
         (Some(dir), Some((machine, _))) => {
             let lab = plan::join(dir, machine)?;
@@ -113,22 +118,28 @@ fn open(options: &mut Options, progress: &Progress) -> Result<(Lab, Scenario)> {
                         && given.topology == planned.topology),
                 "the plan was made for another scenario; leave the scenario out, or plan again"
             );
-            (lab, planned)
+            (lab, changed(planned))
         }
         (Some(dir), None) if Keeper::is_up(&LabDir::new(dir)?) => {
             let lab = Lab::attach(dir)?;
-            let scenario = given.map_or_else(|| lab.dir.scenario(), Ok)?;
+            let scenario = changed(given.map_or_else(|| lab.dir.scenario(), Ok)?);
             ensure!(
                 scenario.duration_s > 0.0,
                 "a lab is up in {}; name a scenario to play on it",
                 dir.display()
             );
             ensure!(!scenario.hits_a_machine(), events::NEEDS_MACHINES);
+            if !options.ignore_memory {
+                ensure_room(&scenario, &[Role::Host])?;
+            }
             (lab, scenario)
         }
         (dir, _) => {
-            let scenario = given.unwrap_or_else(Scenario::built_in);
+            let scenario = changed(given.unwrap_or_else(Scenario::built_in));
             ensure!(!scenario.hits_a_machine(), events::NEEDS_MACHINES);
+            if !options.ignore_memory {
+                ensure_room(&scenario, &[Role::Router, Role::Control, Role::Host])?;
+            }
             let underlay = options.underlay.unwrap_or_default();
             (Lab::create(&scenario, dir.as_deref(), underlay, progress)?, scenario)
         }

@@ -1,13 +1,18 @@
 //! What a run does: the load, the senders' policies and the events.
 
 mod event;
+mod origin;
 mod parse;
 mod parse_event;
+mod shipped;
 
+use std::iter::once;
 use std::path::Path;
 
 pub use event::{Action, Degradation, Disk, Event, FloodKind, LinkChoice, NodeChoice, Noise};
+pub use origin::Origin;
 use serde::{Deserialize, Serialize};
+pub use shipped::Shipped;
 use tessa_wire::IsdAs;
 
 use crate::input::{self, InputError, Source};
@@ -51,6 +56,10 @@ pub struct LoadSpec {
     pub lookups_per_s: f64,
     /// Flows on top of the rest.
     pub flows: Vec<FlowSpec>,
+    /// With `scale_flows`, the rates as written: `messages_per_s`, then each flow's. A new total is
+    /// shared out in these proportions. Their sum is over 0.
+    #[serde(default)]
+    pub proportions: Option<Vec<f64>>,
 }
 
 /// From `at_s` on, the rate is `factor` times `messages_per_s`. Before the first step it is 1.
@@ -95,6 +104,24 @@ pub struct PolicyRule {
 }
 
 impl LoadSpec {
+    /// `messages_per_s`, then each listed flow's rate.
+    pub(crate) fn rates(&self) -> impl Iterator<Item = f64> {
+        once(self.messages_per_s).chain(self.flows.iter().map(|flow| flow.messages_per_s))
+    }
+
+    /// Replaces `messages_per_s`, or with `scale_flows` the total.
+    fn set_rate(&mut self, messages_per_s: f64) {
+        let Some(proportions) = &self.proportions else {
+            self.messages_per_s = messages_per_s;
+            return;
+        };
+        let sum: f64 = proportions.iter().sum();
+        let listed = self.flows.iter_mut().map(|flow| &mut flow.messages_per_s);
+        for (rate, written) in once(&mut self.messages_per_s).chain(listed).zip(proportions) {
+            *rate = written * messages_per_s / sum;
+        }
+    }
+
     /// In bytes, leaving aside flows that have a size of their own.
     pub(crate) fn mean_size(&self) -> f64 {
         self.sizes.iter().map(|(size, share)| f64::from(*size) * share).sum()
@@ -154,6 +181,7 @@ impl Scenario {
                 sizes: vec![(256, 1.0)],
                 lookups_per_s: 0.0,
                 flows: Vec::new(),
+                proportions: None,
             },
             policies: Vec::new(),
             events: Vec::new(),
@@ -162,7 +190,9 @@ impl Scenario {
 
     /// Replaces the rate and the seed, where they are given.
     pub fn replace(&mut self, messages_per_s: Option<f64>, seed: Option<u64>) {
-        self.load.messages_per_s = messages_per_s.unwrap_or(self.load.messages_per_s);
+        if let Some(rate) = messages_per_s {
+            self.load.set_rate(rate);
+        }
         self.seed = seed.unwrap_or(self.seed);
     }
 

@@ -41,6 +41,7 @@ struct RawLoad {
     sizes: Option<Spanned<Entries<Spanned<u32>, Spanned<f64>>>>,
     lookups_per_s: Option<Spanned<f64>>,
     flows: Option<Vec<RawFlow>>,
+    scale_flows: Option<Spanned<bool>>,
 }
 
 #[derive(Deserialize)]
@@ -74,6 +75,11 @@ struct RawPolicy {
 pub(super) fn is_topology(source: Source, text: &str) -> Result<bool, InputError> {
     let keys: Entries<String, IgnoredAny> = source.parse(text)?;
     Ok(keys.0.iter().any(|(key, _)| key == "ASes" || key == "links"))
+}
+
+/// The file that a scenario names as its topology.
+pub(super) fn topology_name(source: Source, text: &str) -> Result<String, InputError> {
+    Ok(source.parse::<File>(text)?.topology.value)
 }
 
 pub(super) fn scenario(
@@ -127,7 +133,7 @@ fn load(
     let rate = |name, value| Ok(source.optional(name, value, 0.0, MAX_RATE)?.unwrap_or(0.0));
     let peers = source.optional("peers_per_endpoint", &raw.peers_per_endpoint, 0, 1000)?;
     let same_domain = source.optional("same_domain", &raw.same_domain, 0.0, 1.0)?;
-    let load = LoadSpec {
+    let mut load = LoadSpec {
         messages_per_s: rate("messages_per_s", &raw.messages_per_s)?,
         steps,
         peers_per_endpoint: peers.unwrap_or(default.peers_per_endpoint),
@@ -136,7 +142,16 @@ fn load(
         sizes: raw.sizes.as_ref().map_or(Ok(default.sizes), |raw| sizes(source, raw))?,
         lookups_per_s: rate("lookups_per_s", &raw.lookups_per_s)?,
         flows: flows.collect::<Result<_, _>>()?,
+        proportions: None,
     };
+    if let Some(key) = raw.scale_flows.as_ref().filter(|key| key.value) {
+        if load.rates().all(|rate| rate == 0.0) {
+            let problem =
+                "`scale_flows` keeps the rates in proportion, but all are 0; give one a rate";
+            return Err(source.at(key, problem));
+        }
+        load.proportions = Some(load.rates().collect());
+    }
     let mut with_short = BTreeSet::new();
     for (flow, raw) in load.flows.iter().zip(raw.flows.iter().flatten()) {
         if load.shortest_of(flow) < NUMBERED_FROM
@@ -296,6 +311,7 @@ mod tests {
             ("events: {at_s: 1}", "expected a list"),
             ("load: {skew: 1, skew: 2}", "`skew` is given a second time"),
             ("events: [{at_s: 1, do:cut}]", "put a space after the colon"),
+            ("load: {scale_flows: true}", "all are 0"),
             ("load: 5", "`key: value` pairs"),
             ("load: {sizes: {1: 0.5, 2: 0.2}}", "add up to 0.700"),
             ("load: {flows: [{from: 1-ff00:1:1, to: 9-9, messages_per_s: 1}]}", "9-9 matches no"),

@@ -38,3 +38,4 @@ mod trust;
 mod tunnels;
 mod underlay;
 mod units;
+mod workloads;

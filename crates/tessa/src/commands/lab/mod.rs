@@ -4,6 +4,7 @@ mod network;
 mod run;
 mod simulate;
 mod topology;
+mod workloads;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -24,6 +25,10 @@ enum Command {
     ///
     /// Exit code 0: every promise held; 1: one broke; 2: bad input or no start.
     Run(run::RunArgs),
+    /// List the workloads that come with the lab.
+    List,
+    /// Write one of them out for editing, with its topology.
+    Copy(workloads::CopyArgs),
     /// Start routers and replicas, and leave them running once paths are ready.
     Up(network::UpArgs),
     /// List the nodes.
@@ -115,6 +120,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Report(args) => return run::report(args),
         Command::Check { histories } => return run::check(&histories),
         Command::Plan(args) => run::plan(args)?,
+        Command::List => workloads::list()?,
+        Command::Copy(args) => workloads::copy(args)?,
         Command::Up(args) => network::up(args)?,
         Command::Status(dir) => network::status(&dir.path)?,
         Command::Fault { event, dir } => network::fault(&event, &dir.path)?,

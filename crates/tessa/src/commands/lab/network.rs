@@ -6,15 +6,16 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use tessa_lab::keeper::{Keeper, State};
 use tessa_lab::launch::{self, Lab, Progress};
+use tessa_lab::layout::Role;
 use tessa_lab::scenario::Event;
-use tessa_lab::{LabDir, Scenario, events};
+use tessa_lab::{LabDir, events};
 
-use super::{Dir, UnderlayArgs};
+use super::{Dir, UnderlayArgs, workloads};
 use crate::commands::print;
 
 #[derive(clap::Args)]
 pub struct UpArgs {
-    /// A .topo file, or a scenario that names one.
+    /// A .topo file, a scenario that names one, or a workload from `tessa lab list`.
     #[arg(value_name = "TOPOLOGY_OR_SCENARIO")]
     file: PathBuf,
     #[command(flatten)]
@@ -24,11 +25,17 @@ pub struct UpArgs {
     /// Do not return: stop the lab on Ctrl-C, or when standard input closes.
     #[arg(long)]
     hold: bool,
+    /// Start even if the lab is not expected to fit this machine's memory.
+    #[arg(long)]
+    ignore_memory: bool,
 }
 
 pub fn up(args: UpArgs) -> Result<()> {
     let progress = Progress::start();
-    let scenario = Scenario::load_either(&args.file)?;
+    let scenario = workloads::find(&args.file)?.either()?;
+    if !args.ignore_memory {
+        launch::ensure_room(&scenario, &[Role::Router, Role::Control])?;
+    }
     let mut lab = launch::up(
         &scenario,
         &args.dir.path,

@@ -7,17 +7,16 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use tessa_clock::Wall;
-use tessa_lab::Scenario;
 use tessa_lab::launch::Progress;
 use tessa_lab::plan::Fleet;
 use tessa_lab::report::{self, Part, Report};
 use tessa_lab::run::Options;
 
-use super::{Dir, UnderlayArgs};
+use super::{Dir, UnderlayArgs, workloads};
 
 #[derive(clap::Args)]
 pub struct RunArgs {
-    /// Without one: a built-in scenario that fits two cores.
+    /// A file, or a workload from `tessa lab list`. Without one: a built-in scenario that fits two cores.
     scenario: Option<PathBuf>,
     /// The lab's folder, kept afterwards. A lab that is up there is used and left up.
     #[arg(long, value_name = "DIR")]
@@ -31,6 +30,9 @@ pub struct RunArgs {
     changes: Changes,
     #[command(flatten)]
     underlay: UnderlayArgs,
+    /// Start even if the lab is not expected to fit this machine's memory.
+    #[arg(long)]
+    ignore_memory: bool,
     /// Play this machine's share of the plan in DIR, and write its part to the --report file.
     #[arg(long, value_name = "NAME", requires_all = ["dir", "start_at", "report"], conflicts_with_all = ["seed", "html"])]
     machine: Option<String>,
@@ -41,6 +43,7 @@ pub struct RunArgs {
 
 #[derive(clap::Args)]
 pub struct PlanArgs {
+    /// A file, or a workload from `tessa lab list`.
     scenario: PathBuf,
     /// Host names or addresses.
     #[arg(long, value_name = "A,B,…", value_delimiter = ',', required = true)]
@@ -73,7 +76,7 @@ pub struct ReportArgs {
 
 #[derive(clap::Args)]
 struct Changes {
-    /// Replaces the scenario's load.messages_per_s.
+    /// Replaces the scenario's load.messages_per_s; with load.scale_flows, its total rate.
     #[arg(long, value_name = "N", value_parser = at_least_0)]
     rate: Option<f64>,
     /// Replaces the scenario's seed.
@@ -93,7 +96,8 @@ struct Output {
 
 pub fn run(args: RunArgs) -> Result<ExitCode> {
     let progress = Progress::start();
-    let scenario = args.scenario.as_deref().map(Scenario::load).transpose()?;
+    let origin = args.scenario.as_deref().map(workloads::find).transpose()?;
+    let scenario = origin.map(|origin| origin.scenario()).transpose()?;
     for path in [&args.output.report, &args.output.html, &args.history].into_iter().flatten() {
         check_writable(path)?;
     }
@@ -105,6 +109,7 @@ pub fn run(args: RunArgs) -> Result<ExitCode> {
         messages_per_s: args.changes.rate,
         seed: args.changes.seed,
         underlay: args.underlay.underlay(),
+        ignore_memory: args.ignore_memory,
         history: args.history,
         share,
     };
@@ -120,7 +125,7 @@ pub fn run(args: RunArgs) -> Result<ExitCode> {
 }
 
 pub fn plan(args: PlanArgs) -> Result<()> {
-    let mut scenario = Scenario::load(&args.scenario)?;
+    let mut scenario = workloads::find(&args.scenario)?.scenario()?;
     scenario.replace(args.changes.rate, args.changes.seed);
     let underlay = args.underlay.underlay().unwrap_or_default();
     let fleet =
