@@ -50,7 +50,8 @@ impl Stage<'_> {
         tessa_config::write_scratch(&self.lab.dir.run().join("started"), &[])?;
         progress.say(format_args!(
             "time 0: {} messages a second for {} s",
-            scenario.load.messages_per_s, scenario.duration_s
+            (scenario.load.rates().sum::<f64>() * 1e3).round() / 1e3,
+            scenario.duration_s
         ));
 
         let (at_end, achieved_per_s) = thread::scope(|scope| -> Result<_> {
