@@ -1,6 +1,6 @@
 //! Whether a lab fits this machine's memory.
 //!
-//! The prices are fitted to the `memory_mib` of labs with 10 to 2,700 processes; see
+//! The prices are fitted to the `memory_mib` of labs with 136 to 2,700 processes; see
 //! `journal/shipped-workloads.md`.
 
 use anyhow::{Result, ensure};
