@@ -1,9 +1,12 @@
 //! What a judge found on one machine, and the verdict that the findings of all machines give.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use crate::history::{Nanos, SECOND};
-use crate::judge::messages::{Counts, Remote, Span};
+use crate::history::{Nanos, SECOND, Share};
+use crate::judge::messages::{Counts, Span};
+use crate::judge::remote::Remote;
 
 /// How soon traffic must leave a failed link.
 pub(crate) const FAILOVER: Nanos = SECOND;
@@ -11,13 +14,14 @@ pub(crate) const FAILOVER: Nanos = SECOND;
 /// What one history shows. Its size does not grow with the load.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
+    pub(crate) share: Option<Share>,
     pub(crate) promises: Promises,
     pub(crate) messages: Counts,
     pub(crate) remote: Option<Remote>,
     pub(crate) events: Vec<EventFindings>,
 }
 
-/// What all histories of a run show together.
+/// What the histories of a run show together.
 #[derive(Clone, Debug)]
 pub struct Verdict {
     /// For each promise, how often it was checked and broken.
@@ -26,6 +30,8 @@ pub struct Verdict {
     pub messages: Counts,
     /// In the scenario's order.
     pub events: Vec<EventFindings>,
+    /// The numbers of the machines whose findings were not given.
+    pub missing: BTreeSet<u16>,
 }
 
 /// The promises, by their names in the report.
@@ -60,6 +66,9 @@ pub struct Tally {
     pub checked: u64,
     /// How many did.
     pub broken: u64,
+    /// How many more looked so, but may be owed to a machine that is missing.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub undecided: u64,
     /// The first few of those, in words.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub examples: Vec<String>,
@@ -87,6 +96,9 @@ pub struct EventFindings {
     pub excluded: Option<Nanos>,
     /// Whether it touched any, so that the promise of failover applies.
     pub(crate) is_link_fault: bool,
+    /// `worst_delay`, of only the messages that arrived.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) worst_arrived: Option<Nanos>,
     /// What a message that never arrives counts as.
     pub(crate) rest_of_run: Nanos,
     /// Messages of its window, sent to other machines, that may or may not have arrived.
@@ -95,6 +107,10 @@ pub struct EventFindings {
 }
 
 const MAX_EXAMPLES: usize = 3;
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
 
 impl Tally {
     /// Counts one check; `what` describes it if it failed.
@@ -147,6 +163,19 @@ impl Promises {
     pub fn held(&self) -> bool {
         self.all().iter().all(|(_, tally)| tally.broken == 0)
     }
+
+    /// These promises make allowance for faults, and no judge was told that a machine had failed.
+    /// The others must hold whatever fails.
+    fn allow_for_unseen_faults(&mut self) {
+        for tally in [
+            &mut self.failover_1s,
+            &mut self.revoked_excluded_5s,
+            &mut self.busy_when_overloaded,
+            &mut self.enough_paths,
+        ] {
+            tally.undecided = std::mem::take(&mut tally.broken);
+        }
+    }
 }
 
 impl Findings {
@@ -157,10 +186,12 @@ impl Findings {
 }
 
 impl Verdict {
-    /// Joins the findings of all machines of one run.
+    /// Joins the findings of the machines of one run.
     pub fn of(parts: impl IntoIterator<Item = Findings>) -> Verdict {
         let mut all = Findings::default();
+        let mut shares = Vec::new();
         for part in parts {
+            shares.extend(part.share);
             all.promises.merge(part.promises);
             all.messages.merge(&part.messages);
             if let Some(remote) = part.remote {
@@ -169,12 +200,21 @@ impl Verdict {
             all.events.resize_with(part.events.len().max(all.events.len()), Default::default);
             all.events.iter_mut().zip(part.events).for_each(|(all, part)| all.merge(part));
         }
-        let Findings { mut promises, mut messages, remote, mut events } = all;
-        if let Some(remote) = remote {
-            let arrived = remote.reconcile(&mut messages, &mut promises.delivered_once);
+        let machines = shares.iter().map(|share| share.machines).max().unwrap_or(0);
+        let is_missing = |machine: &u16| shares.iter().all(|share| share.machine != *machine);
+        let missing: BTreeSet<_> = (0..machines).filter(is_missing).collect();
+        let Findings { mut promises, mut messages, remote, mut events, .. } = all;
+        let tally = &mut promises.delivered_once;
+        if !missing.is_empty() {
+            let remote = remote.unwrap_or_default();
+            messages.with_missing = Some(remote.reconcile_without(&missing, &mut messages, tally));
+            promises.allow_for_unseen_faults();
+            events.iter_mut().for_each(|event| event.worst_delay = event.worst_arrived);
+        } else if let Some(remote) = remote {
+            let differences = remote.reconcile(&mut messages, tally);
             for event in &mut events {
-                let missing = std::mem::take(&mut event.in_doubt).into_iter().find(|s| !arrived(s));
-                if let Some(Span(flow, seq, _)) = missing {
+                let mut in_doubt = std::mem::take(&mut event.in_doubt).into_iter();
+                if let Some(Span(flow, seq, _)) = in_doubt.find(|s| !differences.all_arrived(s)) {
                     event.worst_delay = event.worst_delay.max(Some(event.rest_of_run));
                     let what =
                         || format!("message {seq} of flow {flow} is not known to have arrived");
@@ -182,7 +222,12 @@ impl Verdict {
                 }
             }
         }
-        Verdict { promises, messages, events }
+        Verdict { promises, messages, events, missing }
+    }
+
+    /// Whether every machine was heard, and no promise broken.
+    pub fn held(&self) -> bool {
+        self.missing.is_empty() && self.promises.held()
     }
 }
 
@@ -194,6 +239,7 @@ impl EventFindings {
         self.endpoints_hit =
             self.endpoints_hit.into_iter().chain(other.endpoints_hit).reduce(|a, b| a + b);
         self.worst_delay = self.worst_delay.max(other.worst_delay);
+        self.worst_arrived = self.worst_arrived.max(other.worst_arrived);
         self.moved_off = self.moved_off.max(other.moved_off);
         self.excluded = self.excluded.max(other.excluded);
         self.rest_of_run = self.rest_of_run.max(other.rest_of_run);

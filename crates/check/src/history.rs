@@ -177,6 +177,18 @@ pub struct Setup {
     /// Each message's deadline, from when it is due. Without it, lateness is not judged.
     #[serde(default)]
     pub deadline: Option<Nanos>,
+    /// Whose history this is, in a run on several machines.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub share: Option<Share>,
+}
+
+/// One machine among those of a run.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Share {
+    /// Its number, from 0.
+    pub machine: u16,
+    /// How many there are.
+    pub machines: u16,
 }
 
 /// A path policy, as the scenario wrote it.
@@ -203,6 +215,9 @@ pub struct Flow {
     pub sent_here: bool,
     /// Whether it holds the receiver's side.
     pub received_here: bool,
+    /// If it holds just one: the number of the machine that has the other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer: Option<u16>,
 }
 
 /// One transmission of a message.

@@ -17,7 +17,8 @@ mod sketch;
 
 pub use findings::{EventFindings, Findings, Promises, Tally, Verdict};
 pub use graph::{End, Exit, Graph, Kind, Link, Name};
-pub use judge::messages::Counts;
+pub use judge::messages::{Counts, WithMissing};
+pub use judge::remote::MAX_MACHINES_APART;
 pub use judge::{BadRecord, Judge, Reach, Traffic, World, window_of};
 pub use paths::Towards;
 pub use policy::{BadPolicy, Policy};

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ranges::Runs;
 
-/// A sum of signed sets of messages. About 450 differing runs can be read back from it.
+/// A sum of signed sets of messages. About 450 differing runs can be read back from one of the
+/// default width.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub(crate) struct Sketch(Vec<Cell>);
@@ -32,11 +33,17 @@ const CELL_BYTES: usize = 13;
 
 impl Default for Sketch {
     fn default() -> Sketch {
-        Sketch(vec![Cell::default(); TABLES * WIDTH])
+        Sketch::new(WIDTH)
     }
 }
 
 impl Sketch {
+    /// Only sketches of one `width` can be merged. The narrowest still tells whether all cancels.
+    pub fn new(width: usize) -> Sketch {
+        assert!(width > 0);
+        Sketch(vec![Cell::default(); TABLES * width])
+    }
+
     /// Adds (`sign` 1) or subtracts (-1) these messages of a flow.
     pub fn add(&mut self, flow: u32, messages: &Runs, sign: i8) {
         for run in messages.runs() {
@@ -78,8 +85,9 @@ impl Sketch {
     }
 
     fn add_key(&mut self, key: u64, sign: i8) {
-        for (table, cells) in self.0.chunks_mut(WIDTH).enumerate() {
-            cells[(mix(key, table as u64 + 1) % WIDTH as u64) as usize].add(Cell::of(key, sign));
+        let width = self.0.len() / TABLES;
+        for (table, cells) in self.0.chunks_mut(width).enumerate() {
+            cells[(mix(key, table as u64 + 1) % width as u64) as usize].add(Cell::of(key, sign));
         }
     }
 }
@@ -128,7 +136,8 @@ impl From<Sketch> for String {
 impl TryFrom<String> for Sketch {
     type Error = &'static str;
     fn try_from(text: String) -> Result<Sketch, Self::Error> {
-        let bytes = STANDARD.decode(text).ok().filter(|b| b.len() == TABLES * WIDTH * CELL_BYTES);
+        let is_whole = |b: &Vec<u8>| !b.is_empty() && b.len().is_multiple_of(TABLES * CELL_BYTES);
+        let bytes = STANDARD.decode(text).ok().filter(is_whole);
         let cell = |&[keys @ .., a, b, c, d, count]: &[u8; CELL_BYTES]| Cell {
             keys: u64::from_le_bytes(keys),
             checks: u32::from_le_bytes([a, b, c, d]),

@@ -1,12 +1,12 @@
 //! Promise 6, first half: what became of every message.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
+use super::remote::Side;
+use super::traffic::Flow;
 use crate::findings::Tally;
+use crate::history::Share;
 use crate::ranges::Runs;
-use crate::sketch::Sketch;
 
 /// What became of the messages of a run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,6 +28,25 @@ pub struct Counts {
     /// Messages between machines that could be compared only by their count, not one by one,
     /// because too many were in doubt. If there are any, `lost` is a lower bound.
     pub unreconciled: u64,
+    /// Set if machines are missing. The other counts are then of the flows among the rest, but for
+    /// `duplicated` and `corrupted`, which a receiver can tell alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub with_missing: Option<WithMissing>,
+}
+
+/// The messages to and from missing machines, of which only one side is known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WithMissing {
+    /// Due to be sent to them.
+    pub offered: u64,
+    /// Of those: the sender was told that they arrived.
+    pub acknowledged: u64,
+    /// That they were not sent.
+    pub refused: u64,
+    /// That the outcome is unknown.
+    pub unknown: u64,
+    /// Arrived from them.
+    pub received: u64,
 }
 
 /// What is known of one flow's messages.
@@ -50,23 +69,6 @@ pub(crate) struct Failed {
 /// A flow, and the first and one past the last of a run of its messages.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Span(pub u32, pub u32, pub u32);
-
-/// One side of the flows whose other side is on another machine.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Remote {
-    /// Acknowledged less delivered.
-    sketch: Sketch,
-    unnumbered: bool,
-    offered: u64,
-    acked: u64,
-    delivered: u64,
-    unknown: u64,
-    unsettled: u64,
-    /// The first few of the messages that must not have arrived.
-    refused: Vec<Span>,
-    /// The first few of those whose sender was told nothing.
-    untold: Vec<Span>,
-}
 
 /// How many runs of messages a machine lists for one purpose.
 pub(crate) const MAX_SPANS: usize = 64;
@@ -121,47 +123,6 @@ impl Ledger {
         }
         count + u64::from(self.offered - handed)
     }
-
-    /// Adds this flow to the counts. With `remote`, only one of its sides is known here.
-    pub fn close(&self, flow: u32, book: &mut Book, remote: bool) {
-        let Failed { refused, unknown } = self.failed.as_deref().cloned().unwrap_or_default();
-        let (unsettled, counts) = (self.unsettled(), &mut book.counts);
-        counts.offered += u64::from(self.offered);
-        counts.delivered += self.delivered.count();
-        counts.refused += refused.count();
-        counts.unknown += unknown.count();
-        let what = || format!("a sender was never told what became of messages of flow {flow}");
-        book.tally.fail(unsettled.count(), what);
-        if remote {
-            let side = book.remote.get_or_insert_default();
-            side.unnumbered = book.unnumbered;
-            side.sketch.add(flow, &self.acked, 1);
-            side.sketch.add(flow, &self.delivered, -1);
-            side.offered += u64::from(self.offered);
-            side.acked += self.acked.count();
-            side.delivered += self.delivered.count();
-            side.unknown += unknown.count();
-            side.unsettled += unsettled.count();
-            for (list, set) in [(&mut side.refused, &refused), (&mut side.untold, &unsettled)] {
-                let room = MAX_SPANS.saturating_sub(list.len());
-                list.extend(set.runs().take(room).map(|run| Span(flow, run.start, run.end)));
-            }
-        } else {
-            book.tally.checked += u64::from(self.offered);
-            let surplus = self.delivered.without(&self.acked);
-            counts.lost += unsettled.without(&surplus).count();
-            let unexplained = surplus.without(&unknown).without(&unsettled).count();
-            let missing = self.acked.without(&self.delivered).count();
-            let swapped = if book.unnumbered { missing.min(surplus.count()) } else { 0 };
-            disagree(
-                flow,
-                missing - swapped,
-                unexplained.saturating_sub(swapped),
-                counts,
-                &mut book.tally,
-            );
-        }
-    }
 }
 
 /// The sums over flows.
@@ -170,10 +131,50 @@ pub(crate) struct Book {
     pub unnumbered: bool,
     pub counts: Counts,
     pub tally: Tally,
-    pub remote: Option<Remote>,
+    pub share: Option<Share>,
+    pub side: Option<Side>,
 }
 
-fn disagree(flow: u32, missing: u64, unsent: u64, counts: &mut Counts, tally: &mut Tally) {
+impl Book {
+    /// Adds a flow of which this machine has a side, or both.
+    pub fn add(&mut self, flow: u32, Flow { ledger, sent_here, received_here, peer, .. }: &Flow) {
+        let failed = ledger.failed.as_deref().cloned().unwrap_or_default();
+        let Failed { refused, unknown } = &failed;
+        let (unsettled, counts) = (ledger.unsettled(), &mut self.counts);
+        counts.offered += u64::from(ledger.offered);
+        counts.delivered += ledger.delivered.count();
+        counts.refused += refused.count();
+        counts.unknown += unknown.count();
+        let what = || format!("a sender was never told what became of messages of flow {flow}");
+        self.tally.fail(unsettled.count(), what);
+        if sent_here != received_here {
+            let side = self.side.get_or_insert_with(|| Side::new(self.share, self.unnumbered));
+            side.add(flow, *peer, ledger, &failed);
+        } else {
+            self.tally.checked += u64::from(ledger.offered);
+            let surplus = ledger.delivered.without(&ledger.acked);
+            counts.lost += unsettled.without(&surplus).count();
+            let unexplained = surplus.without(&unknown).without(&unsettled).count();
+            let missing = ledger.acked.without(&ledger.delivered).count();
+            let swapped = if self.unnumbered { missing.min(surplus.count()) } else { 0 };
+            disagree(
+                flow,
+                missing - swapped,
+                unexplained.saturating_sub(swapped),
+                counts,
+                &mut self.tally,
+            );
+        }
+    }
+}
+
+pub(super) fn disagree(
+    flow: u32,
+    missing: u64,
+    unsent: u64,
+    counts: &mut Counts,
+    tally: &mut Tally,
+) {
     counts.lost += missing;
     tally.fail(missing, || format!("{missing} acknowledged messages of flow {flow} never arrived"));
     tally
@@ -189,63 +190,5 @@ impl Counts {
         self.lost += other.lost;
         self.duplicated += other.duplicated;
         self.corrupted += other.corrupted;
-    }
-}
-
-impl Remote {
-    pub fn merge(&mut self, other: Remote) {
-        self.sketch.merge(&other.sketch);
-        self.unnumbered |= other.unnumbered;
-        self.offered += other.offered;
-        self.acked += other.acked;
-        self.delivered += other.delivered;
-        self.unknown += other.unknown;
-        self.unsettled += other.unsettled;
-        self.refused.extend(other.refused);
-        self.untold.extend(other.untold);
-    }
-
-    /// Compares the two sides once all machines are merged. Returns a test for whether messages
-    /// that were not acknowledged are known to have arrived.
-    pub fn reconcile(
-        self,
-        counts: &mut Counts,
-        tally: &mut Tally,
-    ) -> impl Fn(&Span) -> bool + use<> {
-        let differences = self.sketch.differences();
-        let exact = differences.is_some();
-        let differences: BTreeMap<_, _> = differences.unwrap_or_default();
-        let arrived = |&Span(flow, start, end): &Span| {
-            let run = Runs::from_iter(Some(start..end));
-            differences.get(&flow).map_or(0, |(_, surplus)| surplus.shared(&run))
-        };
-        if exact {
-            tally.checked += self.offered;
-            counts.lost += self.unsettled - self.untold.iter().map(arrived).sum::<u64>();
-            for (flow, (missing, surplus)) in &differences {
-                let unsent: u64 = self.refused.iter().filter(|s| s.0 == *flow).map(arrived).sum();
-                let swapped =
-                    if self.unnumbered { missing.count().min(surplus.count()) } else { 0 };
-                disagree(
-                    *flow,
-                    missing.count() - swapped,
-                    unsent.saturating_sub(swapped),
-                    counts,
-                    tally,
-                );
-            }
-        } else {
-            counts.unreconciled = self.offered;
-            counts.lost += (self.acked + self.unsettled).saturating_sub(self.delivered);
-            tally.check(self.delivered >= self.acked, || {
-                "fewer arrived than were acknowledged".into()
-            });
-            let explained = self.acked + self.unknown + self.unsettled;
-            tally.check(self.delivered <= explained, || "more arrived than were sent".into());
-        }
-        move |&Span(flow, start, end)| {
-            let run = Runs::from_iter(Some(start..end));
-            differences.get(&flow).is_some_and(|(_, surplus)| run.without(surplus).count() == 0)
-        }
     }
 }

@@ -6,6 +6,7 @@ mod excuses;
 mod failover;
 mod lookups;
 pub(crate) mod messages;
+pub(crate) mod remote;
 mod revocations;
 mod saved;
 mod segments;
@@ -31,6 +32,7 @@ use crossings::Crossings;
 use exclusions::Exclusions;
 use failover::{Losses, Window};
 use messages::{Book, Ledger, MAX_SPANS};
+use remote::Side;
 use saved::Shelves;
 use segments::Segments;
 use setbacks::Setbacks;
@@ -110,7 +112,7 @@ impl Judge {
         Ok(Judge {
             world: World::new(setup)?,
             traffic: Traffic::default(),
-            book: Book { unnumbered: setup.unnumbered, ..Book::default() },
+            book: Book { unnumbered: setup.unnumbered, share: setup.share, ..Book::default() },
             promises: Promises::default(),
             events: vec![EventFindings::default(); setup.events_at.len()],
             events_at: setup.events_at.clone(),
@@ -312,18 +314,20 @@ impl Judge {
         for fault in self.world.faults.iter().filter(|fault| !fault.is_outside) {
             let event = &mut self.events[fault.event.index];
             event.rest_of_run = self.now - fault.during.start;
+            event.worst_arrived = event.worst_delay;
             if self.wanting.contains(&fault.event.index) {
                 event.worst_delay = event.worst_delay.max(Some(event.rest_of_run));
             }
         }
         for (number, flow) in (0..).zip(&self.traffic.flows) {
             if flow.sent_here || flow.received_here {
-                flow.ledger.close(number, &mut self.book, flow.sent_here != flow.received_here);
+                self.book.add(number, flow);
             }
         }
-        let Book { counts, tally, remote, .. } = self.book;
+        let Book { counts, tally, share, side, .. } = self.book;
         let promises = Promises { delivered_once: tally, ..self.promises };
-        Findings { promises, messages: counts, remote, events: self.events }
+        let remote = side.map(Side::close);
+        Findings { share, promises, messages: counts, remote, events: self.events }
     }
 
     /// Judges what no later line can change.
@@ -398,6 +402,7 @@ impl Judge {
             to_host: self.traffic.intern(&flow.to),
             sent_here: flow.sent_here,
             received_here: flow.received_here,
+            peer: flow.peer,
             ledger: Ledger::default(),
             latest: (0, 0),
             earlier: Vec::new(),

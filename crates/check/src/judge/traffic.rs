@@ -32,6 +32,8 @@ pub(crate) struct Flow {
     pub to_host: Arc<str>,
     pub sent_here: bool,
     pub received_here: bool,
+    /// The machine that has the other side.
+    pub peer: Option<u16>,
     /// Like `latest`, for the other paths of the last few seconds.
     pub earlier: Vec<(Nanos, u32)>,
 }

@@ -2,6 +2,7 @@
 
 mod links;
 mod messages;
+mod missing;
 mod paths;
 mod segments;
 

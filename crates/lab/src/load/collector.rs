@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
-use tessa_check::history::{self, Attempt, Fact, Nanos, Record};
+use tessa_check::history::{self, Attempt, Fact, Nanos, Record, Share};
 use tessa_check::{Findings, Judge};
 
 use super::duty::Duty;
@@ -89,9 +89,12 @@ impl Collector {
         dir: &LabDir,
         layout: Arc<Layout>,
         scenario: &Scenario,
-        flows: Flows,
+        mut flows: Flows,
         options: &Options,
     ) -> Result<Collector> {
+        let machines = u16::try_from(layout.machines.len()).context("too many machines")?;
+        let share = Share { machine: options.machine as u16, machines };
+        flows.setup.share = (machines > 1).then_some(share);
         let mut duties =
             Duty::share_out(scenario, &layout, &flows, options.machine, options.history.is_some());
         let peak = scenario.load.steps.iter().fold(1.0, |peak, step| step.factor.max(peak));
@@ -157,12 +160,15 @@ impl Collector {
             let flow = self.flows.flows[number];
             let [from, to] =
                 [flow.from, flow.to].map(|end| &layout.nodes[self.flows.endpoints[end].host]);
+            let other = if from.machine == machine { to.machine } else { from.machine };
+            let (sent_here, received_here) = (from.machine == machine, to.machine == machine);
             let flow = history::Flow {
                 sender: flow.from as u32,
                 from: from.name.clone(),
                 to: to.name.clone(),
-                sent_here: from.machine == machine,
-                received_here: to.machine == machine,
+                sent_here,
+                received_here,
+                peer: (sent_here != received_here).then_some(other as u16),
             };
             self.record(t, Fact::Flow(Box::new(flow)));
         }

@@ -199,6 +199,7 @@ pub fn setup(scenario: &Scenario) -> Setup {
         policies: scenario.policies.iter().enumerate().map(policy).collect(),
         events_at: scenario.events.iter().map(|event| (event.at_s * 1e9) as u64).collect(),
         deadline: Some(super::DEADLINE),
+        share: None,
         unnumbered: (scenario.load.sizes.iter().map(|(size, _)| *size))
             .chain(scenario.load.flows.iter().filter_map(|flow| flow.bytes))
             .any(|size| size < content::HEADER),

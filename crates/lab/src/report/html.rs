@@ -6,7 +6,8 @@ use super::{Report, chart};
 impl Report {
     /// The page.
     pub fn html(&self) -> String {
-        let (class, headline) = match self.promises_held {
+        let (class, headline) = match self.promises.held() {
+            true if self.missing.is_some() => ("unsure", held_text(&self.messages.counts)),
             true => ("held", held_text(&self.messages.counts)),
             false => ("BROKEN", "A promise was broken".to_owned()),
         };
@@ -64,7 +65,8 @@ impl Report {
 
     fn promise_rows(&self) -> String {
         let rows = self.promises.all().into_iter().zip(PROMISES).map(|((name, tally), meaning)| {
-            let ((word, checks), examples) = (verdict(tally), list(&tally.examples));
+            let (word, checks) = verdict(tally, &self.messages.counts);
+            let examples = list(&tally.examples);
             format!(r#"<tr><td class="{word}">{word}<td>{meaning}{examples}<td><code>{name}</code><td class="quiet">{checks}"#)
         });
         rows.collect()

@@ -6,6 +6,7 @@ mod flows;
 mod histogram;
 mod html;
 mod map;
+mod missing;
 mod part;
 mod stories;
 mod text;
@@ -18,6 +19,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 pub(crate) use figures::Figures;
 pub use flows::{FlowDelays, FlowReport};
+pub use missing::Missing;
 pub use part::{Control, Cost, Measured, Part};
 use serde::{Deserialize, Serialize};
 pub use stories::Story;
@@ -29,6 +31,8 @@ pub use text::promises_text;
 #[allow(missing_docs, reason = "the fields are the report's keys, which the manual explains")]
 pub struct Report {
     pub promises_held: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub missing: Option<Missing>,
     pub promises: Promises,
     pub size: Size,
     pub ready_s: f64,
@@ -147,7 +151,7 @@ pub struct Timeline {
 }
 
 impl Report {
-    /// Joins the parts of all machines of one run, and checks the promises.
+    /// Joins the parts of one run, of all its machines or of some, and checks the promises.
     pub fn merge(mut parts: Vec<Part>) -> Result<Report> {
         parts.sort_by_key(|part| part.machine.0);
         let first = parts.first().context("there are no parts to merge")?.clone();
@@ -156,11 +160,7 @@ impl Report {
             ensure!(part.run == first.run, "the part of {name} is from another plan or scenario");
             ensure!(*index >= place, "the part of {name} is given twice");
         }
-        let (given, machines) = (parts.len(), first.size.machines);
-        ensure!(
-            given == machines,
-            "only {given} parts are given, and the run had {machines} machines"
-        );
+        let missing = Missing::among(&parts)?;
 
         let verdict = Verdict::of(parts.iter_mut().map(|part| std::mem::take(&mut part.findings)));
         let mut all = first;
@@ -168,10 +168,11 @@ impl Report {
             all.measured.merge(part.measured);
             all.figures.merge(part.figures);
         }
-        Ok(Report::new(all, verdict))
+        Ok(Report::new(all, verdict, missing))
     }
 
-    fn new(part: Part, verdict: Verdict) -> Report {
+    fn new(part: Part, verdict: Verdict, missing: Option<Missing>) -> Report {
+        let promises_held = verdict.held();
         let Part { map, size, duration_s, events, measured, mut figures, .. } = part;
         measured.remarks.iter().for_each(|remark| figures.remark(remark.clone()));
         let stories = std::mem::take(&mut figures.stories);
@@ -196,16 +197,19 @@ impl Report {
             }
         });
         let delivered = verdict.messages.delivered as f64;
+        let to_missing = verdict.messages.with_missing.unwrap_or_default().acknowledged as f64;
         let [min, p50, max] = [0.0, 0.5, 1.0].map(|share| figures.paths.quantile(share));
         let delay = |share| millis(figures.delays.quantile(share));
         let [answered, busy, refused, unanswered] = figures.lookups;
         let (steps, step_s) = (&figures.timeline, figures.step as f64 / 1e9);
-        let flows_short = verdict.promises.enough_paths.broken;
+        let short = &verdict.promises.enough_paths;
+        let flows_short = short.broken + short.undecided;
         let mut cost = measured.cost.clone();
         let sums = [&mut cost.cores, &mut cost.idle_cores, &mut cost.memory_mib].into_iter();
         sums.chain(cost.cores_by_role.values_mut()).for_each(|sum| *sum = ratio(*sum, 1.0));
         Report {
-            promises_held: verdict.promises.held(),
+            promises_held,
+            missing,
             promises: verdict.promises,
             size,
             ready_s: ratio(measured.ready_s, 1.0),
@@ -215,7 +219,7 @@ impl Report {
                 counts: verdict.messages,
                 resent: figures.resent,
                 delivered_per_s: ratio(delivered, duration_s),
-                wire_bytes_each: ratio(figures.wire_bytes as f64, delivered),
+                wire_bytes_each: ratio(figures.wire_bytes as f64, delivered + to_missing),
             },
             delay_ms: Delays {
                 p50: delay(0.5),
@@ -263,7 +267,7 @@ impl Report {
     }
 }
 
-/// Holds the histories of all machines of one run against the promises.
+/// Holds the histories of one run against the promises.
 pub fn check_histories(paths: &[PathBuf]) -> Result<Verdict> {
     let judge = |path: &PathBuf| Ok(judge_history(BufReader::new(File::open(path)?))?);
     let named = |path: &PathBuf| {

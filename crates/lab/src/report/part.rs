@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tessa_check::{Findings, mix};
+use tessa_check::{Findings, MAX_MACHINES_APART, mix};
 
 use super::map::Map;
 use super::{Figures, Size};
@@ -21,6 +21,9 @@ pub struct Part {
     /// Parts of one plan and scenario agree in this.
     pub(super) run: u64,
     pub(super) machine: (usize, String),
+    /// Every machine's name. Empty if no report can be made without one of them.
+    #[serde(default)]
+    pub(super) machines: Vec<String>,
     pub(super) size: Size,
     pub(super) duration_s: f64,
     /// Each event's kind, time and length.
@@ -100,7 +103,10 @@ impl Part {
             .zip(findings.events())
             .filter(|(e, _)| e.action.link().is_some());
         let hit = harmed.flat_map(|(_, found)| found.links.iter().copied());
+        let names = layout.machines.iter().map(|machine| machine.name.clone());
+        let are_apart = names.len() <= MAX_MACHINES_APART.into();
         Part {
+            machines: if are_apart { names.collect() } else { Vec::new() },
             map: if machine == 0 { Map::new(&layout.topology, hit) } else { Map::default() },
             run: plan.iter().fold(0, |hash, byte| mix(hash, (*byte).into())),
             machine: (machine, layout.machines[machine].name.clone()),

@@ -1,5 +1,5 @@
 use tessa_check::Judge;
-use tessa_check::history::{Attempt, Event, Fact, Flow, Record, SECOND};
+use tessa_check::history::{Attempt, Event, Fact, Flow, Record, SECOND, Setup, Share};
 
 use super::*;
 use crate::layout::{Machine, Underlay};
@@ -14,16 +14,27 @@ fn part(machine: usize, seed: u64) -> Part {
 }
 
 fn part_with(machine: usize, seed: u64, name_len: usize) -> Part {
+    part_among(&["m1".into(), "m2".into()], machine, seed, name_len)
+}
+
+/// The first of the machines sends to all the others.
+fn part_among(names: &[String], machine: usize, seed: u64, name_len: usize) -> Part {
+    let count = names.len() as u16;
     let scenario = Scenario { duration_s: 30.0, seed, ..Scenario::built_in() };
-    let machines = [1, 2].map(|n| Machine { name: format!("m{n}"), ip: [127, 0, 0, n].into() });
-    let layout = Layout::unplaced(&scenario, machines.to_vec(), Underlay::default());
-    let mut judge = Judge::new(&setup(&scenario)).unwrap();
+    let named =
+        |(n, name): (u8, &String)| Machine { name: name.clone(), ip: [127, 0, 0, n].into() };
+    let machines = (1..).zip(names).map(named).collect();
+    let layout = Layout::unplaced(&scenario, machines, Underlay::default());
+    let share = Some(Share { machine: machine as u16, machines: count });
+    let mut judge = Judge::new(&Setup { share, ..setup(&scenario) }).unwrap();
     let mut figures = Figures::new(&scenario, 2, []);
     let [from, to] = [0, 1].map(|n| format!("{}/host-1", scenario.topology.networks[n].isd_as));
     let sends = machine == 0;
-    let flow = Flow { sender: 0, from, to, sent_here: sends, received_here: !sends };
+    let flow = Flow { sender: 0, from, to, sent_here: sends, received_here: !sends, peer: None };
     let cut = Event { target: MARKUP.into(), links: vec![0], ..Event::default() };
-    let mut facts = vec![(0, Fact::Flow(Box::new(flow))); 200];
+    let peers = (0..200).map(|n| Some(if sends { 1 + n % (count - 1) } else { 0 }));
+    let flows = peers.map(|peer| (0, Fact::Flow(Box::new(Flow { peer, ..flow.clone() }))));
+    let mut facts = Vec::from_iter(flows);
     facts.extend([(0, Fact::Start), (0, Fact::Event(Box::new(cut)))]);
     for n in 0..100_000u32 {
         let (flow, seq, due) = (n % 200, n / 200, u64::from(n) * 300_000);
@@ -53,7 +64,8 @@ fn part_with(machine: usize, seed: u64, name_len: usize) -> Part {
         figures.trail(Trail { flow, seq, due, submitted: due, settled, attempts, failure: None });
     }
     figures.close(40 * SECOND, 0, &judge, |_| "x".repeat(name_len));
-    let size = Size { networks: 1, links: 1, processes: 1, endpoints: 1, flows: 1, machines: 2 };
+    let size =
+        Size { networks: 1, links: 1, processes: 1, endpoints: 1, flows: 1, machines: names.len() };
     let measured = Measured { remarks: vec![MARKUP.into()], ..Measured::default() };
     Part::new(&scenario, &layout, machine, size, measured, judge.finish(), figures)
 }
@@ -86,10 +98,45 @@ fn the_slowest_message_between_two_machines_has_both_sides_of_its_story() {
 }
 
 #[test]
-fn parts_that_are_missing_doubled_or_foreign_are_refused() {
+fn a_part_with_an_account_for_each_of_the_most_machines_stays_under_50_kb() {
+    let name = |n| format!("machine-{n:03}.rack-12.eu-central.example.internal");
+    let names = Vec::from_iter((0..tessa_check::MAX_MACHINES_APART).map(name));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    part_among(&names, 0, 1, 1000).save(file.path()).unwrap();
+    assert!(file.path().metadata().unwrap().len() < 50_000);
+    let report = Report::merge(vec![Part::load(file.path()).unwrap()]).unwrap();
+    assert_eq!(report.missing.unwrap().machines, names[1..]);
+}
+
+#[test]
+fn a_report_without_a_machine_names_it_and_claims_no_promise() {
+    let report = Report::merge(vec![part(1, 1)]).unwrap();
+    assert_eq!((report.promises_held, report.messages.counts.lost), (false, 0));
+    let json = serde_json::to_value(&report).unwrap();
+    for key in &report.missing.as_ref().unwrap().lower_bounds {
+        assert!(json.pointer(&format!("/{}", key.replace('.', "/"))).is_some(), "{key}");
+    }
+    let unbroken = Report { promises: Promises::default(), ..report };
+    for text in [unbroken.to_string(), unbroken.html()] {
+        for words in ["no part from m1", "lower bounds", "an unknown amount", "No verdict"] {
+            assert!(text.contains(words), "{words}: {text}");
+        }
+        assert!(!text.contains(" held") && !text.contains(">held"), "{text}");
+    }
+}
+
+#[test]
+fn parts_that_name_no_machines_are_needed_all() {
+    let parts = [0, 1].map(|machine| Part { machines: Vec::new(), ..part(machine, 1) });
+    let refusal = Report::merge(parts[..1].to_vec()).unwrap_err().to_string();
+    assert!(refusal.starts_with("only 1 parts are given, and the run had 2 machines;"));
+    assert!(Report::merge(parts.to_vec()).unwrap().missing.is_none());
+}
+
+#[test]
+fn parts_that_are_doubled_or_foreign_are_refused() {
     let (first, foreign) = (part(0, 1), part(1, 2));
     let refusal = |parts| Report::merge(parts).unwrap_err().to_string();
-    assert_eq!(refusal(vec![first.clone()]), "only 1 parts are given, and the run had 2 machines");
     assert_eq!(refusal(vec![first.clone(), first.clone()]), "the part of m1 is given twice");
     assert_eq!(refusal(vec![first, foreign]), "the part of m2 is from another plan or scenario");
 }

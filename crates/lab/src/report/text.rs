@@ -120,7 +120,11 @@ impl Report {
             let label = if number == 1 { "Listed" } else { "" };
             (label, format!("flow {number}: {delivered} of {offered} delivered; {delays}"))
         }));
-        if size.machines > 1 {
+        if self.missing.as_ref().is_some_and(|missing| missing.includes_first) {
+            let text =
+                "the first machine's is the reference, so delays may be off by an unknown amount";
+            lines.push(("Clocks", text.to_owned()));
+        } else if size.machines > 1 {
             let Clocks { max_offset_ms, delay_error_ms } = self.clocks;
             lines.push(("Clocks", format!("up to {max_offset_ms} ms from the first machine's; corrected, delays are right to {delay_error_ms} ms")));
         }
@@ -130,6 +134,9 @@ impl Report {
                 "Caution",
                 format!("{count} messages could be compared only by count, so more may be lost"),
             ));
+        }
+        if let Some(missing) = &self.missing {
+            lines.splice(..0, missing.summary(messages.counts.with_missing.unwrap_or_default()));
         }
         lines
     }
@@ -184,7 +191,7 @@ impl Display for Story {
 pub fn promises_text(promises: &Promises, messages: &Counts) -> String {
     let mut text = String::from("Promises\n");
     for ((_, tally), meaning) in promises.all().into_iter().zip(PROMISES) {
-        let (verdict, checks) = verdict(tally);
+        let (verdict, checks) = verdict(tally, messages);
         text += &format!("  {verdict:<9}{meaning:<50}{checks}\n");
         tally.examples.iter().for_each(|example| text += &format!("{:11}- {example}\n", ""));
     }
@@ -195,6 +202,9 @@ pub fn promises_text(promises: &Promises, messages: &Counts) -> String {
 /// A network keeps its promises by refusing everything too, so the verdict says what it did not carry.
 pub(super) fn held_text(messages: &Counts) -> String {
     let Counts { offered, refused, unknown, .. } = *messages;
+    if messages.with_missing.is_some() {
+        return "No verdict: not every machine has reported".to_owned();
+    }
     if refused + unknown == 0 {
         return "Every promise held".to_owned();
     }
@@ -205,8 +215,15 @@ pub(super) fn held_text(messages: &Counts) -> String {
 }
 
 /// A word for how a promise fared, and what that rests on.
-pub(super) fn verdict(tally: &Tally) -> (&'static str, String) {
+pub(super) fn verdict(tally: &Tally, messages: &Counts) -> (&'static str, String) {
     match (tally.checked, tally.broken) {
+        (checked, 0) if tally.undecided > 0 => {
+            let [failed, checked] = [tally.undecided, checked].map(grouped);
+            ("unsure", format!("{failed} of {checked} checks failed; a missing machine may be why"))
+        }
+        (checked, 0) if messages.with_missing.is_some() => {
+            ("partial", format!("{} checks passed on the machines that reported", grouped(checked)))
+        }
         (0, 0) => ("untested", "nothing in this run put it to the test".to_owned()),
         (checked, 0) => ("held", format!("{} checks", grouped(checked))),
         (checked, broken) => {

@@ -67,7 +67,7 @@ pub struct PlanArgs {
 
 #[derive(clap::Args)]
 pub struct ReportArgs {
-    /// What each machine wrote with --report.
+    /// What each machine wrote with --report. Without one, the report covers the rest.
     #[arg(value_name = "PART", required = true)]
     parts: Vec<PathBuf>,
     #[command(flatten)]
@@ -141,7 +141,7 @@ pub fn report(args: ReportArgs) -> Result<ExitCode> {
 pub fn check(histories: &[PathBuf]) -> Result<ExitCode> {
     let verdict = report::check_histories(histories)?;
     write!(tessa_ops::stdout(), "{}", report::promises_text(&verdict.promises, &verdict.messages))?;
-    Ok(if verdict.promises.held() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if verdict.held() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn conclude(parts: Vec<Part>, output: &Output) -> Result<ExitCode> {
