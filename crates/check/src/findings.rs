@@ -1,6 +1,6 @@
 //! What a judge found on one machine, and the verdict that the findings of all machines give.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +72,12 @@ pub struct Tally {
     /// The first few of those, in words.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub examples: Vec<String>,
+    /// How many of the breaks were on flows with each other machine. Only one machine's tally has it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    by_peer: BTreeMap<u16, u64>,
+    /// Likewise, that machine for each example.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    example_peers: Vec<Option<u16>>,
 }
 
 /// What was measured around one event. `None` does not apply to it.
@@ -104,6 +110,9 @@ pub struct EventFindings {
     /// Messages of its window, sent to other machines, that may or may not have arrived.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) in_doubt: Vec<Span>,
+    /// By flow, the machine that those were sent to.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) receivers: BTreeMap<u32, u16>,
 }
 
 const MAX_EXAMPLES: usize = 3;
@@ -121,10 +130,42 @@ impl Tally {
 
     /// Counts `times` breaks among checks that are counted elsewhere.
     pub(crate) fn fail(&mut self, times: u64, what: impl FnOnce() -> String) {
-        self.broken += times;
-        if times > 0 && self.examples.len() < MAX_EXAMPLES {
-            self.examples.push(what());
+        self.fail_with(None, times, what);
+    }
+
+    /// The same on a flow, whose other side may be on the machine `peer`.
+    pub(crate) fn fail_with(
+        &mut self,
+        peer: Option<u16>,
+        times: u64,
+        what: impl FnOnce() -> String,
+    ) {
+        if times == 0 {
+            return;
         }
+        self.broken += times;
+        peer.into_iter().for_each(|peer| *self.by_peer.entry(peer).or_default() += times);
+        // One peer never takes every example, since it may turn out to be missing.
+        let is_greedy = peer.is_some() && self.example_peers == [peer; MAX_EXAMPLES - 1];
+        if self.examples.len() < MAX_EXAMPLES && !is_greedy {
+            self.examples.push(what());
+            self.example_peers.push(peer);
+        }
+    }
+
+    /// Adds one machine's tally, less what failed on its flows with the `missing` ones.
+    fn merge(&mut self, other: Tally, missing: &BTreeSet<u16>) {
+        let excused: u64 = missing.iter().filter_map(|peer| other.by_peer.get(peer)).sum();
+        self.checked += other.checked - excused;
+        self.broken += other.broken - excused;
+        let mut peers = other.example_peers.into_iter();
+        let counts = |_: &String| peers.next().flatten().is_none_or(|it| !missing.contains(&it));
+        self.examples.extend(other.examples.into_iter().filter(counts));
+        self.examples.truncate(MAX_EXAMPLES);
+    }
+
+    fn forget_peers(&mut self) {
+        (self.by_peer, self.example_peers) = Default::default();
     }
 }
 
@@ -136,11 +177,12 @@ macro_rules! for_each_promise {
                 [$((stringify!($name), &self.$name)),*]
             }
 
-            fn merge(&mut self, other: Promises) {$(
-                self.$name.checked += other.$name.checked;
-                self.$name.broken += other.$name.broken;
-                self.$name.examples.extend(other.$name.examples);
-                self.$name.examples.truncate(MAX_EXAMPLES);
+            fn merge(&mut self, other: Promises, missing: &BTreeSet<u16>) {$(
+                self.$name.merge(other.$name, missing);
+            )*}
+
+            fn forget_peers(&mut self) {$(
+                self.$name.forget_peers();
             )*}
         }
     };
@@ -183,16 +225,26 @@ impl Findings {
     pub fn events(&self) -> &[EventFindings] {
         &self.events
     }
+
+    /// Drops what is needed only for a verdict without another machine.
+    pub fn forget_peers(&mut self) {
+        self.promises.forget_peers();
+        self.remote.iter_mut().for_each(Remote::forget_peers);
+        self.events.iter_mut().for_each(|event| event.receivers.clear());
+    }
 }
 
 impl Verdict {
     /// Joins the findings of the machines of one run.
     pub fn of(parts: impl IntoIterator<Item = Findings>) -> Verdict {
+        let parts = Vec::from_iter(parts);
+        let shares = || parts.iter().filter_map(|part| part.share);
+        let machines = shares().map(|share| share.machines).max().unwrap_or(0);
+        let is_missing = |machine: &u16| shares().all(|share| share.machine != *machine);
+        let missing: BTreeSet<_> = (0..machines).filter(is_missing).collect();
         let mut all = Findings::default();
-        let mut shares = Vec::new();
         for part in parts {
-            shares.extend(part.share);
-            all.promises.merge(part.promises);
+            all.promises.merge(part.promises, &missing);
             all.messages.merge(&part.messages);
             if let Some(remote) = part.remote {
                 all.remote.get_or_insert_default().merge(remote);
@@ -200,28 +252,27 @@ impl Verdict {
             all.events.resize_with(part.events.len().max(all.events.len()), Default::default);
             all.events.iter_mut().zip(part.events).for_each(|(all, part)| all.merge(part));
         }
-        let machines = shares.iter().map(|share| share.machines).max().unwrap_or(0);
-        let is_missing = |machine: &u16| shares.iter().all(|share| share.machine != *machine);
-        let missing: BTreeSet<_> = (0..machines).filter(is_missing).collect();
         let Findings { mut promises, mut messages, remote, mut events, .. } = all;
-        let tally = &mut promises.delivered_once;
-        if !missing.is_empty() {
-            let remote = remote.unwrap_or_default();
-            messages.with_missing = Some(remote.reconcile_without(&missing, &mut messages, tally));
-            promises.allow_for_unseen_faults();
-            events.iter_mut().for_each(|event| event.worst_delay = event.worst_arrived);
-        } else if let Some(remote) = remote {
-            let differences = remote.reconcile(&mut messages, tally);
-            for event in &mut events {
-                let mut in_doubt = std::mem::take(&mut event.in_doubt).into_iter();
-                if let Some(Span(flow, seq, _)) = in_doubt.find(|s| !differences.all_arrived(s)) {
-                    event.worst_delay = event.worst_delay.max(Some(event.rest_of_run));
-                    let what =
-                        || format!("message {seq} of flow {flow} is not known to have arrived");
-                    promises.failover_1s.fail(event.is_link_fault.into(), what);
-                }
+        let (remote, tally) = (remote.unwrap_or_default(), &mut promises.delivered_once);
+        let differences = match missing.is_empty() {
+            true => remote.reconcile(&mut messages, tally),
+            false => remote.reconcile_without(&missing, &mut messages, tally),
+        };
+        for event in &mut events {
+            let is_heard = |flow| event.receivers.get(&flow).is_none_or(|it| !missing.contains(it));
+            let is_wanting = |span: &Span| is_heard(span.0) && !differences.all_arrived(span);
+            let wanting = std::mem::take(&mut event.in_doubt).into_iter().find(is_wanting);
+            if let Some(Span(flow, seq, _)) = wanting {
+                event.worst_delay = event.worst_delay.max(Some(event.rest_of_run));
+                let what = || format!("message {seq} of flow {flow} is not known to have arrived");
+                promises.failover_1s.fail(event.is_link_fault.into(), what);
             }
         }
+        if !missing.is_empty() {
+            promises.allow_for_unseen_faults();
+            events.iter_mut().for_each(|event| event.worst_delay = event.worst_arrived);
+        }
+        promises.forget_peers();
         Verdict { promises, messages, events, missing }
     }
 

@@ -77,13 +77,16 @@ impl Window {
                 *room -= missing.runs().count();
                 let spans = missing.runs().map(|run| Span(number as u32, run.start, run.end));
                 found.in_doubt.extend(spans);
+                let receiver = flow.peer.filter(|_| missing.count() > 0);
+                found.receivers.extend(receiver.map(|peer| (number as u32, peer)));
                 missing = Runs::default();
             }
             let missing = missing.count();
             worst = worst.max(delay);
             any_missing |= missing > 0;
             if found.is_link_fault {
-                tally.check(missing == 0 && delay <= FAILOVER, || {
+                tally.checked += 1;
+                tally.fail_with(flow.peer, (missing > 0 || delay > FAILOVER).into(), || {
                     let (event, flow, ms) = (&self.name, flow.describe(number), delay / 1_000_000);
                     format!(
                         "{event}: on {flow}, {missing} never arrived and the slowest took {ms} ms"
@@ -163,7 +166,8 @@ impl Losses {
             }
             if let Some(Stay { lasted, first_loss }) = worst {
                 longest = longest.max(lasted);
-                tally.check(lasted <= FAILOVER, || {
+                tally.checked += 1;
+                tally.fail_with(flow.peer, (lasted > FAILOVER).into(), || {
                     let (event, flow) = (fault.name(), flow.describe(number as usize));
                     let [lost, ms] = [first_loss - fault.during.start, lasted].map(|t| t / 1_000_000);
                     format!("{event}: {flow} lost a message after {lost} ms and used the link {ms} ms later")

@@ -138,23 +138,27 @@ impl Remote {
         self.accounts.extend(other.accounts);
     }
 
+    pub fn forget_peers(&mut self) {
+        self.accounts.clear();
+    }
+
     /// Compares the two sides once all machines are merged.
     pub fn reconcile(&self, counts: &mut Counts, tally: &mut Tally) -> Differences {
         self.compare(self.sketch.clone(), &[self.totals], counts, tally)
     }
 
     /// Compares each two of the merged machines. What they exchanged with the `missing` ones is
-    /// taken out of the counts, and returned.
+    /// counted apart.
     pub fn reconcile_without(
         &self,
         missing: &BTreeSet<u16>,
         counts: &mut Counts,
         tally: &mut Tally,
-    ) -> WithMissing {
+    ) -> Differences {
         if self.accounts.is_empty() {
             counts.unreconciled = self.totals.offered;
         }
-        let mut apart = WithMissing::default();
+        let (mut apart, mut differences) = (WithMissing::default(), Differences::default());
         for (machine, accounts) in &self.accounts {
             for (peer, ours) in accounts {
                 let theirs = self.accounts.get(peer).and_then(|accounts| accounts.get(machine));
@@ -169,7 +173,7 @@ impl Remote {
                     sketch.merge(&theirs.sketch);
                     let ways = [(ours, theirs), (theirs, ours)]
                         .map(|(from, to)| Totals { delivered: to.totals.delivered, ..from.totals });
-                    self.compare(sketch, &ways, counts, tally);
+                    differences.0.extend(self.compare(sketch, &ways, counts, tally).0);
                 }
             }
         }
@@ -177,7 +181,8 @@ impl Remote {
         counts.refused -= apart.refused;
         counts.unknown -= apart.unknown;
         counts.delivered -= apart.received;
-        apart
+        counts.with_missing = Some(apart);
+        differences
     }
 
     /// Judges the flows of which `sketch` holds both sides. If it cannot be read, each of the

@@ -52,7 +52,8 @@ impl Supply {
                 let flow = &traffic.flows[number as usize];
                 let search = || reach.towards(flow.from, flow.to).paths(flow.from, ENOUGH).len();
                 let allowed = *allows_enough.entry((flow.from, flow.to)).or_insert_with(search);
-                tally.fail(u64::from(allowed == ENOUGH && short.insert(number)), || {
+                let is_short = allowed == ENOUGH && short.insert(number);
+                tally.fail_with(flow.peer, is_short.into(), || {
                     let (flow, s) = (flow.describe(number as usize), t.saturating_sub(start));
                     format!("{flow} had only {count} paths at {} s", s / SECOND)
                 });

@@ -50,7 +50,7 @@ impl Unknowns {
                     || is_cut_off(&flow.to_host)
                     || !judged.includes(flow);
                 tally.checked += count;
-                tally.fail(if is_explained { 0 } else { count }, || {
+                tally.fail_with(flow.peer, if is_explained { 0 } else { count }, || {
                     let flow = flow.describe(number as usize);
                     format!("{count} messages of {flow} ended unknown, and no fault explains it")
                 });

@@ -52,7 +52,7 @@ fn a_missing_machines_messages_are_set_apart_and_nothing_is_claimed() {
         let apart =
             WithMissing { offered, acknowledged, refused: 500, unknown: 500, received: 700 };
         assert_eq!(it.with_missing, Some(apart));
-        assert!(promises.failover_1s.undecided > 0 && promises.busy_when_overloaded.undecided > 0);
+        assert!(promises.all().iter().all(|(_, it)| it.undecided == 0 && it.examples.is_empty()));
         assert_eq!(events[0].worst_delay, Some(5_000_000));
     }
 }
@@ -62,6 +62,16 @@ fn a_loss_among_the_others_is_found_though_the_counts_agree() {
     let told = |seq| if seq == 7 { "unknown" } else { "ack" };
     let verdict = without_the_third(3, told, |seq| seq != 1234);
     assert_eq!((broken(&verdict), verdict.messages.lost), (vec!["delivered_once"], 1));
+}
+
+/// The missing machine may have held their only way.
+#[test]
+fn a_message_among_the_others_that_a_cut_may_have_stopped_leaves_failover_undecided() {
+    let told = |seq| if seq == 7 { "unknown" } else { "ack" };
+    assert_eq!(without_the_third(3, told, |_| true).promises.failover_1s.undecided, 0);
+    let tally = without_the_third(3, told, |seq| seq != 7).promises.failover_1s;
+    assert_eq!((tally.broken, tally.undecided), (0, 1));
+    assert_eq!(tally.examples, ["message 7 of flow 1 is not known to have arrived"]);
 }
 
 #[test]

@@ -56,9 +56,9 @@ impl Missing {
             return Ok(None);
         }
         ensure!(
-            names.len() == machines,
+            parts.iter().all(|part| part.machines.len() == machines),
             "only {given} parts are given, and the run had {machines} machines; all are needed \
-             from a run on more than {MAX_MACHINES_APART}, or by release 0.3"
+             past {MAX_MACHINES_APART} machines, or if a part is of release 0.3 or ran out of room"
         );
         let lacks = |machine: usize| parts.iter().all(|part| part.machine.0 != machine);
         Ok(Some(Missing {

@@ -124,14 +124,19 @@ impl Part {
     }
 
     /// Writes the part as JSON. If it is too large, what only explains a run is left out, the least
-    /// useful first; no count or verdict is.
+    /// useful first, and last what a report without another machine needs; no count
+    /// or verdict is.
     pub fn save(&self, path: &Path) -> Result<()> {
         let mut file = File { part_version: VERSION, part: self.clone() };
-        let savings: [fn(&mut Part); 4] = [
+        let savings: [fn(&mut Part); 5] = [
             |part| part.figures.stories.shorten(),
             |part| part.map = Map::default(),
             |part| part.figures.details.clear(),
             |part| part.figures.timeline.clear(),
+            |part| {
+                part.findings.forget_peers();
+                part.machines.clear();
+            },
         ];
         let mut json = serde_json::to_vec(&file)?;
         while json.len() >= MAX_BYTES && file.part.figures.stories.thin_out() {

@@ -221,10 +221,13 @@ pub(super) fn verdict(tally: &Tally, messages: &Counts) -> (&'static str, String
             let [failed, checked] = [tally.undecided, checked].map(grouped);
             ("unsure", format!("{failed} of {checked} checks failed; a missing machine may be why"))
         }
+        (0, 0) if messages.with_missing.is_some() => {
+            ("untested", "no machine that reported put it to the test".to_owned())
+        }
+        (0, 0) => ("untested", "nothing in this run put it to the test".to_owned()),
         (checked, 0) if messages.with_missing.is_some() => {
             ("partial", format!("{} checks passed on the machines that reported", grouped(checked)))
         }
-        (0, 0) => ("untested", "nothing in this run put it to the test".to_owned()),
         (checked, 0) => ("held", format!("{} checks", grouped(checked))),
         (checked, broken) => {
             ("BROKEN", format!("{} times in {} checks", grouped(broken), grouped(checked)))

@@ -138,7 +138,6 @@ impl Plan {
     fn report_without(&self, missing: usize) -> Value {
         let parts = (0..3).filter(|machine| *machine != missing).map(|machine| self.part(machine));
         let text = self.lab(&["report", "--report", "some.json"]).args(parts).fails(1);
-        println!("{text}"); // SHOW
         assert!(text.contains(&format!("no part from {}\n", self.machines[missing])), "{text}");
         assert!(text.contains("No verdict") && !text.contains("  held"), "{text}");
         let report = self.json("some.json");
