@@ -33,7 +33,7 @@ failures takes two entries. It is 21 KB, and reads back about 450 differing runs
 
 That is not enough when a whole busy machine is cut off. The report then says
 `messages.unreconciled`, and `delivered_once.checked` drops to the two comparisons of totals that
-were really made.
+were really made. If a machine gives no part, [the rest are compared in pairs](missing-machines.md).
 
 Clock offsets would go straight into the delays, so each machine measures its offset from the first
 as NTP does, and moves its time 0. The report states the error that is left.

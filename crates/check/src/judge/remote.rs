@@ -100,7 +100,9 @@ impl Side {
         };
         add(&mut self.remote.sketch, &mut self.remote.totals);
         if let Some((share, peer)) = self.share.zip(peer) {
-            let width = (WIDTH_FOR_PEERS / (share.machines - 1)).max(1);
+            // Two machines, less one, leave no pair to compare.
+            let room = if share.machines > 2 { WIDTH_FOR_PEERS } else { 0 };
+            let width = (room / (share.machines - 1)).max(1);
             let empty = || (Sketch::new(width.into()), [0; 6]).into();
             let account = self.accounts.entry(peer).or_insert_with(empty);
             add(&mut account.sketch, &mut account.totals);
