@@ -54,6 +54,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [What wakes an idle replica](idle-replicas.md)
 - [Starting 2,700 processes, and leaving none behind](lab-processes.md)
 - [Measuring two million messages a second, exactly](measuring.md)
+- [A report without one machine](missing-machines.md)
 - [One sender: its round trip and its rate](one-sender.md)
 - [Placing a lab on many machines](placement.md)
 - [Shipping the workloads, and guessing their memory](shipped-workloads.md)

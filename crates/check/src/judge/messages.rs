@@ -154,7 +154,7 @@ impl Book {
             self.tally.checked += u64::from(ledger.offered);
             let surplus = ledger.delivered.without(&ledger.acked);
             counts.lost += unsettled.without(&surplus).count();
-            let unexplained = surplus.without(&unknown).without(&unsettled).count();
+            let unexplained = surplus.without(unknown).without(&unsettled).count();
             let missing = ledger.acked.without(&ledger.delivered).count();
             let swapped = if self.unnumbered { missing.min(surplus.count()) } else { 0 };
             disagree(
