@@ -212,6 +212,7 @@ impl Gateway {
             );
         }
         self.server.report(&mut snapshot);
+        self.senders.report_instances(&mut snapshot);
         if let Some(application) = &self.options.application {
             application.trouble().await.into_iter().for_each(|text| snapshot.alarm(text));
         }

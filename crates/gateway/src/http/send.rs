@@ -11,6 +11,7 @@ use tessa_clock::{Clock, Mono, Now, Wall};
 use tessa_endpoint::{
     Address, Deadline, IsdAs, MAX_LATENESS, NotSent, Refusal, Reply, SendError, Terms,
 };
+use tessa_ops::Snapshot;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -19,7 +20,7 @@ use super::Gateway;
 use super::driver::Driver;
 use super::label::Label;
 use crate::settle::foreign::{self, Inquiry};
-use crate::settle::sender::{self, Action, Call, Heard, Sent};
+use crate::settle::sender::{self, Action, Call, Heard, Roll, Sent};
 use crate::settle::wire::{Question, Word};
 use crate::settle::{Arbiter, Book, Key, NoOutcome, Order, State, Told};
 
@@ -30,6 +31,7 @@ type Sender = sender::Sender<Waiter>;
 /// payment takes three times, around state that the last holder has in its cache.
 pub(super) struct Senders {
     each: Vec<Driver<Sender>>,
+    roll: Roll,
     clock: Clock,
     hasher: RandomState,
 }
@@ -41,17 +43,15 @@ impl Senders {
         clock: &Clock,
         threads: usize,
     ) -> Result<Senders, String> {
-        let hasher = RandomState::default();
+        let (hasher, roll) = (RandomState::default(), Roll::default());
         let mut each = Vec::<Driver<Sender>>::new();
         for thread in 0..threads {
             let owns = |key: &Key| hasher.hash_one(key) as usize % threads == thread;
             let mut sender = Sender::new(book.clone(), here, clock.now(), owns)?;
-            if let Some(first) = each.first() {
-                first.look(|first| sender.learn_with(first));
-            }
+            sender.learn_with(&roll);
             each.push(Driver::new(sender, clock.clone()));
         }
-        Ok(Senders { each, clock: clock.clone(), hasher })
+        Ok(Senders { each, roll, clock: clock.clone(), hasher })
     }
 
     pub fn count(&self) -> usize {
@@ -64,6 +64,17 @@ impl Senders {
 
     pub fn open_keys(&self) -> usize {
         self.each.iter().map(|it| it.look(Sender::open_keys)).sum()
+    }
+
+    /// Counts the instances that are out, by member, and lists them.
+    pub fn report_instances(&self, snapshot: &mut Snapshot) {
+        let mut out = self.roll.out(self.clock.mono());
+        out.sort_unstable();
+        for of_one in out.chunk_by(|a, b| a.isd_as == b.isd_as) {
+            let labels = [("peer", &*of_one[0].isd_as.to_string())];
+            snapshot.gauge("tessa_gateway_instances_out", &labels, of_one.len() as f64);
+        }
+        snapshot.status("instances_out", Vec::from_iter(out.iter().map(Address::to_string)));
     }
 
     fn thread_of(&self, key: &Key) -> usize {

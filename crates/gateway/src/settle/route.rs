@@ -99,6 +99,10 @@ impl Trail {
         Route { lists: (!paths.is_empty()).then(|| Arc::new(lists)), is_estimate: false }
     }
 
+    pub fn has_begun(&self) -> bool {
+        !self.paths().is_empty()
+    }
+
     /// Waits until it has taken a path that the log may lack.
     pub async fn strayed(&self) {
         self.strayed.notified().await;

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use tessa_clock::Mono;
 use tessa_endpoint::Address;
 
-use super::instances::{Arbiters, Doubt, Instances};
+use super::instances::{Doubt, Instances};
+use super::roll::{PROBE_AFTER, Roll, Standing};
 use super::{Call, Heard, Sent};
 use crate::settle::wire::{About, Question, Word};
 use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Trail};
@@ -18,10 +19,6 @@ use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Trail};
 /// The pause from one void to the next doubles within these. The longest lets a key settle within 5 s of
 /// its arbiter's return.
 const VOID_PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(3200));
-
-/// An instance that has not answered an offer is asked this often whether it is there, if another could settle
-/// it. So a crash delays a payment by this and one failover.
-const CHECK_PAUSE: Duration = Duration::from_millis(500);
 
 pub(super) struct Attempt {
     /// `None` once offering has stopped.
@@ -32,8 +29,7 @@ pub(super) struct Attempt {
     is_in_doubt: bool,
     /// A describe or an offer that is under way.
     offering: Option<UnderWay>,
-    /// A describe that follows the offer, and when the next does.
-    checking: Option<u64>,
+    /// When to look whether that offer's instance is out.
     check_at: Mono,
     voiding: Option<UnderWay>,
     void_at: Mono,
@@ -55,6 +51,7 @@ struct UnderWay {
     id: u64,
     to: Address,
     began: Mono,
+    leave_by: Mono,
     is_describe: bool,
 }
 
@@ -74,10 +71,11 @@ pub(super) enum Step {
 }
 
 impl Attempt {
-    pub fn new(order: Order, ends: Mono, known: &Arbiters) -> Attempt {
+    pub fn new(order: Order, ends: Mono, roll: &Roll, now: Mono) -> Attempt {
         let Order { to, kind, body, protected, .. } = order;
         let mut instances = Instances::default();
-        instances.add(&to, known);
+        instances.add(&to, roll);
+        instances.rank(roll, now);
         Attempt {
             message: Some(Message { kind, body, protected }),
             ends,
@@ -88,7 +86,7 @@ impl Attempt {
     /// After a restart nothing more is offered. So no offer leaves over a minute after its try's first,
     /// whatever the clock has done, and the receiver remembers for longer than that.
     pub fn resume(record: &Record) -> Attempt {
-        let (mut instances, known) = (Instances::default(), Arbiters::default());
+        let (mut instances, known) = (Instances::default(), Roll::default());
         instances.add(record.bound.map(|(to, _)| to).as_slice(), &known);
         instances.add(&record.to, &known);
         let is_in_doubt = record.bound.is_some();
@@ -103,7 +101,6 @@ impl Attempt {
             instances,
             is_in_doubt: false,
             offering: None,
-            checking: None,
             check_at: Mono::default(),
             voiding: None,
             void_at: Mono::default(),
@@ -114,8 +111,8 @@ impl Attempt {
     }
 
     /// A repeat may name an instance's new address. Returns all instances if it did.
-    pub fn widen(&mut self, to: &[Address], known: &Arbiters) -> Option<Vec<Address>> {
-        self.instances.add(to, known).then(|| self.instances.addresses().collect())
+    pub fn widen(&mut self, to: &[Address], roll: &Roll) -> Option<Vec<Address>> {
+        self.instances.add(to, roll).then(|| self.instances.addresses().collect())
     }
 
     /// The arbiter for the try's first record, if it is known, which saves a sync.
@@ -162,7 +159,14 @@ impl Attempt {
     }
 
     /// `record` is the try's last, and `id` is for a call that may begin.
-    pub fn step(&mut self, record: &Record, is_durable: bool, id: u64, now: Mono) -> Step {
+    pub fn step(
+        &mut self,
+        record: &Record,
+        is_durable: bool,
+        id: u64,
+        roll: &Roll,
+        now: Mono,
+    ) -> Step {
         if now >= self.ends || record.voided == EVERY_TRY {
             self.message = None;
         }
@@ -175,8 +179,12 @@ impl Attempt {
         }
         if self.message.is_some() {
             if self.offering.is_some() {
-                return self.check(record, id, now).unwrap_or(Step::Wait(Some(self.ends)));
+                return match self.check(record, roll, now) {
+                    Some(until) => Step::Wait(Some(until.min(self.ends))),
+                    None => self.step(record, is_durable, id, roll, now),
+                };
             }
+            self.instances.rank(roll, now);
             match self.offer(record, is_durable, id, now) {
                 Some(step) => return step,
                 None => self.message = None,
@@ -191,7 +199,10 @@ impl Attempt {
             (_, Some((_, Arbiter::Nobody))) => Step::Wait(None),
             _ if self.voiding.is_some() => Step::Wait(None),
             _ if now < self.void_at => Step::Wait(Some(self.void_at)),
-            (_, bound) => Step::Void(self.instances.for_void(bound).address),
+            (_, bound) => {
+                self.instances.rank(roll, now);
+                Step::Void(self.instances.for_void(bound).address)
+            }
         }
     }
 
@@ -219,23 +230,41 @@ impl Attempt {
                 }
             }
         };
-        self.offering = Some(UnderWay { id, to, began: now, is_describe: arbiter.is_none() });
+        self.offering =
+            Some(UnderWay { id, to, began: now, leave_by, is_describe: arbiter.is_none() });
         let (key, protected) = (record.key.clone(), message.protected);
         let trail =
             arbiter.map(|_| Arc::new(Trail::after(record.route.clone().unwrap_or_default())));
-        (self.trail, self.checking, self.check_at) = (trail.clone(), None, now + CHECK_PAUSE);
+        (self.trail, self.check_at) = (trail.clone(), now + PROBE_AFTER);
         Some(Step::Call(Box::new(Call { id, key, to, sent, deadline, leave_by, protected, trail })))
     }
 
-    /// Only the instance can tell a slow application from its own crash.
-    fn check(&mut self, record: &Record, id: u64, now: Mono) -> Option<Step> {
-        let bound = record.bound.filter(|_| self.trail.is_some() && self.checking.is_none())?;
-        let patience = self.instances.patience_with(bound, now, self.ends)?;
-        if now < self.check_at {
-            return Some(Step::Wait(Some(self.check_at.min(self.ends))));
+    /// Gives the offer up for lost if its instance is out, and another could settle it. Otherwise returns when
+    /// to look again.
+    fn check(&mut self, record: &Record, roll: &Roll, now: Mono) -> Option<Mono> {
+        let (Some(bound), Some(trail), Some(offer)) = (record.bound, &self.trail, self.offering)
+        else {
+            return Some(Mono::NEVER);
+        };
+        let deputies = || self.instances.deputies((offer.to, bound.1), now, self.ends);
+        if deputies().next().is_none() {
+            return Some(Mono::NEVER);
+        } else if now < self.check_at {
+            return Some(self.check_at);
         }
-        (self.checking, self.check_at) = (Some(id), now + CHECK_PAUSE);
-        Some(Step::Call(Box::new(asking(Question::Describe, record, id, bound.0, now + patience))))
+        // One that has not left comes back by itself, and leaves no doubt.
+        let has_left = trail.has_begun() || offer.leave_by + PROBE_AFTER <= now;
+        let is_out = |address| roll.health_of(address).standing(now) == Standing::Out;
+        if !(has_left && is_out(offer.to) && !deputies().all(is_out)) {
+            let out_at = roll.health_of(offer.to).out_at().filter(|&at| now < at);
+            self.check_at = out_at.unwrap_or(now + PROBE_AFTER);
+            return Some(self.check_at);
+        }
+        // It may yet take further paths.
+        let route = trail.route();
+        self.route.is_estimate = true;
+        self.hear(record, offer.id, Heard::Lost("it has fallen silent".to_owned()), &route);
+        None
     }
 
     /// The call that [`Step::Void`] asked for.
@@ -243,12 +272,13 @@ impl Attempt {
         let (_, arbiter) = record.bound.expect("only a bound try is voided at its arbiter");
         let instance = self.instances.for_void(record.bound);
         let (to, deadline) = (instance.address, now + instance.patience);
-        self.voiding = Some(UnderWay { id, to, began: now, is_describe: false });
+        self.voiding =
+            Some(UnderWay { id, to, began: now, leave_by: deadline, is_describe: false });
         self.void_at = now + self.void_pause;
         self.void_pause = (2 * self.void_pause).min(VOID_PAUSES.1);
         let fingerprint = record.content.map(|content| content.fingerprint);
         let question = Question::Void { about: about(record, arbiter), fingerprint };
-        asking(question, record, id, to, deadline)
+        Call::asking(question, record.key.clone(), id, to, deadline)
     }
 
     /// Takes the end of a call, with an offer's way or what a void's reply says of that. Returns the arbiter's record, and who gave it, if that has come.
@@ -259,13 +289,6 @@ impl Attempt {
         heard: Heard,
         route: &Route,
     ) -> Option<(State, Address)> {
-        if self.checking.take_if(|it| *it == id).is_some() {
-            let (Heard::Lost(why) | Heard::Unsent { why, .. }) = heard else { return None };
-            // The offer is given up for lost, and may yet take further paths.
-            let (offer, route) = (self.offering?, self.trail.as_ref()?.route());
-            self.route.is_estimate = true;
-            return self.hear(record, offer.id, Heard::Lost(why), &route);
-        }
         let offer = self.offering.take_if(|call| call.id == id);
         let UnderWay { to, began, is_describe, .. } =
             offer.or_else(|| self.voiding.take_if(|call| call.id == id))?;
@@ -309,11 +332,6 @@ impl Attempt {
         }
         None
     }
-}
-
-fn asking(question: Question, record: &Record, id: u64, to: Address, deadline: Mono) -> Call {
-    let (key, sent) = (record.key.clone(), Sent::Call(question, Bytes::new()));
-    Call { id, key, to, sent, deadline, leave_by: deadline, protected: false, trail: None }
 }
 
 fn about(record: &Record, arbiter: Arbiter) -> About {

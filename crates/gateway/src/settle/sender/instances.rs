@@ -1,12 +1,11 @@
 //! Whose turn it is among a receiver's instances.
 
-use std::collections::HashMap;
-use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_endpoint::Address;
 
+use super::roll::Roll;
 use crate::settle::Arbiter;
 
 /// How long an instance has to answer before the next is tried: the bound on a failover. It doubles each
@@ -16,33 +15,8 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 const MOST_PATIENCE: Duration = Duration::from_secs(4);
 /// No instance is offered a message again with less time left: it would hardly be answered in time.
 const LAST_OFFER: Duration = Duration::from_millis(500);
-/// As many as a host has sessions. Past it, all are asked for anew.
-const MAX_ARBITERS: usize = 100_000;
 /// The most instances of one try, when repeats name further ones: twice what a request may name.
 const MAX_INSTANCES: usize = 16;
-
-/// Who decides at each address, as last heard. It may be out of date, since each call names its arbiter.
-/// Clones share it.
-#[derive(Clone, Default)]
-pub(super) struct Arbiters(Arc<RwLock<HashMap<Address, Arbiter>>>);
-
-impl Arbiters {
-    /// That a peer takes no calls is not kept: the host knows it, and learns first of an upgrade.
-    pub fn learn(&self, address: Address, arbiter: Arbiter) {
-        let mut known = self.0.write().expect("nothing panics while it holds them");
-        if known.len() >= MAX_ARBITERS {
-            known.clear();
-        }
-        match arbiter {
-            Arbiter::Nobody => known.remove(&address),
-            _ => known.insert(address, arbiter),
-        };
-    }
-
-    fn at(&self, address: Address) -> Option<Arbiter> {
-        self.0.read().expect("nothing panics while it holds them").get(&address).copied()
-    }
-}
 
 pub(super) struct Instance {
     pub address: Address,
@@ -52,7 +26,7 @@ pub(super) struct Instance {
     /// Why its last call failed.
     failure: Option<String>,
     /// Whether another offer would be in vain.
-    is_out: bool,
+    is_spent: bool,
 }
 
 /// In the order in which to call them.
@@ -72,23 +46,23 @@ impl Instance {
     }
 
     fn has_time(&self, from: Mono, ends: Mono) -> bool {
-        !self.is_out && (self.failure.is_none() || self.not_before.max(from) + LAST_OFFER < ends)
+        !self.is_spent && (self.failure.is_none() || self.not_before.max(from) + LAST_OFFER < ends)
     }
 }
 
 impl Instances {
     /// Returns whether any was new.
-    pub fn add(&mut self, addresses: &[Address], known: &Arbiters) -> bool {
+    pub fn add(&mut self, addresses: &[Address], roll: &Roll) -> bool {
         let before = self.0.len();
         for &address in addresses {
             if self.0.len() < MAX_INSTANCES && self.0.iter().all(|it| it.address != address) {
                 self.0.push(Instance {
                     address,
-                    arbiter: known.at(address),
+                    arbiter: roll.arbiter_at(address),
                     patience: FIRST_PATIENCE,
                     not_before: Mono::default(),
                     failure: None,
-                    is_out: false,
+                    is_spent: false,
                 });
             }
         }
@@ -111,17 +85,23 @@ impl Instances {
         Some((next, if is_followed { share_ends } else { ends }))
     }
 
-    /// How long the bound instance may be silent, if there is another that could settle its offer.
-    pub fn patience_with(
+    /// Puts those last that are out, and otherwise keeps the order.
+    pub fn rank(&mut self, roll: &Roll, now: Mono) {
+        self.0.sort_by_cached_key(|it| roll.health_of(it.address).standing(now));
+    }
+
+    /// The others that could settle an offer to the `bound` instance.
+    pub fn deputies(
         &self,
         bound: (Address, Arbiter),
         now: Mono,
         ends: Mono,
-    ) -> Option<Duration> {
-        let mut others = self.0.iter().filter(|it| it.address != bound.0);
-        (matches!(bound.1, Arbiter::Ledger(_))
-            && others.any(|it| it.may_serve(Some(bound)) && it.has_time(now, ends)))
-        .then(|| self.0[self.place(bound.0)].patience)
+    ) -> impl Iterator<Item = Address> {
+        let is_shared = matches!(bound.1, Arbiter::Ledger(_));
+        let others = self.0.iter().filter(move |it| is_shared && it.address != bound.0);
+        others
+            .filter(move |it| it.may_serve(Some(bound)) && it.has_time(now, ends))
+            .map(|it| it.address)
     }
 
     pub fn for_void(&self, doubt: Doubt) -> &Instance {
@@ -138,7 +118,7 @@ impl Instances {
         let mut instance = self.0.remove(self.place(address));
         instance.not_before = began + instance.patience / 8;
         instance.patience = (2 * instance.patience).min(MOST_PATIENCE);
-        (instance.failure, instance.is_out) = (Some(why), instance.is_out || !may_pass);
+        (instance.failure, instance.is_spent) = (Some(why), instance.is_spent || !may_pass);
         self.0.push(instance);
     }
 
@@ -169,7 +149,7 @@ mod tests {
     fn offers(may_pass: &[bool], timeout: Duration) -> Vec<u16> {
         let address = |at| format!("1-1,127.0.0.1:4000/{at}").parse().unwrap();
         let (mut instances, mut now, mut tried) = (Instances::default(), Mono::START, Vec::new());
-        instances.add(&(0..may_pass.len()).map(address).collect::<Vec<_>>(), &Arbiters::default());
+        instances.add(&(0..may_pass.len()).map(address).collect::<Vec<_>>(), &Roll::default());
         while let Some((next, leave_by)) = instances.for_offer(None, now, Mono::START + timeout) {
             let (to, at) = (next.address, next.address.endpoint);
             assert!(leave_by <= now + next.patience || leave_by == Mono::START + timeout);

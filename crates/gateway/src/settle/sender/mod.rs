@@ -10,6 +10,7 @@
 mod attempt;
 mod instances;
 mod payment;
+mod roll;
 mod turn;
 
 use std::collections::HashMap;
@@ -22,6 +23,7 @@ use tessa_endpoint::{Address, IsdAs};
 
 use self::attempt::Attempt;
 use self::payment::Payment;
+pub(crate) use self::roll::Roll;
 use self::turn::Shared;
 use super::wire::{Question, Word};
 use super::{
@@ -58,6 +60,14 @@ pub(crate) struct Call {
     pub protected: bool,
     /// An offer has one.
     pub trail: Option<Arc<Trail>>,
+}
+
+impl Call {
+    /// One that has no message.
+    fn asking(question: Question, key: Key, id: u64, to: Address, deadline: Mono) -> Call {
+        let sent = Sent::Call(question, Bytes::new());
+        Call { id, key, to, sent, deadline, leave_by: deadline, protected: false, trail: None }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -114,9 +124,9 @@ impl<W> Sender<W> {
         Ok(sender)
     }
 
-    /// From now on, what either hears of arbiters, both know.
-    pub fn learn_with(&mut self, other: &Sender<W>) {
-        self.shared.arbiters = other.shared.arbiters.clone();
+    /// From now on it shares what it hears of instances with all who have this `roll`.
+    pub fn learn_with(&mut self, roll: &Roll) {
+        self.shared.watch.roll = roll.clone();
     }
 
     /// Opens a try that is offered until `ends`, unless the key has one that this request repeats.
@@ -168,8 +178,9 @@ impl<W> Sender<W> {
         taken.iter().for_each(|route| self.shared.learn_route(call.to, route));
         let route = taken.unwrap_or_else(|| Route::new(Vec::new(), networks));
         if let Heard::Word(Word::Arbiter(arbiter)) = heard {
-            self.shared.arbiters.learn(call.to, arbiter);
+            self.shared.watch.roll.learn(call.to, arbiter);
         }
+        self.shared.watch.hear(call.id, call.to, &heard, now.mono);
         if let Some(payment) = self.payments.get_mut(&call.key)
             && let Some(attempt) = &mut payment.attempt
             && let Some((state, by)) = attempt.hear(&payment.record, call.id, heard, &route)
@@ -289,6 +300,7 @@ impl<W> Machine for Sender<W> {
     type Action = Action<W>;
 
     fn poll(&mut self, now: Now) {
+        self.shared.probe(now.mono);
         let durable = self.shared.book.durable();
         while let Some(key) = self.shared.agenda.due(now.mono, durable) {
             self.advance(&key, now);
@@ -300,6 +312,7 @@ impl<W> Machine for Sender<W> {
     }
 
     fn wanted(&self) -> (Option<Mono>, Option<Seq>) {
-        self.shared.agenda.wanted()
+        let (time, seq) = self.shared.agenda.wanted();
+        (time.into_iter().chain(self.shared.watch.wanted()).min(), seq)
     }
 }

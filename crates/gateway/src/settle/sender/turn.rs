@@ -6,13 +6,14 @@ use std::sync::Arc;
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::Address;
 
-use super::Action;
 use super::attempt::{Attempt, Step};
-use super::instances::Arbiters;
 use super::payment::Payment;
+use super::roll::{PROBE_PATIENCE, Watch};
+use super::{Action, Call};
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
 use crate::settle::agenda::Agenda;
+use crate::settle::wire::Question;
 use crate::settle::{
     Arbiter, Book, EVERY_TRY, Key, NoOutcome, Order, Record, Route, State, deadline_at, system_time,
 };
@@ -27,7 +28,7 @@ const MAX_ROUTES: usize = 4096;
 pub(super) struct Shared<W> {
     pub book: Book,
     pub address: Address,
-    pub arbiters: Arbiters,
+    pub watch: Watch,
     pub agenda: Agenda<Key>,
     pub actions: Vec<Action<W>>,
     pub open_tries: usize,
@@ -45,11 +46,11 @@ struct Line {
 
 impl<W> Shared<W> {
     pub fn new(book: Book, address: Address) -> Shared<W> {
-        let (arbiters, actions, open_tries, voids, routes, last_call) = Default::default();
+        let (watch, actions, open_tries, voids, routes, last_call) = Default::default();
         Shared {
             book,
             address,
-            arbiters,
+            watch,
             agenda: Agenda::new(),
             actions,
             open_tries,
@@ -87,7 +88,8 @@ impl<W> Shared<W> {
             let _ = self.open_next(payment, now);
             let attempt = payment.attempt.as_mut()?;
             self.last_call += 1;
-            match attempt.step(&payment.record, payment.seq <= durable, self.last_call, now.mono) {
+            let (is_durable, roll) = (payment.seq <= durable, &self.watch.roll);
+            match attempt.step(&payment.record, is_durable, self.last_call, roll, now.mono) {
                 Step::Wait(until) => return until,
                 Step::Bind(to, arbiter) => {
                     let next = (Some((to, arbiter)), attempt.route_to_record(self.routes.get(&to)));
@@ -97,7 +99,7 @@ impl<W> Shared<W> {
                     let route = attempt.route_to_record(None);
                     self.put(payment, Stage::Open, |record| record.route = route);
                 }
-                Step::Call(call) => self.actions.push(Action::Call(call)),
+                Step::Call(call) => self.place(call, &payment.record, now.mono),
                 Step::Void(_) if payment.is_in_line => return None,
                 Step::Void(to) => {
                     let line = self.voids.entry(to).or_default();
@@ -107,7 +109,7 @@ impl<W> Shared<W> {
                     } else {
                         line.under_way += 1;
                         let call = attempt.void(&payment.record, self.last_call, now.mono);
-                        self.actions.push(Action::Call(Box::new(call)));
+                        self.place(Box::new(call), &payment.record, now.mono);
                     }
                 }
                 Step::End => {
@@ -118,6 +120,21 @@ impl<W> Shared<W> {
                     self.end(payment, State::Void, Some(why), now);
                 }
             }
+        }
+    }
+
+    fn place(&mut self, call: Box<Call>, record: &Record, now: Mono) {
+        self.watch.begin(call.id, call.to, &record.to, now);
+        self.actions.push(Action::Call(call));
+    }
+
+    /// Sends the probes that are due. They belong to the empty key, which no payment has.
+    pub fn probe(&mut self, now: Mono) {
+        while let Some(to) = self.watch.next_probe(self.last_call + 1, now) {
+            self.last_call += 1;
+            let (key, deadline) = (Key::sent(""), now + PROBE_PATIENCE);
+            let probe = Call::asking(Question::Describe, key, self.last_call, to, deadline);
+            self.actions.push(Action::Call(Box::new(probe)));
         }
     }
 
@@ -175,7 +192,7 @@ impl<W> Shared<W> {
             reason: None,
             route: None,
         };
-        let attempt = Attempt::new(order, ends, &self.arbiters);
+        let attempt = Attempt::new(order, ends, &self.watch.roll, now.mono);
         record.bound = attempt.first_choice(now.mono);
         record.route =
             record.bound.and_then(|(to, _)| attempt.route_to_record(self.routes.get(&to)));
@@ -188,7 +205,7 @@ impl<W> Shared<W> {
     pub fn widen(&self, payment: &mut Payment<W>, to: &[Address]) {
         let is_member = |new: &Address| payment.record.to.iter().any(|it| it.isd_as == new.isd_as);
         let to: Vec<_> = to.iter().copied().filter(is_member).collect();
-        if let Some(all) = payment.attempt.as_mut().and_then(|it| it.widen(&to, &self.arbiters)) {
+        if let Some(all) = payment.attempt.as_mut().and_then(|it| it.widen(&to, &self.watch.roll)) {
             self.put(payment, Stage::Open, |record| record.to = all);
         }
     }

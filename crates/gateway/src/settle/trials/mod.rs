@@ -9,6 +9,7 @@ mod load;
 mod node;
 mod plain;
 mod rollout;
+mod spread;
 mod voids;
 mod world;
 

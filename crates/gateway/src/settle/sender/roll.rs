@@ -1,0 +1,183 @@
+//! What all payments know of the instances that they go to: who decides there, and which answer.
+//!
+//! An instance is **out** once it has owed an answer for a second, and until any word comes from it. That only
+//! orders the instances, so a wrong guess costs time and never an outcome. Only the instance can tell a slow
+//! application from its own crash, so one that is quiet gets a **probe**: a describe that no payment waits for.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_endpoint::Address;
+
+use super::Heard;
+use crate::settle::Arbiter;
+use crate::settle::wire::{Why, Word};
+
+/// The bound on a failover between paths. Silence for longer is the instance's own.
+const OUT_AFTER: Duration = Duration::from_secs(1);
+/// The silence before a probe, and the pause between two. It leaves two round trips of 300 ms within the second.
+pub(super) const PROBE_AFTER: Duration = Duration::from_millis(250);
+/// A probe has time for a lookup, a handshake and a failover.
+pub(super) const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+/// Probes end when no payment has named the instance for so long, and go on with the next that does.
+const PROBED_FOR: Duration = Duration::from_secs(600);
+/// Only an offer shows whether an instance has its application back. One is spent on that this often.
+const SHUNNED_FOR: Duration = Duration::from_secs(1);
+/// As many as a host has sessions. Past it, all are learnt anew.
+const MAX_KNOWN: usize = 100_000;
+
+/// Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct Roll(Arc<Known>);
+
+#[derive(Default)]
+struct Known {
+    /// As last heard. It may be out of date, since each call names its arbiter.
+    arbiters: RwLock<HashMap<Address, Arbiter>>,
+    /// Only of instances that have an alternative, so other payments never take this lock.
+    health: Mutex<foldhash::HashMap<Address, Health>>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Health {
+    pub open_calls: u32,
+    /// Since when it has owed an answer, and said nothing.
+    silent_since: Option<Mono>,
+    shunned_until: Mono,
+    named_at: Mono,
+    /// Whether some thread's [`Watch`] has a timer or a probe for it.
+    is_watched: bool,
+}
+
+/// The better comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Standing {
+    In,
+    /// It has just said that it can take no message.
+    Declining,
+    Out,
+}
+
+impl Health {
+    pub fn out_at(&self) -> Option<Mono> {
+        self.silent_since.map(|since| since + OUT_AFTER)
+    }
+
+    pub fn standing(&self, now: Mono) -> Standing {
+        match self.out_at() {
+            Some(at) if at <= now => Standing::Out,
+            _ if now < self.shunned_until => Standing::Declining,
+            _ => Standing::In,
+        }
+    }
+}
+
+impl Roll {
+    /// That a peer takes no calls is not kept: the host knows it, and learns first of an upgrade.
+    pub(super) fn learn(&self, address: Address, arbiter: Arbiter) {
+        let mut known = self.0.arbiters.write().expect("nothing panics while it holds them");
+        if known.len() >= MAX_KNOWN {
+            known.clear();
+        }
+        match arbiter {
+            Arbiter::Nobody => known.remove(&address),
+            _ => known.insert(address, arbiter),
+        };
+    }
+
+    pub(super) fn arbiter_at(&self, address: Address) -> Option<Arbiter> {
+        self.0.arbiters.read().expect("nothing panics while it holds them").get(&address).copied()
+    }
+
+    pub(super) fn health_of(&self, address: Address) -> Health {
+        self.health().get(&address).copied().unwrap_or_default()
+    }
+
+    /// The instances that are out, and that payments still name.
+    pub fn out(&self, now: Mono) -> Vec<Address> {
+        let is_missed =
+            |it: &Health| it.standing(now) == Standing::Out && now < it.named_at + PROBED_FOR;
+        self.health().iter().filter(|(_, it)| is_missed(it)).map(|(&address, _)| address).collect()
+    }
+
+    fn health(&self) -> MutexGuard<'_, foldhash::HashMap<Address, Health>> {
+        self.0.health.lock().expect("nothing panics while it holds them")
+    }
+
+    fn change<T>(&self, address: Address, change: impl FnOnce(&mut Health) -> T) -> T {
+        let mut all = self.health();
+        if all.len() >= MAX_KNOWN {
+            all.clear();
+        }
+        change(all.entry(address).or_default())
+    }
+}
+
+/// One thread's part in keeping the [`Roll`]: its calls that count, and the instances that it probes.
+#[derive(Default)]
+pub(super) struct Watch {
+    pub roll: Roll,
+    /// With whether each is a probe.
+    calls: foldhash::HashMap<u64, bool>,
+    timers: BTreeSet<(Mono, Address)>,
+}
+
+impl Watch {
+    /// A try that may use all of `among` has begun the call `id`.
+    pub fn begin(&mut self, id: u64, to: Address, among: &[Address], now: Mono) {
+        if among.len() < 2 {
+            return;
+        }
+        self.calls.insert(id, false);
+        for &address in among {
+            let is_to_watch = self.roll.change(address, |it| {
+                if address == to {
+                    it.open_calls += 1;
+                    it.silent_since.get_or_insert(now);
+                }
+                it.named_at = now;
+                it.silent_since.is_some() && !std::mem::replace(&mut it.is_watched, true)
+            });
+            self.timers.extend(is_to_watch.then_some((now + PROBE_AFTER, address)));
+        }
+    }
+
+    /// Takes the end of any call.
+    pub fn hear(&mut self, id: u64, from: Address, heard: &Heard, now: Mono) {
+        let Some(is_probe) = self.calls.remove(&id) else { return };
+        self.timers.extend(is_probe.then_some((now + PROBE_AFTER, from)));
+        self.roll.change(from, |it| {
+            it.open_calls = it.open_calls.saturating_sub(u32::from(!is_probe));
+            let Heard::Word(word) = heard else { return };
+            it.silent_since = (it.open_calls > 0).then_some(now);
+            if let Word::Declined(Why::NoApplication | Why::NoRoom | Why::Unreachable) = word {
+                it.shunned_until = now + SHUNNED_FOR;
+            }
+        });
+    }
+
+    /// An instance that is to get a probe now, as the call `id`.
+    pub fn next_probe(&mut self, id: u64, now: Mono) -> Option<Address> {
+        while self.wanted()? <= now {
+            let (_, address) = self.timers.pop_first()?;
+            let due = self.roll.change(address, |it| {
+                let since = it.silent_since.filter(|_| now < it.named_at + PROBED_FOR);
+                it.is_watched = since.is_some();
+                since.map(|since| since + PROBE_AFTER)
+            });
+            if due.is_some_and(|due| due <= now) {
+                self.calls.insert(id, true);
+                return Some(address);
+            }
+            self.timers.extend(due.map(|due| (due, address)));
+        }
+        None
+    }
+
+    pub fn wanted(&self) -> Option<Mono> {
+        self.timers.first().map(|&(at, _)| at)
+    }
+}
