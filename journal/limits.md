@@ -3,7 +3,7 @@
 **Problem.** Windows, an intake, a baseline and patience all guessed at queues from silence, for each peer by itself. Overfull lines took 5 s and left outcomes unknown, and two spares
 could not share a trunk's load. [The prototype](next-sender.md) showed that reported limits mend that, but collapsed on a heavy flow, on large messages and behind stock routers.
 
-**Built, and not taken yet:** `patches/next-sender.patch`, for 0a5331db, together with [a loss estimate for each link](link-health.md). [What is open](#open) says why.
+It comes with [a loss estimate for each link](link-health.md). [Some things are open](#open).
 
 **The design.** A rate for each reported link and router, a bound on what is in flight to a strained host, and a guessed rate for each silent link. `window`, `rate`, `intake`, `baseline` and `patience` are gone.
 Unless a row says otherwise, a figure is one seed of [the trials](trials.md) from the build of that moment, so compare within a row.

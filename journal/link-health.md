@@ -1,6 +1,6 @@
 # One loss estimate, with the blame shared out in hindsight
 
-**Built, and not taken yet:** it is part of `patches/next-sender.patch`, and waits for [the limits](limits.md#open).
+It comes with [the limits](limits.md).
 
 **Problem.** Where a packet goes was decided by a ladder, trials, evidence, losses, a record and a rank with nine standings. The evidence weighed each link alone, so it blamed
 sound links for what hostile ones lost ([KN-8](bugs/kn-1-8-9-several-faults.md)). One stray loss moved a peer for good ([KN-19](bugs/kn-19-weakened-tests.md)). The study's

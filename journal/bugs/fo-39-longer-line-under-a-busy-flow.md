@@ -1,4 +1,4 @@
-# FO-39: A busy flow took a line that had grown for a queue (partly fixed)
+# FO-39: A busy flow took a line that had grown for a queue
 
 - **Found by** an independent model tester.
 - **Showed as** up to 90% of 600 to 1,500 payments a second refused as busy, for the 30 s that were watched, after a line grew by 100 ms each way. It did in 5 of 9 runs, and in 1 of 5 of 0.2.
@@ -19,3 +19,4 @@
 - **Left.** Where several paths share a line that grows to a round trip of over 0.7 s, its timeouts bar them, and a payment took 1.15 s.
 - **Seen on the way.** `very_many_sparse_flows_through_a_deep_queue_are_told_not_sent` misses its limits on 4 of 8 seeds, with and without this change: 8,700 to 11,600 are paid where it asks for 10,000.
 - **Tests.** Those of `crates/endpoint/tests/engine/longer.rs`. They replace a script that held in about half of its runs.
+- **Since mended** by [limits](../limits.md): a delay that holds steady becomes the way's own. The tests that were expected to fail now pass.

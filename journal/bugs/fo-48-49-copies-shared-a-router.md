@@ -13,4 +13,4 @@
   580 ms at 10 payments a second and round trips of 210 ms, against 345 ms at 4 a second. To blame it would change the evidence on paths that no seeded trial has, and was not tried.
   Entries do not name the routers of a peering link. On a loaded machine, one run had the copy off its best spare for 2.5 s; that was not traced.
 - **Tests.** `a_protected_copy_takes_the_path_that_shares_least_although_it_is_slower`, and those of `crates/endpoint/tests/engine/routers.rs`.
-  `a_busy_flow_leaves_a_router_of_the_receiver_after_one_timeout` is expected to fail.
+  `a_busy_flow_leaves_a_router_of_the_receiver_after_one_timeout` holds since [the new estimate](../link-health.md) blames such routers.

@@ -20,3 +20,4 @@
   likely of one first batch. To doubt every new step would bring FO-50 back for a quiet host.
 - **Test.** `a_pause_between_batches_lets_none_loose_on_a_queue`, in which 5,193 were unknown. Expected to fail:
   `a_pause_of_over_a_minute_lets_no_batch_loose_on_a_queue` (4,233 unknown) and `a_batch_leaves_at_once_on_a_line_that_has_grown_since_it_was_full` (4 s).
+- **Since mended** by [limits](../limits.md): a growing delay is never taken for a step. The tests that were expected to fail now pass.

@@ -5,6 +5,8 @@
 - **Fixed in part** by [shared evidence](../shared-evidence.md), [KN-10](kn-10-false-timeouts.md), [FO-22](fo-22-knocks-took-the-second.md),
   [FO-23](fo-23-a-dead-routers-other-links.md), [FO-30](fo-30-knocks-on-a-slowing-network.md), [FO-33](fo-33-a-spent-budget-stopped-searches.md) and the rules below.
 
+- **Since then** [one joint estimate](../link-health.md) has replaced the rules below. The counts here are the old sender's, and `the_hardest_tangles_keep_the_promises` has the seeds that still break.
+
 ## Dead routers
 
 Of 20,000 seeds from 4,000,000, 12 broke. Now 1 does, which misses only the simulator's bound. Mostly a search had found a path that works, and then lost it:

@@ -318,7 +318,7 @@ impl Engine {
     #[inline]
     pub fn set_backlog(&mut self, load: Load) {
         self.receiver.backlog = load;
-        self.sender.cx.waits.unread = load.wait;
+        self.sender.set_backlog(load);
     }
 
     /// Acts on the deadlines that have passed. Hand over all waiting packets first, or a receipt

@@ -195,7 +195,8 @@ fn a_host_with_many_false_timeouts_still_leaves_a_lossy_link() {
         let mut world = warmed(&links);
         stalling.iter().for_each(|&it| world.start(it, Default::default()));
         (5..=84).for_each(|link| world.link(link).faults[0].loss = 0.1);
-        for tick in 0..1400 {
+        // Long enough that even the quietest flow loses a message.
+        for tick in 0..2400 {
             world.link(2).faults[0].loss = if tick < 800 { 0.0 } else { 0.21 };
             let peer = stalling[tick / 10 % 40];
             if tick % 10 == 0 && tick >= 100 {

@@ -71,9 +71,8 @@ fn a_batch_leaves_at_once_on_an_empty_line_that_has_grown() {
     }
 }
 
-/// A known fault (FO-50). For a minute the step is doubted.
+/// FO-50.
 #[test]
-#[should_panic(expected = "on a line of")]
 fn a_batch_leaves_at_once_on_a_line_that_has_grown_since_it_was_full() {
     let mut world = warmed(&[(ALICE, NEAR, 1), (NEAR, BOB, 1)]);
     world.link(1).line = Some(Line { mbit: 2, queue: SECOND });
@@ -82,9 +81,8 @@ fn a_batch_leaves_at_once_on_a_line_that_has_grown_since_it_was_full() {
     assert_a_batch_leaves_at_once(world, 300, 2000);
 }
 
-/// A known fault (FO-39). To try whether such a delay is a queue makes real ones overflow.
+/// FO-39.
 #[test]
-#[should_panic(expected = "is still held back")]
 fn a_line_that_grows_as_a_queue_would_is_believed_in_the_end() {
     for flow in FLOWS {
         let stages: Vec<_> = (1..30).map(|it| (10 * it, 50)).chain([(300, 12_000)]).collect();
@@ -175,9 +173,8 @@ fn a_pause_between_batches_lets_none_loose_on_a_queue() {
     assert_batches_meet_a_queue_safely(0);
 }
 
-/// A known fault (FO-54). The congestion is forgotten by then.
+/// FO-54.
 #[test]
-#[should_panic(expected = "are unknown")]
 fn a_pause_of_over_a_minute_lets_no_batch_loose_on_a_queue() {
     assert_batches_meet_a_queue_safely(60);
 }

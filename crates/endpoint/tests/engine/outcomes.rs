@@ -95,9 +95,8 @@ fn answers_that_have_waited_for_a_paused_receiver_do_not_make_a_message_too_late
     assert_eq!(outcome_after_a_pause(ms(4500)), Outcome::Acknowledged);
 }
 
-/// A known fault (MSG-29). A message that has waited needs an RTO and 250 ms, however short its path.
+/// MSG-29.
 #[test]
-#[should_panic(expected = "needlessly refused")]
 fn a_message_leaves_if_a_paused_receiver_answers_with_many_round_trips_left() {
     assert_eq!(outcome_after_a_pause(ms(4600)), Outcome::Acknowledged, "needlessly refused");
 }

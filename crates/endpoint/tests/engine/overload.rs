@@ -197,9 +197,7 @@ fn loss_on_all_sides_keeps_flows_on_the_direct_ways_and_probes_in_bounds() {
     assert!(wandered < 250 && probes < 2500, "{wandered} took a detour, after {probes} probes");
 }
 
-/// A known fault. One stray loss moves a peer, and its return takes a trial.
 #[test]
-#[should_panic(expected = "took the long way")]
 fn loss_on_all_sides_does_not_scatter_flows_onto_longer_paths() {
     let began_far = |it: &&Record| it.packets[0].1.hops()[1].isd_as == FAR;
     let scattered = Noisy::settled().messages[3000..].iter().filter(began_far).count();

@@ -113,3 +113,21 @@ fn a_quiet_protected_flow_has_two_paths_again_after_a_hostile_link() {
         }
     }
 }
+
+#[test]
+fn a_cut_sends_no_burst_after_the_copies_that_are_on_the_spare_already() {
+    let mut world = warmed(&[(ALICE, BOB, 10), (ALICE, BOB, 20)]);
+    world.link(2).line = Some(tessa_endpoint::sim::Line { mbit: 30, queue: ms(50) });
+    for tick in 0..2000 {
+        world.link(1).faults = [if tick < 1000 { Fault::default() } else { Fault::CUT }; 2];
+        world.send_as(ALICE, BOB, 2425, |it| it.protected = true);
+        world.run(ms(1));
+        if tick == 1030 {
+            let now = world.now;
+            world.host(ALICE).set_link(ALICE, 1, true, now);
+        }
+    }
+    world.run(SECOND);
+    let worst = world.messages[1..].iter().map(|it| it.delay().unwrap()).max().unwrap();
+    assert!(worst < ms(25), "{worst:?}");
+}

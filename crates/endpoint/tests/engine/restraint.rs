@@ -108,10 +108,8 @@ fn few_flows_behind_a_deep_queue_are_told_not_sent() {
     }
 }
 
-/// What is left of KN-4.
 #[test]
-#[should_panic(expected = "unknown past capacity")]
-fn known_issue_past_capacity_no_outcome_is_unknown() {
+fn past_capacity_no_outcome_is_unknown() {
     let phases = [few_flows(2, 4, 2500, 80), few_flows(4, 4, 4000, 80)];
     assert!(phases.as_flattened().iter().all(|it| it[2] == 0), "unknown past capacity: {phases:?}");
 }
@@ -217,6 +215,21 @@ fn a_stall_an_outage_and_a_lossy_link_are_not_taken_for_a_full_line() {
             assert_eq!(last, Some(ms(10)), "kind {kind}, every {gap:?}, after {trouble:?}");
         }
         assert_all_delivered(&world, 2 * SECOND);
+    }
+}
+
+#[test]
+fn a_lossy_link_with_no_way_round_has_no_payment_refused() {
+    let losses = [[0.0, 0.5], [0.3, 0.0], [0.2, 0.2]];
+    for (loss, wait) in losses.into_iter().flat_map(|it| [(it, 0), (it, 8)]) {
+        let mut world = warmed(&[(ALICE, BOB, 10)]);
+        world.link(1).wait = ms(wait);
+        stream(&mut world, 2425, ms(1), SECOND);
+        world.link(1).faults = loss.map(|loss| Fault { loss, ..Fault::default() });
+        stream(&mut world, 2425, ms(1), 5 * SECOND);
+        world.run(6 * SECOND);
+        let refused = tally(&world, 0..world.messages.len())[1];
+        assert_eq!(refused, 0, "with losses of {loss:?}, and batching for {wait} ms");
     }
 }
 

@@ -56,9 +56,7 @@ fn a_protected_copy_does_so_too() {
     }
 }
 
-/// A known fault. Such a router is never blamed, so what follows the cover's four packets may take it again.
 #[test]
-#[should_panic(expected = "past the first row")]
 fn a_busy_flow_leaves_a_router_of_the_receiver_after_one_timeout() {
     let worst = worst_delay_as_a_router_dies(BOB, 90, false);
     assert!(worst <= ms(3 * 132 + 45), "{worst:?} is past the first row of promise 4");

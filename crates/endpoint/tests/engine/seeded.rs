@@ -43,25 +43,22 @@ fn three_routers_that_fall_silent_at_once_keep_the_promises() {
     assert!((10..18).all(|seed| trial_of(Trouble::Routers, seed).unwrap().resent > 0));
 }
 
-/// A known fault, of about one seed in 10,000: each try on a lossy path costs another timeout.
+/// A known fault, of under one seed in 2,000: a message is late, or a flow returns to a hostile link.
 #[test]
-#[should_panic(expected = "took 1.")]
+#[should_panic(expected = "among three hostile links")]
+fn the_hardest_tangles_keep_the_promises() {
+    let broken = [4_003_011, 4_004_025, 4_005_286, 4_007_522]
+        .map(|seed| trial_of(Trouble::Tangle, seed).err());
+    assert!(broken.iter().all(Option::is_none), "among three hostile links: {broken:?}");
+}
+
+/// Each try on a lossy path costs another timeout.
+#[test]
 fn no_message_is_late_among_three_hostile_links() {
     trial_of(Trouble::Tangle, 4_000_578).unwrap();
 }
 
-/// A known fault, of one seed in 2,500: a few packets do not always show which link of a path is hostile.
 #[test]
-#[should_panic(expected = "used link")]
-fn no_flow_returns_to_one_of_several_hostile_links() {
-    for seed in [4_003_011, 4_004_025, 4_005_286, 4_007_522] {
-        trial_of(Trouble::Tangle, seed).unwrap();
-    }
-}
-
-/// A known fault, of one seed in 70.
-#[test]
-#[should_panic(expected = "among lossy links")]
 fn a_hostile_link_is_left_in_time_while_all_links_lose_a_little() {
     assert_eq!(broken(Trouble::Noise, 0..400), [""; 0], "among lossy links");
 }
@@ -97,9 +94,8 @@ fn no_message_is_late_among_three_dead_routers() {
     }
 }
 
-/// A known fault. These keep the second, but a host's first RTOs have a wider margin than the check allows.
+/// A host's first RTOs have a wider margin than the check allows.
 #[test]
-#[should_panic(expected = "the bound is")]
 fn three_dead_routers_never_cost_more_than_the_ladders_bound() {
     for seed in [2_002_869, 2_003_340, 4_012_820] {
         trial_of(Trouble::Routers, seed).unwrap();

@@ -104,6 +104,18 @@ fn a_starved_receiver_says_so_and_is_sent_nothing_twice() {
 }
 
 #[test]
+fn a_receiver_that_stutters_but_keeps_up_has_nothing_refused() {
+    let mut world = diamond();
+    stream(&mut world, 2425, ms(1) / 3, SECOND);
+    for _ in 0..8 {
+        world.stall(BOB, ms(500));
+        stream(&mut world, 2425, ms(1) / 3, ms(700));
+    }
+    world.run(2 * SECOND);
+    assert_all_delivered(&world, 2 * SECOND);
+}
+
+#[test]
 fn a_receipt_that_lies_unread_is_not_taken_for_lost() {
     let mut world = diamond();
     stream(&mut world, 100, ms(10), SECOND);

@@ -50,7 +50,6 @@ fn two_spares_share_the_load_of_a_trunk() {
 
 /// FO-90.
 #[test]
-#[should_panic(expected = "missed")]
 fn a_protected_flow_returns_to_its_repaired_spare() {
     assert_reaches_its_targets(Workload::SpareReturns);
 }
@@ -70,7 +69,6 @@ fn stalls_are_not_taken_for_losses() {
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "missed")]
 fn a_carrier_and_a_duct_fail_at_the_peak_and_nothing_is_refused() {
     assert_reaches_its_targets(Workload::CarrierOutage);
 }
@@ -84,7 +82,6 @@ fn a_stampede_after_a_cut_sets_off_no_storm() {
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "missed")]
 fn a_machine_at_twice_its_capacity_stays_full_and_leaves_nothing_unknown() {
     assert_reaches_its_targets(Workload::TwiceCapacity);
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::MessageKey;
+use super::tuning::BULK;
 
 /// Messages up to this size pass larger ones.
 pub(super) const SMALL: usize = 64 << 10;
@@ -35,9 +36,14 @@ impl Piece {
         Piece { is_ask: true, ..Piece::whole(message, 0) }
     }
 
-    /// Whether it leaves for the first time, and is not the rest of a small message that has begun to.
+    /// Whether it leaves for the first time, and is not the rest of a payment that has begun to.
     pub fn is_new(&self) -> bool {
-        self.losses == 0 && (self.offset == 0 || self.is_large)
+        self.losses == 0 && !self.is_ask && (self.offset == 0 || self.is_bulk())
+    }
+
+    /// Whether it reaches past the size of a payment.
+    pub fn is_bulk(&self) -> bool {
+        self.offset + self.len > BULK
     }
 
     fn small_bytes(&self) -> usize {
@@ -87,6 +93,18 @@ impl Backlog {
             (pieces.clone().count(), pieces.map(Piece::small_bytes).sum());
     }
 
+    /// The small message that has waited longest to begin.
+    pub fn oldest(&self) -> Option<&Piece> {
+        self.queues[0][1].front()
+    }
+
+    pub fn pop_oldest(&mut self) {
+        if let Some(piece) = self.queues[0][1].pop_front() {
+            (self.count, self.small_bytes) =
+                (self.count - 1, self.small_bytes - piece.small_bytes());
+        }
+    }
+
     /// Notes that `bytes` of a piece have left.
     pub fn served(&mut self, is_large: bool, bytes: usize) {
         self.lead = match is_large {
@@ -95,17 +113,26 @@ impl Backlog {
         };
     }
 
-    /// The next piece, of a small message unless `may_be_large`, and no new one unless `may_be_new`.
-    pub fn pop(&mut self, may_be_large: bool, may_be_new: bool) -> Option<Piece> {
-        let order: &[usize] = match may_be_large {
-            false => &[0],
-            true if self.lead > SMALL => &[1, 0],
-            true => &[0, 1],
-        };
-        let kinds = 1 + usize::from(may_be_new);
-        let pop =
-            |&size: &usize| self.queues[size][..kinds].iter_mut().find_map(VecDeque::pop_front);
-        let piece = order.iter().find_map(pop)?;
+    pub fn next_begun(&self) -> Option<&Piece> {
+        self.queues[0][0].front()
+    }
+
+    /// The next piece of a small message that has begun to leave. No limit holds those.
+    pub fn pop_begun(&mut self) -> Option<Piece> {
+        let piece = self.queues[0][0].pop_front()?;
+        self.taken(piece)
+    }
+
+    /// The next of the other pieces, of a small message unless `may_be_large`.
+    pub fn pop(&mut self, may_be_large: bool) -> Option<Piece> {
+        let order =
+            if self.lead > SMALL { [(1, 0), (1, 1), (0, 1)] } else { [(0, 1), (1, 0), (1, 1)] };
+        let mut open = order.into_iter().filter(|it| may_be_large || it.0 == 0);
+        let piece = open.find_map(|(size, kind)| self.queues[size][kind].pop_front())?;
+        self.taken(piece)
+    }
+
+    fn taken(&mut self, piece: Piece) -> Option<Piece> {
         self.count -= 1;
         self.small_bytes -= piece.small_bytes();
         if self.count == 0 {

@@ -3,6 +3,7 @@
 use tessa_wire::Packet;
 use tessa_wire::notice::{Notice, Part};
 
+use super::congestion::{Place, Word};
 use super::links::{Name, PartId};
 use super::route::PathKey;
 use super::{Context, Sender};
@@ -14,21 +15,40 @@ impl Sender {
         let (session, number) = notice.quote.split_first_chunk()?;
         let number = u32::from_be_bytes(*number.first_chunk()?);
         let (route, paths) = self.paths_of(u64::from_be_bytes(*session), number)?;
-        let (Context { paths: states, routes, links, waits, now, .. }, report) =
+        let of = &self.cx.sessions[self.cx.by_id[&u64::from_be_bytes(*session)]];
+        let sent = self.peers[of.peer].flight.get(of.at_peer(number)).map(|it| it.at);
+        let (Context { paths: states, routes, links, waits, congestion, now, .. }, report) =
             (&mut self.cx, notice.report);
         let came_by = |&key: &PathKey| Notice::came_back_along(packet, states[key].path.raw());
         let key = paths.into_iter().find(came_by)?;
         let state = &mut states[key];
         state.path.hops().iter().find(|hop| hop.isd_as == report.isd_as)?;
-        // A link's queue is steady enough for round trips to show it, and one that is full drops packets.
-        let Part::Router(tag) = report.part else { return Some(()) };
-        let is_it = |&&id: &&PartId| links[id].name == Name::FarRouter(report.isd_as, tag);
-        let part = routes.all[route].routers(state.place?).iter().find(is_it);
+        let is_it = |&&id: &&PartId| match (links[id].name, report.part) {
+            (Name::Link(ends), Part::Link(egress)) => ends.contains(&(report.isd_as, egress)),
+            (Name::FarRouter(isd_as, known), Part::Router(tag)) => {
+                (isd_as, known) == (report.isd_as, tag)
+            }
+            _ => false,
+        };
+        let part = routes.all[route].queues(state.place?).iter().find(is_it).copied();
+        let word = Word {
+            load: report.load,
+            sent: sent.unwrap_or(state.answered),
+            is_line: matches!(report.part, Part::Link(_)),
+        };
         let is_signed =
             || state.path.notice_keys(report.isd_as).any(|key| notice.is_signed_by(&key));
-        if !part.is_some_and(|&part| waits.take(part, &report, is_signed, *now)) {
-            state.wait.note(report.load, now.mono);
+        if let Some(part) = part {
+            let is_wanted = congestion.is_news(Place::Part(part), word, now.mono);
+            if !is_wanted && waits.covers(part, report.load, now.mono) {
+                return Some(());
+            } else if waits.take(part, &report, is_signed, *now) {
+                congestion.hear(Place::Part(part), word, now.mono);
+                return Some(());
+            }
         }
+        state.wait.note(report.load, now.mono);
+        congestion.hear(Place::Path(key), word, now.mono);
         Some(())
     }
 }

@@ -1,276 +1,299 @@
-//! Where to send: one order over a peer's paths, of which the first carries the messages.
+//! Where to send: functions with no state, over what is known of each of a peer's paths.
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessa_clock::Mono;
 
-use super::Context;
-use super::ladder::Ladder;
-use super::losses::{FORGOTTEN, GRACE, Losses};
-use super::patience::Patience;
-use super::rank::{PENALTY, Ranked, Ranking};
-use super::record::HEAVY;
-use super::route::{PathKey, RouteKey};
+use super::links::PartId;
+use super::peer::Peer;
+use super::route::{PathKey, PathState};
+use super::tuning::{
+    AFTERMATH, BREACH, GRACE, HEAVY, ONSET, RETRY, SETBACK, TOGETHER, UNCONFIRMED,
+};
+use super::{Context, PROMISE};
+use crate::spread;
 
-/// One peer's paths.
-pub(super) struct Choice {
-    pub route: RouteKey,
-    /// Where messages go, whether that path was sound when it was picked, and where their copies go.
-    pub current: Option<PathKey>,
-    pub is_sound: bool,
-    pub spares: SmallVec<[PathKey; 4]>,
-    pub losses: Losses,
-    /// The path of the latest loss has passed nothing since.
-    pub is_cut: bool,
-    /// When the packet left whose loss began the latest search. Only answers to later ones count.
-    pub troubled_at: Mono,
-    /// Nor do answers to packets under this size.
-    pub size: u16,
-    /// The path that it was on then, while that search lasts.
-    pub troubled_on: Option<PathKey>,
-    pub known: Vec<PathKey>,
-    /// Gives each peer its own favourite among paths that are equally fast.
-    pub salt: u32,
+/// A candidate that is neither expired nor signed down. Times are in seconds.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Judged {
+    pub place: usize,
+    pub key: Option<PathKey>,
+    pub is_current: bool,
+    /// Its usual round trip, and how much slower it has been measured.
+    pub delay: f32,
+    pub surplus: f32,
+    /// The chances that it has a hostile part, and that a message on it would break promise 4.
+    pub guilt: f32,
+    pub exposure: f32,
+    /// The answers that would clear its suspects, and all its parts.
+    pub owed_by_suspects: u32,
+    pub owed: u32,
+    pub is_noticed: bool,
+    pub is_failing: bool,
+    /// It has not answered since another path was cut.
+    pub is_unheard: bool,
+    /// It has answered the search that is on, or else in the last second.
+    pub has_answered: bool,
+    /// A probe of the search's latest rung is under way on it.
+    pub is_awaited: bool,
+    pub lost: u8,
+    pub used_at: Mono,
 }
 
-/// The order, the best first. Cost breaks ties.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Standing {
-    /// It is sound, and has answered.
-    Working,
-    /// It is sound and may answer, or it is not barred and has answered this search without a loss.
-    Promising,
-    /// Nothing speaks against it but that it has not been heard since another fell silent.
-    Clear,
-    /// It is not sound, but has answered, or a search waits for it.
-    Doubtful,
-    /// It is not sound, and has not been heard since a cut.
-    Unheard,
-    /// It is convicted, but a wide search has nothing better.
-    Poor,
-    /// It has not answered, and is not expected to.
-    Failed,
-    /// It is convicted. One timeout is no reason to take it.
-    Shunned,
-    /// It is convicted, and passes nothing.
-    Silent,
-}
+pub(super) type Paths = SmallVec<[Judged; 32]>;
 
-impl Choice {
-    pub fn new(route: RouteKey, salt: u32) -> Choice {
-        let (current, spares, losses, troubled_at, size, known, is_sound) = Default::default();
-        Choice {
-            route,
-            current,
-            spares,
-            losses,
-            troubled_at,
-            size,
-            known,
-            is_sound,
-            troubled_on: None,
-            is_cut: false,
-            salt,
-        }
+impl Judged {
+    /// Whether messages keep off it while they have any other way.
+    pub fn is_barred(&self) -> bool {
+        self.exposure > ONSET / 4.0
     }
 
-    /// The state of a candidate, which is made on first use.
-    pub fn state(&mut self, ranked: &Ranked, cx: &mut Context) -> PathKey {
-        let is_it = |key: &PathKey| cx.paths[*key].place == Some(ranked.place);
-        ranked.key.or_else(|| self.known.iter().copied().find(is_it)).unwrap_or_else(|| {
-            let mut state = cx.routes.state(self.route, ranked.place, cx.now.mono);
-            self.known.iter().take(1).for_each(|&other| state.rtt.compare(&cx.paths[other].rtt));
-            let key = cx.paths.insert(state);
-            self.known.push(key);
-            key
+    /// Whether it may take a message that has a path already.
+    pub fn is_fit(&self) -> bool {
+        !self.is_barred() && !self.is_noticed && !self.is_failing && !self.is_convicted()
+    }
+
+    pub fn is_convicted(&self) -> bool {
+        self.guilt > 1.0 - HEAVY
+    }
+
+    /// The price of what speaks against it. A notice may be false, so it counts for less than a link that
+    /// is known to lose. The root makes small chances of breaking the promise count.
+    pub fn risk(&self) -> f32 {
+        let facts = 2.0 * f32::from(self.is_failing) + 4.0 * f32::from(self.is_noticed);
+        let breach = self.exposure.sqrt() + (1.0 - (1.0 - self.guilt) / HEAVY).clamp(0.0, 1.0);
+        // A hostile part that lets an answer through is not dead.
+        let loss = self.guilt * if self.has_answered { HEAVY } else { 1.0 };
+        SETBACK * (loss + facts) + BREACH * breach
+    }
+
+    pub fn cost(&self) -> f32 {
+        self.delay + self.surplus + self.risk()
+    }
+}
+
+/// A key to order by. Floats that are not negative order as their bits do.
+pub(super) fn order(cost: f32) -> u32 {
+    debug_assert!(cost >= 0.0);
+    cost.to_bits()
+}
+
+/// The path for messages, on this `rung` of a search.
+///
+/// From the second rung only an answer counts, or the hope of one, so no wrong estimate can keep a message
+/// from a path that works. With no search on, a path is taken for its speed only once it has answered and is clear.
+pub(super) fn best(paths: &[Judged], rung: u8) -> Option<Judged> {
+    let own = paths.iter().find(|it| it.is_current);
+    let present = own.map_or(0.0, |it| it.delay + it.surplus);
+    // What a search has found is not left for a path that still owes it an answer.
+    let is_owing =
+        |it: &Judged| it.is_awaited && !it.has_answered && own.is_some_and(|own| own.has_answered);
+    let key = |it: &Judged| match rung {
+        0 if it.is_current || it.has_answered && it.owed_by_suspects == 0 => {
+            (false, order(it.cost()))
+        }
+        0 => (
+            it.is_failing || is_owing(it),
+            order(it.cost().max(present + it.risk()) + it.delay / 16.0),
+        ),
+        _ if it.has_answered => (false, order(it.cost())),
+        _ => (rung > 2 || rung == 2 && !it.is_awaited, order(it.cost() + SETBACK)),
+    };
+    paths.iter().copied().min_by_key(key)
+}
+
+/// At least `width` paths that have little in common with `base` and each other. They go on until
+/// no avoidable part of the `lost` path is common to all: whichever has failed, some path does without it.
+pub(super) fn cover<'a>(
+    paths: &[Judged],
+    [lost, base]: [usize; 2],
+    width: usize,
+    parts: impl Fn(usize) -> &'a [PartId],
+) -> Paths {
+    let mut common = SmallVec::<[_; 16]>::from_slice(parts(base));
+    let (mut cover, mut used) = (Paths::new(), SmallVec::<[_; 64]>::from_slice(&common));
+    common.retain(|id| parts(lost).contains(id));
+    loop {
+        let key = |it: &Judged| {
+            let shared = parts(it.place).iter().filter(|id| used.contains(id)).count() as f32;
+            let is_idle = common.iter().all(|id| parts(it.place).contains(id));
+            (is_idle, order(it.cost() + SETBACK * shared / parts(base).len().max(1) as f32))
+        };
+        let is_new = |it: &&Judged| {
+            !it.is_noticed && it.place != base && cover.iter().all(|other| other.place != it.place)
+        };
+        match paths.iter().filter(is_new).map(|it| (key(it), it)).min_by_key(|it| it.0) {
+            Some(((is_idle, _), next)) if !is_idle || cover.len() < width => {
+                common.retain(|id| parts(next.place).contains(id));
+                used.extend_from_slice(parts(next.place));
+                cover.push(*next);
+            }
+            _ => return cover,
+        }
+    }
+}
+
+/// Puts first the paths that have waited longest for a packet.
+pub(super) fn in_turn(paths: &mut [Judged]) {
+    paths.sort_by_key(|it| (it.used_at, order(it.cost())));
+}
+
+impl Peer {
+    /// Gathers what is known of each usable candidate.
+    pub fn judge(&mut self, cx: &mut Context) -> Paths {
+        let now = cx.now.mono;
+        if !self.steering.was_overloaded || now - cx.health.weighed_at >= RETRY {
+            cx.health.estimate.weigh(now);
+            cx.health.weighed_at = now;
+        }
+        self.steering.suspects.refresh(&cx.health.estimate, now);
+        let candidates = cx.routes.all[self.route].candidates.len();
+        let mut keys: SmallVec<[_; 64]> = smallvec::smallvec![None; candidates];
+        for &key in self.known() {
+            cx.paths[key].place.into_iter().for_each(|place| keys[place] = Some(key));
+        }
+        let cut_at = self.cuts(cx).max();
+        let barred_by = self.cuts(cx).filter(|&at| now - at >= GRACE).max();
+        let node_delay = self.node_delay(cx);
+        let judge = |(place, key): (usize, Option<PathKey>)| {
+            let mut it = self.judge_parts(place, node_delay, cx)?;
+            let (state, search) = (key.map(|key| &cx.paths[key]), &self.steering.search);
+            let answered = state.map(|it| it.answered);
+            it.is_unheard = answered < cut_at;
+            it.exposure += if answered < barred_by { ONSET } else { 0.0 };
+            let Some(state @ PathState { record, .. }) = state else { return Some(it) };
+            let since = if search.rung > 0 { search.since } else { now - PROMISE - record.rtt };
+            Some(Judged {
+                key,
+                is_current: key == self.current(),
+                surplus: state.surplus(node_delay).as_secs_f32(),
+                is_failing: record.is_failing(),
+                has_answered: !record.is_failing() && record.passed >= since.max(Mono(1)),
+                is_awaited: state.awaited > 0 && record.missed < search.widened,
+                lost: record.lost,
+                used_at: state.used_at,
+                ..it
+            })
+        };
+        keys.into_iter().enumerate().filter_map(judge).collect()
+    }
+
+    fn judge_parts(&self, place: usize, node_delay: Duration, cx: &Context) -> Option<Judged> {
+        let (route, estimate) = (&cx.routes.all[self.route], &cx.health.estimate);
+        let candidate = Some(&route.candidates[place]).filter(|it| cx.now.wall < it.expiry)?;
+        let (mut it, mut hash) = (Judged { place, ..Judged::default() }, self.steering.salt);
+        for &id in route.links(place).iter().filter(|_| cx.links.has_reports()) {
+            if cx.links[id].down {
+                return None;
+            }
+            it.is_noticed |= cx.links[id].is_reported();
+        }
+        for &id in route.parts(place) {
+            hash = (hash ^ id).wrapping_mul(0x9e37_79b1);
+            if !estimate.is_watched(id) {
+                continue;
+            }
+            if estimate.guilt(id) > 0.0 && !route.unavoidable.contains(&id) {
+                (it.guilt, it.owed) =
+                    (it.guilt + estimate.guilt(id), it.owed.max(estimate.owed(id)));
+            }
+            let (exposure, owed) = self.steering.suspects.get(id);
+            (it.exposure, it.owed_by_suspects) =
+                (it.exposure + exposure, it.owed_by_suspects.max(owed));
+        }
+        // Ordinary batching is left out, so that a calm network's paths can be forecast.
+        let usual = candidate.announced + TOGETHER * candidate.nodes.into();
+        let batching = node_delay.saturating_sub(4 * TOGETHER) * candidate.nodes.into();
+        let delay = (usual + spread(usual, (hash >> 24) as u8) + batching).as_secs_f32();
+        Some(Judged { delay, owed: it.owed.max(it.owed_by_suspects), ..it })
+    }
+
+    /// When its paths were cut, while that speaks against others too. Links fail together, and only the
+    /// first of their link states tells that the rest are coming.
+    pub fn cuts<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = Mono> {
+        let now = cx.now.mono;
+        let is_settled =
+            move |&id: &_| cx.links[id].down && now - cx.links[id].down_at >= AFTERMATH;
+        self.known().iter().map(|&key| &cx.paths[key]).filter_map(move |state| {
+            let cut_at = state.record.cut_at.filter(|&at| now - at < UNCONFIRMED)?;
+            (!state.links.iter().any(is_settled)).then_some(cut_at)
         })
     }
 
-    /// Has a search ask for packets as large as those that were lost.
-    pub fn resize(&mut self, cx: &mut Context) {
-        if std::mem::replace(&mut self.size, self.losses.size()) < self.size {
-            self.known.iter().for_each(|&key| cx.paths[key].passed = Mono(0));
-        }
-    }
-
-    /// The first path in the order.
-    pub fn best(
-        &self,
-        ranking: &[Ranked],
-        ladder: &Ladder,
-        is_unsteady: bool,
-        cx: &Context,
-    ) -> Option<Ranked> {
-        if ladder.is_waiting_out(self, cx)
-            && let Some(current) = ranking.iter().find(|it| self.is_current(it) && !it.is_noticed)
-            && self.current.is_some_and(|key| !cx.paths[key].is_plainly_lossy())
-        {
-            return Some(*current);
-        }
-        let order = |it: &Ranked| {
-            // Where timeouts are mostly false, moving would only spread the queues. But a timeout that
-            // still stands when its links are barred was real, and so are two that have been overtaken.
-            let record = it.key.map(|key| cx.paths[key].record).unwrap_or_default();
-            let has_lost = it.is_barred || record.streak == 0 && record.lost > 1.5;
-            let stays = self.is_current(it) && ladder.rung < 2 && !has_lost && is_unsteady;
-            let (standing, cost) = match stays {
-                true => (Standing::Working, it.delay + it.surplus),
-                false => (self.standing(it, ladder, cx), it.cost),
-            };
-            // Floats that are not negative order as their bits do.
-            (standing, cost.to_bits())
-        };
-        let first = |is_noticed| {
-            ranking.iter().copied().filter(|it| it.is_noticed == is_noticed).min_by_key(order)
-        };
-        let (Some(other), Some(noticed)) = (first(false), first(true)) else {
-            return first(false).or_else(|| first(true));
-        };
-        // A notice may be false. It takes a loss too to drive a peer onto a path that may break promise 4.
-        let is_risky = |it: &Ranked| it.is_convicted || it.is_barred && it.is_suspect;
-        let is_heard = noticed.key.is_some_and(|key| cx.paths[key].record.streak == 0);
-        let stays = self.is_current(&noticed)
-            && is_heard
-            && is_risky(&other)
-            && order(&noticed) < order(&other);
-        Some(if stays { noticed } else { other })
-    }
-
-    /// That of the path whose timeout is in question, unless the peer has a way round the delay.
-    #[inline]
-    pub fn patience(&self, cx: &Context) -> Patience {
-        let path = self.troubled_on.or(self.current).and_then(|key| cx.paths.get(key));
-        if path.is_some_and(|it| it.rtt.is_punctual()) {
-            return Patience::default();
-        }
-        let route = &cx.routes.all[self.route];
-        cx.rtt.timeouts.patience_on(&route.unavoidable, route.dst, cx.now.mono)
-    }
-
-    fn is_current(&self, path: &Ranked) -> bool {
-        path.key.is_some() && path.key == self.current
-    }
-
-    fn standing(&self, path: &Ranked, ladder: &Ladder, cx: &Context) -> Standing {
-        let record = path.key.map(|key| cx.paths[key].record).unwrap_or_default();
-        let has_answered = path.has_answered || self.current.is_none();
-        let has_passed = path.key.is_some_and(|key| cx.paths[key].passed >= self.troubled_at);
-        let may_answer = match ladder.rung {
-            0 => path.loss < HEAVY && record.streak == 0,
-            1 => true,
-            // A search waits for each path until its probe on this rung is lost.
-            2 => record.missed < ladder.widened,
-            _ => false,
-        };
-        match (has_answered, path.is_sound()) {
-            (false, _) if ladder.rung < 2 && path.is_convicted && record.streak > 1 => {
-                Standing::Silent
-            }
-            _ if ladder.rung < 2 && path.is_convicted => Standing::Shunned,
-            _ if ladder.rung == 0 && may_answer && path.is_barred && !path.is_suspect => {
-                Standing::Clear
-            }
-            (false, _) if !may_answer => Standing::Failed,
-            _ if path.is_convicted => Standing::Poor,
-            (true, true) => Standing::Working,
-            (false, true) => Standing::Promising,
-            (true, false)
-                if ladder.rung > 0 && !path.is_barred && record.missed < self.troubled_at =>
-            {
-                Standing::Promising
-            }
-            (false, false) if ladder.rung == 0 && self.is_cut && !has_passed => Standing::Unheard,
-            (_, false) => Standing::Doubtful,
-        }
-    }
-
-    /// At least `width` paths that have little in common with `base` and each other. They go on until
-    /// no avoidable part is common to all: whichever one part has failed, some path does without it.
-    pub fn cover(
-        &self,
-        base: usize,
-        width: usize,
-        ranking: &[Ranked],
-        cx: &mut Context,
-    ) -> Ranking {
-        let (route, marks) = (&cx.routes.all[self.route], &mut cx.health.marks);
-        let (mut cover, mut last) = (Ranking::new(), base);
-        loop {
-            route.parts(last).iter().for_each(|&id| marks[id as usize].uses += 1);
-            let all = cover.len() as u8 + 1;
-            let uses = |place| route.parts(place).iter().map(|&id| marks[id as usize].uses);
-            let common = |place| uses(place).filter(|&it| it == all).count();
-            let left = common(base);
-            let order = |it: &Ranked| {
-                let shared = uses(it.place).filter(|&it| it > 0).count() as f32;
-                let shared = shared / route.parts(base).len().max(1) as f32;
-                (common(it.place) == left, (it.cost + PENALTY * shared).to_bits())
-            };
-            let is_new = |it: &&Ranked| {
-                !it.is_noticed
-                    && it.place != base
-                    && cover.iter().all(|other| other.place != it.place)
-            };
-            match ranking.iter().filter(is_new).map(|it| (order(it), it)).min_by_key(|it| it.0) {
-                Some(((is_idle, _), next)) if !is_idle || cover.len() < width => {
-                    last = next.place;
-                    cover.push(*next);
-                }
-                _ => break,
-            }
-        }
-        let marked = cover.iter().map(|it| it.place).chain([base]).flat_map(|it| route.parts(it));
-        marked.for_each(|&id| marks[id as usize].uses = 0);
-        cover
-    }
-
-    /// The sound path that shares least with `base`. A protected message has one copy, and no cover.
-    pub fn twin(&self, base: usize, ranking: &[Ranked], cx: &Context) -> Option<Ranked> {
-        let route = &cx.routes.all[self.route];
-        // An unheard path is barred for a dead router's other links. One that is apart from all trouble has none.
-        let is_apart = |place| {
-            let mut lossy = self.losses.all.iter().map(|loss| cx.paths[loss.path].place);
-            let is_far = |other| route.shared(place, other) == route.unavoidable.len();
-            self.reports(cx).next().is_none() && lossy.all(|other| other.is_some_and(is_far))
-        };
-        let is_fit = |it: &Ranked| {
-            let is_barred = it.is_barred && !is_apart(it.place);
-            Ranked { is_barred, ..*it }.is_sound() && !it.is_noticed && !it.is_convicted
-        };
-        let others = ranking.iter().copied().filter(|it| it.place != base && is_fit(it));
-        others.min_by_key(|it| (route.shared(base, it.place), it.cost.to_bits()))
-    }
-
-    /// When the order will change with time alone, at the latest.
-    pub fn changes_at(&self, cx: &Context) -> Mono {
-        let since = self
-            .losses
-            .all
-            .iter()
-            .map(|it| it.first)
-            .chain(self.reports(cx).map(|it| it.reported_since));
-        let bars = since.map(|at| at + GRACE);
-        bars.filter(|&at| at > cx.now.mono).min().unwrap_or(Mono::NEVER)
-    }
-
-    /// Forgets the paths that have long had no use.
-    pub fn prune(
-        &mut self,
-        idle_for: Duration,
-        is_wanted: impl Fn(PathKey) -> bool,
-        cx: &mut Context,
-    ) {
-        self.known.retain(|&key| {
-            let state = &cx.paths[key];
-            let is_needed = cx.now.mono - state.used_at
-                < if state.record.lost > 0.0 { FORGOTTEN } else { idle_for }
-                || state.awaited > 0
-                || self.current == Some(key)
-                || self.spares.contains(&key)
-                || self.losses.all.iter().any(|it| it.path == key)
-                || is_wanted(key);
-            is_needed || cx.paths.remove(key).is_none()
+    /// What a node adds to a round trip, at best. The host's own figure may all come from one slow link.
+    fn node_delay(&self, cx: &Context) -> Duration {
+        let measured = self.known().iter().filter_map(|&key| {
+            let state @ PathState { record, .. } = &cx.paths[key];
+            let rtt = if self.current() == Some(key) { record.least_rtt } else { record.rtt };
+            (cx.now.mono - record.sampled < PROMISE + record.rtt && !rtt.is_zero())
+                .then(|| state.node_delay(rtt))
         });
+        measured.fold(cx.rtt.batching(1), Duration::min)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each takes 10 ms longer than the one before.
+    fn paths<const N: usize>() -> [Judged; N] {
+        std::array::from_fn(|place| Judged {
+            place,
+            delay: 0.01 * (place + 1) as f32,
+            ..Judged::default()
+        })
+    }
+
+    fn pick(paths: &[Judged], rung: u8) -> usize {
+        best(paths, rung).unwrap().place
+    }
+
+    #[test]
+    fn a_peer_returns_only_to_a_path_that_has_answered_but_leaves_a_failing_one_at_once() {
+        let mut all = paths::<2>();
+        assert_eq!(pick(&all, 0), 0);
+        all[1].is_current = true;
+        assert_eq!(pick(&all, 0), 1);
+        assert_eq!(pick(&[Judged { has_answered: true, ..all[0] }, all[1]], 0), 0);
+        assert_eq!(pick(&[all[0], Judged { is_failing: true, ..all[1] }], 0), 0);
+    }
+
+    #[test]
+    fn the_one_path_that_answers_a_wide_search_is_taken_whatever_speaks_against_it() {
+        let mut all = paths::<3>();
+        all[2] =
+            Judged { has_answered: true, guilt: 3.0, exposure: 3.0, is_noticed: true, ..all[2] };
+        all[1].is_awaited = true;
+        assert_eq!([1, 2, 3].map(|rung| pick(&all, rung)), [0, 1, 2]);
+        let found = [all[1], Judged { is_current: true, ..all[2] }];
+        assert_eq!(pick(&found, 0), 2, "and it is kept");
+        all[1].is_awaited = false;
+        assert_eq!(pick(&all, 2), 2);
+    }
+
+    #[test]
+    fn a_notice_moves_a_peer_but_not_onto_a_link_that_has_lost_its_messages() {
+        let mut all = paths::<2>();
+        all[0] = Judged { is_current: true, is_noticed: true, ..all[0] };
+        assert_eq!(pick(&all, 1), 1);
+        all[1].exposure = 0.5;
+        assert_eq!(pick(&all, 1), 0);
+    }
+
+    #[test]
+    fn a_cover_avoids_each_part_that_any_path_avoids_however_slow() {
+        let parts: [&[PartId]; 5] = [&[0, 1, 2], &[0, 1, 3], &[0, 1, 4], &[0, 5, 2], &[0, 6, 7]];
+        let mut all = paths::<5>();
+        (all[3].delay, all[4].is_noticed) = (9.0, true);
+        let places = |width| {
+            Vec::from_iter(cover(&all, [0; 2], width, |it| parts[it]).iter().map(|it| it.place))
+        };
+        assert_eq!([places(0), places(8)], [vec![1, 3], vec![1, 3, 2]]);
+        assert!(
+            cover(&all, [4, 0], 0, |it| parts[it]).is_empty(),
+            "it avoids the lost path already"
+        );
     }
 }

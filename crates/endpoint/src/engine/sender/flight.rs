@@ -21,8 +21,6 @@ pub(super) struct Sent {
     pub path: PathKey,
     pub at: Mono,
     pub size: u16,
-    /// What the peer and the host had in flight with it.
-    pub in_flight: [u32; 2],
     pub cargo: Cargo,
 }
 
@@ -32,7 +30,7 @@ pub(super) enum Cargo {
     Probe,
     /// It is not answered.
     Farewell,
-    /// It counts against the window, and goes again if it is lost.
+    /// It counts as in flight, and goes again if it is lost.
     Lead(Piece),
     /// It has been given up, and another packet answers for its piece.
     Given(Piece),
@@ -41,7 +39,7 @@ pub(super) enum Cargo {
 }
 
 impl Sent {
-    /// Its bytes in the window.
+    /// Its bytes in flight.
     pub fn charge(&self) -> usize {
         if matches!(self.cargo, Cargo::Lead(_)) { self.size.into() } else { 0 }
     }
@@ -112,11 +110,6 @@ impl Flight {
     pub fn awaits_before(&self, sent: &Sent) -> bool {
         let earlier = self.awaited.iter().flatten().take_while(|it| it.at < sent.at);
         earlier.into_iter().any(|it| it.path == sent.path)
-    }
-
-    /// Whether one is overdue.
-    pub fn misses_before(&self, sent: &Sent) -> bool {
-        self.overdue.values().take_while(|it| it.at < sent.at).any(|it| it.path == sent.path)
     }
 
     /// Takes out a packet that `session` has had answered. Also says whether it was overdue.

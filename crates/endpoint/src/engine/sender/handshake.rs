@@ -9,11 +9,11 @@ use tessa_clock::Mono;
 use tessa_trust::TrustStore;
 
 use super::backlog::Piece;
+use super::choice::in_turn;
 use super::flight::Cargo;
-use super::ladder::{FEW, in_turn};
 use super::peer::Peer;
 use super::session::{Answered, Session, Stage};
-use super::tuning::RETRY;
+use super::tuning::{FEW, RETRY};
 use super::{Context, PROMISE, Sender, SessionKey};
 use crate::engine::LINGER;
 use crate::engine::channel::Greeting;
@@ -57,19 +57,19 @@ impl Peer {
     fn widen_hello(&mut self, key: SessionKey, mut rung: u8, due: Option<Mono>, cx: &mut Context) {
         let now = cx.now.mono;
         if let Some(due) = due {
-            let (reached, next_at) = self.steering.ladder.greeted;
+            let (reached, next_at) = self.steering.greeted;
             if now < next_at {
                 return;
             }
             rung = if now - next_at > PROMISE { rung } else { rung.max(reached.saturating_add(1)) };
-            self.steering.ladder.greeted = (rung, due);
+            self.steering.greeted = (rung, due);
         }
-        let (current, mut ranked) = (self.steering.choice.current, self.steering.choice.rank(cx));
+        let (current, mut ranked) = (self.current(), self.judge(cx));
         if let Some(base) = current.and_then(|it| cx.paths[it].place).filter(|_| rung == 1) {
-            ranked = self.steering.choice.cover(base, 2, &ranked, cx);
+            ranked = self.cover(&ranked, base, 2, cx);
         } else {
             ranked.retain(|it| it.key != current);
-            in_turn(&mut ranked, cx);
+            in_turn(&mut ranked);
             ranked.truncate(if rung > 2 || due.is_none() { FEW } else { usize::MAX });
         }
         if due.is_some() && !self.is_overloaded(cx) {
@@ -78,7 +78,7 @@ impl Peer {
             ranked.retain(|_| cx.health.searches.take_spare(now));
         }
         for ranked in &ranked {
-            let path = self.steering.choice.state(ranked, cx);
+            let path = self.state(ranked.place, cx);
             self.transmit(key, path, Cargo::Hello, 0, cx);
         }
     }
@@ -136,9 +136,8 @@ impl Sender {
         peer.sessions.retain(|&other| other != session);
         peer.held -= held;
         if peer.sessions.is_empty() {
-            peer.rate.charge(0, &mut cx.rate);
             cx.timers.set(&mut peer.timer, key, Mono::NEVER);
-            peer.steering.choice.known.iter().for_each(|&path| _ = cx.paths.remove(path));
+            peer.known().iter().for_each(|&path| _ = cx.paths.remove(path));
             cx.routes.leave(peer.route, peer.host, cx.now.mono);
             self.peers.remove(key);
         }
@@ -233,7 +232,7 @@ impl Sender {
         let peer = &self.peers[session.peer];
         let is_urgent = !session.messages.is_empty()
             || replaced.is_some_and(|it| !it.messages.is_empty())
-            || hello.replaces.is_some() && peer.steering.ladder.rung > 0 && peer.held > 0;
+            || hello.replaces.is_some() && peer.is_searching() && peer.held > 0;
         if !is_urgent && hello.connects.is_empty() {
             return false;
         }
@@ -258,11 +257,11 @@ impl Sender {
         let Session { from, to, stage: Stage::Greeting(hello), .. } = &mut cx.sessions[key] else {
             return;
         };
-        if !peer.rate.hellos.take(now) {
+        if !peer.hellos.take(now) {
             hello.overdue_at = now + RETRY.mul_f32(0.2 + self.random.f32());
             hello.leisure_at = hello.overdue_at;
             if now - cx.paths[current].answered < PROMISE {
-                peer.rate.turned_away_at = now;
+                peer.turned_away_at = now;
             }
             return;
         }
@@ -325,15 +324,11 @@ impl Sender {
         let sent = peer.on_answer((key, number), Duration::ZERO, cx);
         let (path, at) = (sent.map(|it| it.path), sent.map_or(first_at, |it| it.at));
         cx.sessions[key].answered = Answered { at: now.mono.min(at + PROMISE), sent: first_at };
-        if let Some(current) = peer
-            .steering
-            .choice
-            .current
-            .filter(|&it| attempts > 1 && path.is_some_and(|path| path != it))
+        if let Some(current) =
+            peer.current().filter(|&it| attempts > 1 && path.is_some_and(|path| path != it))
             && cx.paths[current].answered < first_at
         {
-            let record = &mut cx.paths[current].record;
-            record.miss((first_at, 0), record.missed != first_at, Mono(0));
+            cx.paths[current].record.miss(first_at, 0, false);
             peer.steering.has_news = true;
         }
         if cx.sessions[key].messages.is_empty() {
@@ -358,7 +353,7 @@ impl Sender {
             Stage::Greeting(hello) => {
                 hello.obstacle = Some(NotSent::Declined(refusal));
                 if refusal == Refusal::Busy {
-                    peer.rate.turned_away_at = self.cx.now.mono;
+                    peer.turned_away_at = self.cx.now.mono;
                 }
                 // A later hello must carry the endpoint's credential as it is by then. The first rungs
                 // keep theirs, so that a forged refusal cannot void every welcome.

@@ -69,7 +69,7 @@ impl Peer {
         // On a long path, a failover has no time for a round trip more.
         let is_pressed = !leaves_a_failover([rtt, rto]) && message.has_reserve();
         let is_full =
-            !self.is_unsteady(cx) && (is_pressed || cx.health.full_knocks.take(cx.now.mono));
+            !self.is_overloaded(cx) && (is_pressed || cx.health.full_knocks.take(cx.now.mono));
         cx.wake_by(cx.messages[piece.message].session, cx.now.mono + rtt.max(GRAIN));
         Some(Piece { is_knock: true, len: if is_full { piece.len.max(1) } else { 0 }, ..piece })
     }
@@ -85,10 +85,10 @@ impl Peer {
     /// An idle peer's way has been reported down. If its next message would have no time for a knock, its
     /// sessions are probed now on the new way, which a goodbye can then take too.
     pub(super) fn knock_early(&mut self, cx: &mut Context) {
-        let (Some(path), now) = (self.steering.choice.current, cx.now.mono) else { return };
+        let (Some(path), now) = (self.current(), cx.now.mono) else { return };
         let rtt = &cx.paths[path].rtt;
         let times @ [_, rto] = [rtt.smoothed(&cx.rtt), rtt.rto(&cx.rtt, now)];
-        if self.affords_knock(times, now) || self.is_unsteady(cx) {
+        if self.affords_knock(times, now) || self.is_overloaded(cx) {
             return;
         }
         for key in self.sessions.clone() {
@@ -111,7 +111,7 @@ impl Peer {
             let rtt = &cx.paths[path].rtt;
             [rtt.smoothed(&cx.rtt), rtt.rto(&cx.rtt, now)]
         };
-        if !self.steering.choice.known.iter().map(times).any(|it| self.affords_knock(it, now)) {
+        if !self.known().iter().map(times).any(|it| self.affords_knock(it, now)) {
             cx.sessions[key].knock = None;
         }
         now + GRAIN
@@ -127,10 +127,10 @@ impl Peer {
         cx: &mut Context,
     ) {
         let Some(base) = cx.paths[path].place else { return };
-        let mut ranking = self.steering.choice.rank(cx);
-        ranking.retain(|it| !it.is_barred);
-        for ranked in self.steering.choice.cover(base, 0, &ranking, cx) {
-            let spare = self.steering.choice.state(&ranked, cx);
+        let mut paths = self.judge(cx);
+        paths.retain(|it| !it.is_barred());
+        for judged in self.cover(&paths, base, 0, cx) {
+            let spare = self.state(judged.place, cx);
             let size = size.min(self.mtu(spare, cx).unwrap_or(size));
             cx.out.stats.probes +=
                 u64::from(self.transmit(key, spare, Cargo::Probe, size, cx).is_some());

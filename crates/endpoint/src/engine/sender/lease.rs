@@ -4,6 +4,8 @@
 //! A knock triples a message's delay. A probe ahead of time proves the same, and delays nothing. Messages
 //! pay for these probes, so an idle host sends none.
 
+use std::cmp::Reverse;
+
 use tessa_clock::Mono;
 
 use super::tuning::{
@@ -65,35 +67,38 @@ impl Upkeep {
 
 impl Sender {
     /// Probes the idle peers whose leases are about to end, as far as so many new `messages` pay for it.
+    /// The farthest come first, since their knocks would take longest.
     pub(super) fn renew_leases(&mut self, messages: usize) {
         let (now, cx) = (self.cx.now.mono, &mut self.cx);
-        let mut left = self.renewals.earn(messages, now);
+        let left = self.renewals.earn(messages, now);
         if left == 0 {
             return;
         }
-        for peer in self.peers.values_mut().filter(|it| it.upkeep.is_due(it.answered.at, now)) {
+        let mut due = Vec::new();
+        for peer in self.peers.values().filter(|it| it.upkeep.is_due(it.answered.at, now)) {
             // A session that has had its goodbye is worn, and must not hold up its peer's stop.
             let is_live = |key: &SessionKey| {
                 let session = &cx.sessions[*key];
                 !session.is_disowned && session.channel().is_some_and(|it| !it.is_worn(now))
             };
-            let is_idle =
-                peer.held == 0 && peer.flight.len() == 0 && peer.steering.ladder.rung == 0;
-            let is_dear = |path| cx.paths[path].rtt.smoothed(&cx.rtt) > DEAR_KNOCK;
-            let is_worth_it = is_idle
-                && peer.steering.choice.current.is_some_and(is_dear)
-                && !peer.is_overloaded(cx);
-            let Some(session) = peer.sessions.iter().copied().find(is_live).filter(|_| is_worth_it)
-            else {
-                continue;
-            };
+            let is_idle = peer.held == 0 && peer.flight.len() == 0 && !peer.is_searching();
+            let rtt = peer.current().map(|path| cx.paths[path].rtt.smoothed(&cx.rtt));
+            if is_idle && rtt > Some(DEAR_KNOCK) && !peer.is_overloaded(cx) {
+                due.extend(
+                    peer.sessions
+                        .iter()
+                        .copied()
+                        .find(is_live)
+                        .map(|it| (Reverse(rtt), peer.key, it)),
+                );
+            }
+        }
+        due.sort_unstable();
+        for (_, key, session) in due.into_iter().take(left) {
+            let peer = &mut self.peers[key];
             peer.upkeep.note_try(peer.answered.at, now);
             peer.probe_in(session, cx);
             peer.settle(cx);
-            left -= 1;
-            if left == 0 {
-                return;
-            }
         }
     }
 }

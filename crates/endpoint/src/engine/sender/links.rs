@@ -1,11 +1,10 @@
-//! The links, routers and transit networks that a host's paths cross, and what it knows of each.
+//! The links, routers and transit networks that a host's paths cross, and which are reported down.
 //!
 //! All peers share this. It only orders their candidates: nothing here decides when to resend.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Index;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -13,15 +12,7 @@ use tessa_clock::Mono;
 use tessa_wire::{IfId, IsdAs};
 
 use super::PROMISE;
-use super::evidence::{Answer, Evidence};
-
-/// The chance that a part is hostile halves in this time, and a notice ends that a link state would
-/// long have followed.
-pub(super) const HALF_LIFE: Duration = Duration::from_secs(10);
-
-/// The least and the most that are taken to be lost by chance, and the packets that tell how many.
-const STRAY: (f32, f32) = (0.005, 0.03);
-const REMEMBERED: f32 = 500.0;
+use super::tuning::UNCONFIRMED;
 
 /// One end of a link.
 pub(super) type End = (IsdAs, IfId);
@@ -35,13 +26,11 @@ pub(super) enum Name {
     Link([End; 2]),
     Router(SocketAddr),
     Network(IsdAs),
+    /// All links between two domains, which may lie in one duct.
+    Border([u16; 2]),
     /// A router of another network, by the tag that its entries give it.
     FarRouter(IsdAs, u16),
 }
-
-/// What it takes to withdraw a loss: the chance that the packet had had of passing.
-#[derive(Clone, Copy)]
-pub(super) struct Blame(f32);
 
 pub(super) struct Part {
     pub name: Name,
@@ -55,7 +44,6 @@ pub(super) struct Part {
     pub reported_since: Mono,
     /// When a notice last proved false.
     refuted_at: Option<Mono>,
-    pub evidence: Evidence,
 }
 
 impl Part {
@@ -70,11 +58,6 @@ impl Part {
             || self
                 .noticed_at
                 .is_some_and(|at| self.refuted_at.is_none_or(|it| at - it > 2 * PROMISE))
-    }
-
-    /// Whether packets that cross it can clear it. The other parts only keep copies apart.
-    pub fn is_link(&self) -> bool {
-        matches!(self.name, Name::Link(_) | Name::Router(_))
     }
 
     fn avoid(&mut self, now: Mono) {
@@ -93,12 +76,6 @@ pub(super) struct Links {
     by_end: HashMap<End, SmallVec<[PartId; 1]>>,
     down: BTreeSet<End>,
     noticed: Vec<PartId>,
-    /// When the chances last halved.
-    halved_at: Mono,
-    /// The losses that no part explains, among the latest packets.
-    strays: f32,
-    /// How often a part has come to look dead. A peer that has not seen the latest looks at its path.
-    pub alarms: u32,
 }
 
 impl Links {
@@ -116,7 +93,6 @@ impl Links {
                 noticed_at: None,
                 reported_since: now,
                 refuted_at: None,
-                evidence: Evidence::default(),
             });
             id
         })
@@ -127,8 +103,16 @@ impl Links {
         self.by_end.get(&end).cloned().unwrap_or_default()
     }
 
-    pub fn count(&self) -> usize {
-        self.parts.len()
+    /// Whether any link is down or noticed.
+    #[inline]
+    pub fn has_reports(&self) -> bool {
+        !self.down.is_empty() || !self.noticed.is_empty()
+    }
+
+    /// Whether one of these is.
+    #[inline]
+    pub fn is_any_reported(&self, ids: &[PartId]) -> bool {
+        self.has_reports() && ids.iter().any(|&id| self[id].is_reported())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Part> {
@@ -153,7 +137,6 @@ impl Links {
         (part.down, part.down_at) = (is_down, now);
         if !is_down {
             part.noticed_at = None;
-            part.evidence.clear(now);
         }
         true
     }
@@ -169,18 +152,11 @@ impl Links {
         is_news
     }
 
-    /// Lets evidence and notices fade.
+    /// Ends the notices that a link state would long have followed.
     pub fn age(&mut self, now: Mono) {
-        let halvings = (now - self.halved_at).as_secs() / HALF_LIFE.as_secs();
-        if halvings > 0 {
-            self.halved_at = now;
-            self.parts
-                .iter_mut()
-                .for_each(|part| part.evidence.fade(0.5f32.powi(halvings as i32), now - HALF_LIFE));
-        }
         self.noticed.retain(|&id| {
             let noticed_at = &mut self.parts[id as usize].noticed_at;
-            noticed_at.take_if(|at| now - *at > HALF_LIFE);
+            noticed_at.take_if(|at| now - *at > UNCONFIRMED);
             noticed_at.is_some()
         });
     }
@@ -200,63 +176,6 @@ impl Links {
             }
         }
     }
-
-    /// A packet that left at `sent` has been lost on one of these parts.
-    pub fn blame(&mut self, ids: &[PartId], sent: Mono, size: u16) -> Option<Blame> {
-        let named: SmallVec<[_; 2]> =
-            ids.iter().copied().filter(|&id| self[id].is_reported()).collect();
-        let ids = if named.is_empty() { ids } else { &named };
-        let known: f32 = ids.iter().map(|&id| self[id].evidence.chance()).sum();
-        self.strays += (1.0 - known).max(0.0);
-        ids.iter().for_each(|&id| self.parts[id as usize].evidence.accuse(sent, size));
-        let passes = |id: PartId| 1.0 - self[id].evidence.loss();
-        let passed = ids.iter().map(|&id| passes(id)).product::<f32>() * (1.0 - self.stray());
-        for &id in ids {
-            let evidence = &mut self.parts[id as usize].evidence;
-            let looked_dead = evidence.looks_dead();
-            evidence.weigh_loss(passed / (1.0 - evidence.loss()));
-            self.alarms = self.alarms.wrapping_add((evidence.looks_dead() && !looked_dead).into());
-        }
-        named.is_empty().then_some(Blame(passed))
-    }
-
-    /// That packet was only late.
-    pub fn acquit(&mut self, ids: &[PartId], Blame(passed): Blame) {
-        ids.iter().for_each(|&id| self.parts[id as usize].evidence.withdraw_loss(passed));
-    }
-
-    /// The share of the host's packets that go overdue with no hostile part on their way.
-    pub fn stray(&self) -> f32 {
-        (self.strays / REMEMBERED).clamp(STRAY.0, STRAY.1)
-    }
-
-    /// One has crossed them all.
-    #[inline]
-    pub fn credit(&mut self, ids: &[PartId], answer: impl Fn() -> Answer, now: Mono) {
-        let mut known = None;
-        self.strays = (self.strays - self.strays / REMEMBERED).max(f32::EPSILON);
-        for &id in ids {
-            let evidence = &mut self.parts[id as usize].evidence;
-            if evidence.is_doubted() {
-                evidence.answered(*known.get_or_insert_with(&answer), now);
-            }
-        }
-    }
-
-    /// A long run of packets of up to `size` has crossed these parts with no loss, `since` then.
-    pub fn prove(&mut self, ids: &[PartId], size: u16, since: Mono) {
-        for &id in ids {
-            let part = &mut self.parts[id as usize];
-            if size >= part.evidence.lost_size {
-                part.evidence.clear(since);
-            }
-        }
-    }
-
-    /// The packet size that a proof of these parts needs.
-    pub fn lost_size(&self, ids: &[PartId]) -> u16 {
-        ids.iter().map(|&id| self[id].evidence.lost_size).max().unwrap_or(0)
-    }
 }
 
 impl Index<PartId> for Links {
@@ -264,5 +183,35 @@ impl Index<PartId> for Links {
 
     fn index(&self, id: PartId) -> &Part {
         &self.parts[id as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ENDS: [End; 2] = [(IsdAs::new(1, 1), 1), (IsdAs::new(1, 2), 1)];
+    const START: Mono = Mono::START;
+
+    #[test]
+    fn a_link_is_down_while_either_end_says_so_also_before_a_path_names_it() {
+        let mut links = Links::default();
+        ENDS.into_iter().for_each(|end| assert!(!links.set_down(end, true, START)));
+        let id = links.id(Name::Link(ENDS), START);
+        assert!(!links.set_down(ENDS[0], false, START) && links.is_any_reported(&[id]));
+        assert!(links.set_down(ENDS[1], false, START) && !links.has_reports());
+    }
+
+    #[test]
+    fn a_later_packet_refutes_a_notice_and_the_next_one_then_rescues_nothing() {
+        let mut links = Links::default();
+        let id = links.id(Name::Link(ENDS), START);
+        assert!(links.notice(id, START) && !links.notice(id, START));
+        links.crossed(&[id], START - PROMISE / 2);
+        assert!(links[id].has_failed());
+        links.crossed(&[id], START);
+        assert!(links.notice(id, START + PROMISE) && !links[id].has_failed());
+        links.age(START + 2 * UNCONFIRMED);
+        assert!(!links.has_reports());
     }
 }

@@ -2,34 +2,30 @@
 //!
 //! | Job | Modules |
 //! | --- | --- |
-//! | When to resend | [`ladder`], timed by [`rtt`], the reported [`waits`] and [`patience`] over the packets in [`flight`] |
-//! | Where to send | [`choice`] and [`trial`], by a [`rank`] from each path's [`record`], the peer's [`losses`] and the [`evidence`] on the host's [`links`] |
-//! | How much to send | [`rate`], [`window`] and [`intake`], from the [`backlog`], by the delay over each path's [`baseline`] |
+//! | When to resend | [`recovery`] and [`search`], timed by [`rtt`] and the reported [`waits`] over the packets in [`flight`] |
+//! | Where to send | [`steering`]: a [`choice`] and a [`trial`], by each path's [`record`], the peer's [`suspects`], and the host's [`estimate`] and [`links`] |
+//! | How much to send | [`admission`], from the [`backlog`], within the limits of [`congestion`], which [`load`] feeds |
 //!
 //! All three are done for each [`peer`]: a remote host under one policy. A [`session`] only numbers
 //! its messages and enforces their deadlines. `docs/failover.md` describes the behaviour.
 
+mod admission;
 mod backlog;
-mod baseline;
 mod busy;
 mod choice;
-mod evidence;
+mod congestion;
+mod estimate;
 mod fate;
 mod flight;
 mod handshake;
-mod intake;
 mod knock;
-mod ladder;
+mod learning;
 mod lease;
 mod links;
 mod load;
-mod losses;
 mod message;
 mod numbered;
-mod patience;
 mod peer;
-mod rank;
-mod rate;
 mod receipts;
 mod record;
 mod recovery;
@@ -37,9 +33,11 @@ mod reports;
 mod restart;
 mod route;
 mod rtt;
+mod search;
 mod session;
 mod steering;
 mod stranded;
+mod suspects;
 mod timers;
 mod transmit;
 mod trial;
@@ -47,7 +45,6 @@ mod tuning;
 mod turnstile;
 mod waits;
 mod warm;
-mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -57,13 +54,15 @@ use foldhash::HashMap;
 use slotmap::{SlotMap, new_key_type};
 use tessa_clock::{Mono, Now};
 use tessa_path::Path;
+use tessa_wire::notice::Load;
 
+use self::admission::Turns;
 use self::backlog::SMALL;
+use self::congestion::{Congestion, Lag};
 use self::lease::Renewals;
 use self::links::Links;
 use self::message::{Message, charge};
 use self::peer::Peer;
-use self::rate::HostRate;
 use self::route::{PathKey, PathState, Routes};
 pub use self::route::{Request, RouteKey};
 use self::rtt::HostRtt;
@@ -121,9 +120,12 @@ pub(super) struct Context {
     paths: SlotMap<PathKey, PathState>,
     links: Links,
     health: Health,
-    pub waits: Waits,
+    waits: Waits,
     rtt: HostRtt,
-    rate: HostRate,
+    congestion: Congestion,
+    /// How far the host itself is behind.
+    lag: Lag,
+    turns: Turns,
     timers: Timers,
     chores: BTreeSet<(Mono, SessionKey)>,
     /// The peers that the next flush serves.
@@ -156,7 +158,9 @@ impl Sender {
             waits: Waits::new(),
             health: Health::new(),
             rtt: HostRtt::new(),
-            rate: HostRate::new(),
+            congestion: Congestion::default(),
+            lag: Lag::default(),
+            turns: Turns::new(),
             timers: Timers::new(),
             chores: BTreeSet::new(),
             listed: Vec::new(),
@@ -175,6 +179,13 @@ impl Sender {
 
     pub fn set_extra_wait(&mut self, extra: Duration) {
         self.cx.rtt.set_extra_wait(extra);
+        self.cx.congestion.batching = extra;
+    }
+
+    /// The packets at hand have met this in the host's own socket.
+    #[inline]
+    pub fn set_backlog(&mut self, load: Load) {
+        self.cx.waits.unread = load.wait;
     }
 
     pub fn submit(&mut self, submission: Submission, deadline: Mono) {
@@ -188,6 +199,7 @@ impl Sender {
     pub fn start_submitted(&mut self) {
         if !self.submitted.is_empty() {
             self.act_on_reports();
+            self.take_turns();
             let mut submitted = std::mem::take(&mut self.submitted);
             self.prefetch_flows(&submitted);
             let count = submitted.len();
@@ -260,18 +272,13 @@ impl Sender {
         }
         peer.upkeep.want(now);
         let Some(len) = len else { return Ok(key) };
-        let is_backed_up =
-            peer.current().filter(|_| !peer.backlog.is_empty()).is_some_and(|path| {
-                let rtt = cx.paths[path].rtt.smoothed(&cx.rtt);
-                peer.rate.is_backed_up(peer.backlog.small_bytes, rtt, &cx.rate, now)
-            });
         // A session holds two of the largest messages, whose parts the receiver has room for.
         // Small ones have room of their own, here as there.
         let is_large = len > SMALL;
         let most = MAX_HOST_BYTES - if is_large { MAX_SESSION_BYTES } else { 0 };
         let is_full = session.held[usize::from(is_large)] + len > charge(MAX_SESSION_BYTES)
             || peer.held + cx.held + charge(len) > most;
-        if is_full || is_backed_up {
+        if is_full || !is_large && peer.is_backed_up(&mut self.cx) {
             return Err(NotSent::Busy);
         }
         Ok(key)
@@ -312,14 +319,14 @@ impl Sender {
     /// Acts on the deadlines that have passed.
     pub fn advance(&mut self) {
         self.act_on_reports();
-        self.cx.rate.recover(self.cx.now.mono);
+        self.cx.congestion.age(self.cx.now.mono);
         self.cx.links.age(self.cx.now.mono);
         self.cx.routes.release_unused(self.cx.now.mono);
         for key in self.cx.timers.take_due(self.cx.now.mono) {
             self.peers[key].timer = None;
             self.peers[key].on_timer(&mut self.cx);
         }
-        self.steer();
+        self.cx.health.estimate.age(self.cx.now.mono);
         self.do_chores();
     }
 
@@ -355,18 +362,11 @@ impl Sender {
         if self.cx.listed.is_empty() {
             self.cx.listed = listed;
         }
-        while self.cx.rate.is_open()
-            && let Some(key) = self.cx.rate.waiting.pop_front()
-        {
-            if let Some(peer) = self.peers.get_mut(key) {
-                peer.rate.is_waiting = false;
-                peer.pump(true, &mut self.cx);
-            }
-        }
+        self.take_turns();
     }
 
     pub fn deadline(&self) -> Mono {
         let chore = self.cx.chores.first().map_or(Mono::NEVER, |&(at, _)| at);
-        self.cx.timers.deadline().min(chore).min(self.cx.routes.deadline()).min(self.steer_at())
+        self.cx.timers.deadline().min(chore).min(self.cx.routes.deadline()).min(self.cx.turns.due)
     }
 }

@@ -1,20 +1,20 @@
-//! One remote host, as reached under one policy. Its sessions share a path, a search and a window.
+//! One remote host, as reached under one policy. Its sessions share a path, a search and a pace.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Budget, Mono};
 
+use super::admission::Admission;
 use super::backlog::{Backlog, SMALL};
-use super::baseline::LEAST_STEP_MS;
+use super::congestion::{Lag, Pace, Trouble};
 use super::flight::{Cargo, Flight, Sent};
 use super::lease::Upkeep;
-use super::rate::Rate;
 use super::route::RouteKey;
-use super::rtt::LEAST_MARGIN;
 use super::session::Answered;
 use super::steering::Steering;
 use super::timers::TimerKey;
+use super::tuning::HELLOS;
 use super::waits::Longest;
 use super::{Context, PROMISE, PeerKey, SessionKey};
 use crate::engine::channel::Run;
@@ -50,11 +50,13 @@ pub(super) struct Peer {
     pub backlog: Backlog,
     pub flight: Flight,
     pub steering: Steering,
-    pub rate: Rate,
-    /// One of its paths has leapt. Others may cross the same line, and each learns of that in its turn.
-    rerouting_until: Mono,
-    /// When its last stall ended. Late answers to earlier packets say nothing of a path's round trip.
-    resumed_at: Mono,
+    pub pace: Pace,
+    pub lag: Lag,
+    pub admission: Admission,
+    pub trouble: Trouble,
+    pub hellos: Budget,
+    /// When it last said that it takes no more sessions.
+    pub turned_away_at: Mono,
     /// When pacing lets the backlog go on.
     pub resume_at: Mono,
     pub timer: Option<(TimerKey, Mono)>,
@@ -82,17 +84,20 @@ impl Peer {
             carried_at: Mono(0),
             backlog: Backlog::default(),
             flight: Flight::new(),
-            steering: Steering::new(route, salt),
-            rate: Rate::new(),
-            rerouting_until: Mono(0),
-            resumed_at: Mono(0),
+            steering: Steering::new(salt),
+            pace: Pace::new(),
+            lag: Lag::default(),
+            admission: Admission::default(),
+            trouble: Trouble::default(),
+            hellos: HELLOS,
+            turned_away_at: Mono(0),
             resume_at: Mono::NEVER,
             timer: None,
             is_listed: false,
         }
     }
 
-    /// Learns what there is to learn from the answer to packet `number`, which the receiver `held`.
+    /// Learns what there is to learn from the answer to packet `number`, which the receiver has `held` or left unread for so long.
     pub fn on_answer(
         &mut self,
         (session, number): (SessionKey, u64),
@@ -108,9 +113,7 @@ impl Peer {
         if !matches!(sent.cargo, Cargo::Hello) && !is_overtaken && !was_paused {
             self.measure(&sent, is_late, held, cx);
         }
-        if is_late && !matches!(sent.cargo, Cargo::Hello) {
-            self.on_false_timeout(&sent, cx);
-        }
+        cx.out.stats.false_alarms += u64::from(is_late && !matches!(sent.cargo, Cargo::Hello));
         let state = &mut cx.paths[sent.path];
         state.awaited -= u32::from(!is_late);
         state.answered = state.answered.max(sent.at);
@@ -119,83 +122,26 @@ impl Peer {
         Some(sent)
     }
 
-    /// Takes a round trip, for the timers and the windows.
+    /// Takes a round trip, for the timers and the limits.
     #[inline]
     fn measure(&mut self, sent: &Sent, is_late: bool, held: Duration, cx: &mut Context) {
-        let current = self.current().filter(|&it| it != sent.path).map(|it| &cx.paths[it].rtt);
-        let elsewhere = current.map(|it| it.queued(it.smoothed(&cx.rtt)));
-        let is_the_paths = is_late && self.is_exploring(sent);
+        let is_queued = self.trouble.is_on() && self.hold(sent.path, cx).is_limited();
         let (state, now) = (&mut cx.paths[sent.path], cx.now.mono);
-        let rtt = now - sent.at;
-        if is_late && sent.at >= self.resumed_at && state.rtt.shows_a_stall(rtt, now) {
-            self.resumed_at = now;
-        }
-        let was_stalled = is_late && sent.at < self.resumed_at;
-        // A queue of our making grows while answers keep coming, and only where our messages go.
-        let is_sudden = 2 * (now - state.heard) > state.rtt.queued(rtt);
-        let may_confirm = !cx.rtt.timeouts.patience(now).is_swamped();
-        let is_jump = state.rtt.watch_steps(rtt, is_sudden, may_confirm, &cx.rtt, now) && is_late;
-        if self.flight.bytes < SMALL && state.heard < now && !is_the_paths && !was_stalled {
-            cx.rtt.observe(&state.rtt, rtt);
+        // A late answer replaces the estimate, which a receiver's stall must not do.
+        let rtt = (now - sent.at).saturating_sub(if is_late { held } else { Duration::ZERO });
+        // A path that is only being tried is no reason for the host to be slower to notice failures.
+        let is_tried =
+            is_late && matches!(sent.cargo, Cargo::Probe) && self.current() != Some(sent.path);
+        if self.flight.bytes < SMALL && state.heard < now && !is_tried {
+            cx.rtt.observe(&state.rtt, rtt, is_queued);
         }
         state.rtt.observe(rtt, is_late, &cx.rtt, now);
-        let (leap, step) = (state.rtt.leap(), state.rtt.queued(rtt));
-        let step = leap.unwrap_or(step.saturating_sub(elsewhere.unwrap_or_default()));
-        if step.as_secs_f32() * 1e3 > LEAST_STEP_MS
-            && !self.rate.is_congested(&cx.rate, now)
-            && (leap.is_some()
-                || is_sudden && now < self.rerouting_until
-                || is_jump && !self.flight.misses_before(sent)
-                || state.heard == Mono(0)
-                || elsewhere.is_some())
-            && cx.rate.believes_way(rtt, now)
-        {
-            if leap.is_some() {
-                self.rerouting_until = now + PROMISE;
-            }
-            state.rtt.lengthen(step);
-            self.rate.window.reopen(2 * self.flight.bytes, now);
-        }
-        if sent.charge() > 0 || elsewhere.is_none() {
-            // Only heavy loss makes the intake ask, and that speaks for a queue. A late answer may be a stall's.
-            let doubted = if is_late { Duration::ZERO } else { state.rtt.lengthened() };
-            let is_queued = state.rtt.queued(rtt) + doubted
-                > LEAST_MARGIN.max(cx.rtt.batching(state.rtt.nodes));
-            let paths = cx.routes.all[self.route].candidates.len();
-            self.rate.intake.on_answer(sent, (is_late, is_queued), paths, now);
-        }
-        // An overdue packet has left the window, but it tells most about the queue.
-        if sent.charge() > 0 || is_late && matches!(sent.cargo, Cargo::Given(_)) {
-            let (packet, host) = ((sent, rtt.saturating_sub(held)), (&mut cx.rate, &cx.rtt));
-            self.rate.on_answer(packet, self.flight.bytes, &state.rtt, host, now);
-        }
-        if let Some([own, other]) =
-            self.current().and_then(|current| cx.paths.get_disjoint_mut([current, sent.path]))
-        {
-            own.rtt.contrast(&mut other.rtt);
-        }
-        if was_stalled {
-            for &key in self.known() {
-                cx.paths[key].rtt.forget_stall(self.resumed_at, &cx.rtt);
-            }
-        }
-    }
-
-    /// Whether a packet tried a path that the peer does without. If it is late, that is the path's doing,
-    /// and no reason for the host to be slower to notice failures.
-    fn is_exploring(&self, sent: &Sent) -> bool {
-        matches!(sent.cargo, Cargo::Probe)
+        // Nor does what straggles in on a path that has been left tell of a queue. It may be a replay.
+        if !(is_late
             && self.current() != Some(sent.path)
-            && !self.is_searching()
-    }
-
-    /// Counts a timeout that has proved false.
-    fn on_false_timeout(&mut self, sent: &Sent, cx: &mut Context) {
-        let is_the_paths = self.is_exploring(sent);
-        let (state, now) = (&cx.paths[sent.path], cx.now.mono);
-        cx.out.stats.false_alarms += 1;
-        if state.heard < now && !is_the_paths {
-            cx.rtt.timeouts.add(&state.rtt.parts, state.rtt.dst, now);
+            && (is_tried || rtt > super::tuning::GRACE && state.awaited == 0))
+        {
+            self.count_answer(sent, is_late, held, cx);
         }
     }
 
@@ -220,7 +166,7 @@ impl Peer {
     pub fn serve(&mut self, cx: &mut Context) {
         self.is_listed = false;
         self.take_news(cx);
-        self.pump(false, cx);
+        self.pump(cx);
     }
 
     /// Ends any change: has the peer served if there is a reason, and sets its timer.
@@ -234,9 +180,6 @@ impl Peer {
 
     #[inline]
     pub fn arm(&mut self, cx: &mut Context) {
-        // A dead peer must not take up the host's window.
-        let is_silent = self.is_silent(cx.now.mono);
-        self.rate.charge(if is_silent { 0 } else { self.flight.bytes }, &mut cx.rate);
         let due = self.flight.due.min(self.steer_at()).min(self.resume_at);
         cx.timers.set(&mut self.timer, self.key, due);
     }

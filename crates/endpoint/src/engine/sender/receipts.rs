@@ -34,10 +34,17 @@ impl Sender {
                 returned.push(message);
             }
         }
+        let mut held = receipt.held;
+        if let Some(socket) = receipt.notes().find(|it| it.verdict == Verdict::SocketWait) {
+            peer.socket_wait.note(socket.load(), now);
+            held += socket.load().wait;
+        }
+        peer.lag.observe(held - receipt.held, now);
+        cx.lag.observe(cx.waits.unread, now);
         for note in receipt.notes() {
             let end = match note.verdict {
                 Verdict::Arrived | Verdict::Marked | Verdict::NoRoom => {
-                    completed |= peer.on_packets(key, note, receipt.held, cx);
+                    completed |= peer.on_packets(key, note, held, cx);
                     continue;
                 }
                 Verdict::Acknowledged => {
@@ -48,11 +55,7 @@ impl Sender {
                 }
                 Verdict::Declined => End::Declined,
                 Verdict::Dropped => End::Dropped,
-                Verdict::Returned | Verdict::Closed => continue,
-                Verdict::SocketWait => {
-                    peer.socket_wait.note(note.load(), now);
-                    continue;
-                }
+                Verdict::Returned | Verdict::Closed | Verdict::SocketWait => continue,
                 Verdict::InboxWait => {
                     peer.inbox_wait.note(note.load(), now);
                     continue;

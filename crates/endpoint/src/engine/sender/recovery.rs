@@ -6,72 +6,76 @@ use tessa_clock::Mono;
 
 use super::Context;
 use super::backlog::Piece;
-use super::flight::{Cargo, Sent};
+use super::flight::{Cargo, Flight, Sent};
 use super::peer::{Peer, TIMER_GRAIN};
 use super::route::PathKey;
+use super::rtt::LEAST_MARGIN;
 
 impl Peer {
     /// Deals with the packets that are overdue.
     pub fn expire(&mut self, cx: &mut Context) {
-        let (now, current) = (cx.now.mono, self.current());
-        let is_congested = self.rate.is_congested(&cx.rate, now);
-        let (in_flight, mut dropped) = (self.flight.bytes, None);
-        let mut last = (PathKey::default(), Duration::ZERO, Duration::ZERO);
-        let overdue = self.flight.expire(now, |sent| {
+        let (now, is_congested) = (cx.now.mono, self.is_overloaded(cx));
+        let mut flight = std::mem::replace(&mut self.flight, Flight::new());
+        let mut last = (PathKey::default(), [Duration::ZERO; 3]);
+        let overdue = flight.expire(now, |sent| {
+            let state = &cx.paths[sent.path];
             if last.0 != sent.path {
-                let state = &cx.paths[sent.path];
-                let routers = state.place.map(|it| cx.routes.all[self.route].routers(it));
-                let on_the_way = cx.waits.on(routers.unwrap_or_default(), now) + state.wait.at(now);
-                let allowed = cx.waits.allowance(on_the_way, self.socket_wait.at(now));
-                last = (sent.path, state.rtt.rto(&cx.rtt, now), allowed);
+                let reported = cx
+                    .waits
+                    .allowance(self.routers_wait(sent.path, cx), self.socket_wait.at(now))
+                    .max(self.lasting_strain(cx).min(2 * super::PROMISE));
+                let guessed = self.guessed_wait(sent.path, cx);
+                let guessed = if guessed.is_zero() {
+                    guessed
+                } else {
+                    state.rtt.unqueued(&cx.rtt) + guessed + LEAST_MARGIN
+                };
+                last = (sent.path, [state.rtt.rto(&cx.rtt, now), reported, guessed]);
             }
-            // No queue explains a packet that a later one has overtaken.
-            let allowed =
-                if cx.paths[sent.path].answered > sent.at { Duration::ZERO } else { last.2 };
-            match self.steering.is_parked(sent, cx) {
-                true => Mono::NEVER,
-                false if is_congested => sent.at + last.1 + allowed,
-                false => cx.paths[sent.path].rtt.due(sent.at, last.1, &cx.rtt) + allowed,
+            let [rto, reported, guessed] = last.1;
+            let due =
+                if is_congested { sent.at + rto } else { state.rtt.due(sent.at, rto, &cx.rtt) };
+            if self.steering.is_parked(sent, cx) {
+                Mono::NEVER
+            } else if state.answered > sent.at {
+                // No queue explains a packet that a later one has overtaken, and no variance does.
+                due.min(sent.at + state.rtt.smoothed(&cx.rtt) + LEAST_MARGIN)
+            } else {
+                due.max(sent.at + guessed) + reported
             }
         });
+        self.flight = flight;
         self.flight.due = self.flight.due.max(now + TIMER_GRAIN);
         let mut resent = Vec::new();
         for sent in overdue {
-            self.on_timeout(&sent, cx);
-            let Cargo::Lead(piece) = sent.cargo else { continue };
-            // A path that has been left, or that delivers nothing, has failed and is not congested.
-            if current == Some(sent.path)
-                && cx.paths[sent.path].answered > sent.at
-                && !cx.is_disowned(sent.session)
-            {
-                let used = in_flight.max(sent.in_flight[0] as usize);
-                self.rate.on_lost(&sent, used, &mut cx.rate, now);
-                dropped = Some((used, sent.at));
+            let is_news = self.on_timeout(&sent, cx);
+            if sent.charge() > 0 {
+                self.steering.overdue_on = sent.path;
             }
-            if self.send_again(piece, cx) && !cx.is_disowned(sent.session) {
+            if matches!(sent.cargo, Cargo::Lead(piece) if self.send_again(piece, cx)) && is_news {
                 resent.push(sent);
-                if piece.losses > 0 {
-                    self.rate.on_lost_again(&sent, &mut cx.rate, now);
-                }
             }
-        }
-        if let Some((used, sent)) = dropped {
-            self.rate.window.overflow(used, sent, self.is_queued(cx), now);
         }
         self.note_resends(&resent, cx);
     }
 
-    fn on_timeout(&mut self, sent: &Sent, cx: &mut Context) {
+    /// Returns whether it is a reason to look for another path.
+    fn on_timeout(&mut self, sent: &Sent, cx: &mut Context) -> bool {
         cx.paths[sent.path].awaited -= 1;
         // Hellos have their own timer, and a session that the peer disowns says nothing of paths.
         if matches!(sent.cargo, Cargo::Hello) || cx.is_disowned(sent.session) {
-            return;
+            return false;
         }
         cx.out.stats.timeouts += 1;
-        if sent.charge() > 0 || self.current() == Some(sent.path) {
-            self.rate.intake.on_lost(sent, cx.now.mono);
+        let is_excused = self.met_a_queue(sent, cx);
+        if is_excused && cx.paths[sent.path].answered > sent.at {
+            // Its path is full and goes on delivering, so its limit decides how much goes elsewhere.
+            return false;
+        } else if !is_excused && !self.is_starved(cx) {
+            self.count_lost(sent, cx);
         }
-        self.note_loss(sent, self.is_held_back(cx), cx);
+        self.note_loss(sent, is_excused, cx);
+        true
     }
 
     /// Queues a piece that was sent in vain, if it is still needed.
@@ -85,7 +89,15 @@ impl Peer {
 
     /// Sends again, without waiting for their RTO, the messages that `is_lost` picks. Counts them.
     pub fn recall(&mut self, is_lost: impl Fn(&Sent) -> bool, cx: &Context) -> u64 {
-        let pieces = self.flight.recall(is_lost).into_iter();
+        // A protected one has its copy under way, and a burst would only queue on that spare.
+        let has_twin = |sent: &Sent| match sent.cargo {
+            Cargo::Lead(piece) if piece.losses == 0 => cx
+                .messages
+                .get(piece.message)
+                .is_some_and(|it| it.is_protected && it.paths.len() > 1),
+            _ => false,
+        };
+        let pieces = self.flight.recall(|sent| is_lost(sent) && !has_twin(sent)).into_iter();
         pieces.map(|piece| u64::from(self.send_again(piece, cx))).sum()
     }
 

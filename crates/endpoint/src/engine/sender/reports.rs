@@ -9,8 +9,8 @@ use tessa_clock::Mono;
 use tessa_path::{Link, Path};
 use tessa_wire::{IfId, IsdAs};
 
-use super::Sender;
-use super::backlog::SMALL;
+use super::{Context, Sender};
+
 use super::links::{Name, PartId};
 use super::route::{PathKey, RouteKey};
 use crate::directory::NoPaths;
@@ -55,18 +55,8 @@ impl Sender {
         cx.routes.replace(key, paths, &mut cx.links, now);
         for peer in cx.routes.all[key].peers.values().copied().collect::<Vec<_>>() {
             let peer = &mut self.peers[peer];
-            peer.steering
-                .choice
-                .known
-                .iter()
-                .for_each(|&it| cx.routes.renew(key, &mut cx.paths[it], now));
-            // A peer with no trouble starts afresh, since the new paths may be faster.
-            let is_calm = peer.steering.ladder.rung == 0
-                && peer.steering.choice.losses.all.is_empty()
-                && peer.flight.bytes < SMALL;
-            peer.steering.choice.current.take_if(|&mut it| is_calm || cx.paths[it].place.is_none());
-            peer.steering.plan_at = now;
-            peer.probe_new_paths(cx);
+            peer.known().iter().for_each(|&it| cx.routes.renew(key, &mut cx.paths[it], now));
+            peer.on_new_paths(cx);
             peer.settle(cx);
         }
     }
@@ -78,6 +68,10 @@ impl Sender {
             return;
         }
         self.has_reports |= down;
+        let Context { links, health, .. } = &mut self.cx;
+        for id in links.find((isd_as, interface)) {
+            if down { health.estimate.explain(id, now) } else { health.estimate.clear(id) }
+        }
         if !down {
             for key in self.sessions_where(|session| !session.is_open()) {
                 self.cx.wake_by(key, now);
@@ -97,7 +91,10 @@ impl Sender {
         let cx = &mut self.cx;
         let link =
             *paths.iter().flat_map(|&path| &cx.paths[path].links).find(|id| named.contains(id))?;
-        self.has_reports |= cx.links.notice(link, cx.now.mono);
+        if cx.links.notice(link, cx.now.mono) {
+            cx.health.estimate.explain(link, cx.now.mono);
+            self.has_reports = true;
+        }
         Some(())
     }
 
@@ -114,33 +111,14 @@ impl Sender {
             Some(sent) => sent.path == path,
             None => self.cx.paths[path].numbers.contains(&number),
         };
-        Some((
-            peer.route,
-            peer.steering.choice.known.iter().copied().filter(may_have_taken).collect(),
-        ))
-    }
-
-    /// The links that keep losing packets, and since when. One failed trial may be bad luck.
-    fn culprits(&self) -> BTreeMap<PartId, Mono> {
-        let losses = self.peers.values().flat_map(|peer| &peer.steering.choice.losses.all);
-        let mut culprits = BTreeMap::new();
-        for loss in losses.filter(|it| it.convictions > 1) {
-            for &id in loss
-                .culprits
-                .iter()
-                .filter(|&&id| self.cx.links[id].evidence.cleared_at <= loss.last)
-            {
-                let since = culprits.entry(id).or_insert(loss.first);
-                *since = loss.first.min(*since);
-            }
-        }
-        culprits
+        Some((peer.route, peer.known().iter().copied().filter(may_have_taken).collect()))
     }
 
     /// The sender's part of a host's status.
     pub fn status(&self, now: Mono) -> Status {
-        let (links, culprits) = (&self.cx.links, self.culprits());
-        let is_avoided = |id: PartId| links[id].is_reported() || culprits.contains_key(&id);
+        let (links, estimate) = (&self.cx.links, &self.cx.health.estimate);
+        let is_avoided =
+            |id: PartId| links[id].is_reported() || estimate.convicted_at(id).is_some();
         let routes = self.cx.routes.all.values().map(|route| {
             let is_sound = |&it: &usize| !route.links(it).iter().any(|&id| is_avoided(id));
             let sound = (0..route.candidates.len()).filter(is_sound).count();
@@ -153,7 +131,7 @@ impl Sender {
         let avoided =
             (0..).zip(links.iter()).filter(|&(id, _)| is_avoided(id)).filter_map(|(id, part)| {
                 let Name::Link(ends) = part.name else { return None };
-                let since = culprits.get(&id).copied().unwrap_or(part.reported_since);
+                let since = estimate.convicted_at(id).unwrap_or(part.reported_since);
                 let (avoided_for, declared_down) = (now - since, part.down);
                 Some(AvoidedLink { link: Link(ends), avoided_for, declared_down })
             });

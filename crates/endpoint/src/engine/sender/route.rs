@@ -14,7 +14,7 @@ use tessa_wire::{IfId, IsdAs};
 
 use super::PeerKey;
 use super::links::{Links, Name, PartId};
-use super::record::{Record, Timeouts};
+use super::record::Record;
 use super::rtt::PathRtt;
 use super::waits::Longest;
 use crate::SharedPath;
@@ -94,8 +94,8 @@ pub(super) struct Candidate {
     /// The networks on it. Each delays a packet about as much, whether by a host or a router.
     pub nodes: u8,
     index: u32,
-    /// Where its parts are: first the router and the links, so many, and then the transit networks
-    /// and the far routers.
+    /// Where its parts are: first the router and the links, so many, and then the transit networks,
+    /// the borders and the far routers.
     parts: Range<u32>,
     links: u8,
     /// So many more follow them: the other routers, which count only for their queues.
@@ -112,28 +112,40 @@ pub(super) struct PathState {
     pub place: Option<usize>,
     /// Its first router and its links.
     pub links: SmallVec<[PartId; 8]>,
+    /// Those, and all else that may lose its packets.
+    pub parts: SmallVec<[PartId; 12]>,
+    /// As its candidate has them.
+    announced: Duration,
+    nodes: u8,
     pub rtt: PathRtt,
     /// The longest wait that is believed of this path alone.
     pub wait: Longest,
+    /// Its losses that no answer has followed yet, and when the last of them left.
+    pub uncounted: (u8, Mono),
+    /// When the packet left that ended its last outage.
+    pub resumed: Mono,
     /// How many of its packets are neither answered nor overdue.
     pub awaited: u32,
     /// From the first to the last packet number that took it.
     pub numbers: Range<u64>,
     pub used_at: Mono,
-    /// When the latest packet that it delivered had left, and the latest that was large enough to
-    /// end a search.
+    /// When the latest packet that it delivered had left.
     pub answered: Mono,
-    pub passed: Mono,
+
     /// When its latest answer came.
     pub heard: Mono,
     pub record: Record,
-    pub timeouts: Timeouts,
 }
 
 impl PathState {
-    /// Whether it is lossy, and no queue explains that: it has answered a later packet than all that are overdue.
-    pub fn is_plainly_lossy(&self) -> bool {
-        self.record.is_lossy() && self.answered > self.record.missed
+    /// What each of its nodes has added to a round trip.
+    pub fn node_delay(&self, rtt: Duration) -> Duration {
+        rtt.saturating_sub(self.announced) / self.nodes.into()
+    }
+
+    /// How much slower it is than if each node added so much, unless that is noise.
+    pub fn surplus(&self, node_delay: Duration) -> Duration {
+        self.record.slower_than(self.announced + node_delay * self.nodes.into())
     }
 }
 
@@ -200,6 +212,12 @@ impl Routes {
             let links = (route.parts.len() - first) as u8;
             let transit = hops.iter().filter(|hop| hop.ingress != 0 && hop.egress != 0);
             route.parts.extend(transit.map(|hop| known.id(Name::Network(hop.isd_as), now)));
+            let domains =
+                hops.array_windows().map(|[near, far]| [near, far].map(|it| it.isd_as.isd()));
+            for [near, far] in domains.filter(|[near, far]| near != far) {
+                let id = known.id(Name::Border([near.min(far), near.max(far)]), now);
+                route.parts.extend(Some(id).filter(|id| !route.parts[first..].contains(id)));
+            }
             let (mut others, risks) = (SmallVec::<[PartId; 8]>::new(), path.risks());
             for risk in risks {
                 let Risk::Router(isd_as, tag) = risk else { continue };
@@ -243,16 +261,21 @@ impl Routes {
             mtu: path.mtu(),
             place: Some(place),
             links: route.links(place).into(),
-            rtt: PathRtt::new(candidate.announced, candidate.nodes, route.parts(place), route.dst),
+            parts: route.parts(place).into(),
+            announced: candidate.announced,
+            nodes: candidate.nodes,
+            rtt: PathRtt::new(candidate.announced, candidate.nodes),
             wait: Longest::default(),
+            uncounted: Default::default(),
+            resumed: Mono(0),
             awaited: 0,
             numbers: 0..0,
             used_at: now,
             answered: Mono(0),
-            passed: Mono(0),
+
             heard: Mono(0),
             record: Record::default(),
-            timeouts: Timeouts::default(),
+
             path,
         }
     }
@@ -263,10 +286,10 @@ impl Routes {
         let is_same = |it: &Candidate| route.paths[it.index as usize].hops() == state.path.hops();
         state.place = route.candidates.iter().position(is_same);
         if let Some(place) = state.place {
-            let PathState { path, router, expiry, mtu, links, rtt, .. } =
+            let PathState { path, router, expiry, mtu, links, parts, .. } =
                 self.state(key, place, now);
-            (state.path, state.router, state.links) = (path, router, links);
-            (state.expiry, state.mtu, state.rtt.parts) = (expiry, mtu, rtt.parts);
+            (state.path, state.router, state.links, state.parts) = (path, router, links, parts);
+            (state.expiry, state.mtu) = (expiry, mtu);
         }
     }
 }
@@ -277,16 +300,11 @@ impl Route {
         &self.parts(place)[..self.candidates[place].links.into()]
     }
 
-    /// Those, and the networks that it crosses. A network stands for all its routers, which may share a
+    /// Those, and the networks and borders that it crosses. A network stands for all its routers, which may share a
     /// machine. Where no path avoids one, its routers count too.
     pub fn parts(&self, place: usize) -> &[PartId] {
         let range = &self.candidates[place].parts;
         &self.parts[range.start as usize..range.end as usize]
-    }
-
-    /// All routers that a candidate's segments name, among the networks that it crosses.
-    pub fn routers(&self, place: usize) -> &[PartId] {
-        &self.queues(place)[self.candidates[place].links.into()..]
     }
 
     /// Every part of a candidate.
@@ -295,14 +313,10 @@ impl Route {
         &self.parts[parts.start as usize..parts.end as usize + usize::from(*other_routers)]
     }
 
-    /// How many parts two candidates have in common.
-    pub fn shared(&self, one: usize, other: usize) -> usize {
-        self.parts(one).iter().filter(|id| self.parts(other).contains(id)).count()
-    }
-
-    /// A candidate's parts that some other candidate does without.
-    pub fn avoidable(&self, place: usize) -> impl Iterator<Item = PartId> + Clone {
-        self.parts(place).iter().copied().filter(|id| !self.unavoidable.contains(id))
+    /// How many parts two candidates have in common. A border does not count, since the way round it is far.
+    pub fn shared(&self, one: usize, other: usize, known: &Links) -> usize {
+        let shared = self.parts(one).iter().filter(|id| self.parts(other).contains(id));
+        shared.filter(|&&id| !matches!(known[id].name, Name::Border(_))).count()
     }
 }
 

@@ -6,19 +6,14 @@
 
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use tessa_clock::Mono;
-use tessa_wire::IsdAs;
 
-use super::baseline::{Baseline, LEAST_STEP_MS};
-use super::links::PartId;
-use super::patience::{FalseTimeouts, Patience};
-use super::record::CHECK;
+use super::tuning::{NOISE, TOLERATED};
 
 /// The RTO exceeds the smoothed round trip by four mean deviations (RFC 9002, 6.2.1), within these
 /// limits. The least is what a busy scheduler may cost; the most leaves time for two more rungs.
 pub(super) const LEAST_MARGIN: Duration = Duration::from_millis(30);
-pub(super) const MARGIN_MS: (f32, f32) = (LEAST_MARGIN.as_millis() as f32, 200.0);
+const MARGIN_MS: (f32, f32) = (LEAST_MARGIN.as_millis() as f32, 200.0);
 /// What a node is taken to add to a round trip before anything is measured, and at most.
 const NODE_DELAY_MS: (f32, f32) = (10.0, 60.0);
 /// A path's samples are believed for this long, or for two round trips. After that only a delay that
@@ -37,6 +32,8 @@ fn from_ms(ms: f32) -> Duration {
 pub(super) struct HostRtt {
     /// What each node adds to a round trip, which no path announces.
     node_delay: f32,
+    /// The part of that which has lasted, and so is batching and no queue.
+    usual_delay: f32,
     /// The mean deviation of a round trip, over the square root of its nodes.
     deviation: f32,
     /// How much longer than usual the nodes of this machine let packets gather.
@@ -44,7 +41,6 @@ pub(super) struct HostRtt {
     /// How much of that the samples have seen.
     extra_seen: f32,
     samples: u8,
-    pub timeouts: FalseTimeouts,
 }
 
 impl HostRtt {
@@ -52,11 +48,11 @@ impl HostRtt {
         let node_delay = NODE_DELAY_MS.0;
         HostRtt {
             node_delay,
+            usual_delay: 0.0,
             deviation: node_delay,
             extra_wait: 0.0,
             extra_seen: 0.0,
             samples: 0,
-            timeouts: FalseTimeouts::default(),
         }
     }
 
@@ -69,6 +65,11 @@ impl HostRtt {
         from_ms(self.node_delay.max(self.extra_wait) * f32::from(nodes))
     }
 
+    /// What they have added for long.
+    pub fn usual(&self, nodes: u8) -> Duration {
+        from_ms(self.usual_delay * f32::from(nodes))
+    }
+
     /// The most that the longer batching wait of this machine adds. It is known before any receipt
     /// shows it.
     pub fn foreseen(&self, nodes: u8) -> Duration {
@@ -77,8 +78,7 @@ impl HostRtt {
 
     /// Takes a sample that its own sender cannot have queued. No single one moves the estimate far,
     /// so that one slow link does not slow down the timers of all paths.
-    pub fn observe(&mut self, path: &PathRtt, rtt: Duration) {
-        self.timeouts.on_answer();
+    pub fn observe(&mut self, path: &PathRtt, rtt: Duration, is_queued: bool) {
         self.samples = (self.samples + 1).min(32);
         let gain = 1.0 / f32::from(self.samples + 1);
         let each = (ms(rtt) - path.announced).max(0.0) / f32::from(path.nodes);
@@ -86,7 +86,14 @@ impl HostRtt {
         let error = (ms(rtt) - path.smoothed_ms(self)).abs() / f32::from(path.nodes).sqrt();
         let error = error.min(3.0 * self.deviation + 2.0);
         self.node_delay += (each - self.node_delay) / f32::from(self.samples);
-        self.deviation += gain * (error - self.deviation);
+        let rise = if self.samples < 32 {
+            f32::MAX
+        } else {
+            (self.node_delay - self.usual_delay) / 8192.0
+        };
+        self.usual_delay = self.node_delay.min(self.usual_delay + rise);
+        // A queue that has a limit swings with that, which says nothing of other paths.
+        self.deviation += if is_queued { 0.0 } else { gain * (error - self.deviation) };
         self.extra_seen += gain / 2.0 * (self.extra_wait - self.extra_seen);
     }
 }
@@ -95,39 +102,28 @@ impl HostRtt {
 pub(super) struct PathRtt {
     announced: f32,
     pub nodes: u8,
-    /// Whatever may delay its packets.
-    pub parts: SmallVec<[PartId; 12]>,
-    pub dst: IsdAs,
-    /// Its answers in a row that had no need of the host's patience, while that had some.
-    punctual: u8,
     /// The smoothed round trip, less the host's estimate.
     offset: f32,
-    /// How much too high the host's estimate is, by another path to the same peer. Most of the host's
-    /// answers may have come over one slow link.
-    overrated: f32,
-    /// Its least smoothed round trip since it was last compared with another path.
-    compared_at: f32,
     deviation: f32,
-    baseline: Baseline,
+    /// Its round trip with no queue.
+    least: f32,
+    /// For how many periods in a row the least sample has stayed the same.
+    steady: u8,
     sampled_at: Mono,
     /// The least sample of the last period that had any, and of the present one, which began then.
     lasting: ([f32; 2], Mono),
 }
 
 impl PathRtt {
-    pub fn new(announced: Duration, nodes: u8, parts: &[PartId], dst: IsdAs) -> PathRtt {
+    pub fn new(announced: Duration, nodes: u8) -> PathRtt {
         let (announced, sampled_at) = (ms(announced), Mono(0));
         PathRtt {
             announced,
             nodes,
-            parts: parts.into(),
-            dst,
-            punctual: 0,
             offset: 0.0,
-            overrated: 0.0,
-            compared_at: f32::MAX,
             deviation: 0.0,
-            baseline: Baseline::new(),
+            least: f32::MAX,
+            steady: 0,
             sampled_at,
             lasting: ([f32::MAX; 2], sampled_at),
         }
@@ -138,21 +134,18 @@ impl PathRtt {
         let error = ms(rtt) - self.smoothed_ms(host);
         // An estimate that is far off says nothing of the noise, and should not linger.
         let is_far = error.abs() > self.margin(0.0, host) / 2.0 + MARGIN_MS.0 / 2.0;
-        let is_step = is_far && (is_late || self.baseline.least == f32::MAX || error < 0.0);
-        let is_punctual =
-            error < self.margin(0.0, host) && host.timeouts.patience(now).is_unsteady();
-        let answers = u8::from(self.sampled_at < now);
-        self.punctual = if is_punctual { self.punctual.saturating_add(answers) } else { 0 };
+        let is_step = is_far && (is_late || self.sampled_at == Mono(0) || error < 0.0);
         self.offset += if is_step { error } else { error / 8.0 };
         self.deviation += (error.abs().min(MARGIN_MS.1 / 4.0) - self.deviation) / 8.0;
-        self.compared_at = self.compared_at.min(self.smoothed_ms(host));
         self.sampled_at = now;
         let ([before, present], began) = &mut self.lasting;
         if now - *began > FRESH {
+            let is_same = (*before - *present).abs() < ms(2 * NOISE);
+            self.steady = if is_same { self.steady.saturating_add(1) } else { 0 };
             (*before, *present, *began) = (*present, f32::MAX, now);
         }
         *present = present.min(ms(rtt));
-        self.baseline.observe(ms(rtt), self.lasting_sample(), now);
+        self.least = self.least_ms(host).min(ms(rtt));
     }
 
     fn smoothed_ms(&self, host: &HostRtt) -> f32 {
@@ -168,116 +161,36 @@ impl PathRtt {
         from_ms(self.smoothed_ms(host))
     }
 
-    /// How much of a sample was spent waiting somewhere.
-    pub fn queued(&self, rtt: Duration) -> Duration {
-        from_ms(ms(rtt) - self.baseline.get())
-    }
-
-    /// The delay that it takes for the way's own, but which may be a queue that never drains.
-    pub fn lengthened(&self) -> Duration {
-        from_ms(self.baseline.lengthened)
-    }
-
-    /// Whether a queue stands on it, beyond the usual noise.
-    pub fn is_queued(&self, host: &HostRtt) -> bool {
-        ms(self.queued(self.smoothed(host))) > self.margin(0.0, host)
-    }
-
-    /// Looks out for a longer way, before it observes a sample that came `after_a_gap` or not. Returns whether
-    /// that is the first to jump. A step is believed only if the sender `may_confirm` it.
-    pub fn watch_steps(
-        &mut self,
-        rtt: Duration,
-        after_a_gap: bool,
-        may_confirm: bool,
-        host: &HostRtt,
-        now: Mono,
-    ) -> bool {
-        let is_first = after_a_gap && self.baseline.is_level();
-        self.baseline.watch_leaps(ms(rtt), ms(now - self.sampled_at), self.margin(0.0, host));
-        if after_a_gap && ms(rtt) > self.smoothed_ms(host) + LEAST_STEP_MS {
-            self.baseline.suspect_step(ms(rtt), now);
-        }
-        if may_confirm {
-            self.baseline.follow_step(ms(rtt), self.lasting_sample(), now);
-        }
-        is_first
-    }
-
-    /// The step that has come faster than a queue grows.
-    pub fn leap(&self) -> Option<Duration> {
-        self.baseline.leap().map(from_ms)
-    }
-
-    /// Whether a late sample, which it has yet to observe, comes together with that of a much older packet.
-    /// Both have then waited for a stall to end.
-    pub fn shows_a_stall(&self, rtt: Duration, now: Mono) -> bool {
-        self.baseline.is_plunge(ms(rtt), ms(now - self.sampled_at))
-    }
-
-    /// Goes back to the round trip from before a stall that ended at that time, if it has had samples since.
-    pub fn forget_stall(&mut self, ended: Mono, host: &HostRtt) {
-        let ([before, present], began) = &mut self.lasting;
-        if ended - *began < FRESH {
-            *present = *before;
-            let usual = self.smoothed_ms(host) - self.offset;
-            self.offset = (self.lasting_sample() - usual).max(0.0).min(self.offset);
-            self.deviation = 0.0;
+    /// A path that is first used under load may never show its own, so what it announces bounds that.
+    fn least_ms(&self, host: &HostRtt) -> f32 {
+        if self.least < f32::MAX {
+            self.least
+        } else {
+            self.announced + ms(TOLERATED / 2 + host.foreseen(self.nodes))
         }
     }
 
-    /// Adds `step` to its round trip with no queue.
-    pub fn lengthen(&mut self, step: Duration) {
-        self.baseline.lengthen(ms(step));
+    /// Its round trip with no queue, but with all batching.
+    #[inline]
+    pub fn unqueued(&self, host: &HostRtt) -> Duration {
+        from_ms(
+            self.least_ms(host)
+                + (ms(NOISE) / 2.0).max(1.5 * host.extra_wait) * f32::from(self.nodes),
+        )
     }
 
-    /// Takes what `other`, to the same peer, says of the round trip with no queue. A path that is first
-    /// used under load may never show its own.
+    /// Before its first sample, takes what `other`, to the same peer, says of the round trip with no queue.
     pub fn compare(&mut self, other: &PathRtt) {
-        let unannounced = other.baseline.get() - other.announced;
-        self.baseline.likely = self.announced + unannounced.max(0.0);
+        if self.sampled_at == Mono(0) && other.sampled_at > Mono(0) {
+            self.least = self.least.min(self.announced + (other.least - other.announced).max(0.0));
+        }
     }
 
-    /// How much slower than a path of its kind it is.
-    pub fn offset(&self) -> Duration {
-        from_ms(self.offset)
-    }
-
-    /// The same, if that is a quarter or more, and beyond the noise.
-    pub fn surplus(&self, host: &HostRtt) -> Duration {
-        let grown = self.smoothed_ms(host) - self.baseline.least;
-        let surplus = self.offset.max(grown.min(self.offset + self.overrated));
-        from_ms(if self.is_much(surplus, host) { surplus } else { 0.0 })
-    }
-
-    /// Whether it has slowed down by as much since it was last compared with another path.
-    pub fn has_drifted(&self, host: &HostRtt) -> bool {
-        self.is_much(self.smoothed_ms(host) - self.compared_at, host)
-    }
-
-    /// Another path is being probed, for comparison.
-    pub fn note_compared(&mut self) {
-        self.compared_at = f32::MAX;
-    }
-
-    /// Takes what two paths to one peer say of each other. Delay that one lacks is not the host's.
-    pub fn contrast(&mut self, other: &mut PathRtt) {
-        (self.overrated, other.overrated) = ((-other.offset).max(0.0), (-self.offset).max(0.0));
-    }
-
-    fn is_much(&self, slower_by: f32, host: &HostRtt) -> bool {
-        4.0 * (slower_by - MARGIN_MS.0) > self.smoothed_ms(host)
-    }
-
-    /// Whether its own answers show that it is spared the delay of the host's late ones.
-    pub fn is_punctual(&self) -> bool {
-        self.punctual >= CHECK
-    }
-
-    fn patience(&self, host: &HostRtt, now: Mono) -> Patience {
-        match self.is_punctual() {
-            true => Patience::default(),
-            false => host.timeouts.patience_on(&self.parts, self.dst, now),
+    /// Takes a delay that has held steady for the way's own. All senders back off from a queue, so only
+    /// one that is full can hold steady.
+    pub fn lengthen(&mut self) {
+        if self.steady >= 2 {
+            self.least = self.least.max(self.lasting_sample());
         }
     }
 
@@ -290,13 +203,13 @@ impl PathRtt {
 
         let unseen = 1.5 * (host.extra_wait - host.extra_seen) * f32::from(self.nodes);
         let margin = self.margin(own, host).max(MARGIN_MS.0 + unseen);
-        from_ms(smoothed + margin.min(MARGIN_MS.1).max(self.patience(host, now).ms))
+        from_ms(smoothed + margin.min(MARGIN_MS.1))
     }
 
     /// When a packet that left at `sent` is overdue. The whole RTO is for a path whose answers keep
     /// coming, as behind a queue. A silent one is not given far more than the delay that lasts.
     pub fn due(&self, sent: Mono, rto: Duration, host: &HostRtt) -> Mono {
-        let margin = self.patience(host, sent).ms.max(MARGIN_MS.1);
+        let margin = MARGIN_MS.1;
         let silent_at = self.sampled_at + from_ms(margin);
         (sent + rto).min(silent_at.max(sent + from_ms(self.lasting_ms(host) + margin)))
     }

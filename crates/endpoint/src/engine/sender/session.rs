@@ -333,12 +333,12 @@ impl Sender {
             }
             _ if !has_path => NotSent::PathsDown,
             // A host that takes no more sessions refuses only so many a second.
-            Stage::Greeting(hello) => {
-                hello.obstacle.clone().unwrap_or(match peer.rate.is_turning_away(now) {
+            Stage::Greeting(hello) => hello.obstacle.clone().unwrap_or(
+                match peer.turned_away_at > Mono(0) && now - peer.turned_away_at < PROMISE {
                     true => NotSent::Declined(Refusal::Busy),
                     false => NotSent::NoAnswer,
-                })
-            }
+                },
+            ),
             Stage::Open(_) if peer.is_lost() || session.knock.is_some() => NotSent::NoAnswer,
             Stage::Open(_) => NotSent::Busy,
         }

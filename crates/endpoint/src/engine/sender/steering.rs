@@ -1,262 +1,207 @@
-//! Where a packet goes: all that the rest of the sender asks about that, and tells it.
+//! Where a packet goes: all that the rest of the sender asks about that. What it tells is in [`learning`](super::learning).
+//!
+//! A peer keeps its last [`choice`](super::choice) until something that it rests on has changed, so a calm
+//! host compares no paths.
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessa_clock::{Budget, Mono};
 
+use super::Context;
 use super::backlog::Piece;
-use super::choice::Choice;
-use super::evidence::Answer;
-use super::flight::{Cargo, REMEMBER, Sent};
+use super::choice::{self, Judged, Paths, order};
+use super::estimate::Estimate;
+use super::flight::{Cargo, Sent};
 use super::knock::FULL_KNOCKS;
-use super::ladder::Ladder;
-use super::losses::GRACE;
-use super::peer::{Peer, TIMER_GRAIN};
-use super::rank::{Mark, Ranking};
-use super::record::PROOF;
-use super::route::{PathKey, RouteKey, SAFE_MTU};
-use super::rtt::LEAST_MARGIN;
-use super::trial::{Trials, gap};
-use super::tuning::RETRY;
-use super::{Context, PROMISE, PeerKey, Sender};
-
-/// So many answers pay for one copy or probe of a search, and for one probe of a trial.
-const ANSWERS_PER_PROBE: u32 = 64;
-/// Copies and probes that look for a path: enough for 20 peers to probe all of theirs at once. Answers
-/// earn more, so that this floor matters only when few come.
-const SEARCH_BURST: usize = 1400;
-const SEARCHES: Budget = Budget::new(100, SEARCH_BURST as u64);
-/// Probes that prove a path: enough for 10 proofs at once. Answers earn more of these too.
-const TRIALS: Budget = Budget::new(25, 720);
-/// Rungs for peers that have fallen silent. Each answer that comes in time earns one, so this floor binds
-/// only a host that hears next to nothing. The probes of many such hosts would keep a queue full.
-const CALLS: Budget = Budget::new(12, 200);
+use super::peer::Peer;
+use super::route::{PathKey, SAFE_MTU};
+use super::search::Search;
+use super::suspects::Suspects;
+use super::trial::Trials;
+use super::tuning::SETBACK;
+use super::tuning::{CALLS, FEW, FORGOTTEN, GRACE, HEAVY, RETRY, SEARCHES, TRIALS, UNCONFIRMED};
 
 /// What all of a host's peers share to find their paths.
 pub(super) struct Health {
-    /// Room for one peer at a time to compare paths in, by part.
-    pub marks: Vec<Mark>,
+    pub estimate: Estimate,
+    /// When a peer last had that brought up to date.
+    pub weighed_at: Mono,
     pub searches: Budget,
-    pub calls: Budget,
-    /// The silent peers that wait for that budget, in turn.
-    pub uncalled: VecDeque<PeerKey>,
-    pub full_knocks: Budget,
     pub trials: Budget,
+    pub calls: Budget,
+    pub full_knocks: Budget,
 }
 
 impl Health {
+    /// Pays for a copy or a probe. Half of the budget is kept for those that are urgent.
+    pub fn may_search(&mut self, is_urgent: bool, now: Mono) -> bool {
+        if is_urgent { self.searches.take(now) } else { self.searches.take_spare(now) }
+    }
+
     pub fn new() -> Health {
+        let estimate = Estimate::default();
         Health {
-            marks: Vec::new(),
+            estimate,
+            weighed_at: Mono(0),
             searches: SEARCHES,
-            calls: CALLS,
-            uncalled: VecDeque::new(),
-            full_knocks: FULL_KNOCKS,
             trials: TRIALS,
+            calls: CALLS,
+            full_knocks: FULL_KNOCKS,
         }
     }
 }
 
 /// What one peer knows of its paths.
+#[derive(Default)]
 pub(super) struct Steering {
-    pub ladder: Ladder,
-    pub choice: Choice,
-    pub trials: Trials,
+    /// Where messages go, and where their copies go.
+    pub current: Option<PathKey>,
+    pub spares: SmallVec<[PathKey; 2]>,
+    /// Where they may go while the current path has a toll: each place and its extra cost, the least first.
+    detours: Option<Vec<(usize, f32)>>,
     /// Its paths are compared again by the next flush, or else for the first message from this time on.
     pub has_news: bool,
     pub plan_at: Mono,
-    /// The host's alarms on links that it has looked into.
-    alarms: u32,
-    /// When its paths were last compared.
-    planned: Mono,
+    /// When they were compared last, and whether it was overloaded then.
+    pub planned: Mono,
+    pub was_overloaded: bool,
+    /// The host's convictions that it has looked into.
+    convictions: u32,
+    /// The path of the latest piece that went overdue.
+    pub overdue_on: PathKey,
+    /// The current path is barred, so messages wait for its answer until then.
+    wait_until: Mono,
     /// It has been sent protected messages, so it always needs a spare.
     pub is_protected: bool,
+    /// Gives each peer its own favourite among paths that are equally fast.
+    pub salt: u32,
+    /// While packets are shrunk: the size that was lost, and when to try it next.
+    pub narrow: Option<(u16, Mono)>,
+    /// The rung that its sessions' hellos have reached since it last answered, and when the next is due.
+    pub greeted: (u8, Mono),
+    pub known: Vec<PathKey>,
+    pub suspects: Suspects,
+    pub search: Search,
+    pub trials: Trials,
 }
 
 impl Steering {
-    pub fn new(route: RouteKey, salt: u32) -> Steering {
-        Steering {
-            ladder: Ladder::default(),
-            choice: Choice::new(route, salt),
-            trials: Trials::default(),
-            has_news: false,
-            plan_at: Mono(0),
-            alarms: 0,
-            planned: Mono(0),
-            is_protected: false,
-        }
+    pub fn new(salt: u32) -> Steering {
+        Steering { salt, ..Steering::default() }
     }
 
     /// Whether a packet waits for the search to end. Sending it again while nothing answers would gain nothing.
     pub fn is_parked(&self, sent: &Sent, cx: &Context) -> bool {
-        let (Steering { ladder, .. }, Cargo::Lead(piece)) = (self, sent.cargo) else {
-            return false;
-        };
-        ladder.rung > 1
-            && (piece.losses > 0 || sent.at >= ladder.widened)
-            && cx.messages.contains_key(piece.message)
-    }
-}
-
-impl Sender {
-    /// Gives the silent peers their turns.
-    pub(super) fn steer(&mut self) {
-        while self.steer_at() <= self.cx.now.mono {
-            if let Some(peer) =
-                self.cx.health.uncalled.pop_front().and_then(|key| self.peers.get_mut(key))
-            {
-                peer.call(&mut self.cx);
-            }
-        }
+        self.search.rung > 1
+            && sent.at >= self.search.parked_from
+            && matches!(sent.cargo, Cargo::Lead(piece) if cx.messages.contains_key(piece.message))
     }
 
-    pub(super) fn steer_at(&self) -> Mono {
-        if self.cx.health.uncalled.is_empty() {
-            Mono::NEVER
-        } else {
-            self.cx.health.calls.ready_at(1)
-        }
+    pub fn is_in_use(&self, path: PathKey) -> bool {
+        self.current == Some(path) || self.spares.contains(&path)
     }
 }
 
 impl Peer {
     /// The path that was chosen last.
+    #[inline]
     pub fn current(&self) -> Option<PathKey> {
-        self.steering.choice.current
+        self.steering.current
     }
 
     /// The paths that it has a state for.
     pub fn known(&self) -> &[PathKey] {
-        &self.steering.choice.known
+        &self.steering.known
     }
 
     /// Whether a message has been lost, and no path has been found since.
+    #[inline]
     pub fn is_searching(&self) -> bool {
-        self.steering.ladder.rung > 0
+        self.steering.search.rung > 0
     }
 
     /// Whether its resend has had no answer either.
     pub fn is_lost(&self) -> bool {
-        self.steering.ladder.rung > 1
+        self.steering.search.rung > 1
     }
 
     /// No message leaves before this time.
+    #[inline]
     pub fn held_until(&self, cx: &Context) -> Mono {
-        if self.is_silent(cx.now.mono) { Mono::NEVER } else { self.steering.ladder.wait_until }
+        if self.is_silent(cx.now.mono) { Mono::NEVER } else { self.steering.wait_until }
     }
 
     /// The largest packet for `path`, unless that has been forgotten.
+    #[inline]
     pub fn mtu(&self, path: PathKey, cx: &Context) -> Option<u16> {
-        let limit = if self.steering.ladder.narrow.is_some() { SAFE_MTU } else { u16::MAX };
+        let limit = if self.steering.narrow.is_some() { SAFE_MTU } else { u16::MAX };
         Some(cx.paths.get(path)?.mtu.min(limit))
     }
 
-    /// The path for a message.
+    /// The path for a packet that leaves now.
     #[inline]
     pub fn path(&mut self, cx: &mut Context) -> Option<PathKey> {
-        let now = cx.now.mono;
-        if self.steering.ladder.rung > 0
-            && self.steering.ladder.next_at == Mono::NEVER
-            && self.held > 0
-        {
-            self.steering.ladder.next_at = now;
-            if self.steering.ladder.rung == 2 {
-                (self.steering.choice.troubled_at, self.steering.has_news) = (now, true);
-            }
+        let (now, steering, estimate) = (cx.now.mono, &mut self.steering, &cx.health.estimate);
+        if self.held > 0 {
+            steering.search.wake(now);
         }
-        self.steering.choice.current.take_if(|&mut key| cx.now.wall >= cx.paths[key].expiry);
-        if std::mem::replace(&mut self.steering.alarms, cx.links.alarms) != cx.links.alarms {
-            let mut links =
-                self.steering.choice.current.iter().flat_map(|&key| &cx.paths[key].links);
-            self.steering.has_news |= links.any(|&id| cx.links[id].evidence.looks_dead());
-        }
-        if self.steering.choice.current.is_none()
-            || self.steering.has_news
-            || self.steering.plan_at <= now
+        steering.current.take_if(|&mut key| cx.now.wall >= cx.paths[key].expiry);
+        if std::mem::replace(&mut steering.convictions, estimate.convictions)
+            != estimate.convictions
         {
+            let paths = steering.current.iter().chain(&steering.spares);
+            let mut parts = paths.flat_map(|&key| &cx.paths[key].parts);
+            steering.has_news |= parts.any(|&id| estimate.convicted_at(id).is_some());
+        }
+        if steering.current.is_none() || steering.has_news || steering.plan_at <= now {
             self.plan(cx);
         }
-        self.steering.choice.current
+        if cx.has_tolls() { self.detour(None, cx).or(self.current()) } else { self.current() }
     }
 
-    /// Picks the paths for messages, their copies and probes. Nothing else moves a peer on.
-    pub fn plan(&mut self, cx: &mut Context) -> Ranking {
-        self.steering.choice.prune(2 * REMEMBER, |key| self.steering.trials.has(key), cx);
-        let (now, mut ranking) = (cx.now.mono, self.steering.choice.rank(cx));
-        if cx.has_tolls() {
-            ranking.iter_mut().for_each(|it| it.cost += self.toll(it.place, cx).as_secs_f32());
-        }
-        (self.steering.has_news, self.steering.planned) = (false, now);
-        self.steering.choice.spares.clear();
-        let Some(best) =
-            self.steering.choice.best(&ranking, &self.steering.ladder, self.is_unsteady(cx), cx)
-        else {
-            self.steering.choice.current = None;
-            return ranking;
+    /// A path that is cheaper than the current one, with the tolls of this moment, and with a price on
+    /// what it shares with the place where a piece was `lost`.
+    fn detour(&mut self, lost: Option<usize>, cx: &mut Context) -> Option<PathKey> {
+        let price = |peer: &Peer, place: usize, cx: &Context| {
+            let route = &cx.routes.all[peer.route];
+            let shared = |lost| {
+                route.shared(place, lost, &cx.links) as f32 / route.parts(lost).len().max(1) as f32
+            };
+            let toll = if cx.has_tolls() { peer.toll(place, cx).as_secs_f32() } else { 0.0 };
+            toll + SETBACK * lost.map_or(0.0, shared)
         };
-        let path = self.steering.choice.state(&best, cx);
-        self.steering.choice.is_sound = best.is_sound();
-        if self.steering.choice.current.is_none() {
-            self.log("the peer picks", Some(path), cx);
+        let toll =
+            |peer: &Peer, cx: &Context| Some(price(peer, cx.paths[peer.current()?].place?, cx));
+        let mut least = toll(self, cx).filter(|&it| it > 0.0)?;
+        if self.steering.detours.is_none() || cx.now.mono - self.steering.planned > RETRY {
+            let mut paths = self.plan(cx);
+            let place = cx.paths[self.current()?].place?;
+            let own = paths.iter().find(|it| it.place == place)?.cost();
+            paths.retain(|it| it.place != place && it.is_fit());
+            paths.sort_by_key(|it| order(it.cost()));
+            let extra = |it: &Judged| (it.place, (it.cost() - own).max(0.0));
+            self.steering.detours = Some(paths.iter().map(extra).collect());
+            least = toll(self, cx)?;
         }
-        if let Some(left) = self.steering.choice.current.replace(path).filter(|&left| left != path)
-        {
-            // What is under way on a far slower path arrives sooner if it goes again.
-            let [slow, fast] = [left, path].map(|key| cx.paths[key].rtt.smoothed(&cx.rtt));
-            self.recall(|sent| sent.path == left && sent.at + slow > now + fast + RETRY, cx);
-            // Messages wait for a barred path's answer, for as long as they can afford.
-            let must_leave = cx.paths[left].links.iter().any(|&id| cx.links[id].is_reported());
-            let is_risky = best.is_suspect || !best.has_answered && !must_leave;
-            let waits = self.steering.ladder.rung > 0 && best.is_barred && is_risky;
-            let rto = cx.paths[path].rtt.rto(&cx.rtt, now);
-            self.steering.ladder.wait_until =
-                if waits { self.steering.ladder.due_by - rto } else { Mono(0) };
-            self.log("the peer moves", Some(path), cx);
-        }
-        if self.steering.ladder.rung > 0 && best.has_answered {
-            self.end_search(cx);
-        }
-        if self.steering.ladder.rung == 0
-            && self.backlog.is_empty()
-            && now - self.steering.choice.troubled_at > GRACE
-        {
-            self.steering.ladder.copies = 0;
-        }
-        if self.steering.ladder.copies > 0
-            && !self.steering.ladder.is_waiting_out(&self.steering.choice, cx)
-            || self.steering.is_protected
-        {
-            let mut open = ranking.clone();
-            open.retain(|it| !it.is_barred || self.steering.ladder.is_late && it.is_acquitted);
-            let mut cover =
-                self.steering.choice.cover(best.place, self.steering.ladder.width(), &open, cx);
-            if self.steering.is_protected
-                && let Some(twin) = self.steering.choice.twin(best.place, &ranking, cx)
+        let (route, mut best) = (&cx.routes.all[self.route], None);
+        for &(place, extra) in self.steering.detours.iter().flatten() {
+            if extra >= least {
+                break;
+            }
+            let cost = extra + price(self, place, cx);
+            let is_failing = |&key: &PathKey| {
+                cx.paths[key].place == Some(place) && cx.paths[key].record.is_failing()
+            };
+            if cost < least
+                && !self.known().iter().any(is_failing)
+                && cx.now.wall < route.candidates[place].expiry
+                && !cx.links.is_any_reported(route.links(place))
             {
-                cover.retain(|it| it.place != twin.place);
-                cover.insert(0, twin);
+                (best, least) = (Some(place), cost);
             }
-            for spare in cover {
-                let spare = self.steering.choice.state(&spare, cx);
-                self.steering.choice.spares.push(spare);
-            }
-            self.steering.choice.spares.truncate(if self.is_unsteady(cx) { 1 } else { usize::MAX });
         }
-        self.on_choice(path, cx);
-        let review_at = self.pick_trials(&best, &ranking, cx).min(now + 2 * REMEMBER);
-        // The host's evidence changes all the time, and tells no peer. Nor does the end of an overload.
-        let review_at = if best.is_barred && !self.is_overloaded(cx) {
-            review_at.min(now + LEAST_MARGIN)
-        } else if !best.is_sound() && self.steering.ladder.is_waiting_out(&self.steering.choice, cx)
-        {
-            review_at.min(now + RETRY)
-        } else {
-            review_at
-        };
-        self.steering.plan_at =
-            review_at.min(self.steering.choice.changes_at(cx)).min(self.try_growing(path, cx));
-        ranking
+        Some(self.state(best?, cx))
     }
 
     /// The paths for this try of a piece, which would take `path`: its lead, and then its copies.
@@ -268,143 +213,174 @@ impl Peer {
         is_protected: bool,
         cx: &mut Context,
     ) -> SmallVec<[PathKey; 4]> {
-        if is_protected && !std::mem::replace(&mut self.steering.is_protected, true) {
-            self.plan(cx);
-            path = self.steering.choice.current.unwrap_or(path);
+        let is_first = is_protected && !std::mem::replace(&mut self.steering.is_protected, true);
+        self.steering.has_news |= is_first;
+        let has_failed = || {
+            cx.paths.get(path).is_none_or(|it| {
+                it.place.is_none() || it.record.is_failing() || cx.links.is_any_reported(&it.links)
+            })
+        };
+        if is_first || self.current() != Some(path) && has_failed() {
+            path = self.path(cx).unwrap_or(path);
         }
         let mut copies = 0;
-        if (piece.losses > 0 || self.steering.ladder.rung > 0) && self.steering.ladder.copies > 0 {
-            self.steering.ladder.copies -= 1;
-            copies = (0..self.steering.choice.spares.len())
-                .take_while(|&it| self.may_search(it < 3, cx))
-                .count();
+        let search = &mut self.steering.search;
+        if piece.losses > 1 || search.copies > 0 && (piece.losses > 0 || search.rung > 0) {
+            search.copies = search.copies.saturating_sub(1);
+            let most = if self.is_overloaded(cx) { 0 } else { self.steering.spares.len() };
+            copies =
+                (0..most).take_while(|&it| cx.health.may_search(it < FEW, cx.now.mono)).count();
         }
-        let spares =
-            self.steering.choice.spares.iter().copied().take(copies.max(is_protected.into()));
-        [path].into_iter().chain(spares).collect()
+        let copies = copies.max(is_protected.into());
+        if copies == 0 && piece.losses > 0 && path == self.steering.overdue_on {
+            // The peer stays, but a resend does not try the same path again.
+            path = self.detour(cx.paths[path].place, cx).unwrap_or(path);
+        }
+        // Spares are picked to go with the current path.
+        let lead = self.current().filter(|_| copies > 0).unwrap_or(path);
+        [lead].into_iter().chain(self.steering.spares.iter().copied().take(copies)).collect()
     }
 
-    /// Pays for a copy or a probe, if that leaves enough for peers to move, and for what is more urgent.
-    pub fn may_search(&self, is_urgent: bool, cx: &mut Context) -> bool {
-        let now = cx.now.mono;
-        cx.health.searches.available(now) > SEARCH_BURST / if is_urgent { 7 } else { 2 }
-            && !self.is_held_back(cx)
-            && cx.health.searches.take(now)
+    /// The state of the candidate at `place`, which is made on first use.
+    pub fn state(&mut self, place: usize, cx: &mut Context) -> PathKey {
+        let known = self.known().iter().copied().find(|&key| cx.paths[key].place == Some(place));
+        known.unwrap_or_else(|| {
+            let mut state = cx.routes.state(self.route, place, cx.now.mono);
+            self.known().iter().take(1).for_each(|&other| state.rtt.compare(&cx.paths[other].rtt));
+            let key = cx.paths.insert(state);
+            self.steering.known.push(key);
+            key
+        })
     }
 
-    /// Takes an answer, whose round trip has been measured.
-    #[inline]
-    pub fn note_answer(&mut self, sent: &Sent, is_late: bool, cx: &mut Context) {
-        let (now, Some(mtu)) = (cx.now.mono, self.mtu(sent.path, cx)) else { return };
-        let rtt = &cx.paths[sent.path].rtt;
-        let is_slow = !rtt.surplus(&cx.rtt).is_zero() || rtt.has_drifted(&cx.rtt);
-        // A path that slows down without a timeout is left too, if another is faster.
-        // That takes a trial, so a copy of the budget is asked first.
-        if is_slow && self.steering.choice.current == Some(sent.path) && { cx.health.trials }
-            .take_spare(now)
-        {
-            self.steering.plan_at = self.steering.plan_at.min(self.steering.planned + RETRY / 2);
+    /// A [`choice::cover`] of the path that the search is for, or with none of `base` itself.
+    pub fn cover(&self, paths: &[Judged], base: usize, width: usize, cx: &Context) -> Paths {
+        let lost = cx.paths.get(self.steering.search.lost_on).and_then(|it| it.place);
+        choice::cover(paths, [lost.unwrap_or(base), base], width, |place| {
+            cx.routes.all[self.route].parts(place)
+        })
+    }
+
+    /// Picks the paths for messages, their copies and probes. Nothing else moves a peer on.
+    pub fn plan(&mut self, cx: &mut Context) -> Paths {
+        self.prune(cx);
+        self.steering.was_overloaded = self.is_overloaded(cx);
+        let (now, paths) = (cx.now.mono, self.judge(cx));
+        let steering = &mut self.steering;
+        (steering.has_news, steering.planned, steering.detours) = (false, now, None);
+        steering.spares.clear();
+        let Some(best) = choice::best(&paths, steering.search.rung) else {
+            steering.current = None;
+            return paths;
+        };
+        let path = self.state(best.place, cx);
+        if let Some(left) = self.steering.current.replace(path).filter(|&left| left != path) {
+            // What is under way on a far slower path arrives sooner if it goes again.
+            let [slow, fast] = [left, path].map(|key| cx.paths[key].rtt.smoothed(&cx.rtt));
+            // So does a last try on one that has failed since.
+            let has_failed = self.steering.search.is_late
+                && cx.paths[left].record.is_failing()
+                && !best.is_failing;
+            let is_beaten =
+                |it: &Sent| it.at + slow > now + fast + RETRY || has_failed && it.losses() > 0;
+            self.recall(|sent| sent.path == left && is_beaten(sent), cx);
+            self.log("the peer moves", Some(path), cx);
         }
-        if sent.charge() > 0 || is_late && matches!(sent.cargo, Cargo::Given(_)) {
-            cx.health.searches.earn_one_in(ANSWERS_PER_PROBE);
-            cx.health.trials.earn_one_in(ANSWERS_PER_PROBE);
+        if self.is_searching() && best.has_answered {
+            self.end_search(cx);
         }
-        if is_late && !matches!(sent.cargo, Cargo::Hello) {
-            self.take_loss_back(sent, cx);
+        // Messages wait for a barred path's answer, for as long as they can afford.
+        let (search, rto) = (&mut self.steering.search, cx.paths[path].rtt.rto(&cx.rtt, now));
+        let is_forced =
+            best.owed_by_suspects == 0 && paths.iter().any(|it| it.is_current && it.is_noticed);
+        let waits = search.rung > 0 && best.is_barred() && !is_forced;
+        self.steering.wait_until = if waits { search.due_by - rto } else { Mono(0) };
+        if let Some(it) = paths.iter().find(|it| search.rung == 2 && it.has_answered) {
+            // The hope of a better path lasts only while this one can still deliver in time.
+            search.next_at =
+                search.next_at.min(search.due_by - Duration::from_secs_f32(it.delay + it.surplus));
         }
-        // An answer that has queued for so long shows no way that a message could take.
-        let is_timely = cx.paths[sent.path].rtt.queued(now - sent.at) <= PROMISE;
-        if is_timely {
-            cx.health.calls.earn_one_in(1);
+        if search.rung == 0 && self.backlog.is_empty() && now > search.due_by {
+            (search.copies, search.is_late, search.lost_on) = Default::default();
         }
-        let (state, is_current) =
-            (&mut cx.paths[sent.path], self.steering.choice.current == Some(sent.path));
-        let size = if sent.size >= state.mtu { u16::MAX } else { sent.size };
-        self.steering.ladder.greeted = Default::default();
-        self.steering.ladder.narrow.take_if(|(lost, _)| {
-            is_current && size >= *lost && sent.at > self.steering.ladder.widened
-        });
-        // Shrunk packets speak for those that it is sent now, but clear no link for larger ones.
-        let needed = self.steering.choice.losses.size().min(mtu);
-        if (is_timely || !self.is_silent(now)) && size >= self.steering.choice.size.min(mtu)
-            || matches!(sent.cargo, Cargo::Hello)
-        {
-            state.passed = state.passed.max(sent.at);
-        }
-        if (!is_late || now - sent.at < GRACE)
-            && (state.record.heard < now || size > state.record.largest)
-        {
-            let (rtt, host) = (&state.rtt, &cx.rtt);
-            let answer = || Answer {
-                sent: sent.at,
-                size,
-                due: sent.at + rtt.rto(host, now) + TIMER_GRAIN,
-                gap: gap(host),
+        self.pick_spares(&best, &paths, cx);
+        let bars = self.cuts(cx).map(|at| at + GRACE).filter(|&at| at > now);
+        let changes_at = bars.fold(self.steering.suspects.changes_at(now), Mono::min);
+        // The estimate changes all the time, and tells no peer.
+        let review_at = if best.exposure > 0.0 {
+            now + if self.steering.was_overloaded { RETRY } else { RETRY / 8 }
+        } else {
+            changes_at
+        };
+        let review_at = review_at.min(self.pick_trials(&best, &paths, cx));
+        self.steering.plan_at = review_at.min(self.try_growing(path, cx));
+        paths
+    }
+
+    fn pick_spares(&mut self, own: &Judged, paths: &[Judged], cx: &mut Context) {
+        let base = own.place;
+        let (Search { lost_on, width, is_late, .. }, mut spares) =
+            (self.steering.search, Paths::new());
+        if lost_on != PathKey::default() {
+            // A last try takes what is no worse than its own path, or barred by little.
+            let will_do = |it: &Judged| match it.is_barred() {
+                true => it.has_answered && it.exposure < HEAVY / 4.0,
+                false => !it.is_convicted() || own.is_convicted(),
             };
-            cx.links.credit(&state.links, answer, now);
+            let is_open = |it: &&Judged| it.is_fit() || is_late && will_do(it);
+            let open = Paths::from_iter(paths.iter().filter(is_open).copied());
+            spares = self.cover(&open, base, width.into(), cx);
         }
-        state.record.pass((sent.at, size), needed, || !self.flight.awaits_before(sent), now);
-        cx.links.crossed(&state.links, sent.at);
-        self.steering.has_news |= self.steering.trials.on_answer(sent.path, state.record.run, now);
-        // While the current path is in doubt, any other that answers may be better.
-        self.steering.has_news |=
-            !is_current && !self.steering.choice.is_sound && state.record.run <= 1;
-        if state.record.run >= PROOF {
-            cx.links.prove(&state.links, state.record.largest, state.record.since);
-            state.record.run = 0;
-            if state.record.largest >= needed {
-                state.record.lost = 0.0;
-            }
+        // A protected message has one copy, on the sound path that shares least with its own.
+        let others = paths.iter().filter(|it| self.steering.is_protected && it.place != base);
+        let apart = |it: &&Judged| {
+            (cx.routes.all[self.route].shared(base, it.place, &cx.links), order(it.cost()))
+        };
+        if let Some(twin) = others.filter(|it| it.is_fit()).min_by_key(apart) {
+            spares.retain(|it| it.place != twin.place);
+            spares.insert(0, *twin);
         }
-        if self.steering.ladder.rung > 0 && state.passed >= self.steering.choice.troubled_at {
-            if is_current { self.end_search(cx) } else { self.steering.has_news = true }
-        }
+        self.steering.spares = spares.iter().map(|it| self.state(it.place, cx)).collect();
     }
 
-    /// Takes back what a timeout has done, as Eifel does (RFC 4015).
-    fn take_loss_back(&mut self, sent: &Sent, cx: &mut Context) {
-        let (state, now) = (&mut cx.paths[sent.path], cx.now.mono);
-        if let Some(blame) = state.timeouts.withdraw(sent.at) {
-            state.record.pardon();
-            // A link that delays by more is as bad as one that loses.
-            if let Some(blame) = blame.filter(|_| now - sent.at < GRACE) {
-                cx.links.acquit(&state.links, blame);
-            }
-        }
-        if self.is_message(sent)
-            && (self.steering.choice.current == Some(sent.path) || now - sent.at < GRACE)
-            && self.steering.choice.losses.withdraw(sent.path, sent.at)
-        {
-            state.record.lost = 0.0;
-            if self.steering.choice.current == Some(sent.path) {
-                self.steering.trials.check(sent.path, now);
-            } else {
-                self.steering.has_news = true;
-            }
-        }
+    /// Forgets the paths that have long had no use.
+    fn prune(&mut self, cx: &mut Context) {
+        let mut known = std::mem::take(&mut self.steering.known);
+        known.retain(|&key| {
+            let state = &cx.paths[key];
+            let kept_for = if state.record.lost > 0 { FORGOTTEN } else { UNCONFIRMED };
+            let is_needed = cx.now.mono - state.used_at < kept_for
+                || state.awaited > 0
+                || self.steering.is_in_use(key)
+                || self.steering.trials.has(key);
+            is_needed || cx.paths.remove(key).is_none()
+        });
+        self.steering.known = known;
     }
 
-    /// Takes the overdue leads whose pieces have been queued again.
-    pub fn note_resends(&mut self, resent: &[Sent], cx: &mut Context) {
-        let (mut first, mut is_repeat, mut oldest) = (None, false, cx.now.mono);
-        for sent in resent {
-            let Cargo::Lead(piece) = sent.cargo else { continue };
-            // What is lost on a path that has been left is old news, once a sound one works or a
-            // search has ended since.
-            let is_settled = self.steering.ladder.rung == 0
-                && (self.steering.choice.is_sound || sent.at < self.steering.ladder.ended);
-            let is_news =
-                self.steering.choice.current == Some(sent.path) || piece.losses > 0 && !is_settled;
-            first = first.or(is_news.then_some(sent));
-            is_repeat |= piece.losses > 0;
-            oldest = oldest.min(cx.messages[piece.message].submitted);
+    /// Tries whether shrunk packets can grow again, if that is due. Returns when it is due next.
+    fn try_growing(&mut self, path: PathKey, cx: &mut Context) -> Mono {
+        let Some((size, due)) = self.steering.narrow else { return Mono::NEVER };
+        if cx.now.mono < due || self.held == 0 {
+            return due;
         }
-        if let Some(sent) = first {
-            self.on_miss(sent.at, oldest, is_repeat, cx);
-        }
+        self.steering.narrow = Some((size, cx.now.mono + UNCONFIRMED));
+        self.probe(path, size, cx);
+        cx.now.mono + UNCONFIRMED
+    }
+
+    /// Its route has been given new paths.
+    pub fn on_new_paths(&mut self, cx: &mut Context) {
+        // A peer that misses no path starts afresh, since the new ones may be faster.
+        let is_calm = self.steering.plan_at == Mono::NEVER && self.flight.bytes < super::SMALL;
+        let is_calm = is_calm && !self.is_searching();
+        self.steering.current.take_if(|&mut it| is_calm || cx.paths[it].place.is_none());
+        (self.steering.plan_at, self.steering.detours) = (cx.now.mono, None);
+        self.probe_new_paths(cx);
     }
 
     /// Whether something has been learned that the next flush must act on.
+    #[inline]
     pub fn has_news(&self) -> bool {
         self.steering.has_news
     }
@@ -417,22 +393,19 @@ impl Peer {
     }
 
     /// When a rung or a probe is due.
+    #[inline]
     pub fn steer_at(&self) -> Mono {
-        let search =
-            if self.steering.ladder.rung > 0 { self.steering.ladder.next_at } else { Mono::NEVER };
+        let search = if self.is_searching() { self.steering.search.next_at } else { Mono::NEVER };
         search.min(self.steering.trials.due())
     }
 
     /// Sends those that are.
     pub fn steer(&mut self, cx: &mut Context) {
-        let now = cx.now.mono;
-        if self.steering.has_news {
-            self.plan(cx);
-        }
-        if self.steering.ladder.rung > 0 && self.steering.ladder.next_at <= now {
+        self.take_news(cx);
+        if self.is_searching() && self.steering.search.next_at <= cx.now.mono {
             self.climb(cx);
         }
-        if self.steering.trials.due() <= now {
+        if self.steering.trials.due() <= cx.now.mono {
             self.go_on_trial(cx);
         }
     }
@@ -442,11 +415,8 @@ impl Peer {
             at_ms = cx.now.mono.0 / 1_000_000,
             from = %cx.out.local.isd_as,
             to = %cx.routes.all[self.route].dst,
-            rung = self.steering.ladder.rung,
+            rung = self.steering.search.rung,
             path = path.map(|key| tracing::field::display(&*cx.paths[key].path)),
-            lost = path.map(|key| cx.paths[key].record.lost as u8),
-            passed = path.map(|key| cx.paths[key].record.passed as u8),
-            window = self.rate.window.limit(),
             "{what}"
         );
     }

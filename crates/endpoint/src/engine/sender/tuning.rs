@@ -1,4 +1,4 @@
-//! The constants of [`lease`](super::lease) and [`waits`](super::waits), and where each comes from.
+//! The sender's constants, and where each comes from.
 
 use std::time::Duration;
 
@@ -6,6 +6,46 @@ use tessa_clock::Budget;
 
 use super::PROMISE;
 use crate::engine::LEASE;
+
+/// Rates and delays are judged over this long, which is how often a router repeats a notice.
+pub(super) const ROUND: Duration = Duration::from_millis(100);
+/// So many packets tell a rate to within a quarter.
+pub(super) const SAMPLE: f32 = 16.0;
+/// The bytes of a full packet, roughly.
+pub(super) const PACKET: f32 = 1400.0;
+/// The least limit, in bytes a second: a payment in ten seconds.
+pub(super) const LEAST_RATE: f32 = 200.0;
+/// What a limit keeps of the rate that a queue serves, so that it drains: while it is long, and at most.
+pub(super) const KEPT: (f32, f32) = (0.75, 0.92);
+/// The least and the most time in which a limit first doubles.
+pub(super) const GROWS_IN: (Duration, Duration) =
+    (Duration::from_millis(500), Duration::from_millis(1500));
+/// Delay that nobody has reported is no queue up to this. Holding payments back for less would only move it here.
+pub(super) const TOLERATED: Duration = Duration::from_millis(80);
+/// What a node may add by scheduling and batching alone.
+pub(super) const NOISE: Duration = Duration::from_millis(4);
+/// So many signs of a queue set a limit. A reroute gives two: one for each direction.
+pub(super) const SIGNS: u8 = 3;
+/// Loss behind a short queue says that it is full from this share on.
+pub(super) const OVERFLOW: f32 = 0.15;
+/// No loss without a queue holds a sender below this, in bytes a second.
+pub(super) const LOSSY_RATE: f32 = 100e3;
+/// A peer starts at 100 Mbit/s, the slowest line that members lease, in bytes a second.
+pub(super) const FIRST_RATE: f32 = 12.5e6;
+/// What may always leave for a peer at once. On that line it takes 10 ms.
+pub(super) const BURST: f32 = 131_072.0;
+/// A message of more bytes is bulk, which gives way to payments. The longest payments have 10 kB.
+pub(super) const BULK: u32 = 12 << 10;
+/// Small messages go on at their rate through a silence of twice this.
+pub(super) const SMALL_SLACK: Duration = Duration::from_millis(500);
+/// The hellos that a peer is sent: a little more than it takes, in bursts that its socket holds. More
+/// would only crowd out the packets of open sessions.
+pub(super) const HELLOS: Budget = Budget::new(2500, 512);
+/// A host is strained once packets lie for this long in its socket. On a healthy full machine one in a hundred
+/// waits for 20 ms (journal/measuring-waits.md).
+pub(super) const STRAINED: Duration = Duration::from_millis(100);
+/// How long a limit may hold a message: while others are being refused, and before.
+pub(super) const HOLD: (Duration, Duration) = (RETRY, PROMISE);
 
 /// A lease is renewed at this age, which leaves the probe as long as a failover has.
 pub(super) const RENEW_AT: Duration = LEASE.saturating_sub(PROMISE);
@@ -29,11 +69,57 @@ pub(super) const REPORT_LASTS: Duration = Duration::from_millis(300);
 /// It holds for this long if its queue does not drain by itself. A starved host's next stall, of which it
 /// can say nothing beforehand, comes within about that time (journal/reported-waits.md).
 pub(super) const OVERLOAD_LASTS: Duration = Duration::from_secs(2);
-/// The reports whose signatures a host checks, at 35 µs each: a five-hundredth of a core.
-pub(super) const CHECKS: Budget = Budget::new(50, 50);
+/// The reports whose signatures a host checks, at 35 µs each: under a hundredth of a core.
+pub(super) const CHECKS: Budget = Budget::new(200, 50);
 
 // Where a packet goes.
 
 /// The time between rungs from the second on, unless the RTO is longer: a few tries in the second
 /// that promise 4 allows, and no burden to a peer that is only stalled.
 pub(super) const RETRY: Duration = Duration::from_millis(250);
+/// The loss from which promise 4 has a flow leave a link.
+pub(super) const HEAVY: f32 = 0.2;
+/// So many answers in a row clear a link of any losses. With a heavy loss they come once in a million.
+pub(super) const PROOF: u32 = 62;
+/// Packets that leave within this time share their fate, as a router's shortest round bundles them.
+pub(super) const TOGETHER: Duration = Duration::from_millis(4);
+/// The odds that a link has just turned hostile, before a loss on it is weighed.
+pub(super) const ONSET: f32 = 0.01;
+/// Below these odds it is cleared. After one loss that takes 39 answers.
+pub(super) const CLEARED: f32 = ONSET * ONSET;
+/// The least and the most of a host's packets that are taken to be lost by chance.
+pub(super) const STRAY: (f32, f32) = (0.004, 0.03);
+/// The latest losses that a host weighs. A search of every path takes a quarter of them.
+pub(super) const WEIGHED: usize = 128;
+/// The losses that it goes through, at half a microsecond each: under a two-hundredth of a core.
+pub(super) const WEIGHINGS: Budget = Budget::new(8000, 16 * WEIGHED as u64);
+/// A loss is forgotten after this long. Probes renew it four times as often, while a flow misses its path.
+pub(super) const FORGOTTEN: Duration = Duration::from_secs(64);
+/// Messages may cross a suspect link for this long after the loss: promise 4's second, less what a
+/// busy host may take to send.
+pub(super) const GRACE: Duration = Duration::from_millis(700);
+/// Links fail together, and this is about twice the time that their link states take to come, once replicas run.
+pub(super) const AFTERMATH: Duration = Duration::from_secs(3);
+/// A notice or a silence that no link state has followed in this time will get none.
+pub(super) const UNCONFIRMED: Duration = Duration::from_secs(10);
+/// What it costs, in seconds, to pick a path that turns out to be bad: about two rungs of a search.
+pub(super) const SETBACK: f32 = 0.5;
+/// What it costs to break promise 4. Even odds of that then outweigh a notice and a lost packet together.
+pub(super) const BREACH: f32 = 10.0 * SETBACK;
+/// So many packets of a rung go with copies: two payments. The rest follow the first answer, since the
+/// copies of all who lose a link together can overload its spares. A last try covers what a busy flow has in flight.
+pub(super) const COPIED: (u8, u8) = (4, 128);
+/// The paths that are probed beside the current one, where not all are.
+pub(super) const FEW: usize = 3;
+/// Copies and probes that look for a path: enough for 20 peers to probe all of theirs at once. Answers
+/// earn more, so that this floor matters only when few come.
+pub(super) const SEARCHES: Budget = Budget::new(100, 1200);
+/// Probes that prove a path: enough for 20 peers at once. Answers earn more of these too.
+pub(super) const TRIALS: Budget = Budget::new(25, 720);
+/// So many answers earn one of each, which keeps both under 2% of a busy host's packets.
+pub(super) const ANSWERS_PER_PROBE: u32 = 64;
+/// So many earn a trial's probe while all links lose a little. At 1% each, clearing them takes one in five.
+pub(super) const NOISY_ANSWERS_PER_PROBE: u32 = 4;
+/// Rungs for peers that have fallen silent. Each answer earns one, so this floor binds only a host that
+/// hears next to nothing. The probes of many such hosts would keep a queue full.
+pub(super) const CALLS: Budget = Budget::new(12, 100);

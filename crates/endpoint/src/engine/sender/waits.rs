@@ -2,12 +2,12 @@
 //!
 //! | Queue | Said by | Kept |
 //! | --- | --- | --- |
-//! | A router's | A signed notice | In [`Waits`], for all flows |
+//! | A router's, or its line's | A signed notice | In [`Waits`], for all flows |
 //! | The same | A notice that only came back along a path | With that path |
 //! | A receiver's socket or inbox | A receipt | With the peer |
 //! | The host's own socket | The driver | In [`Waits`] |
 //!
-//! A report only makes timers longer, within bounds. It credits no path and ends no send.
+//! Here a report only makes timers longer, within bounds. It credits no path and ends no send.
 
 use std::time::Duration;
 
@@ -82,8 +82,14 @@ impl Waits {
         }
     }
 
+    /// Whether what is known of `part` will outlast the next report, and falls short of this one by a third at most.
+    pub fn covers(&self, part: PartId, load: Load, now: Mono) -> bool {
+        let (wait, halfway) = (Wait::new(load, now).wait, now + REPORT_LASTS / 2);
+        self.by_part.get(&part).is_some_and(|it| 3 * it.0.at(halfway) >= 2 * wait)
+    }
+
     /// Takes a report on `part` for all paths, if it is recent, is news, and `is_signed`. That check is
-    /// dear, so it comes last and within a budget. Returns whether the part's record now covers the report.
+    /// dear, so it comes last and within a budget. Returns whether it counts.
     pub fn take(
         &mut self,
         part: PartId,
@@ -92,11 +98,6 @@ impl Waits {
         now: Now,
     ) -> bool {
         let (wait, known) = (Wait::new(report.load, now.mono), self.by_part.get(&part));
-        // What is known will outlast the next report, and falls short of this one by a third at most.
-        let halfway = now.mono + REPORT_LASTS / 2;
-        if known.is_some_and(|it| 3 * it.0.at(halfway) >= 2 * wait.wait) {
-            return true;
-        }
         let is_recent = (now.wall - MAX_SKEW - PROMISE..=now.wall + MAX_SKEW).contains(&report.at);
         let counts = is_recent
             && known.is_none_or(|it| report.at > it.1)
@@ -196,7 +197,10 @@ mod tests {
     fn a_signature_is_checked_only_for_news_and_within_the_budget() {
         let (mut waits, mut checked) = (Waits::new(), 0);
         assert!(waits.take(0, &report(50, NOW.wall), || true, NOW));
-        assert!(waits.take(0, &report(60, NOW.wall + MS), || unreachable!(), NOW + MS));
+        assert_eq!(
+            [60, 90].map(|ms| waits.covers(0, report(ms, NOW.wall).load, NOW.mono)),
+            [true, false]
+        );
         for part in 1..1000 {
             waits.take(
                 part,

@@ -1,0 +1,227 @@
+//! How much to send: one limit for each link, router and receiver that has a queue, shared by all flows.
+//!
+//! | The queue | Is known by | And its limit binds |
+//! | --- | --- | --- |
+//! | Of a link or a router | A signed notice, in [`told`] | Every path over it |
+//! | The same | A notice that only came back along a path | That path |
+//! | Of anything that does not report | A [`guess`] for each link | The peers that have lost or delayed a packet themselves |
+//! | Of a receiver's socket, or the host's own | Receipts or the driver, in [`lag`] | What is in flight to the peer, in [`pace`] |
+//!
+//! So nobody can hold back a flow that avoids them. Where there is no queue there is no record, and a packet
+//! costs a few comparisons.
+
+mod guess;
+mod lag;
+mod limit;
+mod pace;
+#[cfg(test)]
+mod tests;
+mod told;
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tessa_clock::Mono;
+
+use self::guess::Guess;
+pub(super) use self::guess::Sample;
+pub(super) use self::lag::Lag;
+pub(super) use self::limit::seconds;
+pub(super) use self::pace::Pace;
+use self::told::Told;
+pub(super) use self::told::Word;
+use super::links::PartId;
+use super::route::PathKey;
+use super::tuning::{GROWS_IN, PACKET, ROUND, SAMPLE, TOLERATED};
+
+/// It has two records at most for each part and each path of the host.
+#[derive(Default)]
+pub(super) struct Congestion {
+    told: HashMap<Place, Told>,
+    guesses: HashMap<Place, Guess>,
+    /// One of those may have a limit.
+    has_limits: bool,
+    /// How much longer than usual the host lets work gather.
+    pub batching: Duration,
+    /// Until then the host counts as a sender of bulk.
+    pub bulk_until: Mono,
+    aged_at: Mono,
+}
+
+/// Where a queue may be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Place {
+    Part(PartId),
+    Path(PathKey),
+}
+
+/// Some of the places that a packet passes.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Places<'a> {
+    pub parts: &'a [PartId],
+    pub path: Option<PathKey>,
+}
+
+impl Places<'_> {
+    fn iter(self) -> impl Iterator<Item = Place> {
+        self.parts.iter().map(|&id| Place::Part(id)).chain(self.path.map(Place::Path))
+    }
+}
+
+/// Those whose reports concern a packet, and those whose guesses do.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Way<'a> {
+    pub told: Places<'a>,
+    pub guessed: Places<'a>,
+}
+
+/// Whether guesses concern a peer. It counts the timely answers that are still needed to end that.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Trouble(u8);
+
+impl Trouble {
+    pub const BEGUN: Trouble = Trouble(SAMPLE as u8);
+
+    pub fn is_on(self) -> bool {
+        self.0 > 0
+    }
+}
+
+/// What the limits on a way mean for a new message.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Hold {
+    pub until: Mono,
+    /// How many of them come from reports.
+    pub reported: u8,
+    /// The lowest, in bytes a second.
+    pub rate: f32,
+}
+
+impl Hold {
+    pub const NONE: Hold = Hold { until: Mono(0), reported: 0, rate: f32::MAX };
+
+    /// The bytes of one peer's turn: a few packets, which one receipt can answer, if the limit soon makes up for them.
+    pub fn turn(&self) -> usize {
+        (self.rate * ROUND.as_secs_f32() / 2.0).min(4.0 * PACKET) as usize
+    }
+
+    /// When what has been lost again and again may leave, ahead of all that is new. A guess comes late, and by
+    /// then resends alone can keep its queue full.
+    pub fn for_repeats(&self) -> Mono {
+        let lead = seconds(SAMPLE / 2.0 * PACKET / self.rate).min(GROWS_IN.0);
+        if self.reported > 0 { Mono(0) } else { self.until - lead }
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.rate < f32::MAX
+    }
+}
+
+impl Congestion {
+    #[inline]
+    pub fn has_reports(&self) -> bool {
+        !self.told.is_empty()
+    }
+
+    #[inline]
+    pub fn has_limits(&self) -> bool {
+        self.has_limits
+    }
+
+    /// Whether a report could change anything.
+    pub fn is_news(&self, place: Place, word: Word, now: Mono) -> bool {
+        let is_bearable = now >= self.bulk_until && word.is_mild();
+        !is_bearable && self.told.get(&place).map_or(word.is_overload(), |it| it.is_news(word, now))
+    }
+
+    /// Takes a report that has been checked.
+    pub fn hear(&mut self, place: Place, word: Word, now: Mono) {
+        if self.is_news(place, word, now) {
+            let told = self.told.entry(place).or_insert_with(|| Told::new(word, now));
+            told.hear(word, now);
+            self.has_limits |= told.limit.is_some();
+        }
+    }
+
+    pub fn hold(&self, way: Way) -> Hold {
+        let told = way.told.iter().filter_map(|it| Some((self.told.get(&it)?.limit.as_ref()?, 1)));
+        let guessed =
+            way.guessed.iter().filter_map(|it| Some((self.guesses.get(&it)?.limit.as_ref()?, 0)));
+        told.chain(guessed).fold(Hold::NONE, |hold, (limit, reported)| Hold {
+            until: hold.until.max(limit.ready_at()),
+            reported: hold.reported + reported,
+            rate: hold.rate.min(limit.rate),
+        })
+    }
+
+    /// Whether a queue on this way was reported when a packet was `sent`.
+    pub fn was_full(&self, way: Way, sent: Mono) -> bool {
+        way.told.iter().filter_map(|it| self.told.get(&it)).any(|it| it.was_full(sent))
+    }
+
+    /// The longest queue of those at `places` that a guess limits.
+    pub fn guessed_wait(&self, places: Places) -> Option<Duration> {
+        let guesses = places.iter().filter_map(|it| self.guesses.get(&it));
+        guesses.filter(|it| it.limit.is_some()).map(Guess::wait).max()
+    }
+
+    /// The longest delay that a packet is guessed to meet at one of `places`.
+    pub fn expected(&self, places: Places) -> Duration {
+        places
+            .iter()
+            .filter_map(|it| self.guesses.get(&it))
+            .map(Guess::expected)
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Takes tokens for a packet, whether or not there are any.
+    pub fn on_sent(&mut self, way: Way, bytes: f32, now: Mono) {
+        for place in way.told.iter() {
+            if let Some(told) = self.told.get_mut(&place) {
+                told.pay(bytes, self.batching, now);
+                self.has_limits |= told.limit.is_some();
+            }
+        }
+        for place in way.guessed.iter() {
+            let limit = self.guesses.get_mut(&place).and_then(|it| it.limit.as_mut());
+            limit.into_iter().for_each(|it| it.pay(bytes, self.batching, now));
+        }
+    }
+
+    /// Takes so many losses, the last of which left at `sent`.
+    pub fn on_lost(&mut self, places: Places, (count, sent): (u8, Mono), now: Mono) {
+        for place in places.iter() {
+            self.guesses.entry(place).or_insert_with(|| Guess::new(now)).on_lost(count, sent);
+        }
+    }
+
+    /// Takes an answer, and returns what is left of its peer's `trouble`.
+    pub fn on_answer(&mut self, way: Way, sample: Sample, trouble: Trouble, now: Mono) -> Trouble {
+        for place in way.told.iter() {
+            self.told.get_mut(&place).into_iter().for_each(|it| it.prove(sample.sent));
+        }
+        let seen = way.guessed.iter().filter_map(|it| self.guesses.get(&it)?.seen(now));
+        let widest = seen.max_by(|a, b| a.rate.total_cmp(&b.rate)).unwrap_or_default();
+        let mut is_clear = sample.queued <= TOLERATED;
+        for place in way.guessed.iter() {
+            let guess = self.guesses.entry(place).or_insert_with(|| Guess::new(now));
+            guess.on_answer(sample, widest, now);
+            self.has_limits |= guess.limit.is_some();
+            is_clear &= guess.limit.is_none();
+        }
+        Trouble(trouble.0.saturating_sub(is_clear.into()))
+    }
+
+    /// Lets limits end.
+    #[inline]
+    pub fn age(&mut self, now: Mono) {
+        if now - self.aged_at >= ROUND {
+            self.aged_at = now;
+            self.told.retain(|_, it| !it.has_ended(now));
+            self.guesses.retain(|_, it| !it.age(now));
+            self.has_limits = self.told.values().any(|it| it.limit.is_some())
+                || self.guesses.values().any(|it| it.limit.is_some());
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! How fast a peer may be sent to before anything has been heard of a queue.
+//!
+//! A peer starts at the rate of a leased line, and may be sent twice what it answers besides. That bounds what
+//! one burst can put in doubt, and spreads out what a failed link has lost. Only what hosts report of their
+//! sockets shrinks it, and neither loss nor delay does.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_wire::notice::Load;
+
+use super::super::tuning::{BURST, FIRST_RATE, SMALL_SLACK, STRAINED};
+use super::limit::Bucket;
+
+pub struct Pace {
+    /// The round trip with no queue, in seconds.
+    way: f32,
+    /// The bytes answered within that and [`SMALL_SLACK`], and within that alone, as of the last answer.
+    answered: [f32; 2],
+    answered_at: Mono,
+    rate: f32,
+    bucket: Bucket,
+}
+
+impl Pace {
+    pub fn new() -> Pace {
+        let way = SMALL_SLACK.as_secs_f32();
+        let (answered, answered_at, bucket) = Default::default();
+        Pace { way, answered, answered_at, rate: 2.0 * FIRST_RATE, bucket }
+    }
+
+    /// Messages now take a `way` with this round trip.
+    #[inline]
+    pub fn set_way(&mut self, way: Duration) {
+        self.way = way.as_secs_f32();
+    }
+
+    fn span(&self, is_large: bool) -> f32 {
+        self.way + if is_large { 0.0 } else { SMALL_SLACK.as_secs_f32() }
+    }
+
+    fn answered(&self, is_large: bool, now: Mono) -> f32 {
+        let faded = (now - self.answered_at).as_secs_f32() / self.span(is_large);
+        self.answered[usize::from(is_large)] * (1.0 - faded).max(0.0)
+    }
+
+    #[inline]
+    pub fn on_answer(&mut self, bytes: f32, now: Mono) {
+        self.answered = [false, true].map(|it| self.answered(it, now) + bytes);
+        self.answered_at = now;
+        let [slow, quick] = [false, true].map(|it| self.answered[usize::from(it)] / self.span(it));
+        self.rate = 2.0 * (FIRST_RATE + slow.max(quick));
+    }
+
+    /// Whether more may join so many bytes `in_flight`. Large messages stop first, so small ones pass them.
+    ///
+    /// Under `strain` that is what would keep the sockets' queues short, plus an allowance that all senders get
+    /// alike, as in FAST TCP. A rate would not do: starved hosts run in fits, and only answers tell when they have.
+    #[inline]
+    pub fn has_room(
+        &self,
+        in_flight: usize,
+        is_large: bool,
+        strain: Option<Duration>,
+        now: Mono,
+    ) -> bool {
+        let (in_flight, first) = (in_flight as f32, (FIRST_RATE * self.way).max(BURST));
+        let fits = |wait: Duration| {
+            let allowance = BURST * STRAINED.div_duration_f32(wait).powi(2);
+            in_flight < allowance + self.delivered(now) * (self.way + 1.5 * STRAINED.as_secs_f32())
+        };
+        (in_flight < first || in_flight < first + 2.0 * self.answered(is_large, now))
+            && strain.is_none_or(fits)
+    }
+
+    /// What the peer has lately answered in a second.
+    pub fn delivered(&self, now: Mono) -> f32 {
+        self.answered(false, now) / self.span(false)
+    }
+
+    #[inline]
+    pub fn ready_at(&self) -> Mono {
+        self.bucket.ready_at(self.rate)
+    }
+
+    #[inline]
+    pub fn pay(&mut self, bytes: f32, batching: Duration, now: Mono) {
+        let depth = (self.rate * (Load::TARGET + batching).as_secs_f32() / 2.0).max(BURST);
+        self.bucket.pay(bytes, self.rate, depth, now);
+    }
+}
