@@ -187,13 +187,17 @@ impl Guess {
         // A sender of twice the rate gives up 3% more, so that shares converge at any scale.
         let bias = (2.0 * LOSSY_RATE / rate).powf(0.04).min(1.0);
         let kept = (1.0 - wait.div_duration_f32(PROMISE)).min(KEPT.1) * bias;
-        rate = least.max(
-            rate * if wait > 3 * RETRY {
-                0.5
-            } else {
-                kept.max(if self.has_drained { KEPT.0 } else { 0.8 })
-            },
-        );
+        // Until a packet comes back that left under the limit, a gentle rise may be a way that grows longer.
+        // Draining that would only add a wait here to the one there, so the limit just stops its growth.
+        let is_gentle = loss == 0.0 && !last.is_capped && self.delay.change < ROUND.as_secs_f32();
+        let is_unproven = is_gentle && self.limit.is_none_or(|it| !it.applied_to(last.sent));
+        rate *= match () {
+            _ if wait > 3 * RETRY => 0.5,
+            _ if self.has_drained => kept.max(KEPT.0),
+            _ if is_unproven => KEPT.1 * bias,
+            _ => kept.max(0.8),
+        };
+        rate = rate.max(least);
         if loss == 0.0 && wait < 3 * RETRY {
             // A queue that loses nothing has room for a few packets of each sender.
             rate += 3.0 * PACKET / (now - last.sent).max(2 * RETRY).as_secs_f32();
@@ -222,11 +226,7 @@ impl Guess {
 
     fn is_queued(&self, wait: Duration) -> bool {
         wait > self.tolerated
-            + (3 * self.delay.jitter).min(if self.has_drained && 1.0 > 0.0 {
-                TOLERATED
-            } else {
-                PROMISE / 2
-            })
+            + (3 * self.delay.jitter).min(if self.has_drained { TOLERATED } else { PROMISE / 2 })
     }
 
     /// Whether a delay holds steady. A queue that all back off from does not, unless it is full.

@@ -43,6 +43,11 @@ impl Limit {
         now > self.ends.max(self.ready_at() + self.grows_in)
     }
 
+    /// Whether a packet that left at `sent` can show what has come of it.
+    pub fn applied_to(&self, sent: Mono) -> bool {
+        sent > self.set_at
+    }
+
     /// A packet that left at `sent` has passed.
     pub fn prove(&mut self, sent: Mono) {
         let calm = (sent - self.set_at).div_duration_f32(self.grows_in).min(4.0);
