@@ -6,6 +6,7 @@
   agrees with itself. At its start it therefore asks the replicas which secrets their acts have replaced.
 - **Not chosen.** A `data/` for routers: it is lost with the machine, and their unit has no writable path. To compare last acts: routers rightly lack the CA's.
   To ask again while it runs: the answer proves nothing, and must not be able to stop a router that forwards.
-- **Left.** A whole backup that starts while no replica answers within 200 ms. The member's own packets then fail at it, and `doctor` names the key.
+- **A start while no replica answers** was first left open (OP-94b). The router now forwards, asks each second, and acts on the first answer as it would have at its start.
+  Only that one answer can end it, so nobody gains a power that they lacked. Until then no running process knows better.
 - **Cost.** One connection to each replica at a start, and those 200 ms if one hangs.
-- **Test.** `repro/run OP-94`, which failed before, and `a_router_takes_no_folder_from_before_its_secrets_were_replaced`.
+- **Test.** `repro/run OP-94 OP-94b`, which failed before, and `a_router_takes_no_folder_from_before_its_secrets_were_replaced`.

@@ -1,6 +1,6 @@
-"""What is left of OP-94: a router's whole machine is restored from before its secrets were replaced, while the replica is down.
+"""A router's whole machine is restored from before its secrets were replaced, while the replica is down.
 
-Its folder agrees with itself, and it asks the replicas only at its start. So it runs on the replaced key, also once they are back.
+Its folder agrees with itself, so only a replica can tell. It must not run on the replaced key once one is back.
 Control: the replica runs throughout.
 """
 

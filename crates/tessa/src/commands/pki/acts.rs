@@ -67,23 +67,31 @@ pub fn check_repeated(net: &Net, lost: &[Deposit], now: Wall) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a router's folder with a secret that a running replica knows to be replaced. A router stores
-/// nothing, so its machine's backup looks whole.
-pub fn check_router(dir: &Path) -> Result<()> {
+/// What the replicas say of a router's folder. A router stores nothing, so its machine's backup looks whole.
+pub enum Standing {
+    Unanswered,
+    Current,
+    /// It has a secret that is replaced.
+    Behind(String),
+}
+
+pub fn check_router(dir: &Path) -> Result<Standing> {
     let net = Net { dir: dir.to_owned() };
+    let mut standing = Standing::Unanswered;
     for (replica, answer) in replicas::last_acts(&net, ROUTERS_PATIENCE)? {
+        standing = Standing::Current;
         let Some(given_up) = answer.own.filter(|it| !it.marks.is_empty()) else { continue };
         for revived in net.folder().past()?.revives([&given_up]) {
             if let Revived::Secret(kind) = revived {
-                bail!(
+                return Ok(Standing::Behind(format!(
                     "{} is behind the replica at {replica}, where {kind} is given up; export it \
                      again, and copy all of it",
                     dir.display()
-                );
+                )));
             }
         }
     }
-    Ok(())
+    Ok(standing)
 }
 
 #[derive(clap::Args)]

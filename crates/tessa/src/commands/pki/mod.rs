@@ -23,7 +23,7 @@ use tessa_trust::folder::Folder;
 use tessa_trust::{Hash, TrustStore};
 use tessa_wire::IsdAs;
 
-pub use self::acts::check_router;
+pub use self::acts::{Standing, check_router};
 
 /// How long a command waits for others to finish with its folder.
 const LOCK_WAIT: Duration = Duration::from_secs(60);
