@@ -16,7 +16,10 @@ pub mod tunnel;
 
 #[cfg(feature = "testing")]
 pub use http::testing::parse_as_each_input;
-pub use http::{Application, BadUrl, Gateway, Options, RunError, Token, settle_key};
+pub use http::{
+    Application, BadSite, Gateway, Identity, Options, RunError, ServerTls, Site, TlsError, Token,
+    settle_key,
+};
 pub use station::Station;
 
 /// The pause after a failed accept, which mostly means that descriptors have run out.

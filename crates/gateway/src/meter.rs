@@ -1,12 +1,18 @@
 //! Outcomes, and counting them.
 
+use std::collections::BTreeMap;
+use std::sync::RwLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Serialize, Serializer};
-use tessa_endpoint::SendError;
+use tessa_endpoint::{IsdAs, SendError};
 use tessa_ops::{Histogram, Snapshot};
+
+/// The most members that are counted apart, since a client can name any: four times the next size of network.
+const MAX_MEMBERS: usize = 4096;
+const UNPOISONED: &str = "nothing panics while it holds the counts";
 
 /// What became of a message, in the words of replies, audit records and metrics.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +51,7 @@ impl Serialize for Outcome {
 pub(crate) struct Meter {
     outcomes: [AtomicU64; 4],
     delays: Histogram,
+    payments: RwLock<BTreeMap<IsdAs, [AtomicU64; 4]>>,
 }
 
 impl Meter {
@@ -52,6 +59,28 @@ impl Meter {
         self.outcomes[outcome as usize].fetch_add(1, Relaxed);
         if outcome == Outcome::Acknowledged {
             self.delays.record(delay);
+        }
+    }
+
+    /// Also counts it for the `member` at the other end, or for 0-0 if there are too many.
+    pub fn record_payment(&self, member: IsdAs, outcome: Outcome, delay: Duration) {
+        self.record(outcome, delay);
+        let count = |counts: &[AtomicU64; 4]| counts[outcome as usize].fetch_add(1, Relaxed);
+        if self.payments.read().expect(UNPOISONED).get(&member).map(count).is_none() {
+            let mut payments = self.payments.write().expect(UNPOISONED);
+            let member = if payments.len() < MAX_MEMBERS { member } else { IsdAs::default() };
+            count(payments.entry(member).or_default());
+        }
+    }
+
+    pub fn report_payments(&self, direction: &str, snapshot: &mut Snapshot) {
+        for (member, counts) in &*self.payments.read().expect(UNPOISONED) {
+            let member = member.to_string();
+            for (outcome, count) in Outcome::ALL.iter().zip(counts) {
+                let labels =
+                    [("direction", direction), ("member", &member), ("outcome", outcome.word())];
+                snapshot.counter("tessa_gateway_payments_total", &labels, count.load(Relaxed));
+            }
         }
     }
 

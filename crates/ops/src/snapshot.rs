@@ -7,6 +7,9 @@ use serde_json::{Map, Value};
 
 use crate::{Build, Histogram};
 
+/// Each metric's name and help text, one a line.
+const HELP: &str = include_str!("metrics.txt");
+
 /// Metrics, alarms and status, gathered when an operator asks.
 #[derive(Clone, Debug, Default)]
 pub struct Snapshot {
@@ -63,8 +66,15 @@ impl Snapshot {
 
     /// The metrics in Prometheus's text format.
     pub fn metrics_text(&self) -> String {
-        let mut text = format!("# TYPE tessa_alarms gauge\ntessa_alarms {}\n", self.alarms.len());
-        for (name, Family { kind, samples }) in &self.families {
+        let alarms =
+            Family { kind: "gauge", samples: format!("tessa_alarms {}\n", self.alarms.len()) };
+        let mut text = String::new();
+        for (name, Family { kind, samples }) in
+            [(&"tessa_alarms", &alarms)].into_iter().chain(&self.families)
+        {
+            if let Some(line) = HELP.lines().find(|line| line.split(' ').next() == Some(name)) {
+                let _ = writeln!(text, "# HELP {line}");
+            }
             let _ = write!(text, "# TYPE {name} {kind}\n{samples}");
         }
         text

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::{Pin, pin};
-use std::str::FromStr;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, Builder, SendRequest};
-use hyper::header::{CONTENT_LENGTH, HOST, HeaderValue};
+use hyper::header::{CONTENT_LENGTH, HOST};
 use hyper::http::response::Parts;
 use hyper::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
@@ -22,9 +21,9 @@ use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::gate::Gate;
+use super::site::Site;
 use super::threads::MAX_THREADS;
 use crate::cutoff;
-use crate::reach::reach;
 use crate::settle::receiver::MAX_REQUESTS;
 
 /// How long a connection is kept for another message. Servers close theirs after 2 s or more
@@ -41,12 +40,9 @@ const RECHECK: Duration = Duration::from_millis(5);
 /// How long a health check tries to reach the application, and at least a message that has the time.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The HTTP server that messages are delivered to. Parse its URL.
+/// The HTTP server that messages are delivered to.
 pub struct Application {
-    /// As `HOST:PORT`.
-    server: String,
-    host_header: HeaderValue,
-    path: Uri,
+    pub(super) site: Site,
     /// By the thread that opened them, and oldest first.
     idle: [Mutex<VecDeque<(Deadline, Connection)>>; MAX_THREADS],
     /// When the request began that was last answered late, and when that was.
@@ -56,11 +52,6 @@ pub struct Application {
     /// Why the last attempt to connect failed, if it did.
     failure: Mutex<Option<String>>,
 }
-
-/// A URL that messages cannot be delivered to.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}; give one such as http://127.0.0.1:8080/payments")]
-pub struct BadUrl(&'static str);
 
 /// It has no task of its own, and works only within [`drive`]. Dropping it closes it.
 struct Connection {
@@ -97,33 +88,15 @@ pub(super) enum Failure {
     Unanswered(String),
 }
 
-impl FromStr for Application {
-    type Err = BadUrl;
-
-    fn from_str(text: &str) -> Result<Application, BadUrl> {
-        let url: Uri = text.parse().map_err(|_| BadUrl("it is no URL"))?;
-        let authority = match (url.scheme_str(), url.authority()) {
-            (Some("http"), Some(authority)) if !authority.host().is_empty() => authority,
-            (Some("https"), _) => return Err(BadUrl("the gateway speaks no TLS")),
-            _ => return Err(BadUrl("it does not start with http:// and a host")),
-        };
-        let port = match authority.as_str().strip_prefix(authority.host()) {
-            Some("") => 80,
-            Some(_) => authority.port_u16().ok_or(BadUrl("its port is no number up to 65535"))?,
-            None => return Err(BadUrl("it holds a user or a password")),
-        };
-        let query = url.query().map_or(String::new(), |query| format!("?{query}"));
-        Ok(Application {
-            server: format!("{}:{port}", authority.host()),
-            host_header: authority.as_str().parse().map_err(|_| BadUrl("its host is no name"))?,
-            path: format!("{}{query}", url.path())
-                .parse()
-                .map_err(|_| BadUrl("its path is bad"))?,
+impl From<Site> for Application {
+    fn from(site: Site) -> Application {
+        Application {
+            site,
             idle: Default::default(),
             last_late: Mutex::default(),
             finishing: Semaphore::new(MAX_FINISHING),
             failure: Mutex::default(),
-        })
+        }
     }
 }
 
@@ -139,17 +112,18 @@ impl Application {
     ) -> Result<Answer, Failure> {
         cutoff::prepare().map_err(|error| Failure::Unseen(error.to_string()))?;
         // The library leaves out a length of 0, which a POST should have (RFC 9110, section 8.6).
-        headers.extend([(HOST, self.host_header.clone()), (CONTENT_LENGTH, body.len().into())]);
+        headers
+            .extend([(HOST, self.site.host_header.clone()), (CONTENT_LENGTH, body.len().into())]);
         let mut request = Request::new(Full::new(body.clone()));
-        let len = head_len(&method, &self.path, &headers) + body.len();
-        (*request.method_mut(), *request.uri_mut()) = (method, self.path.clone());
+        let len = head_len(&method, &self.site.path, &headers) + body.len();
+        (*request.method_mut(), *request.uri_mut()) = (method, self.site.path.clone());
         *request.headers_mut() = headers;
         let limit = Instant::from_std(permit.hand_over_by.instant());
         loop {
             lapse(permit).map_or(Ok(()), Err)?;
-            let kept = lock(&self.idle[thread])
-                .pop_back()
-                .filter(|(since, _)| Deadline::now() - *since < KEEP_IDLE);
+            let kept = lock(&self.idle[thread]).pop_back().filter(|(since, it)| {
+                Deadline::now() - *since < KEEP_IDLE && !it.gate.is_outdated()
+            });
             let is_new = kept.is_none();
             let mut connection = match kept {
                 Some((_, connection)) => connection,
@@ -186,7 +160,7 @@ impl Application {
                 Err(_) => (None, "the application did not answer in time".to_owned()),
             };
             request = match unwritten {
-                _ if is_written || connection.gate.written() > 0 => {
+                _ if is_written || connection.gate.may_have_been_read() => {
                     return Err(Failure::Unanswered(why));
                 }
                 Some(request) if !is_new => request,
@@ -251,15 +225,16 @@ impl Application {
         if let Err(error) = cutoff::prepare() {
             return Some(error.to_string());
         }
+        if let Some(refused) = self.site.tls.as_ref().and_then(|tls| tls.trouble()) {
+            return Some(refused);
+        }
         lock(&self.failure).as_ref()?;
         self.connect(CHECK_TIMEOUT).await.err()
     }
 
     async fn connect(&self, patience: Duration) -> Result<Connection, String> {
         let connecting = async {
-            let socket = reach(&self.server, patience).await?;
-            socket.set_nodelay(true)?;
-            let gate = Gate::before(socket)?;
+            let gate = Box::pin(Gate::to(&self.site, patience)).await?;
             let (sender, io) = (Builder::new().title_case_headers(true))
                 .handshake(TokioIo::new(gate.clone()))
                 .await
@@ -267,7 +242,7 @@ impl Application {
             io::Result::Ok(Connection { sender, gate, io: Some(Box::new(io)) })
         };
         let result = (connecting.await).map_err(|error| {
-            format!("the application at {} cannot be reached: {error}", self.server)
+            format!("the application at {} cannot be reached: {error}", self.site.server)
         });
         *lock(&self.failure) = result.as_ref().err().cloned();
         result
@@ -352,7 +327,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_late_answer_is_waited_for_while_the_queue_before_it_moves() {
         let (application, start) =
-            ("http://localhost".parse::<Application>().unwrap(), Instant::now());
+            (Application::from(Site::new("http://localhost", None, None).unwrap()), Instant::now());
         let at = |seconds| start + Duration::from_secs(seconds);
         let is_heard = async |began, answered| {
             let (answer, late) = (pin!(tokio::time::sleep_until(at(answered))), at(60) - start);
@@ -367,27 +342,5 @@ mod tests {
             is_heard(0, 250),
         );
         assert_eq!(heard, (true, true, true, true, false));
-    }
-
-    #[test]
-    fn urls_are_read_or_refused_with_a_cause() {
-        for (url, server, path) in [
-            ("http://localhost", "localhost:80", "/"),
-            ("http://[::1]:81?a=b", "[::1]:81", "/?a=b"),
-            ("HTTP://127.0.0.1:8080/in/", "127.0.0.1:8080", "/in/"),
-        ] {
-            let application: Application = url.parse().unwrap();
-            assert_eq!((&*application.server, &*application.path.to_string()), (server, path));
-        }
-        for (url, words) in [
-            ("https://localhost/", "TLS"),
-            ("localhost:80", "http://"),
-            ("http://me:secret@localhost/", "password"),
-            ("http://localhost:99999/", "port"),
-            ("a b", "no URL"),
-        ] {
-            let error = url.parse::<Application>().err().unwrap().to_string();
-            assert!(error.contains(words), "{url}: {error}");
-        }
     }
 }

@@ -13,10 +13,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::Gateway;
 use super::request::BODY_TIMEOUT;
 use super::seats::{Doing, Leave, Seat};
 use super::server::{answer, count_refusal};
+use super::{Gateway, Stream};
 use crate::tcp;
 
 /// How long a connection may wait for its next request. Clients' pools give theirs up sooner (Go's
@@ -46,16 +46,6 @@ pub(super) async fn converse(
     socket.set_nonblocking(true)?;
     let mut socket = TcpStream::from_std(socket)?;
     let is_stranger = || seat.doing() == Doing::Stranger;
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .max_buf_size(BUFFER_BYTES)
-        .half_close(true)
-        .title_case_headers(true)
-        .serve_connection(
-            TokioIo::new(&mut socket),
-            service_fn(|request| answer(gateway, seat, request)),
-        );
     let unwelcome = async {
         sleep(FIRST_REQUEST_TIMEOUT).await;
         if !is_stranger() {
@@ -69,6 +59,29 @@ pub(super) async fn converse(
         }
         why
     };
+    let (mut unwelcome, mut closing) = (pin!(unwelcome), pin!(closing));
+    let (stream, caller): (Box<dyn Stream>, _) = match &gateway.options.tls {
+        None => (Box::new(&mut socket), None),
+        Some(tls) => tokio::select! {
+            biased;
+            accepted = Box::pin(tls.accept(&mut socket)) => match accepted {
+                Ok((stream, caller)) => (Box::new(stream), caller),
+                Err(_) => return Ok(()),
+            },
+            () = &mut unwelcome => return Ok(()),
+            _ = &mut closing => return Ok(()),
+        },
+    };
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(BUFFER_BYTES)
+        .half_close(true)
+        .title_case_headers(true)
+        .serve_connection(
+            TokioIo::new(stream),
+            service_fn(|request| answer(gateway, seat, caller.as_ref(), request)),
+        );
     let mut connection = Box::pin(connection);
     let ended = tokio::select! {
         biased;

@@ -203,7 +203,7 @@ fn reply(pending: Pending, word: Word, networks: &[IsdAs]) {
 
 /// Logs one failure a second at most, since other members decide how many there are.
 fn count(gateway: &Gateway, from: Address, outcome: Outcome, took: Duration, why: Option<String>) {
-    gateway.received.record(outcome, took);
+    gateway.received.record_payment(from.isd_as, outcome, took);
     if let Some(reason) = why
         && let second = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
         && gateway.warned_in.swap(second, Relaxed) != second

@@ -1,7 +1,7 @@
 //! A socket that writes a message only while that may be handed over, and knows how much of a request has arrived.
 
 use std::future::poll_fn;
-use std::io::{self, ErrorKind, IoSlice};
+use std::io::{self, ErrorKind, IoSlice, Write};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
@@ -11,8 +11,12 @@ use socket2::SockRef;
 use tessa_endpoint::Permit;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout_at};
 
+use super::site::Site;
+use super::tls::Session;
 use crate::cutoff;
+use crate::reach::reach;
 use crate::tcp;
 
 /// The range of TCP_USER_TIMEOUT, an int of milliseconds in which zero means none (tcp(7)).
@@ -25,6 +29,8 @@ pub(super) struct Gate(Arc<Shared>);
 
 struct Shared {
     socket: TcpStream,
+    /// What it has encrypted is still bound by the permit.
+    tls: Option<Mutex<Box<Session>>>,
     opening: Mutex<Option<Opening>>,
 }
 
@@ -37,17 +43,34 @@ struct Opening {
 impl Gate {
     /// The gate starts closed. If the socket ends while it is not, the connection is reset, so that
     /// bytes which the kernel still holds do not arrive later.
-    pub fn before(socket: TcpStream) -> io::Result<Gate> {
-        socket.set_zero_linger()?;
-        Ok(Gate(Arc::new(Shared { socket, opening: Mutex::default() })))
+    pub async fn to(site: &Site, patience: Duration) -> io::Result<Gate> {
+        let limit = Instant::now() + patience;
+        let mut socket = reach(&site.server, patience).await?;
+        socket.set_nodelay(true)?;
+        let tls = match &site.tls {
+            Some(tls) => Some(Box::new(timeout_at(limit, tls.begin(&mut socket)).await??).into()),
+            None => None,
+        };
+        Ok(Gate(Arc::new(Shared { socket, tls, opening: Mutex::default() })))
+    }
+
+    /// Whether it trusts the application by TLS files that have been replaced.
+    pub fn is_outdated(&self) -> bool {
+        self.0.tls().is_some_and(|tls| tls.is_outdated())
     }
 
     pub fn open(&self, permit: Permit) {
         *self.0.opening() = Some(Opening { permit, written: 0 });
     }
 
+    /// Whether the application can have seen a part of the request, which has failed.
+    pub fn may_have_been_read(&self) -> bool {
+        let socket = SockRef::from(&self.0.socket);
+        self.written() > 0 && !self.0.tls().is_some_and(|mut tls| tls.was_refused(&mut &*socket))
+    }
+
     /// How many bytes have passed since it was opened.
-    pub fn written(&self) -> usize {
+    fn written(&self) -> usize {
         self.0.opening().as_ref().map_or(0, |opening| opening.written)
     }
 
@@ -55,7 +78,9 @@ impl Gate {
     /// whether it is closed.
     pub fn close_after(&self, len: usize) -> io::Result<bool> {
         let has_arrived = self.0.opening().is_none()
-            || self.written() == len && tcp::unacknowledged(&self.0.socket)? == 0;
+            || self.written() == len
+                && self.0.tls().is_none_or(|tls| tls.is_flushed())
+                && tcp::unacknowledged(&self.0.socket)? == 0;
         self.0.opening().take_if(|_| has_arrived);
         Ok(has_arrived)
     }
@@ -67,10 +92,38 @@ impl Gate {
             let rest = start.and_then(|at| body.get(at..)).ok_or(ErrorKind::WriteZero)?;
             poll_fn(|cx| self.poll_send(cx, &[IoSlice::new(rest)])).await?;
         }
+        poll_fn(|cx| self.poll_encrypted(cx)).await?;
         self.0.socket.peer_addr().map(drop)
     }
 
     fn poll_send(&self, cx: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        ready!(self.poll_encrypted(cx))?;
+        self.poll_permitted(cx, |socket| match self.0.tls() {
+            None => socket.write_vectored(slices),
+            Some(mut tls) => {
+                let len = tls.write(slices)?;
+                match tls.flush(socket) {
+                    Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
+                    _ => Ok(len),
+                }
+            }
+        })
+    }
+
+    /// Writes what has been encrypted, and found no room in the socket.
+    fn poll_encrypted(&self, cx: &mut Context) -> Poll<io::Result<()>> {
+        while let Some(mut tls) = self.0.tls().filter(|tls| !tls.is_flushed()) {
+            ready!(self.poll_permitted(cx, |socket| tls.flush(socket).map(|_| 0)))?;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Has `write` use the socket, if the permit holds. It returns how much of the request it took.
+    fn poll_permitted(
+        &self,
+        cx: &mut Context,
+        mut write: impl FnMut(&mut dyn Write) -> io::Result<usize>,
+    ) -> Poll<io::Result<usize>> {
         let socket = &self.0.socket;
         loop {
             ready!(socket.poll_write_ready(cx))?;
@@ -81,8 +134,7 @@ impl Gate {
             // The kernel resends by itself, also while this process is paused.
             let patience = limit.left().clamp(USER_TIMEOUTS.0, USER_TIMEOUTS.1);
             SockRef::from(socket).set_tcp_user_timeout(Some(patience))?;
-            let write =
-                || cutoff::before(limit, socket, |fd| SockRef::from(&fd).send_vectored(slices));
+            let write = || cutoff::before(limit, socket, |fd| write(&mut &*SockRef::from(&fd)));
             match socket.try_io(Interest::WRITABLE, write) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 written => return Poll::Ready(written.inspect(|len| opening.written += len)),
@@ -92,6 +144,10 @@ impl Gate {
 }
 
 impl Shared {
+    fn tls(&self) -> Option<MutexGuard<'_, Box<Session>>> {
+        self.tls.as_ref().map(|tls| tls.lock().expect("nothing panics while it holds the gate"))
+    }
+
     fn opening(&self) -> MutexGuard<'_, Option<Opening>> {
         self.opening.lock().expect("nothing panics while it holds the gate")
     }
@@ -113,12 +169,26 @@ impl AsyncRead for Gate {
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         loop {
-            ready!(self.0.socket.poll_read_ready(cx))?;
-            match self.0.socket.try_read_buf(into) {
+            let read = match self.0.tls() {
+                None => self.0.socket.try_read_buf(into).map(drop),
+                Some(mut tls) => (tls.read(&mut Ready(&self.0.socket), into.initialize_unfilled()))
+                    .map(|len| into.advance(len)),
+            };
+            match read {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                read => return Poll::Ready(read.map(drop)),
+                read => return Poll::Ready(read),
             }
+            ready!(self.0.socket.poll_read_ready(cx))?;
         }
+    }
+}
+
+/// What a socket holds, as far as the runtime has heard.
+struct Ready<'a>(&'a TcpStream);
+
+impl io::Read for Ready<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.0.try_read(into)
     }
 }
 
@@ -139,8 +209,8 @@ impl AsyncWrite for Gate {
         true
     }
 
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.poll_encrypted(cx)
     }
 
     /// The socket stays open, since a request may have to be completed.

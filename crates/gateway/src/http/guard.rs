@@ -9,6 +9,7 @@ use hyper::http::uri::Authority;
 use hyper::{HeaderMap, StatusCode};
 
 use super::reply::Refusal;
+use super::tls::Caller;
 
 /// As many characters as 96 random bits take in base64.
 const MIN_TOKEN_CHARS: usize = 16;
@@ -39,23 +40,32 @@ impl Token {
     }
 }
 
-/// Refuses web pages, and clients without the token.
+/// Refuses web pages, clients without the token, and those whose certificate no longer holds.
 ///
 /// A browser adds `Origin` to every POST (the Fetch standard, "append a request Origin header"),
 /// and a page cannot remove it. `Host` gives away a page whose own name was pointed at loopback.
-pub(super) fn admit(headers: &HeaderMap, token: Option<&Token>) -> Result<(), Refusal> {
+pub(super) fn admit(
+    headers: &HeaderMap,
+    token: Option<&Token>,
+    caller: Option<&Caller>,
+) -> Result<(), Refusal> {
     if headers.contains_key(ORIGIN) || headers.get("sec-fetch-site").is_some_and(|it| it != "none")
     {
         let why = "the request has an Origin or Sec-Fetch-Site header, so it is from a web page";
         return Err(Refusal::new(StatusCode::FORBIDDEN, why));
     }
+    caller.map_or(Ok(()), Caller::check).map_err(|error| {
+        let why = format!("this connection's certificate is no longer trusted: {error}");
+        Refusal::new(StatusCode::FORBIDDEN, why)
+    })?;
     match token {
         Some(token) if !token.is_shown_in(headers) => {
             let why = "the header Authorization must be \"Bearer\" and the gateway's token";
             Err(Refusal::new(StatusCode::UNAUTHORIZED, why))
         }
+        None if caller.is_some() => Ok(()),
         None if !headers.get_all(HOST).iter().all(|host| is_loopback(host.as_bytes())) => {
-            let why = "without a token, the header Host must be localhost or a loopback address";
+            let why = "without a token or a certificate, the header Host must be localhost or a loopback address";
             Err(Refusal::new(StatusCode::FORBIDDEN, why))
         }
         _ => Ok(()),

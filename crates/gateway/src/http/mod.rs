@@ -24,9 +24,11 @@ mod request;
 mod seats;
 mod send;
 mod server;
+mod site;
 #[cfg(feature = "testing")]
 pub(crate) mod testing;
 mod threads;
+mod tls;
 
 use std::io;
 use std::net::SocketAddr;
@@ -37,15 +39,18 @@ use std::time::Duration;
 use tessa_clock::Clock;
 use tessa_endpoint::HostError;
 use tessa_ops::Snapshot;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-pub use self::application::{Application, BadUrl};
+pub use self::application::Application;
 use self::driver::Driver;
 pub use self::guard::Token;
 pub use self::operator::settle_key;
+pub use self::site::{BadSite, Site};
 use self::threads::Threads;
+pub use self::tls::{Identity, ServerTls, TlsError};
 use crate::Station;
 use crate::audit::AuditFile;
 use crate::log::{Log, LogError};
@@ -61,12 +66,19 @@ const OWN_FILES: usize = 128;
 /// How often a stop looks whether what was under way has ended.
 const STOP_POLL: Duration = Duration::from_millis(10);
 
+/// A connection, with or without TLS.
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
 /// How a gateway is set up.
 pub struct Options {
     /// Who gets the messages that arrive. Without one, they are declined.
     pub application: Option<Application>,
-    /// What clients must show. Without one, the listener must be on loopback.
+    /// What clients must show. Without one, or certificates, the listener must be on loopback.
     pub token: Option<Token>,
+    /// With this, clients speak HTTPS.
+    pub tls: Option<ServerTls>,
     /// The name of the application's ledger, if it keeps one.
     pub ledger: Option<String>,
     /// Its memory of keys, and its audit record.
@@ -132,6 +144,12 @@ impl Gateway {
     /// Its place in the network.
     pub fn station(&self) -> &Station {
         &self.station
+    }
+
+    /// Reads its TLS files again. Where that fails the old ones stay, with an alarm.
+    pub fn reload_tls(&self) {
+        self.options.tls.iter().for_each(ServerTls::reload);
+        self.options.application.iter().flat_map(|it| &it.site.tls).for_each(|tls| tls.reload());
     }
 
     /// Listens for clients at `address`.
@@ -201,9 +219,13 @@ impl Gateway {
         let (total, seconds) = ("tessa_messages_received_total", "tessa_delivery_delay_seconds");
         self.received.report(total, seconds, &mut snapshot);
         self.options.log.report(&mut snapshot);
-        let (sent, received) = (self.senders.open_keys(), self.receiver.look(|it| it.open_keys()));
-        for (direction, count) in [("sent", sent), ("received", received)] {
-            snapshot.gauge("tessa_gateway_open_keys", &[("direction", direction)], count as f64);
+        let now = self.receiver.clock.now();
+        for (direction, meter, open) in [
+            ("sent", &self.station.sent, self.senders.open_keys()),
+            ("received", &self.received, self.receiver.look(|it| it.open_keys(now))),
+        ] {
+            meter.report_payments(direction, &mut snapshot);
+            open.report(direction, now.wall, &mut snapshot);
         }
         if self.receiver.look(|it| it.lacks_ledger()) {
             snapshot.alarm(
@@ -213,6 +235,7 @@ impl Gateway {
         }
         self.server.report(&mut snapshot);
         self.senders.report_instances(&mut snapshot);
+        self.options.tls.iter().for_each(|tls| tls.report(&mut snapshot));
         if let Some(application) = &self.options.application {
             application.trouble().await.into_iter().for_each(|text| snapshot.alarm(text));
         }

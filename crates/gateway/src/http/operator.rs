@@ -1,7 +1,6 @@
 //! The operator's side of `PUT /v1/messages/KEY`.
 
 use std::io;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,16 +17,17 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::server::TESSA_LOG;
+use super::{Site, Stream};
 
 /// A gateway answers after one sync, or says that it cannot.
 const PATIENCE: Duration = Duration::from_secs(15);
 /// Far more than an outcome takes.
 const MAX_REPLY_BYTES: usize = 1 << 20;
 
-/// Has the gateway that listens `at` an address record the `outcome` of an unknown key, which it has
+/// Has the gateway `at` a site record the `outcome` of an unknown key, which it has
 /// received `from` a member or else sent. Returns its reply.
 pub async fn settle_key(
-    at: SocketAddr,
+    at: &Site,
     token: Option<&str>,
     from: Option<IsdAs>,
     key: &str,
@@ -40,15 +40,19 @@ pub async fn settle_key(
     ask(at, token, request.header(TESSA_LOG, log["log"].as_str().unwrap_or_default())).await
 }
 
-async fn ask(at: SocketAddr, token: Option<&str>, mut request: Builder) -> io::Result<Value> {
+async fn ask(at: &Site, token: Option<&str>, mut request: Builder) -> io::Result<Value> {
     if let Some(token) = token {
         request = request.header(AUTHORIZATION, format!("Bearer {}", token.trim()));
     }
     let exchange = async {
-        let (mut sender, connection) =
-            handshake(TokioIo::new(TcpStream::connect(at).await?)).await?;
+        let socket = TcpStream::connect(&at.server).await?;
+        let stream: Box<dyn Stream> = match &at.tls {
+            Some(tls) => Box::new(tls.connect(socket).await?),
+            None => Box::new(socket),
+        };
+        let (mut sender, connection) = handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
-        let request = request.header(HOST, at.to_string()).body(Empty::<Bytes>::new())?;
+        let request = request.header(HOST, &at.host_header).body(Empty::<Bytes>::new())?;
         let (head, body) = sender.send_request(request).await?.into_parts();
         let body = Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes();
         match (head.status, serde_json::from_slice::<Value>(&body)) {

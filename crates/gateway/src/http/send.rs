@@ -22,7 +22,7 @@ use super::label::Label;
 use crate::settle::foreign::{self, Inquiry};
 use crate::settle::sender::{self, Action, Call, Heard, Roll, Sent};
 use crate::settle::wire::{Question, Word};
-use crate::settle::{Arbiter, Book, Key, NoOutcome, Order, State, Told};
+use crate::settle::{Arbiter, Book, Census, Key, NoOutcome, Order, State, Told};
 
 type Waiter = oneshot::Sender<Told>;
 type Sender = sender::Sender<Waiter>;
@@ -62,8 +62,10 @@ impl Senders {
         self.each.iter().all(|it| it.look(Sender::is_quiet))
     }
 
-    pub fn open_keys(&self) -> usize {
-        self.each.iter().map(|it| it.look(Sender::open_keys)).sum()
+    pub fn open_keys(&self) -> Census {
+        let mut all = Census::default();
+        self.each.iter().for_each(|it| it.look(|sender| all.add_all(sender.open_keys())));
+        all
     }
 
     /// Counts the instances that are out, by member, and lists them.
@@ -71,7 +73,7 @@ impl Senders {
         let mut out = self.roll.out(self.clock.mono());
         out.sort_unstable();
         for of_one in out.chunk_by(|a, b| a.isd_as == b.isd_as) {
-            let labels = [("peer", &*of_one[0].isd_as.to_string())];
+            let labels = [("member", &*of_one[0].isd_as.to_string())];
             snapshot.gauge("tessa_gateway_instances_out", &labels, of_one.len() as f64);
         }
         snapshot.status("instances_out", Vec::from_iter(out.iter().map(Address::to_string)));
@@ -210,7 +212,9 @@ fn act(gateway: &Arc<Gateway>, thread: usize, actions: Vec<Action<Waiter>>) {
                 runtime.spawn(make(Arc::clone(gateway), thread, call));
             }
             Action::Tell(who, told) => drop(who.send(told)),
-            Action::Count(outcome, took) => gateway.station.sent.record(outcome, took),
+            Action::Count(member, outcome, took) => {
+                gateway.station.sent.record_payment(member, outcome, took)
+            }
         }
     }
 }

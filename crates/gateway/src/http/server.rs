@@ -19,6 +19,7 @@ use super::query::Query;
 use super::reply::{Refusal, Reply, close_after, json, typed};
 use super::request::{BODY_TIMEOUT, Room};
 use super::seats::{Doing, Seat};
+use super::tls::Caller;
 use super::{Gateway, guard, keys, outcomes, post};
 
 pub(super) const TESSA_LOG: HeaderName = HeaderName::from_static("tessa-log");
@@ -60,10 +61,12 @@ impl State {
 pub(super) async fn answer(
     gateway: &Arc<Gateway>,
     seat: &Seat,
+    caller: Option<&Caller<'_>>,
     request: Request<Incoming>,
 ) -> Result<Reply, Infallible> {
     let (head, mut body) = request.into_parts();
-    let (answered, log) = match guard::admit(&head.headers, gateway.options.token.as_ref()) {
+    let token = gateway.options.token.as_ref();
+    let (answered, log) = match guard::admit(&head.headers, token, caller) {
         Ok(()) => {
             let call = Call { gateway, seat, head: &head, began: Deadline::now() };
             seat.set(Doing::Busy(None), call.began);
@@ -89,7 +92,10 @@ pub(super) async fn answer(
     // What follows a POST with no length is its body, and must not be read as a request.
     let is_endless = head.method == Method::POST
         && ![CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
-    if is_endless || seat.must_leave() || gateway.server.is_stopping.load(Relaxed) {
+    // Its next connection can show a new certificate.
+    let is_distrusted = caller.is_some() && log.is_none();
+    if is_endless || is_distrusted || seat.must_leave() || gateway.server.is_stopping.load(Relaxed)
+    {
         close_after(&mut reply);
     }
     Ok(reply)

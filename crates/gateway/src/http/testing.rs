@@ -24,7 +24,7 @@ pub fn parse_as_each_input(bytes: &[u8]) {
     let head = request.into_parts().0;
     let headers: HeaderMap = lines.filter_map(header).collect();
     let token = Token::new("0123456789abcdef").ok();
-    _ = (guard::admit(&headers, None), guard::admit(&headers, token.as_ref()));
+    _ = (guard::admit(&headers, None, None), guard::admit(&headers, token.as_ref(), None));
     _ = (check_codings(&headers), Label::key_of(&headers));
     let query = head.uri.query().unwrap_or_default();
     _ = (Query::only(query, "to"), Query::parse(query, &["after", "from", "outcome"]));

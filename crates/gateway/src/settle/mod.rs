@@ -6,6 +6,7 @@
 
 mod agenda;
 mod book;
+mod census;
 pub(crate) mod foreign;
 mod order;
 pub(crate) mod receiver;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 pub(crate) use self::agenda::Machine;
 pub(crate) use self::book::Book;
+pub(crate) use self::census::Census;
 pub(crate) use self::order::{NoOutcome, Order};
 pub(crate) use self::record::{
     Arbiter, Content, EVERY_TRY, Fingerprint, Id, Key, Record, State, deadline_at, deadline_text,

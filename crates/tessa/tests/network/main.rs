@@ -19,6 +19,7 @@ mod launcher;
 mod lines;
 mod machines;
 mod messages;
+mod monitoring;
 mod notices;
 mod operations;
 mod orders;

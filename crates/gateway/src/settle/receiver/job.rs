@@ -10,6 +10,7 @@ use super::queue::Ticket;
 use super::slots::Turn;
 use super::{Action, Answer, Caller, JobId, Receiver, Request, rules};
 use crate::log::{Seq, Stage};
+use crate::settle::census::Mark;
 use crate::settle::wire::{Why, Word};
 use crate::settle::{Record, State};
 
@@ -42,6 +43,12 @@ enum Phase {
 impl<C> Job<C> {
     pub fn is_waiting(&self) -> bool {
         matches!(self.phase, Phase::Waiting)
+    }
+
+    /// How it counts among the open keys, if it does.
+    pub fn mark(&self, now: Now) -> Option<Mark> {
+        (self.request.message.is_some() && !self.is_waiting())
+            .then(|| Mark::new(self.request.member(), now.wall - (now.mono - self.came)))
     }
 
     /// Keeps a call until the job has ended. Returns earlier ones whose callers no longer listen.
@@ -159,7 +166,7 @@ impl<C: Caller> Receiver<C> {
             let (from, outcome, took) = (request.from, state.outcome(), now.mono - came);
             self.actions.push(Action::Count { from, outcome, took, why: answer.reason() });
         }
-        // Where the log decides, the key is ticket, and so in memory. A ledger keeps its own marks.
+        // Where the log decides, the key is open, and so in memory. A ledger keeps its own marks.
         let last = self.book.get(&request.key).ok().flatten();
         let is_decided = matches!(word, Word::Decided(_));
         // A ledger may have answered another request for the key meanwhile.
@@ -178,7 +185,9 @@ impl<C: Caller> Receiver<C> {
                     Stage::Ended if is_repeat && state == State::Handed => Stage::Noted,
                     stage => stage,
                 };
-                self.unanswered += usize::from(stage == Stage::Open);
+                if stage == Stage::Open {
+                    self.unanswered.add(Mark::of(&record));
+                }
                 let seq = self.book.put(&record, stage);
                 Some((record, seq))
             }

@@ -28,6 +28,7 @@ pub(crate) use self::rules::{Answer, Offered, Request};
 use self::slots::Slots;
 use super::agenda::Agenda;
 use super::book::Last;
+use super::census::{Census, Mark};
 use super::wire::{Why, Word};
 use super::{Arbiter, Book, Id, Key, Machine, NoOutcome, Record, State};
 use crate::log::{Seq, Stage};
@@ -66,7 +67,7 @@ pub(crate) struct Receiver<C: Caller> {
     busy: HashMap<(Key, bool), JobId>,
     last_job: JobId,
     /// The keys that wait for the operator.
-    unanswered: usize,
+    unanswered: Census,
     lacks_ledger: bool,
     /// For POSTs, and for DELETEs.
     slots: [Slots; 2],
@@ -85,9 +86,11 @@ impl<C: Caller> Receiver<C> {
         has_application: bool,
         ledger: Option<Id>,
     ) -> Result<Receiver<C>, String> {
-        let mut unanswered = 0;
+        let mut unanswered = Census::default();
         for (mut record, _) in book.open(true)? {
-            unanswered += usize::from(rules::stage_at_rest(&record) == Stage::Open);
+            if rules::stage_at_rest(&record) == Stage::Open {
+                unanswered.add(Mark::of(&record));
+            }
             if record.reason.is_none() {
                 record.reason = Some("the gateway stopped before the outcome was recorded".into());
                 book.put(&record, rules::stage_at_rest(&record));
@@ -140,7 +143,9 @@ impl<C: Caller> Receiver<C> {
         if matches!(record.bound, Some((_, Arbiter::Ledger(_)))) {
             return Err(NoOutcome::NotOpen("only the application's ledger decides it".to_owned()));
         }
-        self.unanswered -= usize::from(rules::stage_at_rest(&record) == Stage::Open);
+        if rules::stage_at_rest(&record) == Stage::Open {
+            self.unanswered.remove(Mark::of(&record));
+        }
         (record.state, record.reason) = (state, Some(super::BY_OPERATOR.to_owned()));
         if state == State::Void {
             record.voided = record.deadline;
@@ -149,9 +154,11 @@ impl<C: Caller> Receiver<C> {
         Ok((record, seq))
     }
 
-    /// How many keys the application may have, and has not decided.
-    pub fn open_keys(&self) -> usize {
-        self.unanswered + self.slots[0].held()
+    /// The keys that the application may have, and has not decided.
+    pub fn open_keys(&self, now: Now) -> Census {
+        let mut open = self.unanswered.clone();
+        self.jobs.values().filter_map(|job| job.mark(now)).for_each(|mark| open.add(mark));
+        open
     }
 
     /// Whether the application has answered as if it had no ledger, and not as one since.

@@ -47,10 +47,6 @@ impl Slots {
         Slots { most, held: 0, last_taken, queue, pace: Pace::new(), last_answers, shares, turns }
     }
 
-    pub fn held(&self) -> usize {
-        self.held
-    }
-
     pub fn join(&mut self, member: IsdAs, job: JobId, answer_by: Mono) {
         self.change(member, |share| _ = share.waiting.insert(job, answer_by));
     }

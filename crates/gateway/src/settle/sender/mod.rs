@@ -25,6 +25,7 @@ use self::attempt::Attempt;
 use self::payment::Payment;
 pub(crate) use self::roll::Roll;
 use self::turn::Shared;
+use super::census::Census;
 use super::wire::{Question, Word};
 use super::{
     Arbiter, Book, EVERY_TRY, Key, Machine, NoOutcome, Order, Record, Route, State, Trail,
@@ -46,7 +47,7 @@ pub(crate) enum Action<W> {
     Call(Box<Call>),
     Tell(W, Told),
     /// A try has ended after so long, or is overdue.
-    Count(Outcome, Duration),
+    Count(IsdAs, Outcome, Duration),
 }
 
 #[derive(Clone, Debug)]
@@ -117,7 +118,7 @@ impl<W> Sender<W> {
             let (key, attempt) = (record.key.clone(), Attempt::resume(&record));
             let mut payment = Payment::new(record, seq, now.mono);
             payment.begin(attempt, now.mono, now.mono);
-            sender.shared.open_tries += 1;
+            sender.shared.open_tries.add(payment.mark);
             sender.payments.insert(key.clone(), payment);
             sender.advance(&key, now);
         }
@@ -197,9 +198,9 @@ impl<W> Sender<W> {
         self.advance(&call.key, now);
     }
 
-    /// How many keys have an open try.
-    pub fn open_keys(&self) -> usize {
-        self.shared.open_tries
+    /// The keys that have an open try.
+    pub fn open_keys(&self) -> &Census {
+        &self.shared.open_tries
     }
 
     /// Whether a stop would cut no try short.

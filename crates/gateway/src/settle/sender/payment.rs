@@ -10,6 +10,7 @@ use tessa_endpoint::MAX_LATENESS;
 use super::Told;
 use super::attempt::Attempt;
 use crate::log::Seq;
+use crate::settle::census::Mark;
 use crate::settle::{NoOutcome, Order, Record, State};
 
 /// How long a request waits for the log at least. The log counts a disk as hung after as long.
@@ -25,6 +26,8 @@ pub(super) struct Payment<W> {
     /// When the try began, and when it counts as unknown if it has not by now.
     pub began: Mono,
     pub overdue: Option<Mono>,
+    /// How the open try is counted.
+    pub mark: Mark,
     /// A later try, and when its offers stop. It opens if this one is voided.
     pub next: Option<(Order, Mono)>,
     pub is_in_line: bool,
@@ -47,6 +50,7 @@ struct Waiter<W> {
 impl<W> Payment<W> {
     pub fn new(record: Record, seq: Seq, now: Mono) -> Payment<W> {
         Payment {
+            mark: Mark::of(&record),
             record: Arc::new(record),
             seq,
             is_repeatable: false,
@@ -61,6 +65,7 @@ impl<W> Payment<W> {
     }
 
     pub fn begin(&mut self, attempt: Attempt, now: Mono, ends: Mono) {
+        self.mark = Mark::of(&self.record);
         (self.attempt, self.began, self.overdue) = (Some(attempt), now, Some(ends + MAX_LATENESS));
     }
 

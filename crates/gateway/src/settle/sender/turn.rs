@@ -13,6 +13,7 @@ use super::{Action, Call};
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
 use crate::settle::agenda::Agenda;
+use crate::settle::census::{Census, Mark};
 use crate::settle::wire::Question;
 use crate::settle::{
     Arbiter, Book, EVERY_TRY, Key, NoOutcome, Order, Record, Route, State, deadline_at, system_time,
@@ -31,7 +32,7 @@ pub(super) struct Shared<W> {
     pub watch: Watch,
     pub agenda: Agenda<Key>,
     pub actions: Vec<Action<W>>,
-    pub open_tries: usize,
+    pub open_tries: Census,
     voids: HashMap<Address, Line>,
     /// Where the last offer to each instance went.
     routes: HashMap<Address, Route>,
@@ -65,7 +66,14 @@ impl<W> Shared<W> {
         let (key, durable) = (payment.record.key.clone(), self.book.durable());
         let call_at = self.call(payment, durable, now);
         if payment.overdue.take_if(|at| *at <= now.mono).is_some() {
-            self.actions.push(Action::Count(Outcome::Unknown, now.mono - payment.began));
+            self.open_tries.remove(payment.mark);
+            payment.mark.is_overdue = true;
+            self.open_tries.add(payment.mark);
+            self.actions.push(Action::Count(
+                payment.mark.member,
+                Outcome::Unknown,
+                now.mono - payment.began,
+            ));
         }
         let tell = |who, told| self.actions.push(Action::Tell(who, told));
         let tell_at = payment.tell(durable, now.mono, tell);
@@ -197,7 +205,7 @@ impl<W> Shared<W> {
         record.route =
             record.bound.and_then(|(to, _)| attempt.route_to_record(self.routes.get(&to)));
         let seq = self.book.put(&record, Stage::Open);
-        self.open_tries += 1;
+        self.open_tries.add(Mark::of(&record));
         Ok((record, seq, attempt))
     }
 
@@ -250,8 +258,13 @@ impl<W> Shared<W> {
                 (record.voided, record.bound) = (record.voided.max(record.deadline), None);
             }
         });
-        (payment.overdue, self.open_tries) = (None, self.open_tries - 1);
-        self.actions.push(Action::Count(state.outcome(), now.mono - payment.began));
+        payment.overdue = None;
+        self.open_tries.remove(payment.mark);
+        self.actions.push(Action::Count(
+            payment.mark.member,
+            state.outcome(),
+            now.mono - payment.began,
+        ));
     }
 
     pub fn put(&self, payment: &mut Payment<W>, stage: Stage, change: impl FnOnce(&mut Record)) {

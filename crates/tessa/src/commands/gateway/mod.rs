@@ -1,6 +1,7 @@
 //! `tessa gateway`: messages over HTTP.
 
 mod operator;
+mod tls;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -54,7 +55,7 @@ impl FromArgMatches for Args {
 
 #[derive(clap::Args)]
 pub struct Serve {
-    /// Where local programs POST. Port 0 picks a free one. Loopback only, unless there is a token.
+    /// Where local programs POST. Port 0 picks a free one. Loopback only, unless clients show a token or a certificate.
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
     /// POST each message that arrives there [default: decline them].
@@ -83,6 +84,8 @@ pub struct Serve {
     token_file: Option<PathBuf>,
     #[command(flatten)]
     service: ServiceArgs,
+    #[command(flatten)]
+    tls: tls::TlsArgs,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -96,12 +99,13 @@ impl Serve {
     fn run(&self) -> Result<ExitCode> {
         let (listen, service) = (self.listen, &self.service);
         ensure!(
-            listen.ip().is_loopback() || self.token_file.is_some(),
-            "{listen} is not loopback, and whoever reaches it could pay; give a token with --token-file"
+            listen.ip().is_loopback() || self.token_file.is_some() || self.tls.checks_clients(),
+            "{listen} is not loopback, and whoever reaches it could pay; give a token with --token-file, or --tls-client-ca"
         );
-        let application = self.deliver_to.as_ref().map(|url| url.parse());
+        let application = self.deliver_to.as_ref().map(|url| self.tls.application(url));
         let application = application.transpose().context("--deliver-to")?;
         let token = self.token_file.as_deref().map(read_token).transpose()?;
+        let tls = self.tls.server()?;
         let mut limits = Limits::default();
         limits.keep = self.keep.unwrap_or(limits.keep);
         ensure!(limits.keep >= limits.keep_at_least, "--keep must be 10m or more");
@@ -135,7 +139,7 @@ impl Serve {
             owner.claim(&folder, last).map_err(|error| self.advise(error))?;
             let (log, audit) = self.open_files(folder, limits)?;
             let ledger = self.ledger.clone();
-            let options = Options { application, token, ledger, log, audit: audit.clone() };
+            let options = Options { application, token, tls, ledger, log, audit: audit.clone() };
             let gateway = Gateway::new(station, options)?;
             let watched = Arc::clone(&gateway);
             let addresses = [gateway.station().address().to_string(), owner.listen.to_string()];
@@ -147,6 +151,7 @@ impl Serve {
             let (reloaded, reload_policy) = (Arc::clone(&gateway), service.policy_reloader());
             let stop = signals.until_stop(move || {
                 reload_policy(reloaded.station());
+                reloaded.reload_tls();
                 audit.iter().for_each(AuditFile::reopen);
             });
             gateway.run(listener, descriptors, stop).await?;

@@ -1,15 +1,16 @@
 //! `tessa gateway audit` and `tessa gateway settle`.
 
 use std::io::{BufWriter, ErrorKind, Write};
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use tessa_endpoint::IsdAs;
+use tessa_gateway::Site;
 use tessa_gateway::audit::{AuditError, print_refusals, print_tries};
 use tessa_gateway::log::default_folders;
 
+use super::tls::identity;
 use crate::commands::host::block_on;
 
 #[derive(clap::Subcommand)]
@@ -35,9 +36,18 @@ pub struct Audit {
 
 #[derive(clap::Args)]
 pub struct Settle {
-    /// Where the gateway listens.
-    #[arg(long, value_name = "IP:PORT")]
-    at: SocketAddr,
+    /// Where the gateway listens: IP:PORT, or with TLS https://NAME:PORT.
+    #[arg(long, value_name = "PLACE")]
+    at: String,
+    /// The authority of its certificate [default: those that this machine trusts].
+    #[arg(long, value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
+    /// Your certificate, if it asks for one.
+    #[arg(long, value_name = "FILE")]
+    tls_cert: Option<PathBuf>,
+    /// That certificate's key [default: in the same file].
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
     /// Its token, if it has one.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
@@ -73,9 +83,12 @@ fn audit(Audit { net, state, refused }: Audit) -> Result<()> {
     }
 }
 
-fn settle(Settle { at, token_file, from, key, outcome }: Settle) -> Result<()> {
+fn settle(args: Settle) -> Result<()> {
+    let Settle { at, tls_ca, tls_cert, tls_key, token_file, from, key, outcome } = args;
+    let url = if at.contains("://") { at.clone() } else { format!("http://{at}") };
+    let site = Site::new(&url, tls_ca, identity(&tls_cert, &tls_key)).context("--at")?;
     let token = token_file.as_deref().map(tessa_config::read_text).transpose()?;
-    let settling = tessa_gateway::settle_key(at, token.as_deref(), from, &key, &outcome);
+    let settling = tessa_gateway::settle_key(&site, token.as_deref(), from, &key, &outcome);
     let reply = block_on(async { settling.await.with_context(|| format!("the gateway at {at}")) })?;
     Ok(writeln!(tessa_ops::stdout(), "{reply}")?)
 }

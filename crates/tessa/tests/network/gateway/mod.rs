@@ -9,6 +9,7 @@ mod ledger;
 mod outcomes;
 mod restarts;
 mod stopping;
+mod tls;
 mod watching;
 
 use std::io::{BufReader, Write};

@@ -3,6 +3,7 @@
 pub mod http;
 mod lab;
 mod process;
+pub mod tls;
 mod turn;
 
 use std::path::PathBuf;

@@ -1,0 +1,132 @@
+//! TLS for the clients that pay.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use tessa_clock::Deadline;
+use tessa_ops::Snapshot;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+
+use super::files::Authorities;
+use super::{Edition, Identity, Reloadable, TlsError};
+
+/// For how long a check of a client's certificate holds. A busy connection could outlast its expiry.
+const CHECK_HOLDS: Duration = Duration::from_secs(60);
+
+/// What a gateway shows its clients, and asks of them.
+pub struct ServerTls {
+    files: Reloadable<Settings>,
+    failed_handshakes: AtomicU64,
+    /// The second in which the last of those was logged.
+    warned_in: AtomicU64,
+}
+
+struct Settings {
+    acceptor: TlsAcceptor,
+    verifier: Arc<dyn ClientCertVerifier>,
+}
+
+/// A client that has shown a certificate.
+pub(in crate::http) struct Caller<'a> {
+    tls: &'a ServerTls,
+    certificate: CertificateDer<'static>,
+    intermediates: Vec<CertificateDer<'static>>,
+    /// The files by which it was last checked, and until when that holds.
+    checked: Mutex<Option<(Arc<Edition<Settings>>, Deadline)>>,
+}
+
+impl ServerTls {
+    /// With `client_ca`, each client must show a certificate from an authority in that file, which no
+    /// list in that file revokes.
+    pub fn new(identity: Identity, client_ca: Option<PathBuf>) -> Result<ServerTls, TlsError> {
+        let files = Reloadable::new(move || Settings::read(&identity, client_ca.as_deref()))?;
+        Ok(ServerTls { files, failed_handshakes: 0.into(), warned_in: 0.into() })
+    }
+
+    pub(in crate::http) fn reload(&self) {
+        self.files.reload();
+    }
+
+    pub(in crate::http) async fn accept<'a>(
+        &self,
+        socket: &'a mut TcpStream,
+    ) -> io::Result<(TlsStream<&'a mut TcpStream>, Option<Caller<'_>>)> {
+        let client = socket.peer_addr()?;
+        let accepting = self.files.current().settings.acceptor.accept(socket);
+        let stream = accepting.await.inspect_err(|error| {
+            // Other kinds are those of a probe that only connects.
+            if error.kind() == io::ErrorKind::InvalidData {
+                self.failed_handshakes.fetch_add(1, Relaxed);
+                let second = UnixTime::now().as_secs();
+                if self.warned_in.swap(second, Relaxed) != second {
+                    tracing::warn!(%client, %error, "a client's TLS handshake failed");
+                }
+            }
+        })?;
+        let chain = stream.get_ref().1.peer_certificates().and_then(<[_]>::split_first);
+        let caller = chain.map(|(certificate, intermediates)| Caller {
+            tls: self,
+            certificate: certificate.clone(),
+            intermediates: intermediates.to_vec(),
+            // A handshake that resumes a session has checked nothing.
+            checked: Mutex::default(),
+        });
+        Ok((stream, caller))
+    }
+
+    pub(in crate::http) fn report(&self, snapshot: &mut Snapshot) {
+        let failed = self.failed_handshakes.load(Relaxed);
+        snapshot.counter("tessa_gateway_failed_handshakes_total", &[], failed);
+        self.files.trouble().into_iter().for_each(|text| snapshot.alarm(text));
+    }
+}
+
+impl Settings {
+    fn read(identity: &Identity, client_ca: Option<&Path>) -> Result<Settings, TlsError> {
+        let verifier = match client_ca {
+            Some(file) => {
+                let Authorities { roots, revoked } = Authorities::read(file)?;
+                (WebPkiClientVerifier::builder_with_provider(roots, default_provider().into())
+                    .with_crls(revoked))
+                .allow_unknown_revocation_status()
+                .build()
+                .map_err(|error| TlsError::of(file, error))?
+            }
+            None => WebPkiClientVerifier::no_client_auth(),
+        };
+        let config = (ServerConfig::builder_with_provider(default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("the provider has both versions")
+            .with_client_cert_verifier(Arc::clone(&verifier)))
+        .with_cert_resolver(identity.read()?);
+        Ok(Settings { acceptor: Arc::new(config).into(), verifier })
+    }
+}
+
+impl Caller<'_> {
+    /// Fails once its certificate has expired, or a reload has ended the trust in it.
+    pub fn check(&self) -> Result<(), rustls::Error> {
+        let mut checked = self.checked.lock().expect("nothing panics while it holds the check");
+        let holds = |(files, until): &(Arc<Edition<Settings>>, Deadline)| {
+            !files.is_replaced.load(Relaxed) && !until.has_passed()
+        };
+        if !checked.as_ref().is_some_and(holds) {
+            let files = self.tls.files.current();
+            let verifier = &files.settings.verifier;
+            verifier.verify_client_cert(&self.certificate, &self.intermediates, UnixTime::now())?;
+            *checked = Some((files, Deadline::after(CHECK_HOLDS)));
+        }
+        Ok(())
+    }
+}
