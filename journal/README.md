@@ -7,6 +7,8 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 ## Entries that describe the product
 
 - [Keys that settle](keys-that-settle.md)
+- [TLS towards applications](tls.md)
+- [Metrics by member, alerts and a dashboard](monitoring.md)
 - [The gateway's log, and its front](gateway-log.md)
 - [Handing over only what can be answered in time](handing-over-in-time.md)
 - [Calls: an acknowledgement that carries a reply](calls.md)

@@ -8,13 +8,13 @@ use super::keys::key_in;
 use super::label::Label;
 use super::query::{OF_POST, Query};
 use super::request::check_codings;
-use super::{Application, Token, guard};
+use super::{Site, Token, guard};
 use crate::audit::release_0_3::wal;
 
 /// Reads `bytes` as a request's target with a header on each later line, and as each other input.
 pub fn parse_as_each_input(bytes: &[u8]) {
     let text = String::from_utf8_lossy(bytes);
-    _ = (text.parse::<Application>(), Token::new(&text), Label::parse(bytes));
+    _ = (Site::new(&text, None, None), Token::new(&text), Label::parse(bytes));
     _ = (wal::read(bytes), key_in(&text));
 
     crate::log::read_as_each_file(bytes);

@@ -23,7 +23,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use super::files::Authorities;
-use super::{Edition, Identity, Reloadable, TlsError};
+use super::{Edition, Identity, Reloadable, TlsError, explain};
 
 /// How long a server has to hang up, besides as long as its handshake took: a few of a busy machine's time slices.
 const JUDGING: Duration = Duration::from_millis(50);
@@ -74,13 +74,20 @@ impl ClientTls {
         &self,
         socket: TcpStream,
     ) -> io::Result<TlsStream<TcpStream>> {
-        self.files.current().settings.connector.connect(self.server.clone(), socket).await
+        self.files
+            .current()
+            .settings
+            .connector
+            .connect(self.server.clone(), socket)
+            .await
+            .map_err(explain)
     }
 
     /// Makes a connection fit for payments.
     pub(in crate::http) async fn begin(&self, socket: &mut TcpStream) -> io::Result<Session> {
         let (files, began) = (self.files.current(), Instant::now());
-        let mut stream = files.settings.connector.connect(self.server.clone(), socket).await?;
+        let connecting = files.settings.connector.connect(self.server.clone(), socket);
+        let mut stream = connecting.await.map_err(explain)?;
         if !files.settings.is_welcome.load(Relaxed)
             && let Ok(read) = timeout(JUDGING + began.elapsed(), stream.read(&mut [0])).await
         {

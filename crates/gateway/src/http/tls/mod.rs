@@ -4,6 +4,7 @@ mod client;
 mod files;
 mod server;
 
+use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -73,5 +74,19 @@ impl<T> Reloadable<T> {
 
     fn state(&self) -> MutexGuard<'_, State<T>> {
         self.state.lock().expect("nothing panics while it holds the settings")
+    }
+}
+
+/// Puts the commonest mistake in words: `openssl req -x509` makes such a certificate unless told otherwise.
+fn explain(error: io::Error) -> io::Error {
+    use rustls::{CertificateError::Other, Error::InvalidCertificate};
+    match error.get_ref().and_then(|it| it.downcast_ref()) {
+        Some(InvalidCertificate(Other(why)))
+            if why.0.downcast_ref() == Some(&webpki::Error::CaUsedAsEndEntity) =>
+        {
+            let why = "it shows an authority's certificate as its own; make one with basicConstraints=CA:FALSE";
+            io::Error::new(error.kind(), why)
+        }
+        _ => error,
     }
 }

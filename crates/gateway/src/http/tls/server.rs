@@ -19,7 +19,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use super::files::Authorities;
-use super::{Edition, Identity, Reloadable, TlsError};
+use super::{Edition, Identity, Reloadable, TlsError, explain};
 
 /// For how long a check of a client's certificate holds. A busy connection could outlast its expiry.
 const CHECK_HOLDS: Duration = Duration::from_secs(60);
@@ -64,7 +64,7 @@ impl ServerTls {
     ) -> io::Result<(TlsStream<&'a mut TcpStream>, Option<Caller<'_>>)> {
         let client = socket.peer_addr()?;
         let accepting = self.files.current().settings.acceptor.accept(socket);
-        let stream = accepting.await.inspect_err(|error| {
+        let stream = accepting.await.map_err(explain).inspect_err(|error| {
             // Other kinds are those of a probe that only connects.
             if error.kind() == io::ErrorKind::InvalidData {
                 self.failed_handshakes.fetch_add(1, Relaxed);

@@ -34,12 +34,12 @@ fn only_clients_with_a_trusted_certificate_pay_and_a_reload_binds_open_connectio
     let refusal = crate::harness::tessa(&[&settle[..], &["k", "rejected"]].concat()).fails(2);
     assert!(refusal.contains("key"), "{refusal}");
 
-    lab.file("own.pem", &bank.pem());
+    lab.file("own.pem", bank.pem());
     alice.process.signal(Signal::SIGHUP);
     eventually(5, "an alarm", || kept.health().unwrap().contains("own.pem: it holds no private"));
     assert_eq!(pay(&mut client(Some(bank.issue(5))), "c").unwrap(), 200);
 
-    lab.file("own.pem", &other.issue(1));
+    lab.file("own.pem", other.issue(1));
     lab.file("ca.pem", &(bank.pem() + &bank.revoke(3)));
     alice.process.signal(Signal::SIGHUP);
     eventually(5, "no alarm", || !kept.health().unwrap().contains("TLS"));
@@ -73,7 +73,7 @@ fn a_payment_is_not_sent_where_the_gateway_or_its_application_refuses_a_certific
     is_refused_for("hangs up");
 
     application.restart(&bank.issue(1), &other, false);
-    lab.file("own.pem", &other.issue(2));
+    lab.file("own.pem", other.issue(2));
     bob.process.signal(Signal::SIGHUP);
     assert_eq!(pay(10, b"renewed"), 200);
 
