@@ -6,6 +6,7 @@ import re
 import socket
 import sqlite3
 from collections import Counter, defaultdict
+from contextlib import nullcontext
 
 from harness import BIN, PORTS, WORK
 
@@ -20,7 +21,8 @@ async def read_message(reader):
 class Bank:
     """A process that books each POST after `pause` seconds. With a ledger, it runs the manual's own SQL."""
 
-    def __init__(self, ledger=False, pause=0):
+    def __init__(self, ledger=False, pause=0, workers=None):
+        self.workers = asyncio.Semaphore(workers) if workers else nullcontext()
         self.port, self.has_ledger, self.pause = next(PORTS), ledger, pause
         self.file = WORK / f"books-{self.port}"
         self.file.touch()
@@ -42,7 +44,8 @@ class Bank:
             while True:
                 (method, *_), headers, _ = await read_message(reader)
                 if method == "POST" and self.pause:
-                    await asyncio.sleep(self.pause)
+                    async with self.workers:
+                        await asyncio.sleep(self.pause)
                 writer.write(f"HTTP/1.1 204 X\r\n{self.decide(method, headers)}\r\n".encode())
         except (OSError, EOFError):
             writer.close()

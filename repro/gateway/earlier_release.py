@@ -3,10 +3,12 @@
 It needs that release as `tessa-0.3` in TESSA_BIN, so it has no id: repro/run repro/gateway/earlier_release.py
 """
 
+import asyncio
 import time
 
 from bank import Bank
 from harness import BIN, PORTS, TESSA, WORK, Application, Gateway, Later, audit_lines, example, main, need, wait_for
+from payer import Payer, for_each, numbered
 
 OLD = str(BIN / "tessa-0.3")
 
@@ -39,6 +41,19 @@ def check():
     expect("deliveries at 0.3", len(olds.deliveries), 201)
     expect("repeats to a ledger", {old.post(with_ledger, "twice").outcome for _ in range(2)}, {"acknowledged"})
     expect("the ledger's flaws", bank.flaws({"twice": [("acknowledged", "")]}), [])
+
+    # It comes back to a stored chain, whose sender has crashed meanwhile.
+    old.stop()
+    chain, payer = numbered(20, "stored"), Payer(new, old)
+    terms = {"deadline": time.time() + 3600, "priority": "bulk", "wait": 0}
+    leads = dict(zip(chain, ["", *chain], strict=False))
+    asyncio.run(for_each(chain, lambda key: payer.post(key, after=leads[key], **terms)))
+    time.sleep(3)
+    new.kill()
+    new.start()
+    old.start()
+    expect("the chain's end", new.outcome(chain[-1], wait=30), "acknowledged")
+    expect("the chain at 0.3", [it.key for it in olds.deliveries[201:]], chain)
 
     # Its repeats would pay twice there.
     sample = BIN / "checkout" / "examples" / "payment-0001.xml"

@@ -111,8 +111,8 @@ class Gateway(Process):
         printed = self.process.stdout
         need(printed and printed.readline().strip() == self.address, "a gateway did not start")
 
-    def target(self, to: "Receivers", timeout: float | None = None, deadline: float | None = None) -> str:
-        query = [("to", it.address) for it in (to if isinstance(to, list) else [to])]
+    def target(self, to: "Receivers", timeout: float | None = None, deadline: float | None = None, **more: str) -> str:
+        query = [("to", it.address) for it in (to if isinstance(to, list) else [to])] + list(more.items())
         query += [("deadline", stamp(deadline))] if deadline else []
         return "/v1/messages?" + urlencode(query + ([("timeout", str(timeout))] if timeout else []))
 

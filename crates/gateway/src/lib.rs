@@ -2,6 +2,7 @@
 //! and a [`tunnel`] for TCP.
 
 pub mod audit;
+mod bodies;
 #[allow(unsafe_code)]
 pub mod cutoff;
 mod http;

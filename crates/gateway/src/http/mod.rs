@@ -25,6 +25,7 @@ mod seats;
 mod send;
 mod server;
 mod site;
+mod store;
 #[cfg(feature = "testing")]
 pub(crate) mod testing;
 mod threads;
@@ -107,6 +108,7 @@ pub struct Gateway {
     options: Options,
     book: Book,
     senders: send::Senders,
+    store: store::Store,
     receiver: Driver<deliver::Receiver>,
     answers: deliver::Answers,
     received: Meter,
@@ -130,6 +132,7 @@ impl Gateway {
         Ok(Arc::new(Gateway {
             book,
             senders,
+            store: store::Store::default(),
             receiver: Driver::new(receiver, clock),
             station,
             options,
@@ -175,6 +178,8 @@ impl Gateway {
             machines.spawn_on(async move { send::run(&sending, thread).await }, runtime);
         }
         machines.spawn_on(async move { deliver::run(&receiving).await }, first);
+        let it = Arc::clone(self);
+        machines.spawn_on(async move { it.store.run(&it.senders.outbox.bodies).await }, first);
         // Clients are served until the last delivery is over, since it may be waiting for a reply
         // that its application sends through this gateway.
         let mut deliveries = first.spawn(deliver::all(Arc::clone(self)));
@@ -188,6 +193,7 @@ impl Gateway {
                     deliveries.await
                 }
             };
+            self.senders.outbox.stop();
             result = ended.unwrap_or(Err(HostError::Stopped));
         };
         let kept_back = (application::MAX_CONNECTIONS + OWN_FILES).min(max_files / 2);
@@ -219,6 +225,7 @@ impl Gateway {
         let (total, seconds) = ("tessa_messages_received_total", "tessa_delivery_delay_seconds");
         self.received.report(total, seconds, &mut snapshot);
         self.options.log.report(&mut snapshot);
+        self.senders.outbox.bodies.report(&mut snapshot);
         let now = self.receiver.clock.now();
         for (direction, meter, open) in [
             ("sent", &self.station.sent, self.senders.open_keys()),

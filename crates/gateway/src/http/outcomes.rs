@@ -29,7 +29,8 @@ struct Page<'a> {
 
 pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
     let (query, log) = (call.query(&["after", "wait"])?, &call.gateway.options.log);
-    let (mut next, until) = (query.after.unwrap_or(0), call.began + query.wait.unwrap_or_default());
+    let mut next = query.after_record().map_err(Refusal::bad)?;
+    let until = call.began + query.wait.unwrap_or_default();
     // An empty list means that there was nothing up to here.
     let end = log.durable();
     if next > end {

@@ -13,7 +13,7 @@ use super::reply::{Refusal, Reply, Told, json};
 use super::seats::Doing;
 use super::server::Call;
 use crate::meter::Outcome;
-use crate::settle::{Content, Key, NoOutcome, Order, Record, State};
+use crate::settle::{Content, Key, NoOutcome, Order, Record, State, Wishes};
 
 /// Counts a request as under way.
 struct UnderWay<'a>(&'a AtomicUsize);
@@ -33,7 +33,7 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
         true => Err(Refusal::no_room("the gateway is stopping")),
         false => read_head(call),
     };
-    let (query, label, key) = match head {
+    let (query, label, key, mut wishes) = match head {
         Ok(head) => head,
         Err(refusal) => {
             drop(under_way);
@@ -42,19 +42,31 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
     };
     let member = query.to[0].isd_as;
     call.seat.set(Doing::Busy(Some(member)), call.began);
-    let body = match state.room.read(&call.head.headers, body, member).await {
+    let is_stored = query.is_stored(call.began);
+    let can_wait = is_stored || wishes.is_bulk;
+    let mut body = match state.room.read(&call.head.headers, body, member, can_wait).await {
         Ok(body) => body,
         Err(refusal) => return Box::pin(judge(refusal, call, &key)).await,
     };
     let (ends, content) = (query.ends(call.began, body.len()), Content::of(label.kind(), &body));
+    if is_stored {
+        let body = std::mem::take(&mut body);
+        match Box::pin(call.gateway.store.put(member, body.clone(), wishes.is_bulk)).await {
+            Ok(written) => wishes.stored = Some(written.into()),
+            Err(why) => {
+                let refusal = Refusal { body: Some(body), ..Refusal::no_room(why) };
+                return Box::pin(judge(refusal, call, &key)).await;
+            }
+        }
+    }
     let Query { to, deadline, protected, wait, .. } = query;
     let (protected, kind) = (protected.unwrap_or(false), label.kind().to_owned());
-    let order = Order { key, to, deadline, protected, kind, content, body };
+    let order = Order { key, to, deadline, protected, kind, content, body, wishes };
     let record = call.waiting(wait, |wait| call.gateway.offer(order.clone(), ends, wait)).await?;
     tell(call, &record, wait)
 }
 
-fn read_head(call: &Call) -> Result<(Query, Label, Key), Refusal> {
+fn read_head(call: &Call) -> Result<(Query, Label, Key, Wishes), Refusal> {
     let query = call.query(OF_POST)?;
     if query.to.is_empty() {
         return Err(Refusal::bad("to is missing; give the receiver as ?to=ADDRESS"));
@@ -63,7 +75,9 @@ fn read_head(call: &Call) -> Result<(Query, Label, Key), Refusal> {
     let key = label.key().map(Key::sent).ok_or_else(|| {
         Refusal::bad("the header Idempotency-Key is missing; give each payment a key of its own")
     })?;
-    Ok((query, label, key))
+    let after = query.after_key(&key).map_err(Refusal::bad)?;
+    let wishes = Wishes { is_bulk: query.is_bulk.unwrap_or(false), after, stored: None };
+    Ok((query, label, key, wishes))
 }
 
 fn tell(call: &Call, record: &Record, wait: Option<Duration>) -> Result<Reply, Refusal> {
@@ -90,7 +104,7 @@ pub(super) async fn look_up_before(
     if record_of(call, &key).await?.is_none() {
         return Err(refusal);
     }
-    let read = call.gateway.server.room.read(headers, body, Default::default()).await;
+    let read = call.gateway.server.room.read(headers, body, Default::default(), false).await;
     refusal.body = read.map_or_else(|refusal| refusal.body, Some);
     judge(refusal, call, &key).await
 }
@@ -120,7 +134,9 @@ async fn judge(refusal: Refusal, call: &Call<'_>, key: &Key) -> Result<Reply, Re
         return Err(NoOutcome::Conflict.into());
     }
     let is_covered = only("deadline").is_ok_and(|it| it.deadline <= Some(record.covers()));
-    if record.state.outcome() == Outcome::NotSent && !is_covered {
+    // "Unknown" would pass for the promise to keep it until then.
+    let is_unkept = refusal.status.is_server_error() && record.state == State::Bound;
+    if (record.state.outcome() == Outcome::NotSent || is_unkept) && !is_covered {
         return Err(refusal);
     }
     tell(call, &record, only("wait").ok().and_then(|query| query.wait))

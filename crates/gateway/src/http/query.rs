@@ -6,15 +6,17 @@ use tessa_clock::Wall;
 use tessa_endpoint::{Address, DEFAULT_TIMEOUT, Deadline, IsdAs};
 
 use crate::log::Seq;
-use crate::settle::{State, deadline_at, system_time};
+use crate::settle::wire::is_header_value;
+use crate::settle::{Key, MAX_OFFERING, State, deadline_at, system_time};
 
 /// The most instances of one receiver.
 const MAX_RECEIVERS: usize = 8;
 /// The longest `timeout` and `wait`. It bounds how long a stop takes.
-const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_TIMEOUT: Duration = MAX_OFFERING;
 
 /// The parameters of `POST /v1/messages`.
-pub(super) const OF_POST: &[&str] = &["to", "timeout", "deadline", "protected", "wait"];
+pub(super) const OF_POST: &[&str] =
+    &["to", "timeout", "deadline", "protected", "wait", "after", "priority"];
 
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct Query {
@@ -23,7 +25,9 @@ pub(super) struct Query {
     pub deadline: Option<Wall>,
     pub protected: Option<bool>,
     pub wait: Option<Duration>,
-    pub after: Option<Seq>,
+    /// A key in a POST, and otherwise a record's number.
+    after: Option<String>,
+    pub is_bulk: Option<bool>,
     pub from: Option<IsdAs>,
     pub outcome: Option<State>,
 }
@@ -62,7 +66,8 @@ impl Query {
             "wait" => self.wait.replace(duration(name, value, true)?).is_some(),
             "deadline" => self.deadline.replace(deadline(value)?).is_some(),
             "protected" => self.protected.replace(switch(value)?).is_some(),
-            "after" => self.after.replace(value.parse().map_err(|it| named(&it))?).is_some(),
+            "after" => self.after.replace(value.to_owned()).is_some(),
+            "priority" => self.is_bulk.replace(is_bulk(value)?).is_some(),
             "from" => self.from.replace(value.parse().map_err(|it| named(&it))?).is_some(),
             "outcome" => self.outcome.replace(outcome(value)?).is_some(),
             _ => unreachable!("only known names are passed"),
@@ -77,7 +82,28 @@ impl Query {
         }
     }
 
-    /// When offering stops, for a body of `len` bytes.
+    pub fn after_record(&self) -> Result<Seq, String> {
+        self.after.as_deref().map_or(Ok(0), str::parse).map_err(|error| format!("after: {error}"))
+    }
+
+    /// What the message with the key `own` follows, if the request says. An empty `after` names none.
+    pub fn after_key(&self, own: &Key) -> Result<Option<Option<Key>>, String> {
+        match self.after.as_deref() {
+            None => Ok(None),
+            Some("") => Ok(Some(None)),
+            Some(key) if key == &*own.name => Err("after names this message's own key".to_owned()),
+            Some(key) if is_header_value(key) => Ok(Some(Some(Key::sent(key)))),
+            Some(key) => Err(format!("after is {key:?}; give an Idempotency-Key, percent-encoded")),
+        }
+    }
+
+    /// Whether the message goes to the outbox.
+    pub fn is_stored(&self, began: Deadline) -> bool {
+        let is_far = |deadline| Deadline::at_wall(system_time(deadline)) > began + MAX_OFFERING;
+        self.timeout.is_none() && self.deadline.is_some_and(is_far)
+    }
+
+    /// When offering stops unless the message is stored, for a body of `len` bytes.
     pub fn ends(&self, began: Deadline, len: usize) -> Deadline {
         let usual = DEFAULT_TIMEOUT + Duration::from_secs(len as u64 >> 20);
         match self.deadline.map(|deadline| Deadline::at_wall(system_time(deadline))) {
@@ -130,6 +156,14 @@ fn time(text: &str) -> Result<SystemTime, String> {
     read().ok_or_else(|| {
         format!("deadline is {text:?}; give a time such as 2030-01-31T12:00:05.250Z")
     })
+}
+
+fn is_bulk(text: &str) -> Result<bool, String> {
+    match &*text.to_ascii_lowercase() {
+        "bulk" => Ok(true),
+        "normal" => Ok(false),
+        _ => Err(format!("priority is {text:?}; give normal or bulk")),
+    }
 }
 
 fn switch(text: &str) -> Result<bool, String> {
@@ -196,7 +230,8 @@ mod tests {
         }
         for (query, words) in [
             ("wait=61".to_owned(), "at most 60"),
-            ("after=1".to_owned(), "not a parameter"),
+            ("from=1-1".to_owned(), "not a parameter"),
+            ("priority=high".to_owned(), "normal or bulk"),
             ("deadline=9999-12-31T23:59:59.999Z".to_owned(), "before the year"),
             ("to=1-1".to_owned(), "not an endpoint address"),
             (format!("{TO}&timout=1"), "\"timout\" is not a parameter"),

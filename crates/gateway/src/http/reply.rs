@@ -42,6 +42,9 @@ pub(super) struct Told<'a> {
     networks: &'a [IsdAs],
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     estimated: bool,
+    /// It is in the outbox.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    stored: bool,
 }
 
 #[derive(Serialize)]
@@ -115,6 +118,7 @@ impl<'a> Told<'a> {
             paths: route.map_or(&[], |route| route.paths()),
             networks: route.map_or(&[], |route| route.networks()),
             estimated: route.is_some_and(|route| route.is_estimate),
+            stored: record.kept().is_some(),
         }
     }
 }

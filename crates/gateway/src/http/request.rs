@@ -24,20 +24,24 @@ const MAX_HELD_BYTES: u64 = 256 << 20;
 pub(super) struct Room(Arc<Mutex<Shares>>);
 
 /// A body, which gives its room back when it is dropped.
-struct Held {
+pub(super) struct Held {
     body: Bytes,
     room: Room,
     member: IsdAs,
     bytes: u64,
+    /// Of all bodies together.
+    limit: u64,
 }
 
 impl Room {
-    /// The body is counted as it arrives, so that announcing one reserves nothing.
+    /// The body is counted as it arrives, so that announcing one reserves nothing. One that `can_wait` leaves half
+    /// of the room to the others.
     pub async fn read(
         &self,
         headers: &HeaderMap,
         body: &mut Incoming,
         member: IsdAs,
+        can_wait: bool,
     ) -> Result<Bytes, Refusal> {
         if !headers.contains_key(CONTENT_LENGTH) && !headers.contains_key(TRANSFER_ENCODING) {
             let why =
@@ -45,11 +49,21 @@ impl Room {
             return Err(Refusal::new(StatusCode::LENGTH_REQUIRED, why));
         }
         check_codings(headers)?;
-        let held = Held { body: Bytes::new(), room: self.clone(), member, bytes: 0 };
-        timeout(BODY_TIMEOUT, held.fill(body)).await.map_err(|_| {
+        timeout(BODY_TIMEOUT, self.held(member, can_wait).fill(body)).await.map_err(|_| {
             let why = format!("the body did not arrive within {} s", BODY_TIMEOUT.as_secs());
             Refusal::new(StatusCode::REQUEST_TIMEOUT, why)
         })?
+    }
+
+    /// Room for a body that is to be read from the outbox.
+    pub fn for_stored(&self, member: IsdAs, bytes: u32) -> Result<Held, String> {
+        let mut held = self.held(member, true);
+        if held.take(bytes.into()) { Ok(held) } else { Err(held.refusal()) }
+    }
+
+    fn held(&self, member: IsdAs, can_wait: bool) -> Held {
+        let limit = if can_wait { MAX_HELD_BYTES / 2 } else { MAX_HELD_BYTES };
+        Held { body: Bytes::new(), room: self.clone(), member, bytes: 0, limit }
     }
 
     fn shares(&self) -> MutexGuard<'_, Shares> {
@@ -58,6 +72,15 @@ impl Room {
 }
 
 impl Held {
+    pub fn filled(mut self, body: Bytes) -> Bytes {
+        self.body = body;
+        Bytes::from_owner(self)
+    }
+
+    fn refusal(&self) -> String {
+        format!("too much is waiting to be sent to {}", self.member)
+    }
+
     async fn fill(mut self, body: &mut Incoming) -> Result<Bytes, Refusal> {
         // A body that comes in one piece, as most do, is not copied.
         let mut whole = BytesMut::new();
@@ -72,9 +95,8 @@ impl Held {
             let Ok(data) = frame.into_data() else { continue };
             let is_first = self.bytes == 0;
             if !self.take(data.len() as u64) {
-                let why = format!("too much is waiting to be sent to {}", self.member);
                 let body = (is_first && body.is_end_stream()).then_some(data);
-                return Err(Refusal { body, ..Refusal::no_room(why) });
+                return Err(Refusal { body, ..Refusal::no_room(self.refusal()) });
             }
             if is_first {
                 self.body = data;
@@ -91,7 +113,7 @@ impl Held {
 
     fn take(&mut self, bytes: u64) -> bool {
         let mut shares = self.room.shares();
-        let has_room = shares.has_room_for(self.member, MAX_HELD_BYTES);
+        let has_room = shares.has_room_for(self.member, self.limit);
         if has_room {
             shares.add(self.member, bytes);
             self.bytes += bytes;

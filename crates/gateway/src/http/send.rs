@@ -1,8 +1,10 @@
 //! Carries clients' requests to the sending side, and its calls over the network.
 
+use std::collections::VecDeque;
 use std::future::pending;
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::iter::from_fn;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,17 +14,20 @@ use tessa_endpoint::{
     Address, Deadline, IsdAs, MAX_LATENESS, NotSent, Refusal, Reply, SendError, Terms,
 };
 use tessa_ops::Snapshot;
-use tokio::sync::oneshot;
-use tokio::task::JoinSet;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::sleep;
 
 use super::Gateway;
 use super::driver::Driver;
 use super::label::Label;
 use crate::settle::foreign::{self, Inquiry};
-use crate::settle::sender::{self, Action, Call, Heard, Roll, Sent};
+use crate::settle::sender::{self, Action, Call, Heard, Outbox, Roll, Sent};
 use crate::settle::wire::{Question, Word};
 use crate::settle::{Arbiter, Book, Census, Key, NoOutcome, Order, State, Told};
+
+/// The most keys that a thread wakes for each sync, so that very many which follow one key hold no payment up.
+const MAX_WAKES: usize = 64;
 
 type Waiter = oneshot::Sender<Told>;
 type Sender = sender::Sender<Waiter>;
@@ -32,8 +37,23 @@ type Sender = sender::Sender<Waiter>;
 pub(super) struct Senders {
     each: Vec<Driver<Sender>>,
     roll: Roll,
+    /// For each, the keys that others have woken. Each open key is there a few times at most.
+    woken: Vec<Woken>,
+    pub outbox: Outbox,
     clock: Clock,
     hasher: RandomState,
+}
+
+#[derive(Default)]
+struct Woken {
+    keys: Mutex<VecDeque<Key>>,
+    added: Notify,
+}
+
+impl Woken {
+    fn keys(&self) -> MutexGuard<'_, VecDeque<Key>> {
+        self.keys.lock().expect("nothing panics while it holds the keys")
+    }
 }
 
 impl Senders {
@@ -44,14 +64,16 @@ impl Senders {
         threads: usize,
     ) -> Result<Senders, String> {
         let (hasher, roll) = (RandomState::default(), Roll::default());
+        let outbox = Outbox::open(book, Default::default())?;
         let mut each = Vec::<Driver<Sender>>::new();
         for thread in 0..threads {
             let owns = |key: &Key| hasher.hash_one(key) as usize % threads == thread;
-            let mut sender = Sender::new(book.clone(), here, clock.now(), owns)?;
+            let mut sender = Sender::new(book.clone(), here, outbox.clone(), clock.now(), owns)?;
             sender.learn_with(&roll);
             each.push(Driver::new(sender, clock.clone()));
         }
-        Ok(Senders { each, roll, clock: clock.clone(), hasher })
+        let woken = each.iter().map(|_| Woken::default()).collect();
+        Ok(Senders { each, roll, woken, outbox, clock: clock.clone(), hasher })
     }
 
     pub fn count(&self) -> usize {
@@ -93,6 +115,9 @@ impl Gateway {
         wait: Option<Duration>,
     ) -> Told {
         let (key, ends) = (order.key.clone(), self.senders.clock.mono_at(ends));
+        if let Some(Some(first)) = &order.wishes.after {
+            Box::pin(self.book.warm(first)).await;
+        }
         self.request(&key, |sender, who, now| {
             let until = wait.map_or(ends.max(now.mono) + MAX_LATENESS, |wait| now.mono + wait);
             sender.offer(who, order, ends, until, now);
@@ -114,7 +139,7 @@ impl Gateway {
         wait: Duration,
     ) -> Told {
         self.request(&key, |sender, who, now| {
-            sender.widen(&key, to);
+            sender.widen(&key, to, now);
             sender.void(who, &key, deadline, now.mono + wait, now);
         })
         .await
@@ -197,7 +222,25 @@ fn inquiry_patience(question: &Question) -> Duration {
 
 /// Keeps a thread's sending side going.
 pub(super) async fn run(gateway: &Arc<Gateway>, thread: usize) {
-    gateway.senders.each[thread].run(&gateway.book.0, |actions| act(gateway, thread, actions)).await
+    let (log, woken) = (&gateway.book.0, &gateway.senders.woken[thread]);
+    let waking = async {
+        loop {
+            let keys: Vec<_> = from_fn(|| woken.keys().pop_front()).take(MAX_WAKES).collect();
+            feed(gateway, thread, |sender, now| {
+                keys.iter().for_each(|key| sender.advance(key, now))
+            });
+            yield_now().await;
+            match keys.len() {
+                MAX_WAKES => log.synced(log.last()).await,
+                _ => woken.added.notified().await,
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        never = gateway.senders.each[thread].run(log, |actions| act(gateway, thread, actions)) => never,
+        never = waking => never,
+    }
 }
 
 fn feed(gateway: &Arc<Gateway>, thread: usize, event: impl FnOnce(&mut Sender, Now)) {
@@ -210,6 +253,19 @@ fn act(gateway: &Arc<Gateway>, thread: usize, actions: Vec<Action<Waiter>>) {
             Action::Call(call) => {
                 let (_, runtime) = gateway.threads.pick(thread as u64);
                 runtime.spawn(make(Arc::clone(gateway), thread, call));
+            }
+            Action::Load(record) => {
+                let (its, (_, runtime)) =
+                    (Arc::clone(gateway), gateway.threads.pick(thread as u64));
+                runtime.spawn(async move {
+                    let body = super::store::load(&its, Arc::clone(&record)).await;
+                    feed(&its, thread, |sender, now| sender.load(&record, body, now));
+                });
+            }
+            Action::Wake(key) => {
+                let woken = &gateway.senders.woken[gateway.senders.thread_of(&key)];
+                woken.keys().push_back(key);
+                woken.added.notify_one();
             }
             Action::Tell(who, told) => drop(who.send(told)),
             Action::Count(member, outcome, took) => {

@@ -70,7 +70,7 @@ impl dyn Disk {
     }
 
     /// An empty file, in place of any that had the name.
-    pub(super) fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+    pub(crate) fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
         if_found(self.remove(name))?;
         self.open(name, Access::Create)
     }

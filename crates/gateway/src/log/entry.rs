@@ -90,6 +90,15 @@ impl Entry {
         Entry { key: Key { from: self.key.from, text }, record, ..self }
     }
 
+    /// The deadline of an open try that is not overdue however long it takes.
+    pub fn no_deadline() -> SystemTime {
+        time(LAST_MILLIS)
+    }
+
+    pub(super) fn can_be_overdue(&self) -> bool {
+        self.stage != Stage::Open || self.deadline != Entry::no_deadline()
+    }
+
     /// When the try is over, if the entry dates from `written`. A deadline may be any time, and
     /// one that is far off only names its try.
     pub(super) fn over_by(&self, written: SystemTime) -> SystemTime {

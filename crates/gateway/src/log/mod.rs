@@ -257,6 +257,11 @@ impl Log {
         *self.0.table().refusals.entry(status).or_default() += 1;
     }
 
+    /// The record that was put last.
+    pub fn last(&self) -> Seq {
+        self.0.table().last
+    }
+
     /// The records up to this one would survive a power cut.
     pub fn durable(&self) -> Seq {
         self.0.waiters.durable()

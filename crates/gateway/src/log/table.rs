@@ -47,6 +47,7 @@ pub(super) enum Known {
 pub(super) struct Table {
     /// Keys that are not overdue. These are looked through every second.
     recent: HashMap<KeyId, Live>,
+    /// Those that are, and those that never will be.
     overdue: HashMap<KeyId, Live>,
     pub queue: VecDeque<Queued>,
     pub last: Seq,
@@ -150,7 +151,8 @@ impl Table {
     }
 
     pub fn put(&mut self, id: KeyId, entry: Entry) -> Seq {
-        let was_overdue = entry.stage == Stage::Open && self.overdue.contains_key(&id);
+        let was_overdue = entry.stage == Stage::Open
+            && self.overdue.get(&id).is_some_and(|live| live.entry.can_be_overdue());
         self.enqueue(id, entry, if was_overdue { Overdue::Earlier } else { Overdue::No })
     }
 
@@ -178,7 +180,8 @@ impl Table {
             self.open.add(entry.member, 1);
         }
         let since = old.and_then(|old| old.since);
-        let keys = if overdue == Overdue::No { &mut self.recent } else { &mut self.overdue };
+        let is_watched = overdue == Overdue::No && entry.can_be_overdue();
+        let keys = if is_watched { &mut self.recent } else { &mut self.overdue };
         keys.insert(id, Live { entry, seq, since });
     }
 

@@ -53,6 +53,10 @@ impl<T: Ord + Clone> Agenda<T> {
         synced.map(|first| first.remove()).or_else(timely)
     }
 
+    pub fn timers(&self) -> usize {
+        self.times.len()
+    }
+
     pub fn wanted(&self) -> (Option<Mono>, Option<Seq>) {
         (self.times.first().map(|(at, _)| *at), self.syncs.keys().next().copied())
     }

@@ -6,11 +6,8 @@ use bytes::Bytes;
 use tessa_clock::Wall;
 use tessa_endpoint::IsdAs;
 
-use super::{EVERY_TRY, Id, Key, Record, system_time};
+use super::{EVERY_TRY, Id, Key, MAX_OFFERING, Record, system_time};
 use crate::log::{self, Entry, Log, Seq, Stage};
-
-/// The longest that a try is offered.
-const MAX_OFFERING: Duration = Duration::from_secs(60);
 
 /// A key's last record, and its place in the log.
 pub(super) type Last = (Record, Seq);
@@ -41,6 +38,7 @@ impl Book {
         // Forgetting a void makes no later answer wrong, and neither does a key that nobody can name.
         let horizon = match record.key.member {
             // For an open key the log wants to know when it is overdue, by this machine's clock.
+            _ if record.kept().is_some() => Entry::no_deadline(),
             _ if stage == Stage::Open => {
                 system_time(record.time + (record.deadline - record.opened).min(MAX_OFFERING))
             }

@@ -9,6 +9,7 @@ mod book;
 mod census;
 pub(crate) mod foreign;
 mod order;
+mod plan;
 pub(crate) mod receiver;
 mod record;
 mod route;
@@ -23,7 +24,8 @@ use std::time::Duration;
 pub(crate) use self::agenda::Machine;
 pub(crate) use self::book::Book;
 pub(crate) use self::census::Census;
-pub(crate) use self::order::{NoOutcome, Order};
+pub(crate) use self::order::{NoOutcome, Order, Wishes};
+pub(crate) use self::plan::MAX_OFFERING;
 pub(crate) use self::record::{
     Arbiter, Content, EVERY_TRY, Fingerprint, Id, Key, Record, State, deadline_at, deadline_text,
     ledger_id, system_time,

@@ -1,10 +1,13 @@
 //! What clients and the operator ask, and why they may get no outcome.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tessa_clock::Wall;
 use tessa_endpoint::Address;
 
 use super::{Content, Key};
+use crate::bodies::Written;
 
 /// A message to send.
 #[derive(Clone, Debug)]
@@ -19,7 +22,18 @@ pub(crate) struct Order {
     /// The `Content-Type`, or empty.
     pub kind: String,
     pub content: Content,
+    /// Empty if it is stored.
     pub body: Bytes,
+    pub wishes: Wishes,
+}
+
+/// What may make a message wait.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Wishes {
+    pub is_bulk: bool,
+    /// The key that it follows, or that it follows none. If the client does not say, it is as in the last try.
+    pub after: Option<Option<Key>>,
+    pub stored: Option<Arc<Written>>,
 }
 
 /// Why a request gets no outcome.

@@ -9,6 +9,7 @@ use aws_lc_rs::digest::{Context, SHA256, digest};
 use tessa_clock::Wall;
 use tessa_endpoint::{Address, IsdAs};
 
+use super::plan::Plan;
 use super::{NoOutcome, Route};
 use crate::meter::Outcome;
 
@@ -173,6 +174,7 @@ pub(crate) struct Record {
     pub reason: Option<String>,
     /// `None` if nothing is known of it yet, or a crash has lost it.
     pub route: Option<Route>,
+    pub plan: Option<Box<Plan>>,
 }
 
 impl Record {
@@ -191,6 +193,7 @@ impl Record {
             content: None,
             reason: Some(super::BY_DELETE.to_owned()),
             route: Some(Route::default()),
+            plan: None,
         }
     }
 

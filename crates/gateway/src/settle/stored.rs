@@ -1,6 +1,6 @@
 //! A record's bytes in the log, which stores the key beside them. Every later release must read these.
 //!
-//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to bound content reason route`,
+//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to bound content reason route plan`,
 //! big-endian. A list starts with its length in two bytes, and so does text. An optional part starts
 //! with 0 or 1, and a route that is an estimate with 2.
 
@@ -10,6 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use tessa_clock::Wall;
 use tessa_endpoint::{Address, IsdAs};
 
+use super::plan::Plan;
 use super::{Arbiter, Content, Key, Record, Route, State};
 
 const VERSION: u8 = 1;
@@ -52,6 +53,7 @@ impl Record {
             put_list(&mut out, &route.paths()[..fitting.count()], |out, path| put_text(out, path));
             put_networks(&mut out, route.networks());
         }
+        put_option(&mut out, &self.plan, |out, plan| Plan::put(out, plan));
         out.into()
     }
 
@@ -75,6 +77,7 @@ impl Record {
             })?,
             reason: option(bytes, |bytes| text(bytes).map(str::to_owned))?,
             route: route(bytes)?,
+            plan: option(bytes, Plan::take)?,
         };
         bytes.is_empty().then_some(record)
     }

@@ -47,6 +47,15 @@ impl Client {
 
     /// Fails unless the payment is acknowledged.
     pub async fn pay(&self, number: u64) -> Result<()> {
+        self.post(number, self.target.clone()).await
+    }
+
+    /// The same with further parameters, of which `wait=0` lets it be only accepted.
+    pub async fn pay_with(&self, number: u64, terms: &str) -> Result<()> {
+        self.post(number, format!("{}&{terms}", self.target).parse()?).await
+    }
+
+    async fn post(&self, number: u64, target: Uri) -> Result<()> {
         let _turn = self.turns.acquire().await?;
         let kept = self.idle.lock().unwrap().pop();
         let mut connection = match kept {
@@ -59,7 +68,7 @@ impl Client {
                 connection
             }
         };
-        let request = Request::post(self.target.clone())
+        let request = Request::post(target)
             .header("host", "localhost")
             .header("content-type", "application/xml")
             .header("idempotency-key", number)
@@ -68,7 +77,7 @@ impl Client {
         let (head, reply) = connection.send_request(request).await?.into_parts();
         let reply = reply.collect().await?.to_bytes();
         self.idle.lock().unwrap().push(connection);
-        ensure!(head.status == 200, "{}", String::from_utf8_lossy(&reply));
+        ensure!(head.status.is_success(), "{}", String::from_utf8_lossy(&reply));
         Ok(())
     }
 }
@@ -111,11 +120,18 @@ impl Ledger {
         Ok(Response::default())
     }
 
+    pub fn has(&self, number: u64) -> bool {
+        self.numbers[number as usize % 32].lock().unwrap().contains(&number)
+    }
+
+    pub fn booked(&self) -> u64 {
+        self.numbers.iter().map(|it| it.lock().unwrap().len() as u64).sum()
+    }
+
     pub fn check(&self, offered: u64) -> Result<()> {
-        let booked: usize = self.numbers.iter().map(|it| it.lock().unwrap().len()).sum();
-        let wrong = self.wrong.load(Relaxed);
+        let (booked, wrong) = (self.booked(), self.wrong.load(Relaxed));
         ensure!(
-            (booked as u64, wrong) == (offered, 0),
+            (booked, wrong) == (offered, 0),
             "{booked} of {offered} arrived; {wrong} wrong or twice"
         );
         Ok(())

@@ -11,6 +11,7 @@
 
 #![allow(clippy::print_stderr, clippy::print_stdout)]
 
+mod batch;
 mod ends;
 mod setup;
 
@@ -46,6 +47,12 @@ struct Args {
     /// Give both gateways an audit file.
     #[arg(long)]
     audit: bool,
+    /// In place of the load: so many payments as fast as they are taken, with single ones timed beside them.
+    #[arg(long)]
+    batch: Option<u64>,
+    /// How those are sent. Each way has a batch of its own.
+    #[arg(long, value_delimiter = ',', default_value = "plain,bulk,stored,chain")]
+    ways: Vec<batch::Way>,
 }
 
 fn main() -> Result<()> {
@@ -65,6 +72,9 @@ fn main() -> Result<()> {
         println!("one payment, through gateways: {}", summary(&through));
         println!("added to the median: {:.3} ms", ms(&through, 0.5) - ms(&direct, 0.5));
 
+        if let Some(count) = args.batch {
+            return batch::run(&client, &ledger, count, &args.ways).await;
+        }
         let cpu_s = || Ok::<_, anyhow::Error>([payer.cpu_s()?, payee.cpu_s()?]);
         let (began, mut cpu_before) = (Instant::now(), None);
         let (mut payments, mut time_s, mut number) = (JoinSet::new(), 0.0f64, SINGLES.0);

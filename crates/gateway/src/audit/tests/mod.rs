@@ -72,6 +72,7 @@ impl Payer {
         let (from, to, content) = (address, vec![address], Some(Content::of("", b"payment")));
         let (key, bound, reason, route) = (Key::sent(name), None, None, None);
         let record = Record {
+            plan: None,
             key,
             state,
             time,

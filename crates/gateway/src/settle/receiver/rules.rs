@@ -101,6 +101,7 @@ impl Request {
             content: self.message.as_ref().map(|it| it.content).or(same.and_then(|it| it.content)),
             reason: state.reason(),
             route: self.message.as_ref().map(route).or(same.and_then(|it| it.route.clone())),
+            plan: None,
         }
     }
 }

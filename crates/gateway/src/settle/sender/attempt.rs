@@ -13,8 +13,9 @@ use tessa_endpoint::Address;
 use super::instances::{Doubt, Instances};
 use super::roll::{PROBE_AFTER, Roll, Standing};
 use super::{Call, Heard, Sent};
+use crate::settle::plan::Kept;
 use crate::settle::wire::{About, Question, Word};
-use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Trail};
+use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Trail, Wishes};
 
 /// The pause from one void to the next doubles within these. The longest lets a key settle within 5 s of
 /// its arbiter's return.
@@ -42,8 +43,18 @@ pub(super) struct Attempt {
 
 struct Message {
     kind: String,
-    body: Bytes,
+    body: Body,
     protected: bool,
+    is_bulk: bool,
+    /// How many more offers it may have. A round has one for each instance, since its line paces the next.
+    offers: usize,
+}
+
+/// A stored one is read only once it has somewhere to go.
+enum Body {
+    Stored,
+    Loading,
+    Here(Bytes),
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +74,8 @@ pub(super) enum Step {
     Bind(Address, Arbiter),
     /// A record of where its offers went, so that a crash does not lose that.
     KeepRoute,
+    /// Its stored body.
+    Load,
     Call(Box<Call>),
     /// A turn to send a void to this instance.
     Void(Address),
@@ -72,15 +85,27 @@ pub(super) enum Step {
 
 impl Attempt {
     pub fn new(order: Order, ends: Mono, roll: &Roll, now: Mono) -> Attempt {
-        let Order { to, kind, body, protected, .. } = order;
+        let Order { to, kind, body, protected, wishes: Wishes { is_bulk, .. }, .. } = order;
+        let (body, offers) = (Body::Here(body), usize::MAX);
+        let mut attempt =
+            Attempt::of(Message { kind, body, protected, is_bulk, offers }, &to, ends, roll);
+        attempt.instances.rank(roll, now);
+        attempt
+    }
+
+    /// The next round of a stored message.
+    pub fn of_round(record: &Record, ends: Mono, known: &Roll) -> Attempt {
+        let &Kept { ref kind, protected, is_bulk, .. } = record.kept().expect("it is stored");
+        let (kind, offers) = (kind.to_string(), record.to.len());
+        let message = Message { kind, body: Body::Stored, protected, is_bulk, offers };
+        let route = record.route.clone().unwrap_or_default();
+        Attempt { route, ..Attempt::of(message, &record.to, ends, known) }
+    }
+
+    fn of(message: Message, to: &[Address], ends: Mono, known: &Roll) -> Attempt {
         let mut instances = Instances::default();
-        instances.add(&to, roll);
-        instances.rank(roll, now);
-        Attempt {
-            message: Some(Message { kind, body, protected }),
-            ends,
-            ..Attempt::idle(instances)
-        }
+        instances.add(to, known);
+        Attempt { message: Some(message), ends, ..Attempt::idle(instances) }
     }
 
     /// After a restart nothing more is offered. So no offer leaves over a minute after its try's first,
@@ -126,6 +151,30 @@ impl Attempt {
         self.message.is_some() || self.offering.is_some()
     }
 
+    pub fn ends(&self) -> Mono {
+        self.ends
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.message.as_ref().is_some_and(|message| message.is_bulk)
+    }
+
+    pub fn awaits_answer(&self) -> bool {
+        self.offering.is_some_and(|call| !call.is_describe)
+    }
+
+    /// Takes what came of [`Step::Load`].
+    pub fn load(&mut self, body: Bytes) {
+        self.message.iter_mut().for_each(|message| message.body = Body::Here(body.clone()));
+    }
+
+    /// Makes no further offer, since the one to `bound` could not leave.
+    pub fn give_up(&mut self, bound: Doubt, why: String, now: Mono) {
+        if let (Some(_), Some((to, _))) = (self.message.take(), bound) {
+            self.instances.fail(to, why, true, now);
+        }
+    }
+
     /// Where its offers went, unless one may have left of which nothing is known.
     pub fn route(&self) -> Option<Route> {
         let mut route = self.route.clone();
@@ -167,7 +216,8 @@ impl Attempt {
         roll: &Roll,
         now: Mono,
     ) -> Step {
-        if now >= self.ends || record.voided == EVERY_TRY {
+        let is_spent = self.message.as_ref().is_some_and(|it| it.offers == 0);
+        if now >= self.ends || record.voided == EVERY_TRY || is_spent {
             self.message = None;
         }
         let is_recorded = match self.is_offering() {
@@ -210,7 +260,7 @@ impl Attempt {
     fn offer(&mut self, record: &Record, is_durable: bool, id: u64, now: Mono) -> Option<Step> {
         let doubt = record.bound.filter(|_| self.is_in_doubt);
         let (instance, leave_by) = self.instances.for_offer(doubt, now, self.ends)?;
-        let (to, message) = (instance.address, self.message.as_ref()?);
+        let (to, message) = (instance.address, self.message.as_mut()?);
         if now < instance.not_before {
             return Some(Step::Wait(Some(instance.not_before)));
         }
@@ -220,9 +270,16 @@ impl Attempt {
             Some(arbiter) if doubt.is_none() && record.bound != Some((to, arbiter)) => {
                 return Some(Step::Bind(to, arbiter));
             }
-            Some(_) if !is_durable => return Some(Step::Wait(Some(self.ends))),
             Some(arbiter) => {
-                let (kind, body) = (message.kind.clone(), message.body.clone());
+                let (kind, body) = match &message.body {
+                    Body::Stored => {
+                        message.body = Body::Loading;
+                        return Some(Step::Load);
+                    }
+                    Body::Here(body) if is_durable => (message.kind.clone(), body.clone()),
+                    _ => return Some(Step::Wait(Some(self.ends))),
+                };
+                message.offers -= 1;
                 let about = about(record, arbiter);
                 match arbiter {
                     Arbiter::Nobody => (self.ends, Sent::Plain { key: about.key, kind, body }),
@@ -335,6 +392,6 @@ impl Attempt {
 }
 
 fn about(record: &Record, arbiter: Arbiter) -> About {
-    let (opened, deadline) = (record.opened, record.deadline);
+    let (opened, deadline) = (record.opened, record.round());
     About { arbiter, opened, deadline, key: record.key.name.to_string() }
 }

@@ -9,9 +9,13 @@
 
 mod attempt;
 mod instances;
+mod line;
+mod outbox;
 mod payment;
 mod roll;
 mod turn;
+mod waiting;
+mod window;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -19,9 +23,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::{Mono, Now, Wall};
-use tessa_endpoint::{Address, IsdAs};
+use tessa_endpoint::{Address, IsdAs, MAX_LATENESS};
 
 use self::attempt::Attempt;
+pub(crate) use self::outbox::{Outbox, Unread};
 use self::payment::Payment;
 pub(crate) use self::roll::Roll;
 use self::turn::Shared;
@@ -45,6 +50,10 @@ pub(crate) struct Sender<W> {
 pub(crate) enum Action<W> {
     /// Its end must come back, to [`Sender::hear`].
     Call(Box<Call>),
+    /// The record's stored body must come back, to [`Sender::load`].
+    Load(Arc<Record>),
+    /// For [`Sender::advance`], of the sender that owns the key.
+    Wake(Key),
     Tell(W, Told),
     /// A try has ended after so long, or is overdue.
     Count(IsdAs, Outcome, Duration),
@@ -98,11 +107,13 @@ impl<W> Sender<W> {
     pub fn new(
         book: Book,
         address: Address,
+        outbox: Outbox,
         now: Now,
         owns: impl Fn(&Key) -> bool,
     ) -> Result<Sender<W>, String> {
         let open = book.open(false)?.into_iter().filter(|(record, _)| owns(&record.key));
-        let mut sender = Sender { payments: HashMap::new(), shared: Shared::new(book, address) };
+        let mut sender =
+            Sender { payments: HashMap::new(), shared: Shared::new(book, address, outbox) };
         for (mut record, mut seq) in open {
             // The log that this one was copied from may have gone on to another arbiter. Only a ledger is
             // the same at every instance.
@@ -111,13 +122,22 @@ impl<W> Sender<W> {
                 Some((_, Arbiter::Ledger(_))) => is_one_member,
                 bound => bound.is_some() && record.to.len() == 1,
             };
-            if sender.shared.book.is_inherited(seq) && !is_settled_there {
-                record.bound = Some((record.to[0], Arbiter::Nobody));
+            let place = record.kept().map(|kept| kept.place);
+            if sender.shared.book.is_inherited(seq) && (!is_settled_there || place.is_some()) {
+                if !is_settled_there {
+                    record.bound = Some((record.to[0], Arbiter::Nobody));
+                }
+                // It may have begun further rounds too, so all are voided, and none follows.
+                record.plan.iter_mut().for_each(|plan| (plan.round, plan.kept) = (None, None));
                 seq = sender.shared.book.put(&record, Stage::Open);
+                place.inspect(|&place| sender.shared.outbox.bodies.free(place, seq));
             }
-            let (key, attempt) = (record.key.clone(), Attempt::resume(&record));
+            let (key, is_stored) = (record.key.clone(), record.kept().is_some());
             let mut payment = Payment::new(record, seq, now.mono);
-            payment.begin(attempt, now.mono, now.mono);
+            if !is_stored || payment.record.bound.is_some() {
+                payment.attempt = Some(Box::new(Attempt::resume(&payment.record)));
+            }
+            payment.overdue = (!is_stored).then_some(now.mono + MAX_LATENESS);
             sender.shared.open_tries.add(payment.mark);
             sender.payments.insert(key.clone(), payment);
             sender.advance(&key, now);
@@ -149,8 +169,8 @@ impl<W> Sender<W> {
     }
 
     /// Names further instances through which the key's open try may settle.
-    pub fn widen(&mut self, key: &Key, to: &[Address]) {
-        self.payments.get_mut(key).into_iter().for_each(|payment| self.shared.widen(payment, to));
+    pub fn widen(&mut self, key: &Key, to: &[Address], now: Now) {
+        self.payments.get_mut(key).into_iter().for_each(|it| self.shared.widen(it, to, now));
     }
 
     /// Ends a try with the operator's word.
@@ -186,7 +206,12 @@ impl<W> Sender<W> {
             && let Some(attempt) = &mut payment.attempt
             && let Some((state, by)) = attempt.hear(&payment.record, call.id, heard, &route)
         {
-            self.shared.decide(payment, state, by, now);
+            // An offer that finds itself void was voided by somebody else, such as a DELETE at another gateway.
+            let is_own_void = matches!(call.sent, Sent::Call(Question::Void { .. }, _));
+            match state == State::Void && is_own_void && payment.record.kept().is_some() {
+                true => self.shared.void_round(payment, now),
+                false => self.shared.decide(payment, state, by, now),
+            }
         }
         if let Sent::Call(Question::Void { .. }, _) = call.sent {
             self.shared.end_void(call.to);
@@ -198,6 +223,25 @@ impl<W> Sender<W> {
         self.advance(&call.key, now);
     }
 
+    /// Takes what came of an [`Action::Load`] for this `record`.
+    pub fn load(&mut self, record: &Record, body: Result<Bytes, Unread>, now: Now) {
+        if let Some(payment) = self.payments.get_mut(&record.key)
+            && let Some(attempt) = &mut payment.attempt
+        {
+            let is_lost =
+                matches!(body, Err(Unread::Damaged)) && payment.record.kept() == record.kept();
+            match body {
+                Ok(body) => attempt.load(body),
+                Err(why) => attempt.give_up(payment.record.bound, why.to_string(), now.mono),
+            }
+            if is_lost {
+                self.shared.leave_line(payment, line::Fate::Withdrawn, now);
+                self.shared.unstore(payment, now);
+            }
+            self.advance(&record.key, now);
+        }
+    }
+
     /// The keys that have an open try.
     pub fn open_keys(&self) -> &Census {
         &self.shared.open_tries
@@ -205,7 +249,10 @@ impl<W> Sender<W> {
 
     /// Whether a stop would cut no try short.
     pub fn is_quiet(&self) -> bool {
-        self.payments.values().all(|payment| payment.overdue.is_none())
+        self.payments.values().all(|payment| {
+            payment.overdue.is_none()
+                && payment.attempt.as_ref().is_none_or(|it| !it.awaits_answer())
+        })
     }
 
     /// The key's state, which stays in memory until [`advance`](Self::advance) finds no use for it.
@@ -225,20 +272,24 @@ impl<W> Sender<W> {
         let Some(payment) = self.payments.get_mut(&key) else {
             let has_passed = |deadline: &Wall| *deadline <= now.wall;
             shared.check_horizon(&key, order.deadline.filter(has_passed))?;
-            let (record, seq, attempt) = shared.open(order, Wall::default(), ends, now)?;
+            let (record, seq, attempt) = shared.open(order, None, ends, now)?;
             let mut payment = Payment::new(record, seq, now.mono);
-            payment.begin(attempt, now.mono, ends);
+            payment.begin(attempt, now.mono);
             self.payments.insert(key, payment);
             return Ok(());
         };
         if !payment.record.matches(&order.to, &order.content) {
             return Err(NoOutcome::Conflict);
         }
-        shared.widen(payment, &order.to);
-        let waiting = payment.next.as_ref().and_then(|(next, _)| next.deadline);
+        shared.widen(payment, &order.to, now);
+        let waiting = payment.next.as_ref().and_then(|next| next.0.deadline);
         let latest = payment.record.deadline.max(payment.record.voided);
         if order.deadline > waiting.max(Some(latest)) && !payment.record.state.is_verdict() {
-            payment.next = Some((order, ends));
+            if payment.is_open() && order.wishes.stored.is_some() {
+                shared.prolong(payment, &order, now);
+                return Ok(());
+            }
+            payment.next = Some(Box::new((order, ends)));
             return shared.open_next(payment, now);
         }
         Ok(())
@@ -257,7 +308,7 @@ impl<W> Sender<W> {
         };
         payment.next = None;
         if payment.record.voided != EVERY_TRY && !payment.record.state.is_verdict() {
-            let stage = if payment.attempt.is_some() { Stage::Open } else { Stage::Noted };
+            let stage = if payment.is_open() { Stage::Open } else { Stage::Noted };
             shared.put(payment, stage, |record| record.voided = EVERY_TRY);
         }
         Ok(())
@@ -267,14 +318,12 @@ impl<W> Sender<W> {
         self.find(key, now)?;
         let payment = self.payments.get_mut(key).ok_or(NoOutcome::NoRecord)?;
         match &payment.attempt {
-            None => payment.record.repeats(state),
-            Some(attempt) if attempt.is_offering() => {
-                Err(NoOutcome::NotOpen("it is still being offered".to_owned()))
-            }
-            Some(_) => {
+            _ if !payment.is_open() => payment.record.repeats(state),
+            Some(attempt) if !attempt.is_offering() => {
                 self.shared.end(payment, state, Some(super::BY_OPERATOR.to_owned()), now);
                 Ok(())
             }
+            _ => Err(NoOutcome::NotOpen("it is still being offered".to_owned())),
         }
     }
 
@@ -290,7 +339,8 @@ impl<W> Sender<W> {
         self.advance(key, now);
     }
 
-    fn advance(&mut self, key: &Key, now: Now) {
+    /// Does all that the key can do now.
+    pub fn advance(&mut self, key: &Key, now: Now) {
         if self.payments.get_mut(key).is_some_and(|payment| !self.shared.turn(payment, now)) {
             self.payments.remove(key);
         }

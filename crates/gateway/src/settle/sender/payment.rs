@@ -9,6 +9,7 @@ use tessa_endpoint::MAX_LATENESS;
 
 use super::Told;
 use super::attempt::Attempt;
+use super::line::Seat;
 use crate::log::Seq;
 use crate::settle::census::Mark;
 use crate::settle::{NoOutcome, Order, Record, State};
@@ -21,15 +22,20 @@ pub(super) struct Payment<W> {
     pub seq: Seq,
     /// Whether the record may be told before it is durable, since its arbiter would repeat it.
     pub is_repeatable: bool,
-    /// There is one while the record is [`State::Bound`].
-    pub attempt: Option<Attempt>,
+    /// There is one while an open try is offered, or is in doubt.
+    pub attempt: Option<Box<Attempt>>,
+    /// That of a message which is not stored, while it waits to set off.
+    pub unsent: Option<Box<Attempt>>,
+    pub seat: Option<Seat>,
+    /// Whether a round of it has been offered in vain.
+    pub has_failed: bool,
     /// When the try began, and when it counts as unknown if it has not by now.
     pub began: Mono,
     pub overdue: Option<Mono>,
     /// How the open try is counted.
     pub mark: Mark,
     /// A later try, and when its offers stop. It opens if this one is voided.
-    pub next: Option<(Order, Mono)>,
+    pub next: Option<Box<(Order, Mono)>>,
     pub is_in_line: bool,
     pub wake: Option<Mono>,
     waiters: Vec<Waiter<W>>,
@@ -55,6 +61,9 @@ impl<W> Payment<W> {
             seq,
             is_repeatable: false,
             attempt: None,
+            unsent: None,
+            seat: None,
+            has_failed: false,
             began: now,
             overdue: None,
             next: None,
@@ -64,9 +73,28 @@ impl<W> Payment<W> {
         }
     }
 
-    pub fn begin(&mut self, attempt: Attempt, now: Mono, ends: Mono) {
+    /// A stored message has no attempt yet, and is not overdue while it is stored.
+    pub fn begin(&mut self, unsent: Option<Box<Attempt>>, now: Mono) {
         self.mark = Mark::of(&self.record);
-        (self.attempt, self.began, self.overdue) = (Some(attempt), now, Some(ends + MAX_LATENESS));
+        self.overdue = unsent.as_ref().map(|attempt| attempt.ends() + MAX_LATENESS);
+        (self.unsent, self.began) = (unsent, now);
+        // Earlier requests would be told too that it is stored.
+        for it in self.waiters.iter_mut().filter(|_| self.record.kept().is_some()) {
+            (it.needs, it.gives_up) = (self.seq, it.gives_up.max(now + SYNC_PATIENCE));
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.record.state == State::Bound
+    }
+
+    /// What an open try with no attempt is doing.
+    pub fn hold_up(&self) -> String {
+        match (self.record.awaited(), self.seat.as_ref().and_then(Seat::failure)) {
+            (Some(first), _) => format!("waiting for {:?} to be acknowledged", first.name),
+            (None, Some(why)) => format!("waiting for its receiver; {why}"),
+            (None, None) => "waiting for its turn".to_owned(),
+        }
     }
 
     pub fn wait(&mut self, who: W, deadline: Wall, now: Mono, until: Mono) {
@@ -77,7 +105,7 @@ impl<W> Payment<W> {
     /// The open try may stay unknown for days, so the next gives up its body once that could not be offered.
     /// Returns when that is, if it is still to come.
     pub fn expire_next(&mut self, now: Mono) -> Option<Mono> {
-        let (order, ends) = self.next.as_mut()?;
+        let (order, ends) = self.next.as_deref_mut()?;
         if *ends <= now {
             order.body = Bytes::new();
         }
@@ -90,7 +118,7 @@ impl<W> Payment<W> {
 
     /// Answers the requests that need wait no longer, and returns when the next of the others does.
     pub fn tell(&mut self, durable: Seq, now: Mono, mut tell: impl FnMut(W, Told)) -> Option<Mono> {
-        let is_final = self.attempt.is_none() && (self.seq <= durable || self.is_repeatable);
+        let is_final = !self.is_open() && (self.seq <= durable || self.is_repeatable);
         let due = |it: &Waiter<W>| if it.needs <= durable { it.until } else { it.gives_up };
         let ready: Vec<_> = self.waiters.extract_if(.., |it| is_final || due(it) <= now).collect();
         for Waiter { who, needs, deadline, .. } in ready {
@@ -103,6 +131,8 @@ impl<W> Payment<W> {
             };
             tell(who, told.map_err(|why| NoOutcome::NoRoom(why.to_owned())));
         }
+        // A stored message may stay for days.
+        self.waiters.shrink_to_fit();
         self.waiters.iter().map(due).min()
     }
 
@@ -113,6 +143,7 @@ impl<W> Payment<W> {
                 record.route = attempt.route();
                 record.reason = Some(attempt.failures(&record));
             }
+            None if self.is_open() => record.reason = Some(format!("it is {}", self.hold_up())),
             None => record.reason = Some("its outcome has not reached the disk yet".to_owned()),
         }
         record

@@ -1,15 +1,18 @@
 //! What all keys share, and how one key is moved on.
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::Address;
 
 use super::attempt::{Attempt, Step};
+use super::line::Fate;
 use super::payment::Payment;
 use super::roll::{PROBE_PATIENCE, Watch};
-use super::{Action, Call};
+use super::waiting::follow_order;
+use super::{Action, Call, Outbox};
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
 use crate::settle::agenda::Agenda;
@@ -30,6 +33,7 @@ pub(super) struct Shared<W> {
     pub book: Book,
     pub address: Address,
     pub watch: Watch,
+    pub outbox: Outbox,
     pub agenda: Agenda<Key>,
     pub actions: Vec<Action<W>>,
     pub open_tries: Census,
@@ -46,12 +50,13 @@ struct Line {
 }
 
 impl<W> Shared<W> {
-    pub fn new(book: Book, address: Address) -> Shared<W> {
+    pub fn new(book: Book, address: Address, outbox: Outbox) -> Shared<W> {
         let (watch, actions, open_tries, voids, routes, last_call) = Default::default();
         Shared {
             book,
             address,
             watch,
+            outbox,
             agenda: Agenda::new(),
             actions,
             open_tries,
@@ -65,6 +70,10 @@ impl<W> Shared<W> {
     pub fn turn(&mut self, payment: &mut Payment<W>, now: Now) -> bool {
         let (key, durable) = (payment.record.key.clone(), self.book.durable());
         let call_at = self.call(payment, durable, now);
+        let mind_at = self.mind(payment, now);
+        if !payment.is_open() {
+            self.wake(self.outbox.take_followers(&key));
+        }
         if payment.overdue.take_if(|at| *at <= now.mono).is_some() {
             self.open_tries.remove(payment.mark);
             payment.mark.is_overdue = true;
@@ -77,12 +86,12 @@ impl<W> Shared<W> {
         }
         let tell = |who, told| self.actions.push(Action::Tell(who, told));
         let tell_at = payment.tell(durable, now.mono, tell);
-        let wake = [call_at, tell_at, payment.overdue, payment.expire_next(now.mono)]
+        let wake = [call_at, mind_at, tell_at, payment.overdue, payment.expire_next(now.mono)]
             .into_iter()
             .flatten()
             .min();
         self.agenda.move_time(&key, &mut payment.wake, wake);
-        let is_in_use = payment.attempt.is_some() || payment.is_awaited();
+        let is_in_use = payment.is_open() || payment.is_awaited();
         if is_in_use && payment.seq > durable {
             self.agenda.after_sync(payment.seq, &key);
         }
@@ -94,6 +103,12 @@ impl<W> Shared<W> {
         loop {
             // Those who wait for a try that finds no room are told so.
             let _ = self.open_next(payment, now);
+            if payment.is_open() && payment.attempt.is_none() {
+                match self.set_off(payment, now) {
+                    Break(until) => return Some(until),
+                    Continue(()) => continue,
+                }
+            }
             let attempt = payment.attempt.as_mut()?;
             self.last_call += 1;
             let (is_durable, roll) = (payment.seq <= durable, &self.watch.roll);
@@ -101,8 +116,16 @@ impl<W> Shared<W> {
                 Step::Wait(until) => return until,
                 Step::Bind(to, arbiter) => {
                     let next = (Some((to, arbiter)), attempt.route_to_record(self.routes.get(&to)));
-                    self.put(payment, Stage::Open, |record| (record.bound, record.route) = next);
+                    let lasts = attempt.ends() - now.mono;
+                    payment.seat.iter_mut().for_each(|seat| seat.set_out(now.mono));
+                    self.put(payment, Stage::Open, |record| {
+                        (record.bound, record.route) = next;
+                        if record.kept().is_some() {
+                            record.begin_round(now.wall, lasts);
+                        }
+                    });
                 }
+                Step::Load => self.actions.push(Action::Load(Arc::clone(&payment.record))),
                 Step::KeepRoute => {
                     let route = attempt.route_to_record(None);
                     self.put(payment, Stage::Open, |record| record.route = route);
@@ -121,11 +144,14 @@ impl<W> Shared<W> {
                     }
                 }
                 Step::End => {
-                    let why = match payment.record.voided {
-                        EVERY_TRY => crate::settle::BY_DELETE.to_owned(),
-                        _ => attempt.failures(&payment.record),
+                    let (why, fate) = match attempt.failures(&payment.record) {
+                        _ if payment.record.voided == EVERY_TRY => {
+                            (crate::settle::BY_DELETE.to_owned(), Fate::Withdrawn)
+                        }
+                        why => (why.clone(), Fate::Failed(why)),
                     };
-                    self.end(payment, State::Void, Some(why), now);
+                    self.leave_line(payment, fate, now);
+                    self.end_round(payment, why, now);
                 }
             }
         }
@@ -175,14 +201,14 @@ impl<W> Shared<W> {
         if is_behind { Err(NoOutcome::Forgotten) } else { Ok(()) }
     }
 
-    /// Writes a try's first record.
+    /// Writes a try's first record, which follows the key's `last`. Only a message that is not stored has its attempt yet.
     pub fn open(
         &mut self,
         order: Order,
-        voided: Wall,
+        last: Option<&Record>,
         ends: Mono,
         now: Now,
-    ) -> Result<(Record, Seq, Attempt), NoOutcome> {
+    ) -> Result<(Record, Seq, Option<Box<Attempt>>), NoOutcome> {
         self.book.admit(order.to[0].isd_as).map_err(NoOutcome::NoRoom)?;
         let by_timeout = || deadline_at(system_time(now.wall + (ends - now.mono)));
         let mut record = Record {
@@ -192,45 +218,63 @@ impl<W> Shared<W> {
             opened: now.wall,
             // An arbiter's mark is zero while it has voided nothing.
             deadline: order.deadline.or_else(by_timeout).unwrap_or_default().max(Wall(1)),
-            voided,
+            voided: last.map(|last| last.voided).unwrap_or_default(),
             from: self.address,
             to: order.to.clone(),
             bound: None,
             content: Some(order.content),
             reason: None,
             route: None,
+            plan: None,
         };
-        let attempt = Attempt::new(order, ends, &self.watch.roll, now.mono);
-        record.bound = attempt.first_choice(now.mono);
-        record.route =
-            record.bound.and_then(|(to, _)| attempt.route_to_record(self.routes.get(&to)));
+        if let Some(after) = last.and_then(Record::after) {
+            record.plan_mut().after = Some(after.clone());
+        }
+        follow_order(&mut record, &order, now);
+        let may_wait = order.wishes.is_bulk || record.awaited().is_some();
+        let attempt = || Box::new(Attempt::new(order, ends, &self.watch.roll, now.mono));
+        let attempt = record.kept().is_none().then(attempt);
+        if let Some(attempt) = attempt.as_ref().filter(|_| !may_wait) {
+            record.bound = attempt.first_choice(now.mono);
+            record.route =
+                record.bound.and_then(|(to, _)| attempt.route_to_record(self.routes.get(&to)));
+        }
         let seq = self.book.put(&record, Stage::Open);
         self.open_tries.add(Mark::of(&record));
         Ok((record, seq, attempt))
     }
 
     /// Adds those of `to` to an open try that are of its receiving members.
-    pub fn widen(&self, payment: &mut Payment<W>, to: &[Address]) {
+    pub fn widen(&mut self, payment: &mut Payment<W>, to: &[Address], now: Now) {
         let is_member = |new: &Address| payment.record.to.iter().any(|it| it.isd_as == new.isd_as);
         let to: Vec<_> = to.iter().copied().filter(is_member).collect();
-        if let Some(all) = payment.attempt.as_mut().and_then(|it| it.widen(&to, &self.watch.roll)) {
+        let is_open = payment.is_open();
+        let all = match payment.attempt.as_mut().or(payment.unsent.as_mut()) {
+            Some(attempt) => attempt.widen(&to, &self.watch.roll),
+            None if is_open => Attempt::resume(&payment.record).widen(&to, &self.watch.roll),
+            None => None,
+        };
+        if let Some(all) = all {
             self.put(payment, Stage::Open, |record| record.to = all);
+            if payment.attempt.is_none() {
+                self.leave_line(payment, Fate::Withdrawn, now);
+            }
         }
     }
 
     /// Opens the try that waits, if the one before it has been voided.
     pub fn open_next(&mut self, payment: &mut Payment<W>, now: Now) -> Result<(), NoOutcome> {
-        if payment.attempt.is_none()
-            && let Some((order, ends)) = payment.next.take()
+        if !payment.is_open()
+            && let Some((order, ends)) = payment.next.take().map(|next| *next)
             && payment.record.state == State::Void
         {
             assert!(
                 order.deadline > Some(payment.record.voided),
                 "only a later try follows a void"
             );
-            let (record, seq, attempt) = self.open(order, payment.record.voided, ends, now)?;
+            let (record, seq, attempt) = self.open(order, Some(&payment.record), ends, now)?;
             (payment.record, payment.seq, payment.is_repeatable) = (Arc::new(record), seq, false);
-            payment.begin(attempt, now.mono, ends);
+            payment.begin(attempt, now.mono);
         }
         Ok(())
     }
@@ -246,18 +290,29 @@ impl<W> Shared<W> {
             State::Void => Some(format!("{by}: it was voided there before it was taken")),
             _ => state.reason(),
         };
+        self.leave_line(payment, Fate::Answered, now);
         self.end(payment, state, why, now);
         payment.is_repeatable = state.is_verdict() && arbiter != Arbiter::Nobody;
     }
 
     pub fn end(&mut self, payment: &mut Payment<W>, state: State, why: Option<String>, now: Now) {
-        let route = payment.attempt.take().expect("only an open try ends").route();
+        assert!(payment.is_open(), "only an open try ends");
+        let record = &payment.record;
+        let route = match payment.attempt.take().or(payment.unsent.take()) {
+            Some(attempt) => attempt.route(),
+            None => Some(record.route.clone().unwrap_or_default()),
+        };
+        record.awaited().inspect(|first| self.outbox.unfollow(first, &record.key));
+        self.leave_line(payment, Fate::Withdrawn, now);
+        let mut kept = None;
         self.put(payment, Stage::Ended, |record| {
+            kept = record.plan.as_mut().and_then(|plan| plan.kept.take());
             (record.state, record.reason, record.route) = (state, why, route);
             if state == State::Void {
                 (record.voided, record.bound) = (record.voided.max(record.deadline), None);
             }
         });
+        kept.inspect(|kept| self.outbox.bodies.free(kept.place, payment.seq));
         payment.overdue = None;
         self.open_tries.remove(payment.mark);
         self.actions.push(Action::Count(

@@ -18,6 +18,11 @@ pub struct Books {
     told: BTreeMap<Payment, Vec<Statement>>,
     /// The deadlines that clients have named.
     named: BTreeMap<Payment, Vec<Wall>>,
+    /// The latest of those that stored the message. Its rounds have earlier ones.
+    stored: BTreeMap<Payment, Wall>,
+    /// The payment that each one follows.
+    pub leads: BTreeMap<Payment, Payment>,
+    out_of_order: Option<Payment>,
 }
 
 /// What a client has asked.
@@ -40,6 +45,9 @@ struct Statement {
 impl Books {
     /// An application with no ledger acts on whatever it is given.
     pub fn decide(&mut self, payment: Payment, deadline: Wall, verdict: State) {
+        if self.leads.get(&payment).is_some_and(|&it| self.look_up(it) != State::Acknowledged) {
+            self.out_of_order = Some(payment);
+        }
         self.decided.entry(payment).or_default().push((deadline, verdict));
     }
 
@@ -56,12 +64,12 @@ impl Books {
             match verdict.zip(fingerprint) {
                 Some(decided) => {
                     *outcome = Some(decided);
-                    self.decided.entry(payment).or_default().push((deadline, decided.0));
+                    self.decide(payment, deadline, decided.0);
                 }
                 None => *voided = deadline,
             }
         }
-        match *outcome {
+        match self.rows[&payment.0].1 {
             Some((_, own)) if fingerprint.is_some_and(|it| it != own) => State::Conflict,
             Some((verdict, _)) => verdict,
             None => State::Void,
@@ -75,6 +83,11 @@ impl Books {
 
     pub fn name(&mut self, payment: Payment, deadline: Wall) {
         self.named.entry(payment).or_default().push(deadline);
+    }
+
+    pub fn store(&mut self, payment: Payment, deadline: Wall) {
+        let latest = self.stored.entry(payment).or_default();
+        *latest = deadline.max(*latest);
     }
 
     pub fn note(&mut self, payment: Payment, asked: Asked, record: &Record) {
@@ -91,6 +104,9 @@ impl Books {
         if let Some((payment, tries)) = self.decided.iter().find(|(_, tries)| tries.len() > 1) {
             return Err(format!("decided twice: {payment:?} in {tries:?}"));
         }
+        if let Some(payment) = self.out_of_order {
+            return Err(format!("decided before what it follows was acknowledged: {payment:?}"));
+        }
         for (&payment, told) in &self.told {
             for it in told {
                 let fault = self.fault(payment, it, told);
@@ -105,8 +121,10 @@ impl Books {
         let of = |payment| self.decided.get(&payment).map(|tries| tries[0]);
         let other = (payment.0, 1 - payment.1);
         let truth = of(payment).or(of(other).filter(|_| it.asked == Asked::Foreign));
-        let was_named =
-            |deadline| self.named.get(&payment).is_some_and(|it| it.contains(&deadline));
+        let was_named = |deadline| {
+            self.named.get(&payment).is_some_and(|it| it.contains(&deadline))
+                || Some(&deadline) <= self.stored.get(&payment)
+        };
         let must_cover = match it.asked {
             Asked::Post(deadline) => deadline.unwrap_or_default(),
             Asked::Get => Wall::default(),

@@ -11,6 +11,7 @@ use tessa_endpoint::Address;
 use super::books::{Asked, Payment};
 use super::world::World;
 use crate::settle::foreign::Inquiry;
+use crate::settle::plan::MAX_STORING;
 use crate::settle::sender::Sent;
 use crate::settle::{Content, Id, Key, NoOutcome, Order, Told};
 
@@ -24,10 +25,22 @@ pub struct Client {
     /// The deadline of the try that last went to a peer without calls.
     pub plain_try: Wall,
     pub deadline: Option<Wall>,
+    /// Those that it gives with no timeout, so that they store the message.
+    pub storing: Vec<Wall>,
+    /// It has been told that its message is stored for days.
+    pub is_promised: bool,
+    pub is_bulk: bool,
+    pub has_voided: bool,
 }
 
 pub fn payment_of(key: &str, from: Address) -> Payment {
     (key.parse().unwrap(), usize::from(from.host.to_string() == "10.0.0.2:1"))
+}
+
+/// One with no deadline and no wishes.
+pub fn order(key: Key, to: Vec<Address>, body: Bytes) -> Order {
+    let (kind, content, wishes) = (String::new(), Content::of("", &body), Default::default());
+    Order { key, to, deadline: None, protected: false, kind, content, body, wishes }
 }
 
 impl World {
@@ -36,7 +49,11 @@ impl World {
         let mut to: Vec<_> = self.receivers.iter().map(|node| node.address).collect();
         self.rng.shuffle(&mut to);
         to.truncate(self.rng.usize(1..=2));
-        self.clients.insert(payment, Client { to, ..Client::default() });
+        let is_bulk = self.uses_outbox && self.rng.u8(..3) == 0;
+        self.clients.insert(payment, Client { to, is_bulk, ..Client::default() });
+        if self.uses_outbox && payment.0 >= 4 && self.rng.u8(..3) == 0 {
+            self.books.leads.insert(payment, (payment.0 - 4, payment.1));
+        }
         let mut time = span.mul_f64(self.rng.f64());
         for _ in 0..self.rng.usize(1..8) {
             self.after(time, move |world| world.choose(payment));
@@ -47,7 +64,13 @@ impl World {
     fn choose(&mut self, payment: Payment) {
         let later = self.senders[payment.1].now(self.now).wall + self.delay(1000) * 10;
         let client = self.clients.get_mut(&payment).unwrap();
-        let asked = match self.rng.u8(..10) {
+        let asked = match self.rng.u8(..if self.uses_outbox { 20 } else { 10 }) {
+            // Some stored ones expire amid the faults.
+            choice @ 10.. => {
+                let deadline = if choice < 15 { later + MAX_STORING } else { later };
+                client.storing.push(deadline);
+                Asked::Post(Some(*client.deadline.insert(deadline)))
+            }
             0..3 => Asked::Post(None),
             3..7 => Asked::Post(Some(*client.deadline.insert(later))),
             7 => Asked::Post(client.deadline),
@@ -66,6 +89,7 @@ impl World {
         let (until, timeout) = (self.now + wait, self.delay(500) * 10);
         let client = self.clients.get_mut(&payment).unwrap();
         let (to, who) = (client.to.clone(), (payment, asked));
+        client.has_voided |= asked == Asked::Delete;
         match asked {
             // Anybody may read a restored log under its new id.
             Asked::Get => self.send(at, |sender, now| sender.read(who, &key, until, now)),
@@ -76,9 +100,7 @@ impl World {
             _ if client.log != Some(log) => {}
             Asked::Post(deadline) => {
                 deadline.into_iter().for_each(|deadline| self.books.name(payment, deadline));
-                let (kind, body) = (String::new(), Bytes::from(vec![at as u8]));
-                let content = Content::of(&kind, &body);
-                let order = Order { key, to, deadline, protected: false, kind, content, body };
+                let Some(order) = self.order(payment, deadline) else { return };
                 self.send(at, |sender, now| {
                     let left = deadline.map_or(timeout, |it| (it - now.wall).min(2 * timeout));
                     sender.offer(who, order, now.mono + left, until, now);
@@ -96,6 +118,24 @@ impl World {
         } else if has_no_record {
             self.clients.get_mut(&payment).unwrap().last = None;
         }
+    }
+
+    /// `None` if its body was to be stored, and could not be.
+    fn order(&mut self, payment: Payment, deadline: Option<Wall>) -> Option<Order> {
+        let (client, key) = (&self.clients[&payment], |it: Payment| Key::sent(&it.0.to_string()));
+        let body = Bytes::from(vec![(2 * payment.0 + payment.1) as u8; 1 + payment.0 * 7 % 300]);
+        let mut order = Order { deadline, ..order(key(payment), client.to.clone(), body) };
+        order.wishes.is_bulk = client.is_bulk;
+        // Once the log has the key, it must know what that follows.
+        let lead = self.books.leads.get(&payment).filter(|_| !self.books.has_told(payment));
+        order.wishes.after = lead.map(|&lead| Some(key(lead)));
+        if let Some(deadline) = deadline.filter(|it| client.storing.contains(it)) {
+            let body = (order.to[0].isd_as, std::mem::take(&mut order.body));
+            let written = self.outboxes[payment.1].as_ref()?.bodies.write(&[body]).pop()?;
+            order.wishes.stored = Some(written.ok()?.into());
+            self.books.store(payment, deadline);
+        }
+        Some(order)
     }
 
     fn inquire(&mut self, payment: Payment, inquiry: Inquiry, rounds: u32) {

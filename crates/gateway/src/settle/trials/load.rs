@@ -8,9 +8,9 @@ use bytes::Bytes;
 use tessa_clock::Mono;
 
 use super::books::Asked;
-use super::clients::Client;
+use super::clients::{Client, order};
 use super::world::{NODES, World};
-use crate::settle::{Content, Key, Order, State};
+use crate::settle::{Key, Order, State};
 
 /// They take requests in the order of arrival, and finish each even if nobody waits for it.
 pub struct Workers {
@@ -74,9 +74,7 @@ fn run(
             world.clients.insert(payment, Client::default());
             world.after(time(begins), move |world| {
                 let (key, to) = (Key::sent(&n.to_string()), vec![world.receivers[0].address]);
-                let (kind, body, content) = (String::new(), Bytes::new(), Content::of("", b""));
-                let order =
-                    Order { key, to, deadline: None, protected: false, kind, content, body };
+                let order = order(key, to, Bytes::new());
                 let (who, until) = ((payment, Asked::Post(None)), ends + time(2.0));
                 world.send(at, |sender, now| sender.offer(who, order, ends, until, now));
             });
@@ -245,8 +243,7 @@ fn an_offer_to_an_instance_that_crashes_soon_settles_at_another() {
         (0..NODES).try_for_each(|at| world.start(at)).unwrap();
         world.clients.insert((0, 0), Client::default());
         let (key, to) = (Key::sent("0"), world.receivers.iter().map(|it| it.address).collect());
-        let (kind, body, content) = (String::new(), Bytes::new(), Content::of("", b""));
-        let order = Order { key, to, deadline: None, protected: false, kind, content, body };
+        let order = order(key, to, Bytes::new());
         let (who, ends) = (((0, 0), Asked::Post(None)), Mono::START + time(60));
         world.send(0, |sender, now| sender.offer(who, order, ends, ends, now));
         world.run_for(time(1));
@@ -271,10 +268,9 @@ fn a_try_that_waits_behind_an_unknown_one_keeps_no_body_past_its_time() {
     let bodies = [(); 2].map(|()| Bytes::from(vec![1]));
     for body in &bodies {
         let (key, to) = (Key::sent("0"), vec![world.receivers[0].address]);
-        let (kind, body, content) = (String::new(), body.clone(), Content::of("", body));
         world.send(0, |sender, now| {
             let deadline = Some(now.wall + time(5));
-            let order = Order { key, to, deadline, protected: false, kind, content, body };
+            let order = Order { deadline, ..order(key, to, body.clone()) };
             sender.offer(((0, 0), Asked::Post(deadline)), order, now.mono + time(5), now.mono, now);
         });
         world.run_for(time(10));

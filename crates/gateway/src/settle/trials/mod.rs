@@ -7,6 +7,7 @@ mod books;
 mod clients;
 mod load;
 mod node;
+mod outbox;
 mod plain;
 mod rollout;
 mod spread;
@@ -31,10 +32,10 @@ const QUIET: Duration = Duration::from_secs(130);
 const SHORT_KEEP: Duration = Duration::from_secs(150);
 
 /// Returns what has happened in it.
-fn trial(seed: u64) -> Result<BTreeSet<String>, String> {
+fn trial(seed: u64, uses_outbox: bool) -> Result<BTreeSet<String>, String> {
     let (has_ledger, forgets) = (seed.is_multiple_of(2), seed % 8 == 1);
     let mut world = World::new(seed, has_ledger, if forgets { SHORT_KEEP } else { 100 * QUIET });
-    world.has_old_peer = seed % 8 == 3;
+    (world.has_old_peer, world.uses_outbox) = (seed % 8 == 3, uses_outbox);
     world.faults = [0, 5, 15, 30][world.rng.usize(..4)];
     (0..NODES).try_for_each(|at| world.start(at))?;
     for key in 0..KEYS {
@@ -62,8 +63,9 @@ fn trial(seed: u64) -> Result<BTreeSet<String>, String> {
     }
     world.run_for(QUIET);
     operate(&mut world);
-    world.run_for(Duration::from_secs(5));
-    let unsettled = ask_for_all(&mut world, forgets);
+    world.run_for(Duration::from_secs(if uses_outbox { 20 } else { 5 }));
+    let unsettled = outbox::undelivered(&world, forgets).or(ask_for_all(&mut world, forgets));
+    let unsettled = unsettled.or(outbox::left_over(&world));
     world.books.judge()?;
     world.fault.or(unsettled).map_or(Ok(world.seen), Err)
 }
@@ -134,16 +136,25 @@ fn ask_for_all(world: &mut World, forgets: bool) -> Option<String> {
 
 #[test]
 fn a_void_of_a_forgotten_key_is_not_answered_from_a_later_record() {
-    [4545, 4849, 5809].into_iter().for_each(|seed| _ = trial(seed).unwrap());
+    [4545, 4849, 5809].into_iter().for_each(|seed| _ = trial(seed, false).unwrap());
 }
 
 #[test]
 fn no_outcome_is_false_and_all_settles_that_can() {
+    trials(false);
+}
+
+#[test]
+fn nor_is_one_with_an_outbox_which_delivers_all_and_in_order() {
+    trials(true);
+}
+
+fn trials(uses_outbox: bool) {
     let seeds = std::env::var("TRIAL_SEEDS").unwrap_or_else(|_| "0..400".to_owned());
     let (first, end) = seeds.split_once("..").expect("TRIAL_SEEDS is FIRST..END");
     let (mut seen, mut failures) = (BTreeSet::new(), Vec::new());
     for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
-        match trial(seed) {
+        match trial(seed, uses_outbox) {
             Ok(more) => seen.extend(more),
             Err(why) => failures.push(format!("seed {seed}: {why}")),
         }

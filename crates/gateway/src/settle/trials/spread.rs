@@ -22,7 +22,16 @@ fn pay(world: &mut World, seconds: usize) -> Vec<(usize, Mono)> {
         world.clients.insert(who.0, Client::default());
         let (name, content) = (Key::sent(&key.to_string()), Content::of("", b""));
         let (deadline, protected, kind, body) = Default::default();
-        let order = Order { key: name, to, deadline, protected, kind, content, body };
+        let order = Order {
+            key: name,
+            to,
+            deadline,
+            protected,
+            kind,
+            content,
+            body,
+            wishes: Default::default(),
+        };
         let ends = began + 100 * GAP;
         world.send(0, |sender, now| sender.offer(who, order, ends, ends, now));
         world.run_for(GAP);

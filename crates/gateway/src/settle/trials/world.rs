@@ -14,10 +14,12 @@ use super::books::{Asked, Books, Payment};
 use super::clients::{Client, payment_of};
 use super::load::Workers;
 use super::node::{Node, Process};
+use crate::bodies;
+use crate::settle::plan::MAX_STORING;
 use crate::settle::receiver::{self, Answer, Caller, JobId, Offered, Receiver, Request};
-use crate::settle::sender::{self, Call, Heard, Sender, Sent};
+use crate::settle::sender::{self, Call, Heard, Outbox, Sender, Sent, Unread};
 use crate::settle::wire::{Question, Why, Word};
-use crate::settle::{Arbiter, Book, Content, Key, Machine, Route, State, Told};
+use crate::settle::{Arbiter, Book, Content, Key, Machine, Record, Route, State, Told};
 
 /// Nodes 0 and 1 send, and 2 and 3 receive.
 pub const NODES: usize = 4;
@@ -32,9 +34,15 @@ pub struct World {
     pub has_ledger: bool,
     /// Whether the second instance takes no calls.
     pub has_old_peer: bool,
+    /// Whether clients store messages, and give them an order and a priority.
+    pub uses_outbox: bool,
+    /// Whether the application rejects one payment in five.
+    pub rejects: bool,
     /// Of every 100 calls and requests, how many meet a fault.
     pub faults: u8,
     pub senders: [Node<Sender<(Payment, Asked)>>; 2],
+    /// Those of their last processes.
+    pub outboxes: [Option<Outbox>; 2],
     pub receivers: [Node<Receiver<CallId>>; 2],
     pub books: Books,
     /// Without these, the application works on any number of requests at once.
@@ -43,6 +51,8 @@ pub struct World {
     /// What has happened at least once.
     pub seen: BTreeSet<String>,
     pub fault: Option<String>,
+    /// How many the senders have made.
+    pub calls: usize,
     events: BTreeMap<(Mono, u64), Event>,
     endings: BTreeMap<u64, Ending>,
     count: u64,
@@ -89,8 +99,12 @@ impl World {
             now,
             has_ledger,
             has_old_peer,
+            rejects: true,
+            uses_outbox: false,
             faults,
             senders,
+            outboxes: [None, None],
+            calls: 0,
             receivers,
             books,
             workers,
@@ -135,8 +149,11 @@ impl World {
         let (seed, now, ledger) = (self.rng.u64(..), self.now, self.has_ledger.then_some([1; 16]));
         match at {
             _ if at_node!(self, at, |node| node.process.is_some()) => return Ok(()),
-            ..2 => self.senders[at]
-                .start(seed, now, |book, address, now| Sender::new(book, address, now, |_| true))?,
+            ..2 => self.senders[at].start(seed, now, |book, address, now| {
+                let limits = bodies::Limits { file_bytes: 500, ..Default::default() };
+                let outbox = self.outboxes[at].insert(Outbox::open(&book, limits)?).clone();
+                Sender::new(book, address, outbox, now, |_| true)
+            })?,
             _ => self.receivers[at - 2]
                 .start(seed, now, |book, here, _| Receiver::new(book, here, true, ledger))?,
         }
@@ -164,6 +181,9 @@ impl World {
     pub fn sync(&mut self, at: usize) {
         let now = self.now;
         at_node!(self, at, |node| node.sync(now));
+        if at < 2 && self.senders[at].process.is_some() {
+            self.outboxes[at].as_ref().unwrap().bodies.tidy();
+        }
         self.poll(at);
     }
 
@@ -186,6 +206,11 @@ impl World {
             for action in self.senders[at].process.as_mut().unwrap().machine.actions() {
                 match action {
                     sender::Action::Call(call) => self.place(at, call),
+                    sender::Action::Load(record) => self.load(at, record),
+                    sender::Action::Wake(key) => {
+                        let time = self.delay(1);
+                        self.send_after(time, at, move |sender, now| sender.advance(&key, now));
+                    }
                     sender::Action::Tell((payment, asked), told) => self.tell(payment, asked, told),
                     sender::Action::Count(..) => {}
                 }
@@ -201,10 +226,37 @@ impl World {
         }
     }
 
+    /// The event is lost with the process.
+    fn send_after(
+        &mut self,
+        time: Duration,
+        at: usize,
+        event: impl FnOnce(&mut Sender<(Payment, Asked)>, Now) + 'static,
+    ) {
+        let run = self.senders[at].run;
+        self.after(time, move |world| {
+            if world.senders[at].run == run {
+                world.send(at, event);
+            }
+        });
+    }
+
+    fn load(&mut self, at: usize, record: Arc<Record>) {
+        let (outbox, fails) = (self.outboxes[at].clone().unwrap(), self.is_faulty());
+        let time = if self.is_faulty() { self.transit() } else { self.delay(1) };
+        self.send_after(time, at, move |sender, now| {
+            let body = if fails { Err(Unread::ForNow("EIO".into())) } else { outbox.read(&record) };
+            sender.load(&record, body, now);
+        });
+    }
+
     pub fn tell(&mut self, payment: Payment, asked: Asked, told: Told) {
         self.seen.insert(format!("told {}", variant(told.as_ref().map(|record| record.state))));
         told.iter().for_each(|record| self.books.note(payment, asked, record));
         let client = self.clients.get_mut(&payment).unwrap();
+        let is_for_days =
+            |it: &Record| it.kept().is_some() && it.deadline - it.time > MAX_STORING / 2;
+        client.is_promised |= told.as_deref().is_ok_and(is_for_days);
         (client.last, client.told_at) = (Some(told), self.now);
     }
 
@@ -215,7 +267,7 @@ impl World {
             // The message does not name its try, but the judge must know it.
             let book = Book(self.senders[at].process.as_ref().unwrap().log.clone());
             let (record, _) = book.get(&call.key).unwrap().unwrap();
-            self.clients.get_mut(&payment_of(key, from)).unwrap().plain_try = record.deadline;
+            self.clients.get_mut(&payment_of(key, from)).unwrap().plain_try = record.round();
         }
         let ending = move |world: &mut World, heard| {
             if world.senders[at].run == run {
@@ -227,7 +279,7 @@ impl World {
 
     /// The transport. Each call ends once, by its deadline. It is doubled only if its caller hears nothing.
     pub fn call(&mut self, from: Address, to: Address, sent: Sent, deadline: Mono, ending: Ending) {
-        self.count += 1;
+        (self.count, self.calls) = (self.count + 1, self.calls + 1);
         let (id, at) = (CallId(self.count), usize::from(to == self.receivers[1].address));
         self.endings.insert(id.0, ending);
         let is_old = self.has_old_peer && at == 1;
@@ -322,7 +374,8 @@ impl World {
         let (now, random, transit) = (self.now, self.rng.f64(), self.transit());
         let time = self.workers.as_mut().map_or(transit, |it| it.take(now, random, payment.1));
         self.after(time, move |world| {
-            let verdict = [State::Rejected(409), State::Acknowledged][world.rng.usize(..5).min(1)];
+            let is_rejected = world.rng.usize(..5) == 0 && world.rejects;
+            let verdict = if is_rejected { State::Rejected(409) } else { State::Acknowledged };
             let (deadline, verdict) = (request.deadline, request.message.as_ref().map(|_| verdict));
             let state = match verdict {
                 _ if fault == Some(2) => return,

@@ -15,7 +15,7 @@ use crate::harness::http::{Application, Gateway};
 use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, own_address, skipped, tessa};
 
 /// An application that does not take a message until the flag is set.
-fn busy_at_first() -> (Application, Arc<AtomicBool>) {
+pub(super) fn busy_at_first() -> (Application, Arc<AtomicBool>) {
     let is_free = Arc::<AtomicBool>::default();
     let flag = Arc::clone(&is_free);
     let answer = move |_: &_| if flag.load(Relaxed) { 204 } else { 429 };

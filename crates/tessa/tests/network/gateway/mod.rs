@@ -6,6 +6,7 @@ mod handover;
 mod input;
 mod keys;
 mod ledger;
+mod outbox;
 mod outcomes;
 mod restarts;
 mod stopping;

@@ -1,0 +1,117 @@
+//! What a sender's record has besides, if its message is stored or follows another.
+//!
+//! A stored message is offered in **rounds**. To its arbiter each is a try like any other, with a deadline of
+//! its own, and the next begins only once it is known that the last did nothing. So no offer leaves over a
+//! minute after one that may have been taken, and a receiver need not remember a key for as long as it is stored.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+use tessa_clock::Wall;
+
+use super::stored::{option, put_option, put_text, text, wall};
+use super::{Key, Record, deadline_at, system_time};
+use crate::bodies::Place;
+
+/// The longest that one try or round is offered. A later deadline stores the message.
+pub(crate) const MAX_OFFERING: Duration = Duration::from_secs(60);
+/// The longest that a message is stored, which outlasts any run of holidays.
+pub(crate) const MAX_STORING: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Deadlines are told in these.
+const STEP: Duration = Duration::from_millis(1);
+/// A round's deadline stays so far before its message's, which leaves room for a thousand more.
+const RESERVE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Plan {
+    pub after: Option<After>,
+    /// The deadline by which the arbiter knows the last round.
+    pub round: Option<Wall>,
+    /// There is one while further rounds may follow.
+    pub kept: Option<Kept>,
+}
+
+/// The key that a message follows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct After {
+    pub key: Key,
+    /// It has been acknowledged, which holds even once the log has forgotten it.
+    pub is_met: bool,
+}
+
+/// All that is needed to offer a stored message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Kept {
+    pub place: Place,
+    /// When offering ends.
+    pub until: Wall,
+    pub kind: Arc<str>,
+    pub protected: bool,
+    pub is_bulk: bool,
+}
+
+impl Record {
+    pub fn kept(&self) -> Option<&Kept> {
+        self.plan.as_ref()?.kept.as_ref()
+    }
+
+    pub fn after(&self) -> Option<&After> {
+        self.plan.as_ref()?.after.as_ref()
+    }
+
+    /// The key that it still waits for.
+    pub fn awaited(&self) -> Option<&Key> {
+        self.after().filter(|after| !after.is_met).map(|after| &after.key)
+    }
+
+    pub fn plan_mut(&mut self) -> &mut Plan {
+        self.plan.get_or_insert_default()
+    }
+
+    /// The deadline that its offers and voids carry.
+    pub fn round(&self) -> Wall {
+        self.plan.as_ref().and_then(|plan| plan.round).unwrap_or(self.deadline)
+    }
+
+    /// Names a round that is offered for so long. No earlier one may be in doubt.
+    pub fn begin_round(&mut self, now: Wall, lasts: Duration) {
+        let ends = (now + lasts).min(self.deadline - RESERVE);
+        let round = deadline_at(system_time(ends)).unwrap_or_default().max(self.voided + STEP);
+        // A client's next try must be later than every round.
+        let round = round.min(self.deadline);
+        assert!(round > self.voided, "no round follows a void of the whole try");
+        // A void from a backup has an earlier round's time, and must not pass a horizon that this one raises.
+        (self.plan_mut().round, self.opened) = (Some(round), self.opened.max(now));
+    }
+}
+
+impl Plan {
+    pub(super) fn put(out: &mut Vec<u8>, plan: &Plan) {
+        put_option(out, &plan.after, |out, after| {
+            put_text(out, &after.key.name);
+            out.put_u8(after.is_met.into());
+        });
+        put_option(out, &plan.round, |out, round| out.put_u64(round.0));
+        put_option(out, &plan.kept, |out, kept| {
+            out.put_u64(kept.place.file);
+            out.put_u32(kept.place.offset);
+            out.put_u64(kept.until.0);
+            put_text(out, &kept.kind);
+            out.extend([kept.protected, kept.is_bulk].map(u8::from));
+        });
+    }
+
+    pub(super) fn take(bytes: &mut &[u8]) -> Option<Box<Plan>> {
+        let flag = |bytes: &mut &[u8]| Some(option(bytes, |_| Some(()))?.is_some());
+        let after = |it: &mut &[u8]| Some(After { key: Key::sent(text(it)?), is_met: flag(it)? });
+        let kept = |bytes: &mut &[u8]| {
+            let place =
+                Place { file: bytes.try_get_u64().ok()?, offset: bytes.try_get_u32().ok()? };
+            let (until, kind) = (wall(bytes)?, text(bytes)?.into());
+            Some(Kept { place, until, kind, protected: flag(bytes)?, is_bulk: flag(bytes)? })
+        };
+        let (after, round) = (option(bytes, after)?, option(bytes, wall)?);
+        Some(Box::new(Plan { after, round, kept: option(bytes, kept)? }))
+    }
+}

@@ -1,0 +1,94 @@
+//! What all threads share about the messages that wait: their bodies, their lines, and who follows whom.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+
+use super::line::Lines;
+use crate::bodies::{Bodies, Limits};
+use crate::settle::{Book, Content, Key, Record};
+
+/// Clones share it. The log's open keys bound it.
+#[derive(Clone)]
+pub(crate) struct Outbox {
+    pub bodies: Bodies,
+    lines: Arc<Mutex<Lines>>,
+    followers: Arc<Mutex<Followers>>,
+    /// Spares other payments that lock.
+    has_followers: Arc<AtomicBool>,
+    is_stopping: Arc<AtomicBool>,
+}
+
+/// Why a stored body is not to be had.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Unread {
+    #[error("its body in the outbox is damaged, or its file was removed")]
+    Damaged,
+    #[error("{0}")]
+    ForNow(String),
+}
+
+/// The keys that wait for each key.
+type Followers = BTreeMap<Key, BTreeSet<Key>>;
+
+impl Outbox {
+    pub fn open(book: &Book, limits: Limits) -> Result<Outbox, String> {
+        let open = book.open(false)?;
+        let kept =
+            open.iter().filter_map(|(it, _)| Some((it.to.first()?.isd_as, it.kept()?.place)));
+        let bodies = Bodies::open(&book.0, limits, kept)
+            .map_err(|error| format!("the outbox cannot be read: {error}"))?;
+        let (lines, followers, has_followers, is_stopping) = Default::default();
+        Ok(Outbox { bodies, lines, followers, has_followers, is_stopping })
+    }
+
+    /// The body of a stored message. It waits for the disk.
+    pub fn read(&self, record: &Record) -> Result<Bytes, Unread> {
+        let (kept, content) = record.kept().zip(record.content).ok_or(Unread::Damaged)?;
+        let failed = |error| Unread::ForNow(format!("the outbox cannot be read: {error}"));
+        let body = self.bodies.read(kept.place, content.bytes).map_err(failed)?;
+        (Content::of(&kept.kind, &body) == content).then_some(body).ok_or(Unread::Damaged)
+    }
+
+    /// Stored messages begin no further round.
+    pub fn stop(&self) {
+        self.is_stopping.store(true, SeqCst);
+    }
+
+    pub(super) fn is_stopping(&self) -> bool {
+        self.is_stopping.load(SeqCst)
+    }
+
+    pub(super) fn lines(&self) -> MutexGuard<'_, Lines> {
+        self.lines.lock().expect("nothing panics while it holds the lines")
+    }
+
+    /// The caller reads the record of `first` after this, and whoever ends that key writes its record before it
+    /// [takes the followers](Self::take_followers). So one of them sees the other.
+    pub(super) fn follow(&self, first: &Key, next: &Key) {
+        self.change(|all| all.entry(first.clone()).or_default().insert(next.clone()));
+    }
+
+    pub(super) fn unfollow(&self, first: &Key, next: &Key) {
+        self.change(|all| {
+            if all.get_mut(first).is_some_and(|keys| keys.remove(next) && keys.is_empty()) {
+                all.remove(first);
+            }
+        });
+    }
+
+    pub(super) fn take_followers(&self, first: &Key) -> BTreeSet<Key> {
+        let take = || self.change(|all| all.remove(first));
+        self.has_followers.load(SeqCst).then(take).flatten().unwrap_or_default()
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Followers) -> T) -> T {
+        let mut all = self.followers.lock().expect("nothing panics while it holds the followers");
+        let result = change(&mut all);
+        self.has_followers.store(!all.is_empty(), SeqCst);
+        result
+    }
+}

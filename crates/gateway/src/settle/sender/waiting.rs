@@ -1,0 +1,217 @@
+//! An open try that is not being offered: it follows another key, or waits in its line.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now};
+use tessa_endpoint::MAX_LATENESS;
+
+use super::Action;
+use super::attempt::Attempt;
+use super::line::{Fate, Seat};
+use super::payment::Payment;
+use super::roll::Roll;
+use super::turn::Shared;
+use crate::log::Stage;
+use crate::settle::plan::{After, Kept, MAX_OFFERING, MAX_STORING};
+use crate::settle::{Arbiter, BY_DELETE, EVERY_TRY, Key, Order, Record, State};
+
+/// Stored messages that share a deadline end so far apart, unless somebody asks. The threads then write
+/// 20,000 records a second, which holds no other payment up.
+const EXPIRY_GAP: Duration = Duration::from_micros(200);
+
+impl<W> Shared<W> {
+    /// Gives the try an attempt, or ends it. Failing both, says when to look again at the latest.
+    pub fn set_off(&mut self, payment: &mut Payment<W>, now: Now) -> ControlFlow<Mono> {
+        let record = Arc::clone(&payment.record);
+        let ends = match (&payment.unsent, record.kept()) {
+            (Some(attempt), _) => attempt.ends(),
+            (None, Some(kept)) if record.voided < record.deadline => {
+                now.mono + (kept.until - now.wall)
+            }
+            (None, _) => now.mono,
+        };
+        let ready = match () {
+            () if record.voided == EVERY_TRY => Err(BY_DELETE.to_owned()),
+            () if ends < payment.began => Err("the timeout passed before it was tried".to_owned()),
+            () if ends <= now.mono => Err(too_late(payment)),
+            () => self.has_its_lead(payment),
+        };
+        drop(record);
+        let turn = match ready {
+            Ok(is_ready) => is_ready.then(|| self.turn_in_line(payment, now)).flatten(),
+            Err(why) => {
+                self.end(payment, State::Void, Some(why), now);
+                return Continue(());
+            }
+        };
+        match turn.filter(|_| payment.unsent.is_some() || !self.outbox.is_stopping()) {
+            Some(at) if at <= now.mono => {}
+            Some(at) => return Break(at.min(ends)),
+            None if payment.is_awaited() || payment.unsent.is_some() => return Break(ends),
+            None => {
+                return Break(
+                    ends + EXPIRY_GAP * (payment.seq % (1 + self.agenda.timers() as u64)) as u32,
+                );
+            }
+        }
+        // At the head of a long line, each would otherwise leave just too late to be answered.
+        let needed = payment.seat.as_ref().map_or(Duration::ZERO, Seat::patience);
+        if ends - now.mono < needed.min(now.mono - payment.began) {
+            self.end(payment, State::Void, Some(too_late(payment)), now);
+            return Continue(());
+        }
+        payment.attempt = payment.unsent.take().or_else(|| {
+            // A receiver that has failed is first asked whether it is there, which needs no record and no body.
+            let has_failed = payment.seat.as_ref().and_then(Seat::failure).is_some();
+            let known = if has_failed { &Roll::default() } else { &self.watch.roll };
+            let ends = ends.min(now.mono + MAX_OFFERING);
+            Some(Box::new(Attempt::of_round(&payment.record, ends, known)))
+        });
+        Continue(())
+    }
+
+    /// Whether the key that it follows, if any, is acknowledged. Fails if that has ended otherwise.
+    fn has_its_lead(&mut self, payment: &mut Payment<W>) -> Result<bool, String> {
+        let Some(first) = payment.record.awaited().cloned() else { return Ok(true) };
+        self.outbox.follow(&first, &payment.record.key);
+        let state = self.book.get(&first)?.map_or(State::Bound, |(record, _)| record.state);
+        match state {
+            State::Bound => return Ok(false),
+            State::Acknowledged => self.outbox.unfollow(&first, &payment.record.key),
+            _ => {
+                return Err(format!(
+                    "it follows {:?}, which is {}",
+                    first.name,
+                    state.outcome().word()
+                ));
+            }
+        }
+        let met = |it: &mut Record| it.plan_mut().after = Some(After { key: first, is_met: true });
+        match payment.record.kept() {
+            Some(_) => self.put(payment, Stage::Open, met),
+            None => met(Arc::make_mut(&mut payment.record)),
+        }
+        Ok(true)
+    }
+
+    /// From when it may go, if its turn has come.
+    fn turn_in_line(&mut self, payment: &mut Payment<W>, now: Now) -> Option<Mono> {
+        if payment.seat.is_none() {
+            let record = &payment.record;
+            let is_bulk = match (record.kept(), &payment.unsent) {
+                (Some(kept), _) => kept.is_bulk,
+                (None, Some(attempt)) if attempt.is_bulk() => true,
+                (None, _) => return Some(now.mono),
+            };
+            let mut seat = self.outbox.lines().seat(record.to.clone(), is_bulk, payment.has_failed);
+            let bytes = record.content.map_or(0, |content| content.bytes as usize);
+            let keys = seat.join(record.key.clone(), bytes, now.mono);
+            self.wake(keys.into_iter().filter(|key| *key != record.key));
+            payment.seat = Some(seat);
+        }
+        payment.seat.as_mut()?.turn()
+    }
+
+    /// Looks after the body and the seat of a try that has an attempt. Returns when they need that again.
+    pub fn mind(&mut self, payment: &mut Payment<W>, now: Now) -> Option<Mono> {
+        let attempt = payment.attempt.as_ref()?;
+        let passed = payment.seat.as_mut().filter(|seat| seat.is_out()).map(|seat| {
+            let failed = || Fate::Failed(attempt.failures(&payment.record));
+            match attempt.is_offering() {
+                true => seat.lapse(now.mono),
+                false => Ok(seat.finish(failed(), now.mono)),
+            }
+        });
+        let lapses_at = passed.and_then(|passed| passed.map(|keys| self.wake(keys)).err());
+        let Some(&Kept { until, .. }) = payment.record.kept() else { return lapses_at };
+        // A peer that takes no calls cannot say that a round is void.
+        let is_stuck =
+            !attempt.is_offering() && matches!(payment.record.bound, Some((_, Arbiter::Nobody)));
+        if now.wall < until && payment.record.voided != EVERY_TRY && !is_stuck {
+            return lapses_at.or(Some(now.mono + (until - now.wall)));
+        }
+        self.unstore(payment, now);
+        lapses_at
+    }
+
+    /// Makes the present round the last, which is then settled as any try is.
+    pub fn unstore(&mut self, payment: &mut Payment<W>, now: Now) {
+        let Some(&Kept { place, .. }) = payment.record.kept() else { return };
+        self.put(payment, Stage::Open, |record| record.plan_mut().kept = None);
+        self.outbox.bodies.free(place, payment.seq);
+        payment.overdue = Some(now.mono + MAX_LATENESS);
+    }
+
+    /// Takes the arbiter's word that a stored message's round is void.
+    pub fn void_round(&mut self, payment: &mut Payment<W>, now: Now) {
+        let record = Arc::make_mut(&mut payment.record);
+        record.voided = record.voided.max(record.round());
+        self.leave_line(payment, Fate::Withdrawn, now);
+        self.end_round(payment, "its time was up before it was taken".to_owned(), now);
+    }
+
+    /// Ends a round that has done nothing, and the try with it unless its message is still stored.
+    pub fn end_round(&mut self, payment: &mut Payment<W>, why: String, now: Now) {
+        if payment.record.kept().is_none_or(|kept| kept.until <= now.wall) {
+            return self.end(payment, State::Void, Some(why), now);
+        }
+        let route = payment.attempt.take().expect("only an attempt has a round").route();
+        // So a restart brings no doubt, and a DELETE needs no receiver.
+        if payment.record.bound.is_some() {
+            payment.has_failed = true;
+            self.put(payment, Stage::Open, |record| (record.bound, record.route) = (None, route));
+        }
+    }
+
+    pub fn leave_line(&mut self, payment: &mut Payment<W>, fate: Fate, now: Now) {
+        let keys = payment.seat.take().map(|seat| seat.leave(fate, now.mono));
+        self.wake(keys.into_iter().flatten());
+    }
+
+    /// Gives an open try the later deadline of an `order` that is stored. What is under way becomes a round of it.
+    pub fn prolong(&mut self, payment: &mut Payment<W>, order: &Order, now: Now) {
+        payment.record.awaited().inspect(|first| self.outbox.unfollow(first, &order.key));
+        payment.next = None;
+        if payment.attempt.is_none() {
+            self.leave_line(payment, Fate::Withdrawn, now);
+        }
+        let old = payment.record.kept().map(|kept| kept.place);
+        self.put(payment, Stage::Open, |record| {
+            record.plan_mut().round = Some(record.round());
+            record.deadline = order.deadline.expect("only a deadline stores a message");
+            follow_order(record, order, now);
+        });
+        old.into_iter().for_each(|place| self.outbox.bodies.free(place, payment.seq));
+        self.open_tries.remove(payment.mark);
+        payment.begin(None, now.mono);
+        self.open_tries.add(payment.mark);
+    }
+
+    pub fn wake(&mut self, keys: impl IntoIterator<Item = Key>) {
+        self.actions.extend(keys.into_iter().map(Action::Wake));
+    }
+}
+
+fn too_late<W>(payment: &Payment<W>) -> String {
+    format!("its time ran out while {}", payment.hold_up())
+}
+
+/// Notes what the `order` follows, unless it leaves that as it was, and takes its stored body.
+pub(super) fn follow_order(record: &mut Record, order: &Order, now: Now) {
+    if let Some(first) = &order.wishes.after
+        && first.as_ref() != record.after().map(|after| &after.key)
+    {
+        record.plan_mut().after = first.clone().map(|key| After { key, is_met: false });
+    }
+    if let Some(body) = &order.wishes.stored {
+        record.plan_mut().kept = Some(Kept {
+            place: body.take(),
+            until: record.deadline.min(now.wall + MAX_STORING),
+            kind: order.kind.as_str().into(),
+            protected: order.protected,
+            is_bulk: order.wishes.is_bulk,
+        });
+    }
+}

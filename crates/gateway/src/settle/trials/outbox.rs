@@ -1,0 +1,219 @@
+//! Stored messages, order and priority: what every trial checks of them, and trials of their own.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+
+use super::books::{Asked, Payment};
+use super::clients::Client;
+use super::load::Workers;
+use super::world::{NODES, World};
+use crate::log::Disk;
+use crate::settle::plan::MAX_STORING;
+use crate::settle::{Arbiter, Book, Key, Record, State};
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+/// The least that a log may keep keys for.
+const KEEP: Duration = Duration::from_secs(600);
+
+/// A message that was stored for days, and has no reason not to have arrived.
+pub fn undelivered(world: &World, forgets: bool) -> Option<String> {
+    world.clients.iter().find_map(|(&payment, client)| {
+        // Another gateway's void of the same key holds for both.
+        let is_alone = !world.clients.contains_key(&(payment.0, 1 - payment.1));
+        let is_due = client.is_promised && !client.has_voided && is_alone;
+        (is_due && client.log == world.senders[payment.1].log_id()).then_some(())?;
+        let Some(record) = world.record(payment) else { return Some(format!("lost: {payment:?}")) };
+        let is_gone = |id| world.receivers.iter().all(|node| node.log_id() != Some(id));
+        let is_excused = match (record.state, record.bound, record.awaited()) {
+            (State::Bound, Some((_, Arbiter::Log(id))), _) => is_gone(id) || forgets,
+            (State::Bound, Some((_, Arbiter::Nobody)), _) => world.has_old_peer,
+            (State::Bound, None, Some(_)) => {
+                world.record(world.books.leads[&payment]).is_none_or(|it| it.state == State::Bound)
+            }
+            (State::Void, _, Some(_)) => record.reason.as_ref()?.starts_with("it follows"),
+            (state, ..) => state.is_verdict(),
+        };
+        (!is_excused).then(|| format!("not delivered: {record:?}"))
+    })
+}
+
+/// A file of bodies, once every key has been voided.
+pub fn left_over(world: &World) -> Option<String> {
+    let mut names = world.senders.iter().flat_map(|node| node.disk.list().unwrap());
+    names.find(|name| name.ends_with(".outbox")).map(|name| format!("{name} is left over"))
+}
+
+impl World {
+    fn record(&self, (key, at): Payment) -> Option<Record> {
+        let book = Book(self.senders[at].process.as_ref()?.log.clone());
+        Some(book.get(&Key::sent(&key.to_string())).unwrap()?.0)
+    }
+
+    /// One with no faults, whose application takes everything.
+    fn calm(workers: usize, service: fn(f64, usize) -> f64) -> World {
+        let mut world = World::new(1, false, KEEP);
+        (world.senders[0].keep, world.rejects) = (KEEP, false);
+        world.workers = Some(Workers { free_at: vec![Mono::START; workers], service });
+        (0..NODES).try_for_each(|at| world.start(at)).unwrap();
+        [0, 2].into_iter().for_each(|at| super::keep_house(&mut world, at));
+        world
+    }
+
+    fn store(&mut self, keys: Range<usize>, time: Duration, is_bulk: bool) {
+        let (deadline, to) = (self.senders[0].now(self.now).wall + time, self.receivers[0].address);
+        for key in keys {
+            let client = self.clients.entry((key, 0)).or_default();
+            (client.to, client.is_bulk, client.storing) = (vec![to], is_bulk, vec![deadline]);
+            self.request((key, 0), Asked::Post(Some(deadline)), Duration::ZERO);
+        }
+    }
+
+    fn restart_sender(&mut self) {
+        self.senders[0].crash(self.now, None, true);
+        self.start(0).unwrap();
+    }
+
+    fn count(&self, keys: Range<usize>, state: State) -> usize {
+        self.books.judge().unwrap();
+        keys.filter(|&key| self.record((key, 0)).is_some_and(|it| it.state == state)).count()
+    }
+
+    /// How long the second slowest of 100 payments takes, which are made over 20 s.
+    fn time_urgent(&mut self, first: usize) -> Duration {
+        let pay = |key: usize| {
+            let (to, began) = (vec![self.receivers[0].address], self.now);
+            self.clients.insert((key, 0), Client::default());
+            let order = super::clients::order(Key::sent(&key.to_string()), to, Default::default());
+            let (who, ends) = (((key, 0), Asked::Post(None)), began + 5 * SECOND);
+            self.send(0, |sender, now| sender.offer(who, order, ends, ends, now));
+            self.run_for(SECOND / 5);
+            (key, began)
+        };
+        let all: Vec<_> = (first..first + 100).map(pay).collect();
+        self.run_for(5 * SECOND);
+        assert_eq!(self.count(first..first + 100, State::Acknowledged), 100);
+        let mut times: Vec<_> =
+            all.iter().map(|&(key, began)| self.clients[&(key, 0)].told_at - began).collect();
+        times.sort();
+        times[98]
+    }
+}
+
+#[test]
+fn an_outage_costs_a_few_calls_and_no_record_and_its_end_brings_no_storm() {
+    let mut world = World::calm(1000, |_, _| 0.05);
+    world.receivers[0].crash(world.now, None, true);
+    world.store(0..2000, MAX_STORING, true);
+    world.run_for(SECOND);
+    world.restart_sender();
+    let records = |world: &World| world.senders[0].process.as_ref().unwrap().log.last();
+    world.run_for(600 * SECOND);
+    assert!(world.calls < 600 && records(&world) == 2000, "{} calls", world.calls);
+    world.request((0, 0), Asked::Delete, SECOND);
+    world.start(2).unwrap();
+    while world.count(1..50, State::Bound) == 49 {
+        world.calls = 0;
+        world.run_for(SECOND / 10);
+    }
+    assert!(world.calls < 10, "{} calls at once", world.calls);
+    world.run_for(60 * SECOND);
+    assert_eq!(world.count(1..2000, State::Acknowledged), 1999);
+    assert_eq!((world.count(0..1, State::Void), left_over(&world)), (1, None));
+    assert!(world.calls < 2020, "{} calls", world.calls);
+}
+
+/// The receiver forgets the first, which is in doubt. The sender forgets the second, which the third follows.
+#[test]
+fn what_either_log_forgets_in_a_long_outage_is_neither_booked_again_nor_waited_for() {
+    let mut world = World::calm(10, |_, _| 0.5);
+    world.store(1..2, 10 * SECOND, false);
+    world.run_for(2 * SECOND);
+    world.store(0..1, MAX_STORING, false);
+    while world.books.look_up((0, 0)) == State::Void {
+        world.run_for(SECOND / 10_000);
+    }
+    world.senders[0].crash(world.now, None, true);
+    world.run_for(HOUR);
+    world.receivers[0].crash(world.now, None, true);
+    world.start(0).unwrap();
+    world.books.leads.insert((2, 0), (1, 0));
+    world.store(2..3, MAX_STORING, false);
+    world.run_for(HOUR);
+    assert_eq!(world.record((1, 0)), None);
+    world.senders[0].epoch += MAX_STORING - 3 * HOUR;
+    world.restart_sender();
+    world.start(2).unwrap();
+    world.run_for(60 * SECOND);
+    assert_eq!((world.count(0..1, State::Bound), world.count(2..3, State::Acknowledged)), (1, 1));
+}
+
+#[test]
+fn a_message_is_stored_for_seven_days_at_most_and_a_later_deadline_prolongs_it() {
+    let mut world = World::calm(10, |_, _| 0.01);
+    world.receivers[0].crash(world.now, None, true);
+    world.store(0..2, 100 * SECOND, false);
+    world.store(1..2, 10 * MAX_STORING, false);
+    world.run_for(101 * SECOND);
+    assert_eq!((world.count(0..1, State::Void), world.count(1..2, State::Bound)), (1, 1));
+    world.senders[0].epoch += MAX_STORING - 200 * SECOND;
+    world.restart_sender();
+    world.run_for(90 * SECOND);
+    assert_eq!(world.count(1..2, State::Bound), 1);
+    world.run_for(12 * SECOND);
+    assert_eq!((world.count(1..2, State::Void), left_over(&world)), (1, None));
+}
+
+#[test]
+fn a_chain_that_is_posted_backwards_keeps_its_order_through_crashes_and_ends_where_it_is_cut() {
+    let mut world = World::calm(10, |_, _| 0.01);
+    world.books.leads.extend((1..200).map(|key| ((key, 0), (key - 1, 0))));
+    (0..200).rev().for_each(|key| world.store(key..key + 1, HOUR, key % 3 == 0));
+    world.request((150, 0), Asked::Delete, SECOND);
+    for _ in 0..60 {
+        world.run_for(SECOND);
+        world.restart_sender();
+    }
+    assert_eq!(world.count(0..150, State::Acknowledged), 150);
+    assert_eq!(world.count(150..200, State::Void), 50);
+}
+
+#[test]
+fn a_body_that_is_damaged_or_gone_is_not_sent() {
+    let mut world = World::calm(10, |_, _| 0.01);
+    world.receivers[0].crash(world.now, None, true);
+    world.store(0..40, HOUR, false);
+    let disk = &world.senders[0].disk;
+    disk.remove("0000000001.outbox").unwrap();
+    disk.open("0000000002.outbox", crate::log::disk::Access::Write)
+        .unwrap()
+        .write(0, &[255])
+        .unwrap();
+    world.start(2).unwrap();
+    world.run_for(20 * SECOND);
+    assert_eq!(
+        (world.count(0..14, State::Void), world.count(14..40, State::Acknowledged)),
+        (14, 26)
+    );
+    assert!(world.record((13, 0)).unwrap().reason.unwrap().contains("damaged"));
+}
+
+#[test]
+fn bulk_keeps_an_application_busy_and_at_most_doubles_the_time_of_other_payments() {
+    let cases: [(_, fn(_, _) -> _, _); 4] = [
+        (4, |_, _| 0.1, 40),
+        (32, |_, _| 0.3, 106),
+        (16, |random, _| 0.4 * random, 80),
+        (16, |random, _| if random < 0.8 { 0.005 } else { 0.48 }, 160),
+    ];
+    for (workers, service, capacity) in cases {
+        let mut world = World::calm(workers, service);
+        let idle = world.time_urgent(10_000);
+        world.store(0..3000, HOUR, true);
+        let (busy, done) = (world.time_urgent(20_000), world.count(0..3000, State::Acknowledged));
+        println!("{workers} workers: {idle:?} idle, {busy:?} beside {} a second", done / 25);
+        assert!(busy <= 2 * idle && done >= 25 * capacity / 2);
+    }
+}
