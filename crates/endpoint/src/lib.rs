@@ -29,6 +29,7 @@ mod driver;
 mod engine;
 mod host;
 mod message;
+pub mod pacing;
 mod packet;
 mod ranges;
 mod session;
@@ -41,8 +42,8 @@ pub use address::{Address, BadAddress, EndpointId};
 pub use driver::{Answer, Driver, HostOptions, OpenError, Pinger, Waker};
 pub use engine::{Engine, NumberTaken, Request, RouteKey};
 pub use host::{
-    Acknowledged, DEFAULT_TIMEOUT, Endpoint, Host, HostError, Message, Pending, Permit, Report,
-    SendError, SendOptions, Terms, Unsettled,
+    Acknowledged, DEFAULT_TIMEOUT, Endpoint, Host, HostError, Message, Pending, Permit, Priority,
+    Report, SendError, SendOptions, Terms, Unsettled,
 };
 pub use message::{
     Delivery, EndpointOptions, Event, MAX_LABEL, MAX_LATENESS, MAX_MESSAGE, MAX_REPLY, Networks,

@@ -66,6 +66,8 @@ pub struct Submission {
     pub reserve: Duration,
     /// Whether it goes on two paths at once, which share as little as the topology allows.
     pub protected: bool,
+    /// Whether it has [`Priority::Low`](crate::Priority::Low).
+    pub yields: bool,
     /// Whether it is a call: only an endpoint that answers calls gets it, and its acknowledgement
     /// carries a [`Reply`].
     pub is_call: bool,
@@ -84,6 +86,7 @@ impl Submission {
             timeout,
             reserve: Duration::ZERO,
             protected: false,
+            yields: false,
             is_call: false,
         }
     }

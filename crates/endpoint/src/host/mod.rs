@@ -1,6 +1,7 @@
 //! The async interface: a [`Host`] and its [`Endpoint`]s.
 
 mod arrivals;
+mod bulk;
 mod endings;
 mod mailbox;
 mod outcome;
@@ -18,6 +19,8 @@ use tessa_path::{PeerPolicy, Policy};
 use tokio::sync::{oneshot, watch};
 
 use self::arrivals::Arrivals;
+use self::bulk::Bulk;
+pub use self::bulk::Priority;
 pub use self::outcome::{Acknowledged, Report, SendError, Unsettled};
 pub use self::received::{Message, Pending, Permit};
 use self::worker::{Command, Worker};
@@ -50,6 +53,7 @@ pub struct Endpoint {
     is_closed: AtomicBool,
     /// Ends when the host has removed it. Its number may then be another endpoint's.
     life: watch::Receiver<()>,
+    bulk: Bulk,
 }
 
 /// How one message is sent.
@@ -62,6 +66,8 @@ pub struct SendOptions {
     pub reserve: Duration,
     /// Whether it goes on two paths at once, which share as little as the topology allows.
     pub protected: bool,
+    /// Whether it yields to other messages.
+    pub priority: Priority,
     /// At most [`MAX_LABEL`](crate::MAX_LABEL) bytes that travel with the body, such as its type.
     pub label: Bytes,
 }
@@ -72,6 +78,7 @@ impl Default for SendOptions {
             timeout: DEFAULT_TIMEOUT,
             reserve: Duration::ZERO,
             protected: false,
+            priority: Priority::Normal,
             label: Bytes::new(),
         }
     }
@@ -86,6 +93,8 @@ pub struct Terms {
     pub leave_by: Deadline,
     /// Whether it goes on two paths at once, which share as little as the topology allows.
     pub protected: bool,
+    /// Whether it yields to other messages.
+    pub priority: Priority,
     /// At most [`MAX_LABEL`](crate::MAX_LABEL) bytes that travel with the body, such as its type.
     pub label: Bytes,
     /// Is told of each path before the message takes it.
@@ -95,7 +104,8 @@ pub struct Terms {
 impl Terms {
     /// With no reserve, no protection, no label and no witness.
     pub fn by(deadline: Deadline) -> Terms {
-        Terms { deadline, leave_by: deadline, protected: false, label: Bytes::new(), witness: None }
+        let (protected, priority, label, witness) = Default::default();
+        Terms { deadline, leave_by: deadline, protected, priority, label, witness }
     }
 }
 
@@ -139,6 +149,7 @@ impl Host {
             is_stopped: false.into(),
             is_closed: false.into(),
             life,
+            bulk: Bulk::new(),
         })
     }
 
@@ -188,11 +199,17 @@ impl Endpoint {
         &self,
         to: Address,
         body: impl Into<Bytes>,
-        SendOptions { timeout, reserve, protected, label }: SendOptions,
+        SendOptions { timeout, reserve, protected, priority, label }: SendOptions,
     ) -> Result<Acknowledged, SendError> {
         let deadline = Deadline::after(timeout);
-        let terms =
-            Terms { deadline, leave_by: deadline - reserve, protected, label, witness: None };
+        let terms = Terms {
+            deadline,
+            leave_by: deadline - reserve,
+            protected,
+            priority,
+            label,
+            witness: None,
+        };
         self.send_by(to, body, terms).await.result
     }
 
@@ -220,8 +237,23 @@ impl Endpoint {
         terms: Terms,
         acknowledged: impl FnOnce(&[SharedPath], bool, Reply) -> T,
     ) -> Report<T> {
-        let Terms { deadline, leave_by, protected, label, witness } = terms;
-        let submission = Submission { label, reserve: deadline - leave_by, protected, ..plain };
+        if terms.priority != Priority::Bulk {
+            return self.submit_now(plain, terms, acknowledged).await;
+        }
+        let (to, bytes, times) = (plain.to, plain.body.len(), [terms.leave_by, terms.deadline]);
+        Box::pin(self.bulk.pace(to, bytes, times, self.submit_now(plain, terms, acknowledged)))
+            .await
+    }
+
+    async fn submit_now<T>(
+        &self,
+        plain: Submission,
+        terms: Terms,
+        acknowledged: impl FnOnce(&[SharedPath], bool, Reply) -> T,
+    ) -> Report<T> {
+        let Terms { deadline, leave_by, protected, priority, label, witness } = terms;
+        let (reserve, yields) = (deadline - leave_by, priority != Priority::Normal);
+        let submission = Submission { label, reserve, protected, yields, ..plain };
         let (mut paths, mut resent, mut pause) = (Vec::new(), false, BUSY_PAUSE.0);
         // A message that has waited for room needs time for a failover, or it would end in doubt.
         let last_try = leave_by.min(deadline - (deadline.left() / 4).min(Duration::from_secs(1)));

@@ -279,3 +279,17 @@ fn a_heavy_flow_and_large_messages_are_not_slowed_by_batching() {
         assert!(worst < ms(if is_bulk { 2000 } else { 600 }));
     }
 }
+
+#[test]
+fn a_message_that_yields_is_passed_by_large_ones_and_is_not_starved() {
+    let mut world = warmed(&[(ALICE, BOB, 10)]);
+    world.link(1).line = Some(THIN);
+    let mut send = |len, yields| {
+        let timeout = 60 * SECOND;
+        world.send_as(ALICE, BOB, len, |it| (it.yields, it.timeout) = (yields, timeout))
+    };
+    let [short, long] = [128 << 10, 8 << 20].map(|len| send(len, true));
+    let [first, last] = [256 << 10, 8 << 20].map(|len| send(len, false));
+    world.run(5 * SECOND);
+    assert!([first, short, last, long].map(|it| world.messages[it].delay().unwrap()).is_sorted());
+}

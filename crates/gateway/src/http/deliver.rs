@@ -127,13 +127,14 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
     let (Message { from, body, label, networks, .. }, permit) =
         (&pending.message, pending.permit());
     let (from, clock) = (*from, &gateway.receiver.clock);
-    let offered = |kind: String| {
+    let offered = |kind: String, is_bulk| {
         let content = Content::of(&kind, body);
         Offered {
             kind,
             body: body.clone(),
             content,
             route: Route::new(Vec::new(), networks.to_vec()),
+            is_bulk,
         }
     };
     let request = |key, (arbiter, opened, deadline), fingerprint, message: Option<Offered>| {
@@ -146,12 +147,14 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
         let key = Key::plain(from.isd_as, &unique, label.key().unwrap_or_default());
         let deadline = deadline_at(permit.hand_over_by.wall_at_most()).unwrap_or_default();
         let terms = (Arbiter::Nobody, clock.now().wall, deadline);
-        return Ok(request(key, terms, None, Some(offered(label.kind().to_owned()))));
+        return Ok(request(key, terms, None, Some(offered(label.kind().to_owned(), false))));
     }
     let (about, fingerprint, message) = match Question::parse(label) {
         None => return Err("its label is not a gateway's".to_owned()),
         Some(Question::Describe) => return Ok(None),
-        Some(Question::Offer { about, kind }) => (about, None, Some(offered(kind))),
+        Some(Question::Offer { about, kind, is_bulk }) => {
+            (about, None, Some(offered(kind, is_bulk)))
+        }
         Some(Question::Void { about, fingerprint }) => (about, fingerprint, None),
     };
     let key = Key::received(from.isd_as, &about.key);

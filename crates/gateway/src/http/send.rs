@@ -11,7 +11,7 @@ use bytes::Bytes;
 use foldhash::quality::RandomState;
 use tessa_clock::{Clock, Mono, Now, Wall};
 use tessa_endpoint::{
-    Address, Deadline, IsdAs, MAX_LATENESS, NotSent, Refusal, Reply, SendError, Terms,
+    Address, Deadline, IsdAs, MAX_LATENESS, NotSent, Priority, Refusal, Reply, SendError, Terms,
 };
 use tessa_ops::Snapshot;
 use tokio::sync::{Notify, oneshot};
@@ -281,7 +281,10 @@ async fn make(gateway: Arc<Gateway>, thread: usize, call: Box<Call>) {
     // With any reserve, an instance that has been quiet for a second is asked first if it is there.
     let leave_by = at(call.leave_by).min(deadline - Duration::from_millis(1));
     let witness = call.trail.clone().map(|trail| trail as _);
-    let terms = Terms { leave_by, protected: call.protected, witness, ..Terms::by(deadline) };
+    // Its line has paced it.
+    let (protected, priority) =
+        (call.protected, if call.is_bulk { Priority::Low } else { Priority::Normal });
+    let terms = Terms { leave_by, protected, priority, witness, ..Terms::by(deadline) };
     let tracing = async {
         let Some(trail) = &call.trail else { return pending().await };
         loop {

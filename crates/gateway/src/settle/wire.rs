@@ -22,7 +22,7 @@ pub(crate) enum Question {
     /// Who decides the keys that come here?
     Describe,
     /// Take this try. The call's body is the message, and `kind` its type.
-    Offer { about: About, kind: String },
+    Offer { about: About, kind: String, is_bulk: bool },
     /// Take no try up to this one. The fingerprint is missing if the caller's log never had the key.
     Void { about: About, fingerprint: Option<Fingerprint> },
 }
@@ -95,9 +95,10 @@ impl Question {
         };
         match self {
             Question::Describe => out.extend([VERSION, 0]),
-            Question::Offer { about, kind } => {
+            Question::Offer { about, kind, is_bulk } => {
                 begin(1, about);
                 put_text(&mut out, kind);
+                out.put_u8((*is_bulk).into());
             }
             Question::Void { about, fingerprint } => {
                 begin(2, about);
@@ -120,6 +121,7 @@ impl Question {
             [VERSION, 1] => Some(Question::Offer {
                 about: about(bytes)?,
                 kind: text(bytes).filter(|it| it.is_empty() || is_header_value(it))?.to_owned(),
+                is_bulk: bytes.try_get_u8().ok()? != 0,
             }),
             [VERSION, 2] => {
                 Some(Question::Void { about: about(bytes)?, fingerprint: option(bytes, array)? })
@@ -201,8 +203,8 @@ mod tests {
         for (question, text) in [
             (Question::Describe, "0200".to_owned()),
             (
-                Question::Offer { about: about("k"), kind: "t".into() },
-                format!("0201{about_k}000174"),
+                Question::Offer { about: about("k"), kind: "t".into(), is_bulk: true },
+                format!("0201{about_k}000174 01"),
             ),
             (Question::Void { about: about("k"), fingerprint: None }, format!("0202{about_k}00")),
             (
@@ -236,7 +238,8 @@ mod tests {
     #[test]
     fn a_peer_cannot_add_a_header_or_name_a_plain_message() {
         for key in ["k\r\nTessa-From: 1-11", " 1 k", ""] {
-            let label = Question::Offer { about: about(key), kind: String::new() }.to_bytes();
+            let label = Question::Offer { about: about(key), kind: String::new(), is_bulk: false }
+                .to_bytes();
             assert_eq!(Question::parse(&label), None, "{key:?}");
         }
     }

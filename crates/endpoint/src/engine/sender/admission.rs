@@ -168,7 +168,7 @@ impl Peer {
             if let Some(rest) = self.send_piece(piece, path, cx) {
                 self.backlog.put_back(rest);
             }
-            self.backlog.served(piece.is_large, self.flight.bytes.saturating_sub(before));
+            self.backlog.served(&piece, self.flight.bytes.saturating_sub(before));
         }
         self.arm(cx);
         next_turn

@@ -3,12 +3,15 @@
 use std::collections::VecDeque;
 
 use super::MessageKey;
+use super::message::Message;
 use super::tuning::BULK;
 
 /// Messages up to this size pass larger ones.
 pub(super) const SMALL: usize = 64 << 10;
 /// What a piece's headers add to it, roughly.
 const HEADERS: usize = 200;
+/// Messages that yield get one byte for so many of the others', so that they never starve.
+const YIELDED: usize = 15;
 
 /// A run of a message's bytes.
 #[derive(Clone, Copy, Debug)]
@@ -24,12 +27,19 @@ pub(super) struct Piece {
     pub is_knock: bool,
     /// Its message is not [`SMALL`].
     pub is_large: bool,
+    /// Its message does.
+    pub yields: bool,
 }
 
 impl Piece {
+    /// The whole of a message.
+    pub fn of(key: MessageKey, message: &Message) -> Piece {
+        Piece { yields: message.yields, ..Piece::whole(key, message.len()) }
+    }
+
     pub fn whole(message: MessageKey, len: u32) -> Piece {
-        let is_large = len as usize > SMALL;
-        Piece { message, offset: 0, len, losses: 0, is_ask: false, is_knock: false, is_large }
+        let (is_large, [is_ask, is_knock, yields]) = (len as usize > SMALL, [false; 3]);
+        Piece { message, offset: 0, len, losses: 0, is_ask, is_knock, is_large, yields }
     }
 
     pub fn ask(message: MessageKey) -> Piece {
@@ -46,13 +56,18 @@ impl Piece {
         self.offset + self.len > BULK
     }
 
+    /// What may be in doubt waits for nothing, and nor does a knock, for which others wait.
+    fn goes_last(&self) -> bool {
+        self.yields && self.is_new() && !self.is_knock
+    }
+
     fn small_bytes(&self) -> usize {
-        if self.is_large { 0 } else { self.len as usize + HEADERS }
+        if self.is_large || self.goes_last() { 0 } else { self.len as usize + HEADERS }
     }
 }
 
 /// Resends go before new bytes, and small messages before large ones. While both kinds wait they take
-/// turns by the byte, so that neither starves. Large messages go one after another.
+/// turns by the byte, so that neither starves. Large messages go one after another. Those that yield go last.
 ///
 /// It holds a few pieces for each open message at most, whose number the sessions bound.
 #[derive(Default)]
@@ -63,6 +78,9 @@ pub(super) struct Backlog {
     lead: usize,
     /// By size, and then resends and new pieces.
     queues: [[VecDeque<Piece>; 2]; 2],
+    last: VecDeque<Piece>,
+    /// How many more bytes of the others go before the next of those.
+    last_after: usize,
 }
 
 impl Backlog {
@@ -73,6 +91,9 @@ impl Backlog {
     fn queue(&mut self, piece: &Piece) -> &mut VecDeque<Piece> {
         self.count += 1;
         self.small_bytes += piece.small_bytes();
+        if piece.goes_last() {
+            return &mut self.last;
+        }
         &mut self.queues[usize::from(piece.is_large)][usize::from(piece.is_new())]
     }
 
@@ -88,7 +109,8 @@ impl Backlog {
     /// Drops the pieces that are no longer `wanted`.
     pub fn retain(&mut self, wanted: impl Fn(&Piece) -> bool) {
         self.queues.as_flattened_mut().iter_mut().for_each(|queue| queue.retain(&wanted));
-        let pieces = self.queues.as_flattened().iter().flatten();
+        self.last.retain(&wanted);
+        let pieces = self.queues.as_flattened().iter().flatten().chain(&self.last);
         (self.count, self.small_bytes) =
             (pieces.clone().count(), pieces.map(Piece::small_bytes).sum());
     }
@@ -106,8 +128,13 @@ impl Backlog {
     }
 
     /// Notes that `bytes` of a piece have left.
-    pub fn served(&mut self, is_large: bool, bytes: usize) {
-        self.lead = match is_large {
+    pub fn served(&mut self, piece: &Piece, bytes: usize) {
+        if piece.yields {
+            self.last_after = (self.last_after + YIELDED * bytes).min(YIELDED * SMALL);
+            return;
+        }
+        self.last_after = self.last_after.saturating_sub(bytes);
+        self.lead = match piece.is_large {
             true => self.lead.saturating_sub(bytes),
             false => (self.lead + bytes).min(2 * SMALL),
         };
@@ -128,7 +155,11 @@ impl Backlog {
         let order =
             if self.lead > SMALL { [(1, 0), (1, 1), (0, 1)] } else { [(0, 1), (1, 0), (1, 1)] };
         let mut open = order.into_iter().filter(|it| may_be_large || it.0 == 0);
-        let piece = open.find_map(|(size, kind)| self.queues[size][kind].pop_front())?;
+        let mut last =
+            |is_due| self.last.pop_front_if(|it| is_due && (may_be_large || !it.is_large));
+        let piece = last(self.last_after == 0)
+            .or_else(|| open.find_map(|(size, kind)| self.queues[size][kind].pop_front()))
+            .or_else(|| last(true))?;
         self.taken(piece)
     }
 
@@ -137,6 +168,7 @@ impl Backlog {
         self.small_bytes -= piece.small_bytes();
         if self.count == 0 {
             self.queues.as_flattened_mut().iter_mut().for_each(|queue| queue.shrink_to(16));
+            self.last.shrink_to(16);
         }
         Some(piece)
     }

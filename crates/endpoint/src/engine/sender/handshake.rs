@@ -150,7 +150,7 @@ impl Sender {
             self.join(key);
             let session = &mut self.cx.sessions[key];
             if session.peer != before {
-                let whole = |&key| Piece::whole(key, self.cx.messages[key].len());
+                let whole = |&key| Piece::of(key, &self.cx.messages[key]);
                 session.parked = session.messages.values().map(whole).collect();
                 (session.knock, session.behind_knock, session.turnstiles) = Default::default();
                 self.peers[session.peer].was_cut_off = true;

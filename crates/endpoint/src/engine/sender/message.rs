@@ -26,6 +26,7 @@ pub(super) struct Message {
     /// It is given up then, unless it is on its way.
     pub leave_by: Mono,
     pub is_protected: bool,
+    pub yields: bool,
     fate: Fate,
     /// Its bytes up to here have left under this number, the first of them at `first_sent`.
     sent: u32,
@@ -63,6 +64,7 @@ impl Message {
             deadline,
             leave_by: deadline,
             is_protected,
+            yields: false,
             fate: Fate::Unsent,
             sent: 0,
             first_sent: Mono::NEVER,
@@ -83,6 +85,7 @@ impl Message {
             resent,
             paths,
             leave_by: self.leave_by,
+            yields: self.yields,
             ..Message::new(
                 self.content,
                 self.tag,

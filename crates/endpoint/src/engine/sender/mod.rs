@@ -221,7 +221,7 @@ impl Sender {
             Ok((key, content)) => {
                 let mut message =
                     Message::new(content, tag, [self.cx.now.mono, deadline], protected);
-                message.leave_by = deadline - reserve;
+                (message.leave_by, message.yields) = (deadline - reserve, submission.yields);
                 self.add(key, message);
             }
             Err(why) => {

@@ -191,7 +191,7 @@ impl Sender {
         let message = cx.messages.insert(message);
         session.next_message += 1;
         session.messages.insert(number, message);
-        let piece = Piece::whole(message, len);
+        let piece = Piece::of(message, &cx.messages[message]);
         for held in [&mut session.held[usize::from(piece.is_large)], &mut peer.held, &mut cx.held] {
             *held += charge(len as usize);
         }

@@ -68,7 +68,7 @@ impl<C: Caller> Receiver<C> {
         let left = request.answer_by - now.mono;
         let wait = if request.key.is_plain() { left * 3 / 4 } else { MAX_WAIT.min(left / 2) };
         self.agenda.move_time(&id, &mut expires, Some(now.mono + wait.max(LEAST_WAIT)));
-        self.slots[usize::from(is_void)].join(request.member(), id, request.answer_by);
+        self.slots[usize::from(is_void)].join(request.holder(), id, request.answer_by);
         self.busy.insert((request.key.clone(), is_void), id);
         let (came, phase, parked) = (now.mono, Phase::Waiting, Vec::new());
         let job = Job { request, caller, came, phase, expires, is_repeat: false, parked };
@@ -118,7 +118,7 @@ impl<C: Caller> Receiver<C> {
             }
             // A void has overtaken it.
             _ => {
-                self.slots[0].release(request.member(), ticket, None);
+                self.slots[0].release(request.holder(), ticket, None);
                 let Job { caller, parked, .. } = self.remove(id);
                 if let Some((caller, _)) = self.look_up(&request, caller) {
                     self.refuse(&request, caller, Why::NoRoom, "the log could not be read".into());
@@ -138,7 +138,7 @@ impl<C: Caller> Receiver<C> {
     /// The job's wait for a slot is over.
     fn expire(&mut self, id: JobId, now: Now) {
         let Job { request, caller, parked, .. } = self.remove(id);
-        self.slots[usize::from(request.message.is_none())].leave(request.member(), id);
+        self.slots[usize::from(request.message.is_none())].leave(request.holder(), id);
         let why = "the application could not have answered in time".to_owned();
         self.refuse(&request, caller, Why::NoTime, why);
         self.take_all(parked, now);
@@ -161,7 +161,7 @@ impl<C: Caller> Receiver<C> {
             Phase::Asking { ticket, .. } | Phase::Recording { ticket, .. } => (ticket, None),
             Phase::Waiting => unreachable!("only a job with a slot is finished"),
         };
-        self.slots[usize::from(is_void)].release(request.member(), ticket, sample);
+        self.slots[usize::from(is_void)].release(request.holder(), ticket, sample);
         if !is_void {
             let (from, outcome, took) = (request.from, state.outcome(), now.mono - came);
             self.actions.push(Action::Count { from, outcome, took, why: answer.reason() });

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use tessa_clock::{Mono, Wall};
 use tessa_endpoint::{Address, IsdAs};
 
+use super::slots::Holder;
 use crate::log::Stage;
 use crate::settle::wire::{Why, Word};
 use crate::settle::{Arbiter, Content, Fingerprint, Key, Record, Route, State};
@@ -30,6 +31,7 @@ pub(crate) struct Offered {
     pub body: Bytes,
     pub content: Content,
     pub route: Route,
+    pub is_bulk: bool,
 }
 
 /// What came of a request to the application.
@@ -48,6 +50,10 @@ pub(crate) enum Answer {
 impl Request {
     pub(super) fn member(&self) -> IsdAs {
         self.from.isd_as
+    }
+
+    pub(super) fn holder(&self) -> Holder {
+        (self.member(), self.message.as_ref().is_some_and(|it| it.is_bulk))
     }
 
     pub(super) fn is_for_ledger(&self) -> bool {

@@ -1,4 +1,7 @@
 //! The requests that are open at the application, shared out by member.
+//!
+//! Bulk waits for all others, and leaves them half of the slots. But a member's first takes its turn like any
+//! other, so none starves.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,10 +25,15 @@ pub(super) struct Slots {
     pace: Pace,
     /// One for each proven member that has sent.
     last_answers: BTreeMap<IsdAs, Sample>,
-    shares: BTreeMap<IsdAs, Share>,
-    /// The members that wait, by how many they hold, and then by who has waited longest.
-    turns: BTreeSet<(usize, JobId, IsdAs)>,
+    /// For other messages, and for bulk.
+    shares: BTreeMap<IsdAs, [Share; 2]>,
+    /// Those that wait and may have more: by whether they yield, by how many their member holds, and then by
+    /// who has waited longest.
+    turns: BTreeSet<(bool, usize, JobId, Holder)>,
 }
+
+/// A member, and whether its message is bulk.
+pub(super) type Holder = (IsdAs, bool);
 
 #[derive(Default)]
 struct Share {
@@ -47,22 +55,22 @@ impl Slots {
         Slots { most, held: 0, last_taken, queue, pace: Pace::new(), last_answers, shares, turns }
     }
 
-    pub fn join(&mut self, member: IsdAs, job: JobId, answer_by: Mono) {
-        self.change(member, |share| _ = share.waiting.insert(job, answer_by));
+    pub fn join(&mut self, holder: Holder, job: JobId, answer_by: Mono) {
+        self.change(holder, |share| _ = share.waiting.insert(job, answer_by));
     }
 
-    pub fn leave(&mut self, member: IsdAs, job: JobId) {
-        self.change(member, |share| _ = share.waiting.remove(&job));
+    pub fn leave(&mut self, holder: Holder, job: JobId) {
+        self.change(holder, |share| _ = share.waiting.remove(&job));
     }
 
     /// The member that holds least goes first, and nobody passes it.
     pub fn next(&mut self, now: Mono) -> Option<Turn> {
-        let &(own, job, member) = self.turns.first()?;
-        let left = self.shares[&member].waiting[&job] - now;
+        let &(yields, own, job, holder @ (member, is_bulk)) = self.turns.first()?;
+        let left = self.shares[&member][usize::from(is_bulk)].waiting[&job] - now;
         let (pace, quiet) = (&self.pace, now - self.last_taken);
         // Only an answer can correct an estimate, so now and then a request goes whatever that says.
         if left < pace.least() && quiet < 2 * pace.least() {
-            self.leave(member, job);
+            self.leave(holder, job);
             return Some(Turn::TooLate(job));
         }
         let open = self.queue.len();
@@ -73,9 +81,9 @@ impl Slots {
             || pace.is_safe(open, left)
             || pace.is_trusted(open, left, self.queue.ages(now))
             || last.is_some_and(|it| it.has_time(open, left));
-        (has_time && self.held < self.most && own < self.most / 4).then(|| {
+        (has_time && self.held < if yields { self.most / 2 } else { self.most }).then(|| {
             (self.held, self.last_taken) = (self.held + 1, now);
-            self.change(member, |share| {
+            self.change(holder, |share| {
                 share.waiting.remove(&job);
                 share.held += 1;
             });
@@ -89,9 +97,14 @@ impl Slots {
     }
 
     /// There is a `sample` if the application has worked on it.
-    pub fn release(&mut self, member: IsdAs, ticket: Ticket, sample: Option<Sample>) {
+    pub fn release(
+        &mut self,
+        holder @ (member, _): Holder,
+        ticket: Ticket,
+        sample: Option<Sample>,
+    ) {
         self.held -= 1;
-        self.change(member, |share| share.held -= 1);
+        self.change(holder, |share| share.held -= 1);
         // One that was late with no queue would have been so at any pace.
         let was_queued = self.queue.end(ticket, sample.is_some());
         if let Some(sample) = sample.filter(|it| was_queued || it.took <= it.had) {
@@ -101,14 +114,52 @@ impl Slots {
         }
     }
 
-    fn change(&mut self, member: IsdAs, change: impl FnOnce(&mut Share)) {
-        let turn = |it: &Share| it.waiting.keys().next().map(|&job| (it.held, job, member));
-        let share = self.shares.entry(member).or_default();
-        turn(share).map(|turn| self.turns.remove(&turn));
-        change(share);
-        self.turns.extend(turn(share));
-        if share.held == 0 && share.waiting.is_empty() {
+    fn change(&mut self, (member, is_bulk): Holder, change: impl FnOnce(&mut Share)) {
+        let (shares, most) = (self.shares.entry(member).or_default(), self.most / 4);
+        let turns = |shares: &[Share; 2]| {
+            let own = shares[0].held + shares[1].held;
+            let turn = |is_bulk: bool| {
+                let share = &shares[usize::from(is_bulk)];
+                let (yields, &job) = (is_bulk && share.held > 0, share.waiting.keys().next()?);
+                (own < if yields { most / 2 } else { most }).then_some((
+                    yields,
+                    own,
+                    job,
+                    (member, is_bulk),
+                ))
+            };
+            [false, true].map(turn).into_iter().flatten()
+        };
+        turns(shares).for_each(|turn| _ = self.turns.remove(&turn));
+        change(&mut shares[usize::from(is_bulk)]);
+        self.turns.extend(turns(shares));
+        if shares.iter().all(|share| share.held == 0 && share.waiting.is_empty()) {
             self.shares.remove(&member);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bulk_leaves_half_of_a_share_and_waits_for_others_but_always_gets_one() {
+        let (mut slots, [usual, bulk]) = (Slots::new(16), [false, true].map(|it| (IsdAs(1), it)));
+        let mut tickets = BTreeMap::new();
+        let mut next_after = |slots: &mut Slots, ended: &[(Holder, JobId)]| {
+            ended.iter().for_each(|&(holder, job)| slots.release(holder, tickets[&job], None));
+            let go = |turn| match turn {
+                Turn::Go(job, ticket) => tickets.insert(job, ticket).map_or(job, |_| 0),
+                Turn::TooLate(_) => 0,
+            };
+            std::iter::from_fn(|| slots.next(Mono::START)).map(go).collect::<Vec<_>>()
+        };
+        (1..6).for_each(|job| slots.join(bulk, job, Mono::NEVER));
+        assert_eq!(next_after(&mut slots, &[]), [1, 2]);
+        (6..12).for_each(|job| slots.join(usual, job, Mono::NEVER));
+        assert_eq!(next_after(&mut slots, &[]), [6, 7]);
+        assert_eq!(next_after(&mut slots, &[(bulk, 1)]), [8]);
+        assert_eq!(next_after(&mut slots, &[(bulk, 2), (usual, 6)]), [3, 9]);
     }
 }

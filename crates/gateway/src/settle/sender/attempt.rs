@@ -264,6 +264,7 @@ impl Attempt {
         if now < instance.not_before {
             return Some(Step::Wait(Some(instance.not_before)));
         }
+        let (protected, is_bulk) = (message.protected, message.is_bulk);
         let arbiter = doubt.map(|(_, arbiter)| arbiter).or(instance.arbiter);
         let (deadline, sent) = match arbiter {
             None => (leave_by, Sent::Call(Question::Describe, Bytes::new())),
@@ -283,17 +284,18 @@ impl Attempt {
                 let about = about(record, arbiter);
                 match arbiter {
                     Arbiter::Nobody => (self.ends, Sent::Plain { key: about.key, kind, body }),
-                    _ => (self.ends, Sent::Call(Question::Offer { about, kind }, body)),
+                    _ => (self.ends, Sent::Call(Question::Offer { about, kind, is_bulk }, body)),
                 }
             }
         };
         self.offering =
             Some(UnderWay { id, to, began: now, leave_by, is_describe: arbiter.is_none() });
-        let (key, protected) = (record.key.clone(), message.protected);
+        let key = record.key.clone();
         let trail =
             arbiter.map(|_| Arc::new(Trail::after(record.route.clone().unwrap_or_default())));
         (self.trail, self.check_at) = (trail.clone(), now + PROBE_AFTER);
-        Some(Step::Call(Box::new(Call { id, key, to, sent, deadline, leave_by, protected, trail })))
+        let call = Call { id, key, to, sent, deadline, leave_by, protected, is_bulk, trail };
+        Some(Step::Call(Box::new(call)))
     }
 
     /// Gives the offer up for lost if its instance is out, and another could settle it. Otherwise returns when

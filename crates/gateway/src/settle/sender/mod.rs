@@ -9,13 +9,11 @@
 
 mod attempt;
 mod instances;
-mod line;
 mod outbox;
 mod payment;
 mod roll;
 mod turn;
 mod waiting;
-mod window;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -23,6 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::{Mono, Now, Wall};
+use tessa_endpoint::pacing::Fate;
 use tessa_endpoint::{Address, IsdAs, MAX_LATENESS};
 
 use self::attempt::Attempt;
@@ -68,6 +67,7 @@ pub(crate) struct Call {
     pub deadline: Mono,
     pub leave_by: Mono,
     pub protected: bool,
+    pub is_bulk: bool,
     /// An offer has one.
     pub trail: Option<Arc<Trail>>,
 }
@@ -76,7 +76,17 @@ impl Call {
     /// One that has no message.
     fn asking(question: Question, key: Key, id: u64, to: Address, deadline: Mono) -> Call {
         let sent = Sent::Call(question, Bytes::new());
-        Call { id, key, to, sent, deadline, leave_by: deadline, protected: false, trail: None }
+        Call {
+            id,
+            key,
+            to,
+            sent,
+            deadline,
+            leave_by: deadline,
+            protected: false,
+            is_bulk: false,
+            trail: None,
+        }
     }
 }
 
@@ -235,7 +245,7 @@ impl<W> Sender<W> {
                 Err(why) => attempt.give_up(payment.record.bound, why.to_string(), now.mono),
             }
             if is_lost {
-                self.shared.leave_line(payment, line::Fate::Withdrawn, now);
+                self.shared.leave_line(payment, Fate::Withdrawn, now);
                 self.shared.unstore(payment, now);
             }
             self.advance(&record.key, now);

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use tessa_endpoint::{Address, pacing};
 
-use super::line::Lines;
 use crate::bodies::{Bodies, Limits};
 use crate::settle::{Book, Content, Key, Record};
 
@@ -31,6 +31,8 @@ pub(crate) enum Unread {
     ForNow(String),
 }
 
+/// By the receiver's instances.
+type Lines = pacing::Lines<BTreeSet<Address>, Key>;
 /// The keys that wait for each key.
 type Followers = BTreeMap<Key, BTreeSet<Key>>;
 

@@ -6,13 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_clock::{Mono, Wall};
 use tessa_endpoint::MAX_LATENESS;
+use tessa_endpoint::pacing::Seat;
 
 use super::Told;
 use super::attempt::Attempt;
-use super::line::Seat;
 use crate::log::Seq;
 use crate::settle::census::Mark;
-use crate::settle::{NoOutcome, Order, Record, State};
+use crate::settle::{Key, NoOutcome, Order, Record, State};
 
 /// How long a request waits for the log at least. The log counts a disk as hung after as long.
 const SYNC_PATIENCE: Duration = Duration::from_secs(2);
@@ -26,7 +26,7 @@ pub(super) struct Payment<W> {
     pub attempt: Option<Box<Attempt>>,
     /// That of a message which is not stored, while it waits to set off.
     pub unsent: Option<Box<Attempt>>,
-    pub seat: Option<Seat>,
+    pub seat: Option<Seat<Key>>,
     /// Whether a round of it has been offered in vain.
     pub has_failed: bool,
     /// When the try began, and when it counts as unknown if it has not by now.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::Address;
+use tessa_endpoint::pacing::Fate;
 
 use super::attempt::{Attempt, Step};
-use super::line::Fate;
 use super::payment::Payment;
 use super::roll::{PROBE_PATIENCE, Watch};
 use super::waiting::follow_order;

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 use tessa_endpoint::MAX_LATENESS;
+use tessa_endpoint::pacing::{Fate, Seat};
 
 use super::Action;
 use super::attempt::Attempt;
-use super::line::{Fate, Seat};
 use super::payment::Payment;
 use super::roll::Roll;
 use super::turn::Shared;
@@ -56,9 +56,8 @@ impl<W> Shared<W> {
                 );
             }
         }
-        // At the head of a long line, each would otherwise leave just too late to be answered.
-        let needed = payment.seat.as_ref().map_or(Duration::ZERO, Seat::patience);
-        if ends - now.mono < needed.min(now.mono - payment.began) {
+        let (left, waited) = (ends - now.mono, now.mono - payment.began);
+        if payment.seat.as_ref().is_some_and(|seat| !seat.has_time(left, waited)) {
             self.end(payment, State::Void, Some(too_late(payment)), now);
             return Continue(());
         }
@@ -105,7 +104,8 @@ impl<W> Shared<W> {
                 (None, Some(attempt)) if attempt.is_bulk() => true,
                 (None, _) => return Some(now.mono),
             };
-            let mut seat = self.outbox.lines().seat(record.to.clone(), is_bulk, payment.has_failed);
+            let to = record.to.iter().copied().collect();
+            let mut seat = self.outbox.lines().seat(to, is_bulk, payment.has_failed);
             let bytes = record.content.map_or(0, |content| content.bytes as usize);
             let keys = seat.join(record.key.clone(), bytes, now.mono);
             self.wake(keys.into_iter().filter(|key| *key != record.key));

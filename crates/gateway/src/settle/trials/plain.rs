@@ -38,7 +38,13 @@ fn all_are_acknowledged(workers: usize, service: Duration, timeout: Duration) {
             deadline: start.wall,
             answer_by: start.mono + timeout,
             fingerprint: None,
-            message: Some(Offered { kind, body, content: Content::of("", b""), route }),
+            message: Some(Offered {
+                kind,
+                body,
+                content: Content::of("", b""),
+                route,
+                is_bulk: false,
+            }),
         };
         node.process.as_mut().unwrap().machine.call(request, CallId(n), start);
     }

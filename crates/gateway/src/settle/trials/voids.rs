@@ -28,7 +28,7 @@ fn a_void_of_a_paid_key_is_told_so_and_adds_no_record() {
         deadline: start.wall + second,
         answer_by: start.mono + second,
         fingerprint: Some(content.fingerprint),
-        message: Some(Offered { kind, body, content, route }),
+        message: Some(Offered { kind, body, content, route, is_bulk: false }),
     };
     let void = Request { deadline: EVERY_TRY, fingerprint: None, message: None, ..offer.clone() };
 

@@ -321,9 +321,9 @@ impl World {
         let (about, fingerprint, message) = match Question::parse(&question.to_bytes()).unwrap() {
             Question::Describe => return self.reply(id, process.machine.describe()),
             Question::Void { about, fingerprint } => (about, fingerprint, None),
-            Question::Offer { about, kind } => {
+            Question::Offer { about, kind, is_bulk } => {
                 let content = Content::of(&kind, &body);
-                let message = Offered { kind, body, content, route: Route::default() };
+                let message = Offered { kind, body, content, route: Route::default(), is_bulk };
                 (about, Some(content.fingerprint), Some(message))
             }
         };

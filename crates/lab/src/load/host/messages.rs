@@ -156,6 +156,7 @@ impl<'a> Messages<'a> {
                 protected: route.protected,
                 tag: tag as u64,
                 timeout: Duration::from_nanos(left),
+                yields: false,
                 is_call: false,
             };
             driver.submit_at(submission, at);

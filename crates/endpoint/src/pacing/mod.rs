@@ -1,16 +1,19 @@
-//! The messages that wait for their turn to go to one receiver: the stored ones, and all bulk.
+//! The messages that wait for their turn to go to one receiver.
 //!
-//! All threads share a line. Whoever changes it gets the keys whose turn has come, and must wake them.
+//! [`Priority::Bulk`](crate::Priority::Bulk) is built on this, and so can be a queue of the application's own. It
+//! has no socket and no clock, and threads may share a line. Whoever changes one gets the `T`s of the messages
+//! whose turn has come, and must wake them.
 
-use std::collections::{BTreeMap, HashMap};
+mod window;
+
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_endpoint::{Address, MAX_MESSAGE};
 
-use super::window::{MAX_WINDOW, Window};
-use crate::settle::Key;
+use self::window::{MAX_WINDOW, Window};
+use crate::MAX_MESSAGE;
 
 /// While a receiver fails, it is tried after an eighth of the time for which it has, within these.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(5));
@@ -19,16 +22,15 @@ const MAX_UNSETTLED: usize = 4 * MAX_WINDOW;
 /// So many empty lines may keep what they have learnt.
 const MAX_EMPTY: usize = 1024;
 
-/// By the receiver's instances, and by whether they are for bulk.
-#[derive(Default)]
-pub(super) struct Lines {
-    all: HashMap<(Vec<Address>, bool), Arc<Mutex<Line>>>,
+/// For each receiver `R`, a line for bulk and one for other messages.
+pub struct Lines<R, T> {
+    all: BTreeMap<(R, bool), Arc<Mutex<Line<T>>>>,
     in_use: usize,
 }
 
-struct Line {
+struct Line<T> {
     /// By whether they have had a turn before, and then oldest first. Each has its body's length.
-    waiting: BTreeMap<Ticket, (Key, usize)>,
+    waiting: BTreeMap<Ticket, (T, usize)>,
     /// Those that hold a place in the window, with their lengths and its epoch.
     going: BTreeMap<Ticket, (usize, u64)>,
     going_bytes: usize,
@@ -43,9 +45,9 @@ struct Line {
 
 type Ticket = (bool, u64);
 
-/// A message's place, from joining the line until its round is settled.
-pub(super) struct Seat {
-    line: Arc<Mutex<Line>>,
+/// A message's place, from joining the line until what it sent is settled. It must [`leave`](Self::leave).
+pub struct Seat<T> {
+    line: Arc<Mutex<Line<T>>>,
     ticket: Ticket,
     /// The window's, as its turn came.
     epoch: u64,
@@ -54,32 +56,41 @@ pub(super) struct Seat {
 }
 
 /// What came of a turn.
-pub(super) enum Fate {
+pub enum Fate {
+    /// The receiver has dealt with the message.
     Answered,
+    /// It has not, for this reason, so the line pauses.
     Failed(String),
     /// Nothing that says anything about the receiver.
     Withdrawn,
 }
 
-impl Lines {
-    pub fn seat(&mut self, mut to: Vec<Address>, is_bulk: bool, is_again: bool) -> Seat {
+impl<R, T> Default for Lines<R, T> {
+    fn default() -> Self {
+        Lines { all: BTreeMap::new(), in_use: 0 }
+    }
+}
+
+impl<R: Ord, T> Lines<R, T> {
+    /// One that has yet to [`join`](Seat::join). It `is_again` if its message has had a turn in vain.
+    pub fn seat(&mut self, to: R, is_bulk: bool, is_again: bool) -> Seat<T> {
         if self.all.len() >= 2 * self.in_use + MAX_EMPTY {
             self.all.retain(|_, line| Arc::strong_count(line) > 1);
             self.in_use = self.all.len();
         }
-        to.sort_unstable();
         let new = || Arc::new(Mutex::new(Line::new(is_bulk)));
         let line = Arc::clone(self.all.entry((to, is_bulk)).or_insert_with(new));
         Seat { line, ticket: (is_again, 0), epoch: 0, since: None }
     }
 }
 
-impl Seat {
-    pub fn join(&mut self, key: Key, bytes: usize, now: Mono) -> Vec<Key> {
+impl<T> Seat<T> {
+    /// Goes to the end of the line, with a body of so many `bytes`.
+    pub fn join(&mut self, who: T, bytes: usize, now: Mono) -> Vec<T> {
         let mut line = lock(&self.line);
         (line.seats, line.last_number) = (line.seats + 1, line.last_number + 1);
         self.ticket.1 = line.last_number;
-        line.waiting.insert(self.ticket, (key, bytes));
+        line.waiting.insert(self.ticket, (who, bytes.min(MAX_MESSAGE)));
         line.fill(now)
     }
 
@@ -98,17 +109,19 @@ impl Seat {
         is_held.then(held).or_else(|| line.failure.as_ref().map(|(_, why)| why.clone()))
     }
 
-    /// How long an answer may well take.
-    pub fn patience(&self) -> Duration {
-        lock(&self.line).window.patience()
+    /// Whether it is worth sending with so much time `left`, having `waited`. At the head of a long line, each
+    /// would otherwise leave just too late to be answered.
+    pub fn has_time(&self, left: Duration, waited: Duration) -> bool {
+        left >= lock(&self.line).window.patience().min(waited)
     }
 
+    /// It begins to leave.
     pub fn set_out(&mut self, now: Mono) {
         self.since = Some(now);
     }
 
     /// Lets others pass if its answer is late. Until then, returns when that will be.
-    pub fn lapse(&self, now: Mono) -> Result<Vec<Key>, Mono> {
+    pub fn lapse(&self, now: Mono) -> Result<Vec<T>, Mono> {
         let mut line = lock(&self.line);
         let since = self.since.filter(|_| line.going.contains_key(&self.ticket));
         match since.map(|since| since + line.window.patience()) {
@@ -119,7 +132,7 @@ impl Seat {
     }
 
     /// Its offers are over.
-    pub fn finish(&mut self, fate: Fate, now: Mono) -> Vec<Key> {
+    pub fn finish(&mut self, fate: Fate, now: Mono) -> Vec<T> {
         let line = &mut *lock(&self.line);
         match (fate, self.since.take()) {
             (Fate::Answered, Some(since)) => {
@@ -142,7 +155,8 @@ impl Seat {
         self.since.is_some()
     }
 
-    pub fn leave(mut self, fate: Fate, now: Mono) -> Vec<Key> {
+    /// What it sent, if anything, is settled.
+    pub fn leave(mut self, fate: Fate, now: Mono) -> Vec<T> {
         let mut line = lock(&self.line);
         line.seats -= 1;
         line.waiting.remove(&self.ticket);
@@ -151,8 +165,8 @@ impl Seat {
     }
 }
 
-impl Line {
-    fn new(is_bulk: bool) -> Line {
+impl<T> Line<T> {
+    fn new(is_bulk: bool) -> Line<T> {
         Line {
             waiting: BTreeMap::new(),
             going: BTreeMap::new(),
@@ -170,30 +184,30 @@ impl Line {
         self.seats - self.waiting.len()
     }
 
-    fn step_aside(&mut self, ticket: Ticket, now: Mono) -> Vec<Key> {
+    fn step_aside(&mut self, ticket: Ticket, now: Mono) -> Vec<T> {
         self.going_bytes -= self.going.remove(&ticket).map_or(0, |(bytes, _)| bytes);
         self.fill(now)
     }
 
-    fn fill(&mut self, now: Mono) -> Vec<Key> {
+    fn fill(&mut self, now: Mono) -> Vec<T> {
         if now - self.answered_at >= self.window.patience() / 2 {
             self.window.restart();
         }
         let size = if self.failure.is_some() { 1 } else { self.window.size() };
-        let mut keys = Vec::new();
+        let mut next = Vec::new();
         while self.going.len() < size
             && self.unsettled() < MAX_UNSETTLED
-            && let Some((ticket, (key, bytes))) = self.next()
+            && let Some((ticket, (who, bytes))) = self.next()
         {
             self.going.insert(ticket, (bytes, self.window.epoch));
             self.going_bytes += bytes;
-            keys.push(key);
+            next.push(who);
         }
-        keys
+        next
     }
 
     /// The oldest. But an application may turn down some messages only, so after a failure one that is untried.
-    fn next(&mut self) -> Option<(Ticket, (Key, usize))> {
+    fn next(&mut self) -> Option<(Ticket, (T, usize))> {
         let first = *self.waiting.keys().next()?;
         let tried = self.waiting.range((true, 0)..).next().map(|(&ticket, _)| ticket);
         let older = tried.filter(|tried| tried.1 < first.1 && self.failure.is_none());
@@ -204,6 +218,6 @@ impl Line {
     }
 }
 
-fn lock(line: &Mutex<Line>) -> MutexGuard<'_, Line> {
+fn lock<T>(line: &Mutex<Line<T>>) -> MutexGuard<'_, Line<T>> {
     line.lock().expect("nothing panics while it holds a line")
 }
