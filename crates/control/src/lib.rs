@@ -25,7 +25,7 @@ mod trust;
 
 pub use beacon::{Trimmed, port};
 pub use context::{Action, Sender};
-pub use daemon::{Error, Heap, Witness, run, run_witnessed};
+pub use daemon::{Error, Witness, run, run_witnessed};
 pub use door::Owed;
 pub use replica::{Replica, Setup, routes};
 pub use trust::Credentials;

@@ -1,5 +1,7 @@
 //! What every daemon shows its operator: metrics, health and logs; and what keeps it small.
 
+#[allow(unsafe_code)]
+mod heap;
 mod histogram;
 mod http;
 mod log;
@@ -8,6 +10,7 @@ mod snapshot;
 mod stdio;
 mod version;
 
+pub use heap::Heap;
 pub use histogram::Histogram;
 pub use http::{Page, Pages, get, serve};
 pub use log::{Output, flush_logs, init_logs, print_logs, write_note};

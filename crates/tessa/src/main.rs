@@ -16,7 +16,7 @@ struct Cli {
 }
 
 #[global_allocator]
-static HEAP: tessa_control::Heap = tessa_control::Heap;
+static HEAP: tessa_ops::Heap = tessa_ops::Heap;
 
 fn main() -> ExitCode {
     // Every thread inherits this, so a file at the limit on its size fails like a full disk.

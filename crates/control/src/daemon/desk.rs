@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use super::certs::Certs;
 use super::fixed::Fixed;
 use super::moves::MovesFile;
-use super::{Error, Heap, acts, guests, interfaces, load};
+use super::{Error, acts, guests, interfaces, load};
 use crate::context::Action;
 use crate::handle::{Handle, Input};
 use crate::replica::{Replica, Setup};
@@ -143,7 +143,7 @@ impl Desk {
         self.collect();
         self.memo.keep_up(self.replica.verifier(), self.clock.mono());
         if std::mem::take(&mut self.is_to_shed) {
-            Heap::shed();
+            tessa_ops::Heap::shed();
         }
         self.awaits_worker = false;
     }

@@ -18,7 +18,7 @@ use super::desk::Desk;
 use super::listen::{Front, bind};
 use super::sockets::Sockets;
 use super::worker::Worker;
-use super::{Error, Heap, IsIsolated, Witness, load};
+use super::{Error, IsIsolated, Witness, load};
 use crate::handle::{Handle, Input, Knock};
 
 /// A worker that has owed a turn for this long cannot vouch for anything: the reports that it last
@@ -166,7 +166,7 @@ impl<W: Witness> Driver<W> {
         // This takes the C library's locks, which the worker does not hold now.
         trimmer.keep_up(clock.mono(), || {
             sockets.shed();
-            Heap::shed();
+            tessa_ops::Heap::shed();
             desk.is_to_shed = true;
         });
         let (now, work_due) = (clock.mono(), desk.work_due());

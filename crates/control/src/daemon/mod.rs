@@ -19,8 +19,6 @@ mod driver;
 mod edge;
 mod fixed;
 mod guests;
-#[allow(unsafe_code)]
-mod heap;
 mod interfaces;
 mod listen;
 mod moves;
@@ -40,7 +38,6 @@ use tessa_config::Member;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 
-pub use self::heap::Heap;
 use crate::context::Action;
 use crate::replica::Setup;
 use crate::trust::Credentials;
@@ -122,7 +119,7 @@ pub fn run_witnessed(
     witness: impl Witness,
     is_isolated: IsIsolated,
 ) -> Result<(), Error> {
-    Heap::suit_a_replica();
+    tessa_ops::Heap::suit_a_replica();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let work = driver::run(netdir, name, clock, witness, is_isolated);
     tokio::task::LocalSet::new().block_on(&runtime, work)

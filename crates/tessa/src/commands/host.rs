@@ -41,6 +41,6 @@ async fn trim() {
     let mut trimmer = Trimmer::new(clock.mono());
     loop {
         tokio::time::sleep_until(clock.instant(trimmer.due()).into()).await;
-        trimmer.keep_up(clock.mono(), || {});
+        trimmer.keep_up(clock.mono(), tessa_ops::Heap::shed);
     }
 }

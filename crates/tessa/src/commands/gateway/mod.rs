@@ -109,6 +109,7 @@ impl Serve {
         let mut limits = Limits::default();
         limits.keep = self.keep.unwrap_or(limits.keep);
         ensure!(limits.keep >= limits.keep_at_least, "--keep must be 10m or more");
+        tessa_ops::Heap::suit_messages();
         tessa_ops::init_logs();
         let descriptors = tessa_ops::raise_file_limit()?;
         block_on(async {

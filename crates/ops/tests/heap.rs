@@ -4,8 +4,7 @@ use std::hint::black_box;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_control::Heap;
-use tessa_ops::Trimmer;
+use tessa_ops::{Heap, Trimmer};
 
 #[global_allocator]
 static HEAP: Heap = Heap;
