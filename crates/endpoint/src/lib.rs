@@ -39,7 +39,7 @@ mod spread;
 mod status;
 
 pub use address::{Address, BadAddress, EndpointId};
-pub use driver::{Answer, Driver, HostOptions, OpenError, Pinger, Waker};
+pub use driver::{Answer, Driver, HostOptions, MAX_THREADS, OpenError, Pinger, Waker};
 pub use engine::{Engine, NumberTaken, Request, RouteKey};
 pub use host::{
     Acknowledged, DEFAULT_TIMEOUT, Endpoint, Host, HostError, Message, Pending, Permit, Priority,

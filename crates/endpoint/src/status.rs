@@ -10,6 +10,8 @@ use tessa_wire::IsdAs;
 pub struct Status {
     /// Counts since the host started.
     pub stats: Stats,
+    /// The threads that carry its messages.
+    pub threads: usize,
     /// Sessions on which it receives.
     pub sessions_in: usize,
     /// Sessions on which it sends.
@@ -24,6 +26,26 @@ pub struct Status {
     pub avoided: Vec<AvoidedLink>,
     /// What its operator must mend: a folder that it refuses, replicas that it cannot follow, or lost trust.
     pub alarms: Vec<String>,
+}
+
+impl Status {
+    /// Adds the status of another of the host's threads, which opens the sessions with some members.
+    pub(crate) fn absorb(&mut self, other: Status) {
+        self.stats.absorb(other.stats);
+        self.threads += other.threads;
+        self.sessions_in += other.sessions_in;
+        self.sessions_out += other.sessions_out;
+        self.inbox_bytes += other.inbox_bytes;
+        self.reply_bytes += other.reply_bytes;
+        self.routes.retain(|old| other.routes.iter().all(|new| new.dst != old.dst));
+        self.routes.extend(other.routes);
+        for new in other.avoided {
+            match self.avoided.iter_mut().find(|old| old.link == new.link) {
+                Some(old) => old.avoided_for = old.avoided_for.max(new.avoided_for),
+                None => self.avoided.push(new),
+            }
+        }
+    }
 }
 
 /// A host's paths to one network under one policy.
@@ -83,4 +105,27 @@ pub struct Stats {
     pub no_room: u64,
     /// Packets from peers that speak another version of the message protocol.
     pub other_version: u64,
+}
+
+impl Stats {
+    fn absorb(&mut self, other: Stats) {
+        *self = Stats {
+            packets_sent: self.packets_sent + other.packets_sent,
+            bytes_sent: self.bytes_sent + other.bytes_sent,
+            probes: self.probes + other.probes,
+            timeouts: self.timeouts + other.timeouts,
+            false_alarms: self.false_alarms + other.false_alarms,
+            rescued: self.rescued + other.rescued,
+            hints: self.hints + other.hints,
+            busy_notices: self.busy_notices + other.busy_notices,
+            hints_ignored: self.hints_ignored + other.hints_ignored,
+            rejected: self.rejected + other.rejected,
+            duplicates: self.duplicates + other.duplicates,
+            sessions_opened: self.sessions_opened + other.sessions_opened,
+            delivered: self.delivered + other.delivered,
+            returned: self.returned + other.returned,
+            no_room: self.no_room + other.no_room,
+            other_version: self.other_version + other.other_version,
+        };
+    }
 }

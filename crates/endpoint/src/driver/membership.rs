@@ -28,6 +28,8 @@ pub(super) struct Membership {
     pub member: Member,
     credentials: Credentials,
     keeper: Keeper,
+    /// Counts the times that its trust, its signer or its routers may have changed.
+    pub revision: u64,
     reload_at: Mono,
     /// The folder as it was just before the last reading that was taken up.
     stamp: Stamp,
@@ -57,6 +59,7 @@ impl Membership {
             member,
             credentials,
             keeper: Keeper::new(&trust),
+            revision: 0,
             reload_at: now.mono,
             stamp,
             refusal: None,
@@ -147,6 +150,7 @@ impl Membership {
 
     /// Follows bans, renewals and changes of the member's key.
     pub fn follow_trust(&mut self, trust: &TrustStore, engine: &mut Engine, now: Now) {
+        self.revision += 1;
         engine.follow_trust(trust, now);
         let signer = self.signer(trust, now);
         self.keeper.keep(&self.member, &self.credentials, signer.chain(), trust);

@@ -2,16 +2,21 @@
 
 mod asker;
 mod keeper;
+pub(crate) mod lanes;
+mod mailbox;
 mod membership;
 mod paths;
 mod pinger;
 mod socket;
 mod turn;
 
+pub use lanes::MAX_THREADS;
+pub(crate) use mailbox::Mailbox;
 pub use pinger::{Answer, Pinger};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::Path as FilePath;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,14 +25,17 @@ use nix::sys::eventfd::{EfdFlags, EventFd};
 use tessa_clock::{Clock, Mono, Now};
 use tessa_path::{Path, PeerPolicy, Policy};
 use tessa_underlay::{Backlog, Batch, HostSocket, Pacer, Poller};
+use tessa_wire::{IfId, IsdAs};
 
+use self::lanes::{Assignment, Relay};
 use self::membership::Membership;
-use crate::directory::{self, Client, RouteId};
+use self::paths::Users;
+use crate::directory::{self, Client};
 use crate::engine::Recalled;
 use crate::message::SWEEP_GAP;
 use crate::{
-    Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Reply, RouteKey, Stats,
-    Status, Submission, Token, Witness,
+    Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Reply, Stats, Status,
+    Submission, Token,
 };
 
 /// How long `connect` tries.
@@ -42,11 +50,14 @@ pub struct HostOptions {
     pub bind: Option<SocketAddr>,
     /// Where the time comes from.
     pub clock: Clock,
+    /// The most threads of a [`Host`](crate::Host), up to [`MAX_THREADS`]. By default, one for each core.
+    /// It starts with one, and adds the others when that one is nearly full.
+    pub threads: Option<NonZeroUsize>,
 }
 
 impl Default for HostOptions {
     fn default() -> HostOptions {
-        HostOptions { bind: None, clock: Clock::system() }
+        HostOptions { bind: None, clock: Clock::system(), threads: None }
     }
 }
 
@@ -65,6 +76,9 @@ pub enum OpenError {
     /// The address is not one that routers can deliver to.
     #[error("routers cannot deliver to {0}; name one IP address and a port in {1}")]
     Unreachable(SocketAddr, tessa_config::PortRange),
+    /// More threads were asked for than a host can use.
+    #[error("a host has {MAX_THREADS} threads at most, not {0}")]
+    Threads(NonZeroUsize),
     /// The socket cannot be bound.
     #[error("cannot bind {0}: {1}")]
     Bind(SocketAddr, io::Error),
@@ -83,8 +97,10 @@ pub struct Driver {
     membership: Membership,
     clock: Clock,
     waker: Waker,
-    routes: BTreeMap<RouteKey, RouteId>,
-    route_keys: BTreeMap<RouteId, RouteKey>,
+    users: Users,
+    /// The interfaces that are signed down.
+    down: BTreeSet<(IsdAs, IfId)>,
+    relay: Relay,
     /// Directory events that are the application's own business.
     lookups: VecDeque<directory::Event>,
     directory_due: Mono,
@@ -106,6 +122,10 @@ pub struct Driver {
 pub struct Waker(Arc<EventFd>);
 
 impl Waker {
+    pub(crate) fn new() -> io::Result<Waker> {
+        Ok(Waker(Arc::new(EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?)))
+    }
+
     /// Makes the present or the next turn return soon.
     pub fn wake(&self) {
         // It fails only if the counter is full, and then the driver is awake anyway.
@@ -132,16 +152,16 @@ impl Driver {
         if !socket::is_assigned(socket.local_addr().ip()) {
             engine.await_address();
         }
-        let flags = EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC;
         Ok(Driver {
             engine,
             socket,
             directory: Client::open(&membership.member.topology, trust, Default::default(), now)?,
+            relay: Relay::new(Assignment::new(membership.member.topology.isd_as)),
             membership,
             clock: options.clock,
-            waker: Waker(Arc::new(EventFd::from_flags(flags).map_err(io::Error::from)?)),
-            routes: BTreeMap::new(),
-            route_keys: BTreeMap::new(),
+            waker: Waker::new()?,
+            users: Users::default(),
+            down: BTreeSet::new(),
             lookups: VecDeque::new(),
             directory_due: now.mono,
             inquiry_due: Mono::NEVER,
@@ -203,11 +223,6 @@ impl Driver {
     /// See [`Engine::trace`].
     pub fn trace(&mut self, on: bool) {
         self.engine.trace(on);
-    }
-
-    /// See [`Engine::set_witness`].
-    pub(crate) fn set_witness(&mut self, tag: u64, witness: Option<Arc<dyn Witness>>) {
-        self.engine.set_witness(tag, witness);
     }
 
     /// See [`Engine::connect`]. It tries for 10 s.

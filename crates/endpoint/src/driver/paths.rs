@@ -1,15 +1,31 @@
 //! Carries the engine's requests to the directory, and the directory's news back.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tessa_clock::Now;
+use tessa_clock::{Mono, Now};
+use tessa_path::Path;
 
 use super::Driver;
-use crate::{Request, directory};
+use super::lanes::{FIRST, LaneId, News};
+use crate::directory::{self, NoPaths, RouteId};
+use crate::{Request, RouteKey};
 
 /// A host that has not looked at its directory for this long does so before it sends: the second
 /// that promise 3 leaves after paths under replaced keys have ended.
-const STALL: Duration = Duration::from_secs(1);
+pub(super) const STALL: Duration = Duration::from_secs(1);
+
+/// A route, as one lane's engine names it.
+type User = (LaneId, RouteKey);
+
+/// Who uses which of the directory's routes.
+#[derive(Default)]
+pub(super) struct Users {
+    routes: BTreeMap<User, RouteId>,
+    /// Each with its last use, as far as it has said.
+    by_route: BTreeMap<RouteId, Vec<(User, Mono)>>,
+}
 
 impl Driver {
     /// Returns the time. After a stall, paths may have lost their trust, and again while the news of
@@ -49,51 +65,74 @@ impl Driver {
         self.engine.admit_handshakes(may_open, self.directory.trust(), now);
     }
 
-    pub(super) fn ask(&mut self, request: Request, now: Now) {
+    pub(super) fn ask(&mut self, lane: LaneId, request: Request, now: Now) {
+        self.directory_due = now.mono;
+        let Users { routes, by_route } = &mut self.users;
         match request {
             Request::Want { route, dst, policy } => {
                 let id = self.directory.want(dst, &policy, now);
-                self.routes.insert(route, id);
-                self.route_keys.insert(id, route);
+                routes.insert((lane, route), id);
+                by_route.entry(id).or_default().push(((lane, route), Mono(0)));
             }
             Request::More { route, avoid } => {
-                if let Some(&id) = self.routes.get(&route) {
+                if let Some(&id) = routes.get(&(lane, route)) {
                     self.directory.more(id, avoid, now);
                 }
             }
             Request::Release(route) => {
-                if let Some(id) = self.routes.remove(&route) {
-                    self.route_keys.remove(&id);
-                    self.directory.release(id);
+                let Some(id) = routes.remove(&(lane, route)) else { return };
+                let users = by_route.entry(id).or_default();
+                users.retain(|it| it.0 != (lane, route));
+                if users.is_empty() {
+                    by_route.remove(&id);
                 }
+                self.directory.release(id);
             }
         }
+    }
+
+    /// Tells the directory when a route last carried a message, so that it renews those in use first.
+    pub(super) fn note_use(&mut self, user: User, at: Mono, now: Now) {
+        let Some(&id) = self.users.routes.get(&user) else { return };
+        let users = self.users.by_route.entry(id).or_default();
+        users.iter_mut().filter(|it| it.0 == user).for_each(|it| it.1 = at);
+        self.directory.on_used(id, users.iter().map(|it| it.1).fold(at, Mono::max), now);
     }
 
     pub(super) fn drive_directory(&mut self, now: Now) {
         self.directory_due = self.directory.drive(now);
         while let Some(event) = self.directory.next_event() {
+            let is_used = |route| self.users.by_route.contains_key(route);
             match event {
-                directory::Event::Paths { route, paths, .. }
-                    if self.route_keys.contains_key(&route) =>
-                {
-                    self.engine.set_paths(self.route_keys[&route], Ok(paths), now);
+                directory::Event::Paths { ref route, paths, .. } if is_used(route) => {
+                    self.set_paths(*route, Ok(paths), now);
                 }
-                directory::Event::NoPaths { route, why }
-                    if self.route_keys.contains_key(&route) =>
-                {
-                    self.engine.set_paths(self.route_keys[&route], Err(why), now);
+                directory::Event::NoPaths { ref route, why } if is_used(route) => {
+                    self.set_paths(*route, Err(why), now);
                 }
                 directory::Event::Link { isd_as, ifid, down } => {
+                    let end = (isd_as, ifid);
+                    _ = if down { self.down.insert(end) } else { self.down.remove(&end) };
                     self.engine.set_link(isd_as, ifid, down, now);
+                    self.relay.tell_all(News::Link { isd_as, ifid, down });
                 }
                 directory::Event::Trust => {
                     self.membership.follow_trust(self.directory.trust(), &mut self.engine, now);
-                    for (&route, &key) in &self.route_keys {
-                        self.directory.on_used(route, self.engine.last_use(key), now);
+                    let own = self.users.routes.keys().filter(|user| user.0 == FIRST);
+                    for user in Vec::from_iter(own.copied()) {
+                        self.note_use(user, self.engine.last_use(user.1), now);
                     }
                 }
                 other => self.lookups.push_back(other),
+            }
+        }
+    }
+
+    fn set_paths(&mut self, id: RouteId, found: Result<Arc<[Path]>, NoPaths>, now: Now) {
+        for &((lane, route), _) in &self.users.by_route[&id] {
+            match lane {
+                FIRST => self.engine.set_paths(route, found.clone(), now),
+                _ => self.relay.tell(lane, News::Paths(route, found.clone())),
             }
         }
     }

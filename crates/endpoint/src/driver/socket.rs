@@ -7,14 +7,14 @@ use std::os::unix::fs::MetadataExt;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
-use tessa_config::{Member, PortRange};
+use tessa_config::{Member, PortRange, Settings};
 use tessa_underlay::{Bundling, HostSocket};
 
 use super::OpenError;
 
 /// Binds `wanted`. Without an address or a port, it picks one.
 pub(super) fn bind(member: &Member, wanted: Option<SocketAddr>) -> Result<HostSocket, OpenError> {
-    let bundling = Bundling { enabled: member.settings.bundles, mtu: member.settings.underlay_mtu };
+    let bundling = bundling(&member.settings);
     let bind =
         |addr| HostSocket::bind(addr, bundling).map_err(|error| OpenError::Bind(addr, error));
     let addr = wanted.map_or_else(|| own_ip(member).map(|ip| SocketAddr::new(ip, 0)), Ok)?;
@@ -35,6 +35,10 @@ pub(super) fn bind(member: &Member, wanted: Option<SocketAddr>) -> Result<HostSo
         .map(|port| bind(SocketAddr::new(addr.ip(), port)))
         .find(|result| !matches!(result, Err(OpenError::Bind(_, e)) if e.kind() == ErrorKind::AddrInUse))
         .unwrap_or_else(|| Err(OpenError::Bind(addr, ErrorKind::AddrInUse.into())))
+}
+
+pub(super) fn bundling(settings: &Settings) -> Bundling {
+    Bundling { enabled: settings.bundles, mtu: settings.underlay_mtu }
 }
 
 /// Whether this machine is known to have `ip`. With `ip_nonlocal_bind`, a socket binds one that it lacks.

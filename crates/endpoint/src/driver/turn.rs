@@ -10,11 +10,12 @@ use tessa_underlay::Batch;
 use tessa_wire::notice::Load;
 
 use super::asker::{self, HostAsker};
+use super::lanes::FIRST;
 use super::{Driver, SHED_EVERY};
 
 /// One turn reads about so many packets before it answers them. That is half a millisecond's work,
 /// and enough to make the system calls of a turn cheap.
-const PACKETS_PER_TURN: usize = 512;
+pub(super) const PACKETS_PER_TURN: usize = 512;
 
 /// Timers wait for a backlog of packets to be read, but no longer than this.
 const TIMERS_WAIT: Duration = Duration::from_millis(200);
@@ -27,7 +28,8 @@ impl Driver {
         self.reading_since = None;
         self.flush();
         let (began, batch) = self.round;
-        let has_events = self.engine.has_events() || !self.lookups.is_empty();
+        let has_events =
+            self.engine.has_events() || !self.lookups.is_empty() || self.relay.has_news();
         let due = until.min(self.engine.deadline()).min(self.directory_due).min(self.inquiry_due);
         let due = if has_events || batch.more { Mono(0) } else { due };
         if let Some(next) = self.pacer.next_round(began, batch) {
@@ -57,11 +59,13 @@ impl Driver {
             let batch = self.socket.receive_timed(|via, waited, packets| {
                 let now = self.clock.now();
                 engine.set_backlog(self.backlog.take(now.mono, now.mono - waited));
-                if self.directory.asks_elsewhere() {
-                    let others = asker::sift(packets, &mut answers);
-                    return engine.receive_all(via, &others, trust, now);
-                }
-                engine.receive_all(via, packets, trust, now)
+                let others = match self.directory.asks_elsewhere() {
+                    true => asker::sift(packets, &mut answers),
+                    false if self.relay.is_on() => packets.iter().map(|it| &**it).collect(),
+                    false => return engine.receive_all(via, packets, trust, now),
+                };
+                let own = self.relay.sort(engine, (via, now.mono - waited), others);
+                engine.receive_all(via, &own, trust, now)
             })?;
             self.round.1 += batch;
             self.round.1.more = batch.more;
@@ -110,8 +114,7 @@ impl Driver {
         }
         // These come last, since sending is what finds out that paths are needed.
         while let Some(request) = self.engine.next_request() {
-            self.ask(request, now);
-            self.directory_due = now.mono;
+            self.ask(FIRST, request, now);
         }
     }
 

@@ -54,6 +54,10 @@ impl Inquiries {
         Some(())
     }
 
+    pub fn awaits(&self, number: u64) -> bool {
+        self.awaited.contains(&number)
+    }
+
     pub fn on_answer(&mut self, prefix: Prefix, mut body: &[u8]) -> Option<()> {
         self.awaited.remove(self.awaited.iter().position(|&it| it == prefix.session)?);
         for _ in 0..MAX_MEMBERS {

@@ -5,6 +5,7 @@ mod closing;
 mod credential;
 mod dispatch;
 mod inquiry;
+mod lanes;
 mod outbox;
 mod receive;
 mod sender;
@@ -23,9 +24,11 @@ use tessa_wire::{IfId, IsdAs, ScionAddr};
 use self::closing::Closing;
 use self::credential::CERTIFY_EVERY;
 use self::inquiry::Inquiries;
+pub(crate) use self::lanes::Envelope;
 use self::outbox::Outbox;
 pub(crate) use self::receive::Recalled;
 use self::receive::{Context, Receiver};
+pub(crate) use self::sender::LinkNotice;
 use self::sender::Sender;
 pub use self::sender::{Request, RouteKey};
 use crate::directory::NoPaths;
@@ -72,6 +75,7 @@ pub struct Engine {
     scratch: Vec<u8>,
 }
 
+#[derive(Clone)]
 struct Endpoint {
     identity: Identity,
     policy: Policy,
@@ -398,6 +402,7 @@ impl Engine {
     pub fn status(&self, now: Now) -> Status {
         Status {
             stats: self.stats(),
+            threads: 1,
             sessions_in: self.receiver.session_count(),
             inbox_bytes: self.receiver.inbox_bytes(),
             reply_bytes: self.receiver.reply_bytes(),

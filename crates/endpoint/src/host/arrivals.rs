@@ -15,6 +15,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tokio::sync::Notify;
 
+use crate::driver::lanes::LaneId;
 use crate::message::SWEEP_GAP;
 use crate::{Delivery, Token};
 
@@ -37,18 +38,18 @@ impl AnswerTime {
     }
 }
 
-pub(super) fn channel() -> (Inbox, Arc<Arrivals>) {
-    let arrivals = Arc::<Arrivals>::default();
-    (Inbox { arrivals: Arc::clone(&arrivals), gathered: Vec::new() }, arrivals)
-}
-
-/// The end that the host's thread holds.
+/// The end that each of the host's threads holds. Dropping any closes the application's.
 pub(super) struct Inbox {
-    arrivals: Arc<Arrivals>,
+    pub arrivals: Arc<Arrivals>,
+    lane: LaneId,
     pub gathered: Vec<Delivery>,
 }
 
 impl Inbox {
+    pub fn new(arrivals: Arc<Arrivals>, lane: LaneId) -> Inbox {
+        Inbox { arrivals, lane, gathered: Vec::new() }
+    }
+
     /// Passes on what has gathered. Returns it, if the application's end is closed. Brings
     /// `sweep_at` forward, if need be.
     pub fn flush(&mut self, now: Mono, sweep_at: &mut Mono) -> Vec<Delivery> {
@@ -57,19 +58,23 @@ impl Inbox {
             for delivery in self.gathered.drain(..) {
                 let kept_until = delivery.kept_until(now);
                 *sweep_at = kept_until.min(*sweep_at);
-                queue.waiting.push_back(Waiting { delivery, kept_until });
+                queue.waiting.push_back(Waiting { delivery, lane: self.lane, kept_until });
             }
             drop(queue);
             self.arrivals.changed.notify_waiters();
         }
-        std::mem::take(&mut self.gathered)
+        self.gathered.shrink_to(KEPT);
+        self.gathered.drain(..).collect()
     }
 
     /// Takes out what an application that `needs` so long could not answer in time. Brings `sweep_at`
     /// forward likewise.
     pub fn sweep(&self, now: Mono, needs: Duration, sweep_at: &mut Mono) -> Vec<Token> {
         let mut late = Vec::new();
-        self.arrivals.lock().waiting.retain(|Waiting { delivery, kept_until }| {
+        self.arrivals.lock().waiting.retain(|Waiting { delivery, lane, kept_until }| {
+            if *lane != self.lane {
+                return true;
+            }
             let is_late = now >= *kept_until && now + SWEEP_GAP + needs >= delivery.answer_by();
             if is_late {
                 late.push(delivery.token);
@@ -104,20 +109,22 @@ struct Queue {
 
 struct Waiting {
     delivery: Delivery,
+    /// Its token means something only there.
+    lane: LaneId,
     /// It may wait for half of its time, however slowly others have been answered.
     kept_until: Mono,
 }
 
 impl Arrivals {
     /// The next delivery, unless no more will come. Safe to cancel.
-    pub async fn next(&self) -> Option<Delivery> {
+    pub async fn next(&self) -> Option<(Delivery, LaneId)> {
         loop {
             // It hears of every change from here on, polled or not.
             let changed = self.changed.notified();
             {
                 let mut queue = self.lock();
                 if !queue.waiting.is_empty() || queue.is_closed {
-                    return queue.waiting.pop_front().map(|it| it.delivery);
+                    return queue.waiting.pop_front().map(|it| (it.delivery, it.lane));
                 }
                 queue.waiting.shrink_to(KEPT);
             }
@@ -126,11 +133,11 @@ impl Arrivals {
     }
 
     /// Takes no more, and returns what is left.
-    pub fn close(&self) -> impl Iterator<Item = Delivery> {
+    pub fn close(&self) -> impl Iterator<Item = (Delivery, LaneId)> {
         let closed = Queue { waiting: VecDeque::new(), is_closed: true };
         let left = std::mem::replace(&mut *self.lock(), closed).waiting;
         self.changed.notify_waiters();
-        left.into_iter().map(|it| it.delivery)
+        left.into_iter().map(|it| (it.delivery, it.lane))
     }
 
     fn lock(&self) -> MutexGuard<'_, Queue> {

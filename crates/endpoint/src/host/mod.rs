@@ -2,12 +2,14 @@
 
 mod arrivals;
 mod bulk;
+mod crew;
 mod endings;
-mod mailbox;
+mod numbers;
 mod outcome;
 mod received;
 mod worker;
 
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,12 +23,15 @@ use tokio::sync::{oneshot, watch};
 use self::arrivals::Arrivals;
 use self::bulk::Bulk;
 pub use self::bulk::Priority;
+use self::crew::Crew;
+use self::numbers::Numbers;
 pub use self::outcome::{Acknowledged, Report, SendError, Unsettled};
 pub use self::received::{Message, Pending, Permit};
-use self::worker::{Command, Worker};
+use self::worker::{Command, Order};
+use crate::driver::lanes::FIRST;
 use crate::{
-    Address, Driver, EndpointOptions, HostOptions, NotSent, NumberTaken, OpenError, Outcome, Reply,
-    SharedPath, Stats, Status, Submission, Unknown, Witness,
+    Address, Driver, EndpointOptions, Engine, HostOptions, MAX_THREADS, NotSent, NumberTaken,
+    OpenError, Outcome, Reply, SharedPath, Stats, Status, Submission, Unknown, Witness,
 };
 
 /// How long [`Endpoint::send`] keeps trying.
@@ -36,17 +41,20 @@ const BUSY_PAUSE: (Duration, Duration) = (Duration::from_millis(2), Duration::fr
 
 /// One process's place in a member network: a socket, and the paths that its endpoints share.
 ///
-/// It works on a thread of its own, which ends when the host and all its endpoints are dropped.
+/// It works on a thread of its own, and on [several](HostOptions::threads) once it is busy. They end when the
+/// host and all its endpoints are dropped.
 #[derive(Clone)]
 pub struct Host {
-    worker: Arc<Worker>,
+    crew: Arc<Crew>,
+    numbers: Arc<Numbers>,
 }
 
 /// Sends and receives messages under one address and policy, with its host's key.
 ///
 /// Dropping it closes it at once. For a planned stop, [`close`](Self::close) it first.
 pub struct Endpoint {
-    worker: Arc<Worker>,
+    crew: Arc<Crew>,
+    numbers: Arc<Numbers>,
     address: Address,
     deliveries: Arc<Arrivals>,
     is_stopped: AtomicBool,
@@ -131,26 +139,68 @@ impl Host {
 
     /// Joins the network whose folder is `netdir`.
     pub fn open_with(netdir: impl AsRef<Path>, options: HostOptions) -> Result<Host, OpenError> {
+        let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let threads = match options.threads {
+            Some(asked) if asked.get() > MAX_THREADS => return Err(OpenError::Threads(asked)),
+            asked => asked.map_or_else(cores, NonZeroUsize::get).min(MAX_THREADS),
+        };
         let mut driver = Driver::open(netdir, options)?;
         driver.diagnose(true);
-        Ok(Host { worker: Arc::new(Worker::start(driver)?) })
+        Ok(Host { crew: Arc::new(Crew::start(driver, threads)?), numbers: Arc::default() })
     }
 
     /// Opens an endpoint.
     pub async fn endpoint(&self, options: EndpointOptions) -> Result<Endpoint, HostError> {
-        let (inbox, deliveries) = arrivals::channel();
-        let ((reply, answer), (alive, life)) = (oneshot::channel(), watch::channel(()));
-        self.worker.tell(Command::Open(options, inbox, alive, reply));
-        let address = answer.await.map_err(|_| HostError::Stopped)??;
-        Ok(Endpoint {
-            worker: Arc::clone(&self.worker),
-            address,
-            deliveries,
+        let (alive, life) = watch::channel(());
+        let number = self.numbers.take(options.number, life.clone())?;
+        let options = Box::new(EndpointOptions { number: Some(number), ..options });
+        // If the caller stops waiting, dropping this removes it again.
+        let endpoint = Endpoint {
+            crew: Arc::clone(&self.crew),
+            numbers: Arc::clone(&self.numbers),
+            address: Address { endpoint: number, ..self.crew.address },
+            deliveries: Arc::default(),
             is_stopped: false.into(),
             is_closed: false.into(),
             life,
             bulk: Bulk::new(),
+        };
+        let arrivals = &endpoint.deliveries;
+        self.ask_all(|reply| {
+            Command::Open(options.clone(), arrivals.clone(), alive.clone(), reply)
         })
+        .await?;
+        Ok(endpoint)
+    }
+
+    /// Starts all its threads now, and shares the members out among them.
+    ///
+    /// A host does that by itself within a second or two of being busy, at the price of a handshake for each
+    /// session that moves. Call this before the sessions open, if a peak may come faster.
+    pub async fn spread(&self) -> Result<(), HostError> {
+        let (reply, answer) = oneshot::channel();
+        self.crew.tell(FIRST, Command::Order(Order::Spread(reply)));
+        answer.await.map_err(|_| HostError::Stopped)
+    }
+
+    /// Each lane's answer to a command, beginning with the first's.
+    async fn ask_all<T>(
+        &self,
+        command: impl Fn(oneshot::Sender<T>) -> Command,
+    ) -> Result<(T, Vec<T>), HostError> {
+        let mut awaited = Vec::new();
+        self.crew.tell_all(|| {
+            let (reply, answer) = oneshot::channel();
+            awaited.push(answer);
+            command(reply)
+        });
+        let first = awaited.remove(FIRST).await.map_err(|_| HostError::Stopped)?;
+        let mut others = Vec::new();
+        for answer in awaited {
+            // One that could not be started gives none, and has no members.
+            others.extend(answer.await);
+        }
+        Ok((first, others))
     }
 
     /// Counts since the host started.
@@ -160,9 +210,9 @@ impl Host {
 
     /// Those counts, its sessions, its routes and the links that it avoids.
     pub async fn status(&self) -> Result<Status, HostError> {
-        let (reply, answer) = oneshot::channel();
-        self.worker.tell(Command::Status(reply));
-        answer.await.map_err(|_| HostError::Stopped)
+        let (mut status, others) = self.ask_all(Command::Status).await?;
+        others.into_iter().for_each(|other| status.absorb(other));
+        Ok(status)
     }
 }
 
@@ -262,7 +312,9 @@ impl Endpoint {
                 break (Outcome::NotSent(NotSent::Closed), Reply::default());
             }
             let (waiter, answer) = endings::channel();
-            self.worker.tell(Command::Send(submission.clone(), deadline, witness.clone(), waiter));
+            let lane = self.crew.lane_of(submission.to.isd_as);
+            self.crew
+                .tell(lane, Command::Send(submission.clone(), deadline, witness.clone(), waiter));
             let Ok(settled) = answer.await else {
                 break (Outcome::Unknown(Unknown::SessionEnded), Reply::default());
             };
@@ -275,7 +327,8 @@ impl Endpoint {
             if settled.outcome != Outcome::NotSent(NotSent::Busy) || last_try.left() <= pause {
                 break (settled.outcome, settled.reply);
             }
-            tokio::time::sleep(pause).await;
+            // In place, the timer would make every send's future larger.
+            Box::pin(tokio::time::sleep(pause)).await;
             pause = (pause * 2).min(BUSY_PAUSE.1);
         };
         Report::new(outcome, paths, deadline, |paths| acknowledged(paths, resent, reply))
@@ -285,7 +338,8 @@ impl Endpoint {
     pub async fn connect(&self, to: Address, timeout: Duration) -> Result<(), NotSent> {
         let (reply, answer) = oneshot::channel();
         if !self.is_closed.load(Ordering::Relaxed) {
-            self.worker.tell(Command::Connect(self.address.endpoint, to, timeout, reply));
+            let lane = self.crew.lane_of(to.isd_as);
+            self.crew.tell(lane, Command::Connect(self.address.endpoint, to, timeout, reply));
         } else {
             drop(reply);
         }
@@ -300,8 +354,8 @@ impl Endpoint {
     /// Waits for a message, and leaves the acknowledgement until the application has, say, saved
     /// it. Safe to cancel.
     pub async fn recv_pending(&self) -> Result<Pending, HostError> {
-        while let Some(delivery) = self.deliveries.next().await {
-            if let Some(pending) = Pending::new(delivery, &self.worker) {
+        while let Some((delivery, lane)) = self.deliveries.next().await {
+            if let Some(pending) = Pending::new(delivery, lane, &self.crew) {
                 return Ok(pending);
             }
         }
@@ -310,12 +364,14 @@ impl Endpoint {
     }
 
     /// Replaces the policy. It binds every packet that leaves once this has returned, also while the
-    /// endpoint closes. That takes a turn of the host's thread, for which this one blocks.
+    /// endpoint closes. That takes a turn of the host's threads, for which this one blocks.
     pub fn set_policy(&self, policy: Policy) {
         let (reply, bound) = std::sync::mpsc::channel();
-        let life = self.life.clone();
-        self.worker.tell(Command::SetPolicy(self.address.endpoint, life, policy, reply));
-        // A host that has stopped sends nothing.
+        let (number, life) = (self.address.endpoint, &self.life);
+        self.crew.tell_all(move || {
+            Command::SetPolicy(number, life.clone(), policy.clone(), reply.clone())
+        });
+        // Nothing is ever sent on it, so this waits for every thread. One that has stopped sends nothing.
         let _ = bound.recv();
     }
 
@@ -325,8 +381,8 @@ impl Endpoint {
     /// Each is kept until it is removed by `None`, and each different one costs a route. So bound
     /// what a member may state.
     pub fn set_peer_policy(&self, peer: Address, policy: Option<PeerPolicy>) {
-        let life = self.life.clone();
-        self.worker.tell(Command::SetPeerPolicy(self.address.endpoint, life, peer, policy));
+        let (number, life) = (self.address.endpoint, &self.life);
+        self.crew.tell_all(|| Command::SetPeerPolicy(number, life.clone(), peer, policy.clone()));
     }
 
     /// Takes no more messages, and gives back those that no `recv` has taken. Their senders wait
@@ -334,14 +390,14 @@ impl Endpoint {
     /// and the endpoint can still send.
     pub async fn stop_receiving(&self) {
         if !self.is_stopped.swap(true, Ordering::Relaxed) {
-            self.worker.tell(Command::StopReceiving(self.address.endpoint));
+            self.crew.tell_all(|| Command::StopReceiving(self.address.endpoint));
         }
         self.give_all_back();
     }
 
     fn give_all_back(&self) {
-        for delivery in self.deliveries.close() {
-            self.worker.tell(Command::Answer(delivery.token, Driver::give_back));
+        for (delivery, lane) in self.deliveries.close() {
+            self.crew.tell(lane, Command::Answer(delivery.token, Engine::give_back));
         }
     }
 
@@ -350,7 +406,7 @@ impl Endpoint {
     pub async fn close(&self) {
         self.stop_receiving().await;
         if !self.is_closed.swap(true, Ordering::Relaxed) {
-            self.worker.tell(Command::Close(self.address.endpoint));
+            self.crew.tell_all(|| Command::Close(self.address.endpoint));
         }
         // Nothing is ever sent on it, so this waits for its end.
         let _ = self.life.clone().changed().await;
@@ -361,7 +417,8 @@ impl Drop for Endpoint {
     fn drop(&mut self) {
         self.give_all_back();
         if !*self.is_closed.get_mut() {
-            self.worker.tell(Command::Remove(self.address.endpoint));
+            self.crew.tell_all(|| Command::Remove(self.address.endpoint));
+            self.numbers.free(self.address.endpoint, &self.life);
         }
     }
 }

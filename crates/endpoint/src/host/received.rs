@@ -6,9 +6,11 @@ use std::time::Instant;
 use bytes::Bytes;
 use tessa_clock::Deadline;
 
-use super::worker::{Command, Worker};
+use super::crew::Crew;
+use super::worker::Command;
+use crate::driver::lanes::LaneId;
 use crate::engine::Recalled;
-use crate::{Address, Delivery, Driver, Networks, Reply, Token};
+use crate::{Address, Delivery, Engine, Networks, Reply, Token};
 
 /// A received message.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,25 +64,27 @@ struct Answer {
     token: Token,
     /// Its acknowledgement, or else what to do.
     reply: Option<Reply>,
-    with: fn(&mut Driver, Token),
+    with: fn(&mut Engine, Token),
     taken: Deadline,
-    worker: Arc<Worker>,
+    lane: LaneId,
+    crew: Arc<Crew>,
 }
 
 impl Pending {
     /// Gives the delivery back if it no longer holds.
-    pub(super) fn new(delivery: Delivery, worker: &Arc<Worker>) -> Option<Pending> {
+    pub(super) fn new(delivery: Delivery, lane: LaneId, crew: &Arc<Crew>) -> Option<Pending> {
         let [hand_over_by, answer_by] =
-            [delivery.limit, delivery.answer_by()].map(|at| worker.clock.deadline(at));
+            [delivery.limit, delivery.answer_by()].map(|at| crew.clock.deadline(at));
         let Delivery { from, body, label, networks, is_call, token, .. } = delivery;
         let message = Message { from, body, label, limit: hand_over_by.instant(), networks };
-        let permit = Permit { hand_over_by, answer_by, token, recalled: worker.recalled.clone() };
+        let permit =
+            Permit { hand_over_by, answer_by, token, recalled: crew.desk(lane).recalled.clone() };
         if !permit.still_holds() {
-            worker.tell(Command::Answer(token, Driver::give_back));
+            crew.tell(lane, Command::Answer(token, Engine::give_back));
             return None;
         }
-        let (taken, worker) = (Deadline::now(), Arc::clone(worker));
-        let answer = Answer { token, reply: None, with: Driver::discard, taken, worker };
+        let (taken, crew) = (Deadline::now(), Arc::clone(crew));
+        let answer = Answer { token, reply: None, with: Engine::discard, taken, lane, crew };
         Some(Pending { message, permit, is_call, answer })
     }
 
@@ -114,16 +118,19 @@ impl Pending {
     /// Refuses the message. Its sender learns "not sent" and may send it again, so nothing must
     /// have acted on it.
     pub fn decline(mut self) {
-        self.answer.with = Driver::decline;
+        self.answer.with = Engine::decline;
     }
 }
 
 impl Drop for Answer {
     fn drop(&mut self) {
-        self.worker.answer_time.observe(Deadline::now() - self.taken);
-        self.worker.tell(match self.reply.take() {
-            Some(reply) => Command::Acknowledge(self.token, reply),
-            None => Command::Answer(self.token, self.with),
-        });
+        self.crew.desk(self.lane).answer_time.observe(Deadline::now() - self.taken);
+        self.crew.tell(
+            self.lane,
+            match self.reply.take() {
+                Some(reply) => Command::Acknowledge(self.token, reply),
+                None => Command::Answer(self.token, self.with),
+            },
+        );
     }
 }

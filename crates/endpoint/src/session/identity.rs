@@ -47,6 +47,7 @@ impl HostKey {
 }
 
 /// What one endpoint shows in a handshake.
+#[derive(Clone)]
 pub(crate) struct Identity {
     pub host: Arc<HostKey>,
     /// New each time that an endpoint opens.

@@ -12,6 +12,8 @@
 #![allow(clippy::print_stderr, clippy::print_stdout)]
 
 mod batch;
+#[path = "../common/mod.rs"]
+mod common;
 mod ends;
 mod setup;
 
@@ -23,8 +25,9 @@ use clap::Parser;
 use tessa_endpoint::Host;
 use tokio::task::JoinSet;
 
+use crate::common::{Network, ms, summary};
 use crate::ends::{Client, Ledger};
-use crate::setup::{Network, PAYEE, PAYER};
+use crate::setup::{PAYEE, PAYER};
 
 /// How many single payments are timed, and the pause between them, in which everything goes idle.
 const SINGLES: (u64, Duration) = (300, Duration::from_millis(10));
@@ -58,7 +61,7 @@ struct Args {
 fn main() -> Result<()> {
     let args = Args::parse();
     tessa_ops::raise_file_limit()?;
-    let network = Network::up(args.cores, args.latency_ms)?;
+    let network = setup::network(args.cores, args.latency_ms)?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(6).enable_all().build()?.block_on(async {
         let (ledger, url) = Ledger::serve().await?;
@@ -141,14 +144,4 @@ async fn singly(pay: impl AsyncFn(u64) -> Result<()>) -> Result<Vec<Duration>> {
     }
     delays.sort();
     Ok(delays)
-}
-
-fn ms(sorted: &[Duration], share: f64) -> f64 {
-    let place = (sorted.len().saturating_sub(1) as f64 * share) as usize;
-    sorted.get(place).map_or(f64::NAN, |delay| delay.as_secs_f64() * 1e3)
-}
-
-fn summary(sorted: &[Duration]) -> String {
-    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| ms(sorted, share));
-    format!("p50 {p50:.3} ms, p99 {p99:.3} ms, longest {max:.1} ms")
 }

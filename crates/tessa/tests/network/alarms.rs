@@ -40,7 +40,7 @@ fn a_host_says_when_its_own_clock_is_wrong_and_not_when_a_replicas_is() {
     eventually(10, "the replica knows", || says(&lab, "1-ff00:0:111/control-2", "clock"));
     let offset = offset_s.clone();
     let clock = Clock::skewed(move || offset.load(Relaxed) * 1_000_000_000);
-    let alarms = watch_with(&lab.net("1-ff00:0:111"), HostOptions { clock, bind: None });
+    let alarms = watch_with(&lab.net("1-ff00:0:111"), HostOptions { clock, ..Default::default() });
     eventually(10, "the host knows", || alarms().contains("s behind its replicas'"));
     offset_s.store(0, Relaxed);
     assert_eq!(alarms(), "");

@@ -15,6 +15,7 @@ mod grants;
 mod harness;
 mod isolation;
 mod joining;
+mod lanes;
 mod launcher;
 mod lines;
 mod machines;

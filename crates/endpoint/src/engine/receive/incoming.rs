@@ -38,6 +38,8 @@ pub(super) struct Incoming {
     pub has_calls: bool,
     /// It takes no more messages, and only answers for those that it has taken.
     pub is_closed: bool,
+    /// Its sender's next session would be in another of the host's engines, which has more time for it.
+    pub is_leaving: bool,
     /// Its sender has said farewell, or its endpoint has gone, so it is owed no more goodbyes.
     pub is_over: bool,
     /// For how long after its last packet a planned stop waits, unless it is over.
@@ -87,6 +89,7 @@ impl Incoming {
             inbox: Inbox::default(),
             has_calls: false,
             is_closed: false,
+            is_leaving: false,
             is_over: false,
             linger,
             is_asked: false,
@@ -217,7 +220,7 @@ impl Incoming {
             let Some(number) = self.receipts_sent.checked_add(1) else { break };
             self.receipts_sent = number;
             let receipt = Receipt {
-                renew: self.is_closed || self.inbox.is_crowded(),
+                renew: self.is_closed || self.is_leaving || self.inbox.is_crowded(),
                 clock_ms: millis(now - self.born),
                 held: now - self.heard,
                 below: self.inbox.floor(),

@@ -6,6 +6,7 @@ mod assembly;
 mod inbox;
 mod incoming;
 mod kept;
+mod lanes;
 mod recalled;
 mod room;
 mod shares;

@@ -91,11 +91,17 @@ impl Sender {
         let cx = &mut self.cx;
         let link =
             *paths.iter().flat_map(|&path| &cx.paths[path].links).find(|id| named.contains(id))?;
-        if cx.links.notice(link, cx.now.mono) {
+        self.heed_notice(link, self.cx.now.mono);
+        Some(())
+    }
+
+    /// Acts on such a word, which came `at` that time.
+    pub(super) fn heed_notice(&mut self, link: PartId, at: Mono) {
+        let cx = &mut self.cx;
+        if cx.links.notice(link, at) {
             cx.health.estimate.explain(link, cx.now.mono);
             self.has_reports = true;
         }
-        Some(())
     }
 
     /// The route of a packet of ours, and the paths that it may have taken. A router also warns those

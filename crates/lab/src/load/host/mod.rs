@@ -55,7 +55,7 @@ pub fn run(dir: &LabDir, spec: &NodeSpec, clock: Clock) -> Result<()> {
     if !spec.is_among_few {
         rustix::process::nice(9 - duty.busyness.log(1.25).clamp(0.0, 9.0).round() as i32)?;
     }
-    let options = HostOptions { bind: Some(spec.node.addr), clock: clock.clone() };
+    let options = HostOptions { bind: Some(spec.node.addr), clock: clock.clone(), threads: None };
     let mut driver = Driver::open(dir.network(spec.node.network), options)?;
     driver.trace(true);
     let policy = duty.policy.as_ref().map(|rule| Policy::new(&rule.acl, rule.sequence.as_deref()));

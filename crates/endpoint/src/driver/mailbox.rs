@@ -1,4 +1,4 @@
-//! Passes commands to a host's thread, which takes all that wait at once.
+//! Passes work to a host's thread, which takes all that wait at once.
 
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -8,7 +8,7 @@ use crate::Waker;
 /// A burst's buffer is kept up to so many items.
 const KEPT: usize = 8192;
 
-pub(super) struct Mailbox<T> {
+pub(crate) struct Mailbox<T> {
     inner: Mutex<Inner<T>>,
     waker: Waker,
 }
@@ -46,6 +46,17 @@ impl<T> Mailbox<T> {
         std::mem::swap(&mut inner.items, empty);
         inner.is_dozing = empty.is_empty();
         !empty.is_empty()
+    }
+
+    /// The same for a thread that stays awake.
+    pub fn take(&self, empty: &mut VecDeque<T>) {
+        let mut inner = self.lock();
+        std::mem::swap(&mut inner.items, empty);
+        inner.is_dozing = false;
+    }
+
+    pub fn waker(&self) -> &Waker {
+        &self.waker
     }
 
     /// Says that the thread will look again before it sleeps.
