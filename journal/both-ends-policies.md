@@ -62,4 +62,5 @@ The way round the fast core has a round trip of 20 ms. The last row is faster pa
   crossed the forbidden network for 40 s more, 800 KB in all. Holding its frames unanswered would only have them sent again. So a far end that sends data during a failed
   try has its connections reset, which it learns from the refusal of its next frame. A silent one is waited for, as in any outage.
 - Each direction looks up its own segments. Where one end finds a path that both allow and the other does not, a connection opens and is reset after 40 s.
-- A gateway's answers are not bound by the caller's policy unless they are a call's reply. `set_peer_policy` and the share in `tunnel/stated.rs` would serve.
+
+[Answers](answers.md) have since been built on the same exchange, which moved to the library's `policies` for that.

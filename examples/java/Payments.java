@@ -21,16 +21,13 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,7 +41,7 @@ import org.xml.sax.SAXException;
  *
  * <p>GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. Give the
  * receiver's gateway --ledger. A payment is a pacs.008 or a pacs.009, and its key is its file's
- * name, less the extension. Its answer is a pacs.002, under a key whose last word is the payment's.
+ * name, less the extension. Its answer is a pacs.002, which comes back in the gateway's reply.
  */
 public final class Payments {
   private static final String KEY = "[A-Za-z0-9-]{1,35}";
@@ -55,37 +52,30 @@ public final class Payments {
   private static final int PATIENCE_S = 60;
   // The statuses give a gateway without --ledger the same outcomes. 408 is "not taken".
   private static final Map<String, Integer> STATUS =
-      Map.of("acknowledged", 204, "rejected", 422, "conflict", 409, "not_sent", 408, "", 408);
-  private static final ExecutorService THREADS = Executors.newCachedThreadPool();
+      Map.of("acknowledged", 200, "rejected", 422, "conflict", 409, "not_sent", 408, "", 408);
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   /** The digest is the fingerprint. A void has no body. */
   private record Message(String from, String key, String deadline, String digest, byte[] body) {}
 
-  private record Answer(String status, byte[] body) {}
-
-  /** Returns an outcome, or "" for "not taken". */
-  private interface Taker {
-    String take(Message message) throws IOException;
-  }
+  /** The outcome is "" for "not taken". */
+  private record Verdict(String outcome, byte... answer) {}
 
   private Payments() {}
 
   /** Runs the receiver or the payer. */
   public static void main(String[] args) throws IOException, InterruptedException {
-    if (args.length == 4 && args[0].equals("receive")) {
-      receive(args[1], args[2], Path.of(args[3]).toAbsolutePath());
-    } else if (args.length > 4 && args[0].equals("pay")) {
-      // The server's threads would keep the program alive.
+    if (args.length == 3 && args[0].equals("receive")) {
+      receive(args[1], Path.of(args[2]).toAbsolutePath());
+    } else if (args.length > 3 && args[0].equals("pay")) {
       try {
-        pay(args[1], args[2], args[3], List.of(args).subList(4, args.length));
-        System.exit(0);
+        pay(args[1], args[2], List.of(args).subList(3, args.length));
       } catch (IOException | IllegalArgumentException error) {
         fail(error.toString());
       }
     } else {
-      fail("Payments.java receive GATEWAY LISTEN LEDGER | pay GATEWAY LISTEN ADDRESS FILE...");
+      fail("Payments.java receive LISTEN LEDGER | pay GATEWAY ADDRESS FILE...");
     }
   }
 
@@ -151,10 +141,10 @@ public final class Payments {
     return new DateTimeFormatterBuilder().appendInstant(3).toFormatter().format(time);
   }
 
-  /** A text in a reply. Those that are read here have no escapes. */
+  /** A text in a reply. Java has JSON's escapes, but for the controls that XML forbids too. */
   private static String field(String json, String name) {
-    var found = Pattern.compile("[{,]\\s*\"" + name + "\":\\s*\"([^\"]*)").matcher(json);
-    return found.find() ? found.group(1) : "";
+    var found = Pattern.compile("[{,]\"" + name + "\":\"(([^\"\\\\]|\\\\[^u])*+)\"").matcher(json);
+    return found.find() ? found.group(1).translateEscapes() : "";
   }
 
   /** Repeats the request until its reply is final. The key makes that safe. */
@@ -195,31 +185,39 @@ public final class Payments {
     }
   }
 
-  private static void listen(String address, Taker taker) throws IOException {
+  private static void receive(String address, Path ledger) throws IOException {
+    sync(Files.createDirectories(ledger).getParent());
     URI place = URI.create("http://" + address);
+    // Otherwise an answer waits 40 ms behind its head.
+    System.setProperty("sun.net.httpserver.nodelay", "true");
     // The gateway makes 1,024 POSTs at once.
     var server = HttpServer.create(new InetSocketAddress(place.getHost(), place.getPort()), 1024);
-    server.createContext("/", exchange -> handle(exchange, taker));
-    server.setExecutor(THREADS);
+    server.createContext("/", exchange -> handle(exchange, ledger));
+    server.setExecutor(Executors.newCachedThreadPool());
     server.start();
+    System.out.println("ready");
   }
 
-  private static void handle(HttpExchange exchange, Taker taker) throws IOException {
+  private static void handle(HttpExchange exchange, Path ledger) throws IOException {
     try (exchange) {
       var headers = exchange.getRequestHeaders();
       boolean isVoid = exchange.getRequestMethod().equals("DELETE");
-      String outcome =
-          taker.take(
+      Verdict verdict =
+          take(
+              ledger,
               new Message(
                   headers.getFirst("Tessa-From"),
                   Objects.toString(headers.getFirst("Idempotency-Key"), ""),
                   headers.getFirst("Tessa-Deadline"),
                   Objects.toString(headers.getFirst("Tessa-Fingerprint"), ""),
                   isVoid ? null : exchange.getRequestBody().readAllBytes()));
-      if (!outcome.isEmpty()) {
-        exchange.getResponseHeaders().set("Tessa-Outcome", outcome);
+      if (!verdict.outcome.isEmpty()) {
+        exchange.getResponseHeaders().set("Tessa-Outcome", verdict.outcome);
       }
-      exchange.sendResponseHeaders(STATUS.get(outcome), -1);
+      exchange.getResponseHeaders().set("Content-Type", "application/xml");
+      int length = verdict.answer.length;
+      exchange.sendResponseHeaders(STATUS.get(verdict.outcome), length == 0 ? -1 : length);
+      exchange.getResponseBody().write(verdict.answer);
     }
   }
 
@@ -267,7 +265,7 @@ public final class Payments {
     return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
   }
 
-  /** The same bytes each time, as a repeat under one key must be. */
+  /** The same bytes each time, since the gateway may ask again. */
   private static byte[] reportOn(Path entry) throws IOException {
     UUID id = UUID.nameUUIDFromBytes(entry.getFileName().toString().getBytes(UTF_8));
     var report = new StringBuilder("<Document xmlns=\"" + ISO + "pacs.002.001.10\">");
@@ -286,32 +284,18 @@ public final class Payments {
     return (report + "</FIToFIPmtStsRpt></Document>").getBytes(UTF_8);
   }
 
-  private static void receive(String gateway, String address, Path ledger) throws IOException {
-    sync(Files.createDirectories(ledger).getParent());
-    listen(
-        address,
-        message -> {
-          boolean isVoid = message.body == null;
-          // What can never be booked needs no row.
-          if (!message.key.matches(KEY) || !isVoid && transactions(message.body).isEmpty()) {
-            return isVoid ? "not_sent" : "rejected";
-          }
-          String name = message.from.split(",")[0] + " " + message.key;
-          String outcome = decide(ledger.resolve(name), message);
-          if (outcome.equals("acknowledged")) {
-            byte[] report = reportOn(ledger.resolve(name));
-            var sent = new CompletableFuture<String>();
-            THREADS.submit(
-                () -> sent.complete(send(gateway, message.from, "status " + name, report)));
-            // After a crash before the reply, the gateway asks again, so the answer is repeated.
-            sent.completeOnTimeout("", 500, TimeUnit.MILLISECONDS).join();
-          }
-          return outcome;
-        });
-    System.out.println("ready");
+  private static Verdict take(Path ledger, Message message) throws IOException {
+    boolean isVoid = message.body == null;
+    // What can never be booked needs no row.
+    if (!message.key.matches(KEY) || !isVoid && transactions(message.body).isEmpty()) {
+      return new Verdict(isVoid ? "not_sent" : "rejected");
+    }
+    Path entry = ledger.resolve(message.from.split(",")[0] + " " + message.key);
+    var bare = new Verdict(decide(entry, message));
+    return bare.outcome.equals("acknowledged") ? new Verdict(bare.outcome, reportOn(entry)) : bare;
   }
 
-  private static void pay(String gateway, String address, String to, List<String> files)
+  private static void pay(String gateway, String to, List<String> files)
       throws IOException, InterruptedException {
     Map<String, byte[]> bodies = new LinkedHashMap<>();
     for (String file : files) {
@@ -324,55 +308,27 @@ public final class Payments {
         fail(key + ": not a well-formed pacs.008 or 009 of one transaction; nothing was sent");
       }
     }
-    Map<String, CompletableFuture<Answer>> answers = new ConcurrentHashMap<>();
-    listen(
-        address,
-        message -> {
-          String key = message.key.substring(message.key.lastIndexOf(' ') + 1);
-          Element report = message.body == null ? null : document(message.body, "002");
-          // This program books nothing, so it must not acknowledge a payment.
-          if (report == null || !bodies.containsKey(key)) {
-            return message.body == null ? "" : "rejected";
-          }
-          String status = statusOf(document(bodies.get(key), "008", "009"), report);
-          if (List.of("ACSC", "ACCC", "RJCT").contains(status)) {
-            inbox(answers, message.from, key).complete(new Answer(status, message.body));
-          }
-          return "acknowledged";
-        });
     List<String> unsettled = new ArrayList<>(bodies.keySet());
     for (String key : bodies.keySet()) {
-      String firstTry = stamp(Instant.now().plusSeconds(PATIENCE_S));
       String reply = send(gateway, to, key, bodies.get(key));
+      String answer = field(reply, "body");
+      byte[] encoded = Base64.getDecoder().decode(field(reply, "base64"));
+      Element report = document(answer.isEmpty() ? encoded : answer.getBytes(UTF_8), "002");
+      Element payment = document(bodies.get(key), "008", "009");
+      String status = report == null ? "" : statusOf(payment, report);
       if (!field(reply, "outcome").equals("acknowledged")) {
         System.err.println(key + ": " + reply);
-        continue;
-      }
-      // An earlier run's answer comes now or never.
-      int patience = field(reply, "deadline").compareTo(firstTry) >= 0 ? PATIENCE_S : 6;
-      var inbox = inbox(answers, field(reply, "to"), key);
-      Answer answer = inbox.completeOnTimeout(null, patience, TimeUnit.SECONDS).join();
-      if (answer == null) {
-        String why = "the receiver has it, but no status came to this run; do not pay again";
-        System.err.println(key + ": " + why);
-        continue;
-      }
-      System.out.println(key + ": " + new String(answer.body, UTF_8));
-      if (!answer.status.equals("RJCT")) {
-        unsettled.remove(key);
+      } else if (!List.of("ACSC", "ACCC", "RJCT").contains(status)) {
+        String why = "the receiver has it, but no final status came; do not pay again";
+        System.err.println(key + ": " + why + ": " + reply);
+      } else {
+        System.out.println(key + ": " + (answer.isEmpty() ? status : answer));
+        unsettled.removeIf(it -> it.equals(key) && !status.equals("RJCT"));
       }
     }
-    // An exit before the reply to the last answer would leave that unknown to its sender.
-    THREADS.shutdown();
-    THREADS.awaitTermination(5, TimeUnit.SECONDS);
     if (!unsettled.isEmpty()) {
       fail("not known to be settled: " + String.join(" ", unsettled));
     }
-  }
-
-  private static CompletableFuture<Answer> inbox(
-      Map<String, CompletableFuture<Answer>> answers, String from, String key) {
-    return answers.computeIfAbsent(from.split(",")[0] + " " + key, it -> new CompletableFuture<>());
   }
 
   private static void fail(String why) {

@@ -1,11 +1,11 @@
 """Sends and receives payments through `tessa gateway`, with the standard library alone.
 
-    payments.py receive GATEWAY LISTEN LEDGER
-    payments.py pay GATEWAY LISTEN ADDRESS FILE...
+    payments.py receive LISTEN LEDGER
+    payments.py pay GATEWAY ADDRESS FILE...
 
 GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. Give the receiver's
 gateway --ledger. A payment is a pacs.008 or a pacs.009, and its key is its file's name, less the
-extension. Its answer is a pacs.002, under a key whose last word is the payment's.
+extension. Its answer is a pacs.002, which comes back in the gateway's reply.
 """
 
 import fcntl
@@ -14,7 +14,7 @@ import os
 import re
 import sys
 import time
-from collections.abc import Callable
+from base64 import b64decode
 from contextlib import closing, suppress
 from datetime import UTC, datetime
 from email.message import Message as Headers
@@ -22,8 +22,7 @@ from hashlib import md5
 from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from queue import Empty, Queue
-from threading import Lock, Thread
+from threading import Lock
 from typing import Any, TextIO
 from urllib.parse import urlencode
 from uuid import UUID
@@ -38,7 +37,7 @@ IDS = "MsgId", "InstrId", "EndToEndId", "TxId", "UETR"
 # The longest that a gateway offers a message.
 PATIENCE_S = 60
 # The statuses give a gateway without --ledger the same outcomes. 408 is "not taken".
-STATUS = {"acknowledged": 204, "rejected": 422, "conflict": 409, "not_sent": 408, "": 408}
+STATUS = {"acknowledged": 200, "rejected": 422, "conflict": 409, "not_sent": 408, "": 408}
 
 
 class NoDoctype(TreeBuilder):
@@ -120,29 +119,6 @@ def send(gateway: str, to: str, key: str, body: bytes) -> dict[str, Any]:
         time.sleep(0.5)
 
 
-def listen(address: str, take: Callable[[Headers, bytes | None], str]) -> ThreadingHTTPServer:
-    """`take` gets no body for a void. It returns an outcome, or "" for "not taken"."""
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_POST(self) -> None:
-            body = self.rfile.read(length := int(self.headers["Content-Length"]))
-            self.reply(take(self.headers, body) if len(body) == length else "")
-
-        def do_DELETE(self) -> None:
-            self.reply(take(self.headers, None))
-
-        def reply(self, outcome: str) -> None:
-            self.send_response_only(STATUS[outcome])
-            if outcome:
-                self.send_header("Tessa-Outcome", outcome)
-            self.end_headers()
-
-    # The gateway makes this many POSTs at once.
-    ThreadingHTTPServer.request_queue_size = 1024
-    host, _, port = address.rpartition(":")
-    return ThreadingHTTPServer((host, int(port)), Handler)
-
-
 def sync(path: Path) -> Path:
     descriptor = os.open(path, os.O_RDONLY)
     try:
@@ -179,7 +155,7 @@ def decide(entry: Path, headers: Headers, body: bytes | None) -> str:
 
 
 def report_on(entry: Path) -> bytes:
-    """The same bytes each time, as a repeat under one key must be."""
+    """The same bytes each time, since the gateway may ask again."""
     payment = document(entry.read_bytes(), *KINDS)
     entries = "".join(
         f"<TxInfAndSts><OrgnlGrpInf><OrgnlMsgId>{escape(text(payment, 'MsgId'))}</OrgnlMsgId>"
@@ -196,33 +172,49 @@ def report_on(entry: Path) -> bytes:
     ).encode()
 
 
-def receive(gateway: str, address: str, ledger: Path) -> None:
-    def take(headers: Headers, body: bytes | None) -> str:
+def receive(address: str, ledger: Path) -> None:
+    def take(headers: Headers, body: bytes | None) -> tuple[str, bytes]:
+        """A void has no body. Returns an outcome, or "" for "not taken", and the answer."""
         sender, key = headers["Tessa-From"], headers["Idempotency-Key"] or ""
         # What can never be booked needs no row.
         if body is None and not KEY.fullmatch(key):
-            return "not_sent"
+            return "not_sent", b""
         if body is not None and not (KEY.fullmatch(key) and transactions(document(body, *KINDS))):
-            return "rejected"
+            return "rejected", b""
         entry = ledger / f"{sender.partition(',')[0]} {key}"
         with turn, open(ledger / ".lock", "a") as lock:
             fcntl.lockf(lock, fcntl.LOCK_EX)
             outcome = decide(entry, headers, body)
-        if outcome == "acknowledged":
-            answer = gateway, sender, f"status {entry.name}", report_on(entry)
-            (sending := Thread(target=send, args=answer)).start()
-            # After a crash before the reply, the gateway asks again, and so the answer is repeated.
-            sending.join(0.5)
-        return outcome
+        return outcome, report_on(entry) if outcome == "acknowledged" else b""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(length := int(self.headers["Content-Length"]))
+            self.reply(*take(self.headers, body) if len(body) == length else ("", b""))
+
+        def do_DELETE(self) -> None:
+            self.reply(*take(self.headers, None))
+
+        def reply(self, outcome: str, answer: bytes) -> None:
+            self.send_response_only(STATUS[outcome])
+            if outcome:
+                self.send_header("Tessa-Outcome", outcome)
+            self.send_header("Content-Type", "application/xml")
+            self.send_header("Content-Length", str(len(answer)))
+            self.end_headers()
+            self.wfile.write(answer)
 
     ledger.mkdir(exist_ok=True)
     sync(ledger.parent)
-    turn, server = Lock(), listen(address, take)
+    # The gateway makes this many POSTs at once.
+    ThreadingHTTPServer.request_queue_size = 1024
+    host, _, port = address.rpartition(":")
+    turn, server = Lock(), ThreadingHTTPServer((host, int(port)), Handler)
     log("ready", sys.stdout)
     server.serve_forever()
 
 
-def pay(gateway: str, address: str, to: str, files: list[Path]) -> bool:
+def pay(gateway: str, to: str, files: list[Path]) -> bool:
     """Returns whether every payment is known to be settled."""
     bodies = {file.stem: file.read_bytes() for file in files}
     if len(bodies) < len(files) or not all(map(KEY.fullmatch, bodies)):
@@ -231,39 +223,21 @@ def pay(gateway: str, address: str, to: str, files: list[Path]) -> bool:
     # Of several transactions, one answer might settle only some.
     for key in (key for key, it in payments.items() if len(transactions(it)) != 1):
         sys.exit(f"{key}: not a well-formed pacs.008 or 009 of one transaction; nothing was sent")
-    answers: dict[tuple[str, str], Queue[tuple[str, bytes]]] = {}
-
-    def inbox(sender: str, key: str) -> Queue[tuple[str, bytes]]:
-        return answers.setdefault((sender.partition(",")[0], key), Queue())
-
-    def take(headers: Headers, body: bytes | None) -> str:
-        key = (headers["Idempotency-Key"] or "").rpartition(" ")[2]
-        # This program books nothing, so it must not acknowledge a payment.
-        if body is None or key not in payments or not (report := document(body, "002")).tag:
-            return "" if body is None else "rejected"
-        if (status := status_of(payments[key], report)) in ("ACSC", "ACCC", "RJCT"):
-            inbox(headers["Tessa-From"], key).put((status, body))
-        return "acknowledged"
 
     def settle(key: str) -> bool:
-        first_try, reply = stamp(time.time() + PATIENCE_S), send(gateway, to, key, bodies[key])
+        reply = send(gateway, to, key, bodies[key])
+        answer = reply.get("answer") or {}
+        report = answer.get("body", "").encode() or b64decode(answer.get("base64", ""))
+        status = status_of(payments[key], document(report, "002"))
         if reply.get("outcome") != "acknowledged":
             log(f"{key}: {json.dumps(reply)}")
-            return False
-        # An earlier run's answer comes now or never.
-        patience = PATIENCE_S if reply["deadline"] >= first_try else 6
-        try:
-            status, answer = inbox(reply["to"], key).get(timeout=patience)
-        except Empty:
-            log(f"{key}: the receiver has it, but no status came to this run; do not pay again")
-            return False
-        log(f"{key}: {answer.decode(errors='replace')}", sys.stdout)
-        return status != "RJCT"
+        elif status not in ("ACSC", "ACCC", "RJCT"):
+            log(f"{key}: the receiver has it, but no final status came; do not pay again: {answer}")
+        else:
+            log(f"{key}: {answer.get('body', status)}", sys.stdout)
+            return status != "RJCT"
+        return False
 
-    server = listen(address, take)
-    # An exit before the reply to the last answer would leave that unknown to its sender.
-    server.daemon_threads = False
-    Thread(target=server.serve_forever, daemon=True).start()
     unsettled = [key for key in payments if not settle(key)]
     if unsettled:
         log(f"not known to be settled: {' '.join(unsettled)}")
@@ -272,9 +246,9 @@ def pay(gateway: str, address: str, to: str, files: list[Path]) -> bool:
 
 if __name__ == "__main__":
     match sys.argv[1:]:
-        case ["receive", gateway, address, ledger]:
-            receive(gateway, address, Path(ledger))
-        case ["pay", gateway, address, to, *files] if files:
-            sys.exit(not pay(gateway, address, to, [Path(file) for file in files]))
+        case ["receive", address, ledger]:
+            receive(address, Path(ledger))
+        case ["pay", gateway, to, *files] if files:
+            sys.exit(not pay(gateway, to, [Path(file) for file in files]))
         case _:
             sys.exit(__doc__)

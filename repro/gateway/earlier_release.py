@@ -7,7 +7,7 @@ import asyncio
 import time
 
 from bank import Bank
-from harness import BIN, PORTS, TESSA, WORK, Application, Gateway, Later, audit_lines, example, main, need, wait_for
+from harness import BIN, TESSA, WORK, Application, Gateway, Later, audit_lines, example, main, need, wait_for
 from payer import Payer, for_each, numbered
 
 OLD = str(BIN / "tessa-0.3")
@@ -15,7 +15,8 @@ OLD = str(BIN / "tessa-0.3")
 
 def answer(delivery):
     time.sleep(60 if delivery.key == "hang" else 0)
-    return int(delivery.key) if delivery.key.isdigit() else 204
+    delivery.answer = bytes(2000)
+    return int(delivery.key) if delivery.key.isdigit() else 200
 
 
 def check():
@@ -58,7 +59,7 @@ def check():
     # Its repeats would pay twice there.
     sample = BIN / "checkout" / "examples" / "payment-0001.xml"
     for language in "python", "java":
-        payer = example(language, "pay", f"127.0.0.1:{old.port}", f"127.0.0.1:{next(PORTS)}", new.address, sample)
+        payer = example(language, "pay", f"127.0.0.1:{old.port}", new.address, sample)
         expect(f"the {language} payer at 0.3", (payer.wait(), news.got("payment-0001")), (1, None))
 
     Later(old.post, new, "hang", timeout=30)

@@ -8,7 +8,7 @@ Control: the first run waits for its answer.
 
 import time
 
-from harness import BIN, CONTROL, PORTS, WORK, Application, Gateway, Later, example, main, need, wait_for
+from harness import BIN, CONTROL, WORK, Application, Gateway, example, main, need, wait_for
 
 PAYMENT = (BIN / "checkout" / "examples" / "payment-0001.xml").read_bytes()
 ANSWER = '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10">{}</Document>'
@@ -16,20 +16,17 @@ ANSWER = ANSWER.format("<TxInfAndSts><TxSts>{}</TxSts></TxInfAndSts>")
 
 
 def fault_of(language):
-    port, seen = next(PORTS), []
-
-    def answer(delivery, status):
-        time.sleep(4)
-        bob.post(alice, delivery.key, ANSWER.format(status).encode())
+    seen = []
 
     def take(delivery):
         seen.append("RJCT" if b">0.00<" in delivery.body else "ACSC")
-        Later(answer, delivery, seen[-1])
-        return 204
+        delivery.answer = ANSWER.format(seen[-1]).encode()
+        time.sleep(4)
+        return 200
 
-    alice, bob = Gateway("alice", port), Gateway("bob", Application(take))
+    alice, bob = Gateway("alice"), Gateway("bob", Application(take))
     file = WORK / f"{language}-1.xml"
-    command = (language, "pay", f"127.0.0.1:{alice.port}", f"127.0.0.1:{port}", bob.address, file)
+    command = (language, "pay", f"127.0.0.1:{alice.port}", bob.address, file)
     file.write_bytes(PAYMENT.replace(b">100.00<", b">0.00<"))
     first = example(*command)
     need(wait_for(lambda: seen, 30), "nothing came")

@@ -18,6 +18,7 @@ class Payer:
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         self.gateway, self.to, self.log = gateway, to, gateway.log_id()
         self.idle, self.told, self.probe = [], defaultdict(list), None
+        self.answers = {}
         # A collection would stop this process for longer than the gateway takes.
         gc.disable()
 
@@ -53,6 +54,8 @@ class Payer:
             return None, None
         self.idle.append((reader, writer))
         reply = json.loads(text)
+        if reply.get("answer"):
+            self.answers[key] = reply["answer"]
         if "outcome" in reply:
             self.told[key].append((reply["outcome"], reply.get("deadline", "9")))
         return int(status), reply.get("outcome")

@@ -25,6 +25,7 @@ class Delivery:
     body: bytearray = field(default_factory=bytearray)
     whole_at: float | None = None
     has_ended: bool = False
+    answer: bytes = b""
 
     @property
     def key(self) -> str | None:
@@ -36,7 +37,7 @@ class Delivery:
 
 
 class Application:
-    """Records what it is POSTed. `answer` may take its time, and returns the status."""
+    """Records what it is POSTed. `answer` may take its time and set the reply's body, and returns the status."""
 
     def __init__(self, answer: Callable[[Delivery], int] = lambda delivery: 204) -> None:
         self.port, self.answer = next(PORTS), answer
@@ -61,7 +62,7 @@ class Application:
 
     def serve(self, connection: socket.socket, stream: BufferedReader, delivery: Delivery) -> None:
         if self.read_body(stream, delivery):
-            self.reply(connection, self.answer(delivery))
+            self.reply(connection, self.answer(delivery), delivery.answer)
 
     def read_body(self, stream: BufferedReader, delivery: Delivery) -> float | None:
         length = int(delivery.headers["content-length"])
@@ -74,8 +75,8 @@ class Application:
             delivery.has_ended = True
         return delivery.whole_at
 
-    def reply(self, connection: socket.socket, status: int) -> None:
-        connection.sendall(f"HTTP/1.1 {status} X\r\nContent-Length: 0\r\n\r\n".encode())
+    def reply(self, connection: socket.socket, status: int, body: bytes = b"") -> None:
+        connection.sendall(f"HTTP/1.1 {status} X\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
 
 
 def example(language: str, *arguments: object) -> "subprocess.Popen[str]":

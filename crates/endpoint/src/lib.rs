@@ -24,6 +24,7 @@
 //! | [`Engine`] | Simulations: no socket and no clock |
 
 mod address;
+pub mod courier;
 pub mod directory;
 mod driver;
 mod engine;
@@ -31,6 +32,7 @@ mod host;
 mod message;
 pub mod pacing;
 mod packet;
+pub mod policies;
 mod ranges;
 mod session;
 #[cfg(feature = "sim")]
@@ -39,6 +41,7 @@ mod spread;
 mod status;
 
 pub use address::{Address, BadAddress, EndpointId};
+pub use courier::Courier;
 pub use driver::{Answer, Driver, HostOptions, MAX_THREADS, OpenError, Pinger, Waker};
 pub use engine::{Engine, NumberTaken, Request, RouteKey};
 pub use host::{

@@ -46,6 +46,11 @@ pub struct EndpointOptions {
     pub answers_calls: bool,
 }
 
+/// Whether an endpoint with this [`EndpointOptions::allow`] takes messages from `member`.
+pub(crate) fn admits(allow: &[IsdAs], member: IsdAs) -> bool {
+    allow.is_empty() || allow.iter().any(|allowed| allowed.matches(member))
+}
+
 /// A message to send.
 #[derive(Clone, Debug)]
 pub struct Submission {

@@ -1,11 +1,13 @@
 //! The endpoint under a gateway or a tunnel, and what it tells its operator.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use tessa_endpoint::policies::OpenError;
 use tessa_endpoint::{
-    Address, AvoidedLink, Endpoint, EndpointOptions, Host, HostError, Policy, Status,
+    Address, AvoidedLink, Courier, Endpoint, EndpointOptions, Host, HostError, Policy, PolicyError,
+    Status,
 };
 use tessa_ops::Snapshot;
 
@@ -18,7 +20,9 @@ const AVOIDED_TOO_LONG: Duration = Duration::from_secs(10);
 /// A host with one endpoint.
 pub struct Station {
     host: Host,
-    pub(crate) endpoint: Endpoint,
+    pub(crate) endpoint: Arc<Endpoint>,
+    /// As it was opened.
+    options: EndpointOptions,
     pub(crate) sent: Meter,
     /// Why the last policy was not taken.
     refused: Mutex<Option<String>>,
@@ -27,8 +31,13 @@ pub struct Station {
 impl Station {
     /// Opens an endpoint of `host`.
     pub async fn open(host: Host, options: EndpointOptions) -> Result<Station, HostError> {
-        let endpoint = host.endpoint(options).await?;
-        Ok(Station { host, endpoint, sent: Meter::default(), refused: Mutex::default() })
+        let endpoint = Arc::new(host.endpoint(options.clone()).await?);
+        Ok(Station { host, endpoint, options, sent: Meter::default(), refused: Mutex::default() })
+    }
+
+    /// Opens its endpoint's courier, before any reload.
+    pub(crate) async fn courier(&self) -> Result<Courier, OpenError> {
+        Courier::of(&self.host, Arc::clone(&self.endpoint), self.options.clone()).await
     }
 
     /// Where others reach it.
@@ -36,15 +45,16 @@ impl Station {
         self.endpoint.address()
     }
 
-    /// Takes a policy that has been read again. If that failed, the old one stays, with an alarm.
-    pub fn reload(&self, policy: Result<Policy, String>) {
-        *self.refused.lock().expect("nothing panics while it holds this") =
-            policy.as_ref().err().cloned();
-        match policy {
-            Ok(policy) => {
-                self.endpoint.set_policy(policy);
-                tracing::info!("reloaded the policy");
-            }
+    /// Has `take` take a policy that has been read again. If either failed, the old one stays, with an alarm.
+    pub(crate) fn reload(
+        &self,
+        policy: Result<Policy, String>,
+        take: impl FnOnce(Policy) -> Result<(), PolicyError>,
+    ) {
+        let taken = policy.and_then(|policy| take(policy).map_err(|error| error.to_string()));
+        *self.refused.lock().expect("nothing panics while it holds this") = taken.clone().err();
+        match taken {
+            Ok(()) => tracing::info!("reloaded the policy"),
             Err(error) => tracing::error!(error, "keeping the old policy"),
         }
     }

@@ -93,7 +93,7 @@ impl Endpoint {
     }
 
     fn admits(&self, member: IsdAs) -> bool {
-        self.allow.is_empty() || self.allow.iter().any(|allowed| allowed.matches(member))
+        crate::message::admits(&self.allow, member)
     }
 }
 

@@ -8,6 +8,7 @@ use tessa_clock::Deadline;
 
 use super::crew::Crew;
 use super::worker::Command;
+use crate::courier::Ticket;
 use crate::driver::lanes::LaneId;
 use crate::engine::Recalled;
 use crate::{Address, Delivery, Engine, Networks, Reply, Token};
@@ -35,6 +36,7 @@ pub struct Pending {
     pub message: Message,
     permit: Permit,
     is_call: bool,
+    pub(crate) ticket: Option<Ticket>,
     answer: Answer,
 }
 
@@ -85,7 +87,7 @@ impl Pending {
         }
         let (taken, crew) = (Deadline::now(), Arc::clone(crew));
         let answer = Answer { token, reply: None, with: Engine::discard, taken, lane, crew };
-        Some(Pending { message, permit, is_call, answer })
+        Some(Pending { message, permit, is_call, ticket: None, answer })
     }
 
     /// Whether it may still be handed on. Ask after every wait, just before acting on it, and decline

@@ -15,11 +15,12 @@ use hyper::header::{CONTENT_LENGTH, HOST};
 use hyper::http::response::Parts;
 use hyper::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
-use tessa_endpoint::{Deadline, Permit};
+use tessa_endpoint::{Deadline, Permit, courier};
 use tokio::sync::Semaphore;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::answer::Reading;
 use super::gate::Gate;
 use super::site::Site;
 use super::threads::MAX_THREADS;
@@ -67,8 +68,10 @@ type Io = Option<Box<http1::Connection<TokioIo<Gate>, Full<Bytes>>>>;
 pub(super) struct Answer {
     pub status: StatusCode,
     pub headers: HeaderMap,
-    /// If the whole request has arrived: the reply's body, and until when that is waited for.
-    rest: Option<(Incoming, Connection, Instant)>,
+    reply: Reading,
+    connection: Connection,
+    /// If the whole request has arrived: until when the rest of the reply is waited for.
+    limit: Option<Instant>,
 }
 
 /// The limits of one request.
@@ -199,7 +202,11 @@ impl Application {
     /// An application that is still replying may still be reading too, and would fail if it were hung
     /// up on. So a reply has until the message's limit, and after that for as long as it goes on.
     pub(super) async fn finish(&self, thread: usize, answer: Answer) {
-        let Some((mut body, mut connection, limit)) = answer.rest else { return };
+        let Answer { reply: Reading { mut body, .. }, mut connection, limit: Some(limit), .. } =
+            answer
+        else {
+            return;
+        };
         let Ok(_finishing) = self.finishing.try_acquire() else { return };
         let rest = async {
             let pause = || limit.max(Instant::now() + KEEP_IDLE);
@@ -249,6 +256,17 @@ impl Application {
     }
 }
 
+impl Answer {
+    /// What its body says, if that comes within `patience`.
+    pub async fn read(&mut self, patience: Duration) -> Option<courier::Answer> {
+        if !self.reply.is_over() {
+            let reading = async { while self.reply.more().await && !self.reply.is_over() {} };
+            _ = timeout(patience, drive(&mut self.connection.io, reading)).await;
+        }
+        self.reply.answer(&self.headers)
+    }
+}
+
 impl Connection {
     /// An application may answer before it has read the request, of `len` bytes with its `body`.
     async fn conclude(
@@ -258,13 +276,16 @@ impl Connection {
         body: &[u8],
         limit: Instant,
     ) -> Result<Answer, Failure> {
-        let (Parts { status, headers, .. }, mut reply) = reply.into_parts();
+        let (Parts { status, headers, .. }, reply) = reply.into_parts();
+        let mut reply = Reading::new(reply);
         if !status.is_success() {
             let has_arrived = self.gate.close_after(len).is_ok_and(|it| it);
             return Ok(Answer {
                 status,
                 headers,
-                rest: has_arrived.then(|| (reply, self, Instant::now())),
+                reply,
+                connection: self,
+                limit: has_arrived.then(Instant::now),
             });
         }
         let completing = async {
@@ -273,11 +294,11 @@ impl Connection {
                     // The library is done with a connection whose reply says to close it.
                     self.gate.write_rest(len, body).await?;
                 }
-                let discard = async {
-                    while let Some(Ok(_)) = reply.frame().await {}
+                let reading = async {
+                    while reply.more().await {}
                     pending::<()>().await
                 };
-                let _ = timeout(RECHECK, drive(&mut self.io, discard)).await;
+                let _ = timeout(RECHECK, drive(&mut self.io, reading)).await;
             }
             io::Result::Ok(())
         };
@@ -285,7 +306,7 @@ impl Connection {
             let why = format!("the application answered {status}, but did not take the body");
             Failure::Unanswered(format!("{why}: {error}"))
         })?;
-        Ok(Answer { status, headers, rest: Some((reply, self, limit)) })
+        Ok(Answer { status, headers, reply, connection: self, limit: Some(limit) })
     }
 }
 

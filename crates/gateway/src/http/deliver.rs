@@ -17,7 +17,7 @@ use super::label::{KEY, Label};
 use super::{Application, Gateway, STOP_POLL};
 use crate::meter::Outcome;
 use crate::settle::receiver::{self, Action, Answer, Caller, JobId, Offered, Request};
-use crate::settle::wire::{Question, Why, Word};
+use crate::settle::wire::{Enclosed, Question, Why, Word};
 use crate::settle::{
     Arbiter, Content, Key, NoOutcome, Route, SETTLE_WAIT, State, Told, deadline_at, deadline_text,
 };
@@ -26,6 +26,9 @@ use crate::settle::{
 const MAX_LATE_ANSWER: Duration = Duration::from_secs(60);
 /// A message whose sender's time is nearly up may still wait so long for a connection.
 const LEAST_WAIT: Duration = Duration::from_millis(100);
+/// A verdict waits for its reply's body for half of its sender's time, within these. The least leaves a void
+/// time to fetch it before the client is told "unknown", and the most is a payment's usual timeout.
+const BODY_WAIT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
 
 const FROM: HeaderName = HeaderName::from_static("tessa-from");
 const DEADLINE: HeaderName = HeaderName::from_static("tessa-deadline");
@@ -74,7 +77,7 @@ pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
     tidying.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let end = loop {
         let pending = tokio::select! {
-            pending = gateway.station.endpoint.recv_pending() => pending,
+            pending = gateway.courier.recv_pending() => pending,
             _ = tidying.tick() => {
                 gateway.options.application.iter().for_each(Application::tidy);
                 continue;
@@ -186,7 +189,14 @@ fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Pending>>) {
                 let (thread, runtime) = gateway.threads.pick_sparing_first(gateway.receiver.turn());
                 runtime.spawn(ask(Arc::clone(gateway), thread, job, request, permit));
             }
-            Action::Reply(pending, word, networks) => reply(pending, word, &networks),
+            Action::Reply(pending, word, Enclosed { networks, answer: None }) => {
+                reply(pending, word, &networks);
+            }
+            Action::Reply(pending, word, Enclosed { networks, answer: Some(answer) }) => {
+                let (its, reply) = (Arc::clone(gateway), to_reply(word, &networks));
+                let (_, first) = gateway.threads.pick(0);
+                first.spawn(async move { its.courier.answer(pending, reply, &answer).await });
+            }
             Action::Count { from, outcome, took, why } => count(gateway, from, outcome, took, why),
         }
     }
@@ -195,13 +205,15 @@ fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Pending>>) {
 /// The sender of a plain message has no word for "rejected".
 fn reply(pending: Pending, word: Word, networks: &[IsdAs]) {
     match word {
-        _ if pending.is_call() => {
-            pending.reply(Reply::new(&word.to_bytes(networks)).expect("a word has a few bytes"));
-        }
+        _ if pending.is_call() => drop(pending.reply(to_reply(word, networks))),
         Word::Decided(State::Acknowledged) => drop(pending.acknowledge()),
         Word::Decided(State::Void) | Word::Declined(_) => pending.decline(),
         _ => drop(pending),
     }
+}
+
+fn to_reply(word: Word, networks: &[IsdAs]) -> Reply {
+    Reply::new(&word.to_bytes(networks)).expect("a word has a few bytes")
 }
 
 /// Logs one failure a second at most, since other members decide how many there are.
@@ -237,9 +249,17 @@ async fn ask(
         None => (Method::DELETE, Bytes::new()),
     };
     let times = Times { permit, begin_by, late };
-    let result = application.ask(thread, method, headers, body, &times).await;
-    let answer = match &result {
-        Ok(answer) => meaning(answer.status, &answer.headers, has_ledger),
+    let mut result = application.ask(thread, method, headers, body, &times).await;
+    let answer = match &mut result {
+        Ok(reply) => match meaning(reply.status, &reply.headers, has_ledger) {
+            Answer::Decided(state @ (State::Acknowledged | State::Rejected(_)), _)
+                if !request.key.is_plain() =>
+            {
+                let patience = (times.permit.answer_by.left() / 2).clamp(BODY_WAIT.0, BODY_WAIT.1);
+                Answer::Decided(state, reply.read(patience).await.map(Arc::new))
+            }
+            answer => answer,
+        },
         Err(Failure::Unseen(why)) => Answer::NotTaken(Why::Unreachable, why.clone()),
         Err(Failure::Unanswered(why)) => Answer::Unanswered(why.clone()),
     };
@@ -277,21 +297,22 @@ fn meaning(status: StatusCode, headers: &HeaderMap, has_ledger: bool) -> Answer 
             || status == StatusCode::SERVICE_UNAVAILABLE && headers.contains_key(RETRY_AFTER);
     let refusal = status.is_client_error().then_some(status.as_u16());
     let word = headers.get(OUTCOME).filter(|_| has_ledger).map(HeaderValue::as_bytes);
+    let decided = |state| Answer::Decided(state, None);
     let answered = || format!("the application answered {status}");
     match word {
-        Some(b"acknowledged") => Answer::Decided(State::Acknowledged),
-        Some(b"rejected") => Answer::Decided(State::Rejected(refusal.unwrap_or(422))),
-        Some(b"not_sent") => Answer::Decided(State::Void),
-        Some(b"conflict") => Answer::Decided(State::Conflict),
+        Some(b"acknowledged") => decided(State::Acknowledged),
+        Some(b"rejected") => decided(State::Rejected(refusal.unwrap_or(422))),
+        Some(b"not_sent") => decided(State::Void),
+        Some(b"conflict") => decided(State::Conflict),
         Some(_) => Answer::Unanswered(answered() + ", with a Tessa-Outcome that is no outcome"),
         None if is_not_taken => Answer::NotTaken(Why::NotTaken, answered()),
         None if has_ledger && status.is_success() => {
             Answer::Taken(answered() + ", with no Tessa-Outcome")
         }
         None if has_ledger => Answer::Unanswered(answered() + ", with no Tessa-Outcome"),
-        None if status.is_success() => Answer::Decided(State::Acknowledged),
+        None if status.is_success() => decided(State::Acknowledged),
         None => match refusal {
-            Some(status) => Answer::Decided(State::Rejected(status)),
+            Some(status) => decided(State::Rejected(status)),
             None => Answer::Unanswered(answered()),
         },
     }
@@ -307,7 +328,7 @@ mod tests {
             let headers = header.map(|(name, value)| (name, HeaderValue::from_static(value)));
             let status = StatusCode::from_u16(status).unwrap();
             match meaning(status, &headers.into_iter().collect(), has_ledger) {
-                Answer::Decided(state) => state,
+                Answer::Decided(state, _) => state,
                 Answer::NotTaken(..) => State::Returned,
                 Answer::Unanswered(_) | Answer::Taken(_) => State::Handed,
             }

@@ -1,5 +1,6 @@
 //! `/v1/messages/KEY`: reading, voiding and settling a key.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::header::{HeaderName, HeaderValue};
@@ -16,8 +17,24 @@ use crate::settle::{Key, Record};
 const DELETE_WAIT: Duration = tessa_endpoint::DEFAULT_TIMEOUT;
 
 pub(super) async fn get(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
-    let (key, wait) = (key_in(key)?, call.query(&["wait"])?.wait.unwrap_or_default());
-    Ok(tell(call, &*call.waiting(wait, |wait| call.gateway.read(&key, wait)).await?))
+    let (key, wait) = (key_in(key)?, call.query(&["wait"])?.wait);
+    let record =
+        call.waiting(wait.unwrap_or_default(), |wait| call.gateway.read(&key, wait)).await?;
+    Ok(tell(call, &*with_answer(call, record, wait).await))
+}
+
+/// Asks once more for a record's answer, if that is missing and may still come, within the request's `wait`.
+pub(super) async fn with_answer(
+    call: &Call<'_>,
+    record: Arc<Record>,
+    wait: Option<Duration>,
+) -> Arc<Record> {
+    if !record.lacks_answer() {
+        return record;
+    }
+    let left = wait.map_or(Duration::MAX, |wait| (call.began + wait).left());
+    let fetching = call.waiting(left, |left| call.gateway.fetch_answer(Arc::clone(&record), left));
+    Box::pin(fetching).await.unwrap_or(record)
 }
 
 pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {

@@ -6,6 +6,7 @@
 //!                                        └─────── log ───────┘
 //! ```
 
+mod answer;
 mod application;
 mod clients;
 mod connection;
@@ -38,7 +39,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use tessa_clock::Clock;
-use tessa_endpoint::HostError;
+use tessa_endpoint::{Courier, HostError, Policy};
 use tessa_ops::Snapshot;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket};
@@ -105,6 +106,7 @@ pub enum RunError {
 /// Sends what local programs POST, and POSTs what arrives.
 pub struct Gateway {
     station: Station,
+    courier: Courier,
     options: Options,
     book: Book,
     senders: send::Senders,
@@ -120,7 +122,8 @@ pub struct Gateway {
 
 impl Gateway {
     /// A gateway at `station`.
-    pub fn new(station: Station, options: Options) -> io::Result<Arc<Gateway>> {
+    pub async fn new(station: Station, options: Options) -> io::Result<Arc<Gateway>> {
+        let courier = station.courier().await.map_err(io::Error::other)?;
         let (book, here, clock) = (Book(options.log.clone()), station.address(), Clock::system());
         let (has_application, ledger) =
             (options.application.is_some(), options.ledger.as_deref().map(ledger_id));
@@ -135,6 +138,7 @@ impl Gateway {
             store: store::Store::default(),
             receiver: Driver::new(receiver, clock),
             station,
+            courier,
             options,
             answers: deliver::Answers::default(),
             received: Meter::default(),
@@ -153,6 +157,11 @@ impl Gateway {
     pub fn reload_tls(&self) {
         self.options.tls.iter().for_each(ServerTls::reload);
         self.options.application.iter().flat_map(|it| &it.site.tls).for_each(|tls| tls.reload());
+    }
+
+    /// Takes a policy that has been read again. If that failed, the old one stays, with an alarm.
+    pub fn reload(&self, policy: Result<Policy, String>) {
+        self.station.reload(policy, |policy| self.courier.set_policy(policy));
     }
 
     /// Listens for clients at `address`.

@@ -15,6 +15,8 @@ use crate::settle::Record;
 
 /// The most outcomes in a reply, which then has about half a megabyte.
 const MAX_OUTCOMES: usize = 1000;
+/// A reply ends sooner once its records have so many bytes, as with 64 of the longest answers.
+const MAX_BYTES: usize = 1 << 20;
 /// The most records that are read at one go: about 50 ms of work.
 const MAX_RECORDS: u64 = 200_000;
 /// The least time between two looks at a log that grows by other records.
@@ -66,7 +68,9 @@ fn read(log: &Log, after: Seq) -> Result<(Vec<(Seq, Record)>, Seq), Refusal> {
             format!("the records before number {start} have been moved out of the log's folder");
         return Err(Refusal::new(StatusCode::NOT_FOUND, why));
     }
+    let mut bytes = 0;
     while found.len() < MAX_OUTCOMES
+        && bytes < MAX_BYTES
         && last < start + MAX_RECORDS
         && let Some((_, stored)) = history.read().map_err(unreadable)?
     {
@@ -75,6 +79,7 @@ fn read(log: &Log, after: Seq) -> Result<(Vec<(Seq, Record)>, Seq), Refusal> {
             && entry.stage == Stage::Ended
             && entry.key.from.is_none()
         {
+            bytes += entry.record.len();
             found.push((last, record_of(last, &entry).map_err(unreadable)?));
         }
     }

@@ -7,13 +7,14 @@ use std::time::Duration;
 use hyper::StatusCode;
 use hyper::body::Incoming;
 
+use super::keys::with_answer;
 use super::label::Label;
 use super::query::{OF_POST, Query};
 use super::reply::{Refusal, Reply, Told, json};
 use super::seats::Doing;
 use super::server::Call;
 use crate::meter::Outcome;
-use crate::settle::{Content, Key, NoOutcome, Order, Record, State, Wishes};
+use crate::settle::{Content, Key, NoOutcome, Order, Record, State, Wishes, system_time};
 
 /// Counts a request as under way.
 struct UnderWay<'a>(&'a AtomicUsize);
@@ -62,7 +63,13 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
     let Query { to, deadline, protected, wait, .. } = query;
     let (protected, kind) = (protected.unwrap_or(false), label.kind().to_owned());
     let order = Order { key, to, deadline, protected, kind, content, body, wishes };
-    let record = call.waiting(wait, |wait| call.gateway.offer(order.clone(), ends, wait)).await?;
+    let mut record =
+        call.waiting(wait, |wait| call.gateway.offer(order.clone(), ends, wait)).await?;
+    // The request that opened the try has just had its turn.
+    let is_repeat = || system_time(record.time) < call.began.wall_at_most();
+    if record.lacks_answer() && is_repeat() {
+        record = with_answer(call, record, wait).await;
+    }
     tell(call, &record, wait)
 }
 

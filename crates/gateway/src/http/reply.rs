@@ -7,6 +7,7 @@ use hyper::{Response, StatusCode};
 use serde::Serialize;
 use tessa_endpoint::IsdAs;
 
+use super::answer::Shown;
 use crate::log::{LogId, Seq};
 use crate::meter::Outcome;
 use crate::settle::{NoOutcome, Record, deadline_text};
@@ -45,6 +46,7 @@ pub(super) struct Told<'a> {
     /// It is in the outbox.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     stored: bool,
+    answer: Option<Shown<'a>>,
 }
 
 #[derive(Serialize)]
@@ -119,6 +121,7 @@ impl<'a> Told<'a> {
             networks: route.map_or(&[], |route| route.networks()),
             estimated: route.is_some_and(|route| route.is_estimate),
             stored: record.kept().is_some(),
+            answer: record.answer.as_deref().map(Shown::of),
         }
     }
 }

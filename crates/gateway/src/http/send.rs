@@ -10,8 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::quality::RandomState;
 use tessa_clock::{Clock, Mono, Now, Wall};
+use tessa_endpoint::courier::Answered;
 use tessa_endpoint::{
-    Address, Deadline, IsdAs, MAX_LATENESS, NotSent, Priority, Refusal, Reply, SendError, Terms,
+    Address, DEFAULT_TIMEOUT, Deadline, MAX_LATENESS, NotSent, Priority, Refusal, SendError, Terms,
 };
 use tessa_ops::Snapshot;
 use tokio::sync::{Notify, oneshot};
@@ -23,8 +24,8 @@ use super::driver::Driver;
 use super::label::Label;
 use crate::settle::foreign::{self, Inquiry};
 use crate::settle::sender::{self, Action, Call, Heard, Outbox, Roll, Sent};
-use crate::settle::wire::{Question, Word};
-use crate::settle::{Arbiter, Book, Census, Key, NoOutcome, Order, State, Told};
+use crate::settle::wire::{Enclosed, Question, Word};
+use crate::settle::{Arbiter, Book, Census, Key, NoOutcome, Order, Record, State, Told};
 
 /// The most keys that a thread wakes for each sync, so that very many which follow one key hold no payment up.
 const MAX_WAKES: usize = 64;
@@ -170,13 +171,17 @@ impl Gateway {
                 (Arc::clone(self), Deadline::after(inquiry_patience(&question)).min(ends));
             async move {
                 let sent = Sent::Call(question, Bytes::new());
-                (to, gateway.transmit(to, sent, Terms::by(by)).await.0)
+                (to, gateway.transmit(to, sent, Terms::by(by)).await)
             }
         };
         while !ends.has_passed() {
             let pause = sleep(foreign::PAUSE);
             let calls = inquiry.calls().into_iter().map(|(to, question)| ask(to, question));
-            let heard = calls.collect::<JoinSet<_>>().join_all().await;
+            let mut heard = Vec::new();
+            for (to, (end, enclosed)) in calls.collect::<JoinSet<_>>().join_all().await {
+                enclosed.answer.into_iter().for_each(|answer| inquiry.enclose(answer));
+                heard.push((to, end));
+            }
             match inquiry.hear(heard) {
                 Some(told) => return told,
                 None if inquiry.has_failed() => pause.await,
@@ -184,6 +189,32 @@ impl Gateway {
             }
         }
         Ok(inquiry.unknown())
+    }
+
+    /// Asks again for the answer that a final `record` lacks.
+    pub(super) async fn fetch_answer(
+        self: &Arc<Self>,
+        record: Arc<Record>,
+        wait: Duration,
+    ) -> Told {
+        let Some((question, instances)) = record.question_for_answer() else { return Ok(record) };
+        let ends = Deadline::after(wait.min(DEFAULT_TIMEOUT));
+        for (left, to) in (1..=instances.len() as u32).rev().zip(instances) {
+            if ends.has_passed() {
+                break;
+            }
+            // One that is silent must leave time for the others.
+            let terms =
+                Terms { leave_by: Deadline::after(ends.left() / (left + 1)), ..Terms::by(ends) };
+            let ended = self.transmit(to, Sent::Call(question.clone(), Bytes::new()), terms).await;
+            if let (Heard::Word(Word::Decided(_)), _) = ended {
+                let key = &record.key;
+                return self
+                    .request(key, |it, who, now| it.hear_answer(who, key, ended, now))
+                    .await;
+            }
+        }
+        Ok(record)
     }
 
     async fn request(
@@ -197,20 +228,19 @@ impl Gateway {
         told.await.unwrap_or_else(|_| Err(NoOutcome::NoRoom("the gateway is stopping".to_owned())))
     }
 
-    /// Also returns the networks that the reply names.
-    async fn transmit(&self, to: Address, sent: Sent, terms: Terms) -> (Heard, Vec<IsdAs>) {
+    async fn transmit(&self, to: Address, sent: Sent, terms: Terms) -> (Heard, Enclosed) {
         let endpoint = &self.station.endpoint;
         match sent {
             Sent::Call(question, body) => {
                 let terms = Terms { label: question.to_bytes(), ..terms };
-                let result = endpoint.call(to, body, terms).await.result;
-                result.map_or_else(|it| (failed(it), Vec::new()), replied)
+                let result = self.courier.call(to, body, terms).await;
+                result.map_or_else(|it| (failed(it), Enclosed::default()), replied)
             }
             Sent::Plain { key, kind, body } => {
                 let terms = Terms { label: Label::new(kind, key).to_bytes(), ..terms };
                 let result = endpoint.send_by(to, body, terms).await.result;
                 let acknowledged = |_| Heard::Word(Word::Decided(State::Acknowledged));
-                (result.map_or_else(failed, acknowledged), Vec::new())
+                (result.map_or_else(failed, acknowledged), Enclosed::default())
             }
         }
     }
@@ -300,10 +330,12 @@ async fn make(gateway: Arc<Gateway>, thread: usize, call: Box<Call>) {
     feed(&gateway, thread, |sender, now| sender.hear(&call, heard, networks, now));
 }
 
-fn replied(reply: Reply) -> (Heard, Vec<IsdAs>) {
+fn replied(Answered { reply, answer }: Answered) -> (Heard, Enclosed) {
     match Word::parse(&reply) {
-        Some((word, networks)) => (Heard::Word(word), networks),
-        None => (Heard::Lost("its reply is not a gateway's".to_owned()), Vec::new()),
+        Some((word, networks)) => {
+            (Heard::Word(word), Enclosed { networks, answer: answer.map(Arc::new) })
+        }
+        None => (Heard::Lost("its reply is not a gateway's".to_owned()), Enclosed::default()),
     }
 }
 

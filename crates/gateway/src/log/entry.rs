@@ -13,6 +13,9 @@ pub const MAX_KEY_BYTES: usize = 1 << 10;
 /// The longest that a try is offered: 60 s, and 2 s for clocks that differ.
 pub(super) const LONGEST_TRY: Duration = Duration::from_secs(62);
 
+/// What a payment takes of the disk in all, with one path and no answer.
+const BYTES_OF_A_KEY: u64 = 700;
+
 const ENTRY: u8 = 1;
 const REFUSALS: u8 = 2;
 
@@ -97,6 +100,11 @@ impl Entry {
 
     pub(super) fn can_be_overdue(&self) -> bool {
         self.stage != Stage::Open || self.deadline != Entry::no_deadline()
+    }
+
+    /// About what its key takes of the disk, if it is final.
+    pub(super) fn bytes_of_key(&self) -> u64 {
+        BYTES_OF_A_KEY.max(self.record.len() as u64)
     }
 
     /// When the try is over, if the entry dates from `written`. A deadline may be any time, and

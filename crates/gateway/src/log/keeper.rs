@@ -156,7 +156,10 @@ impl Keeper {
                 places.iter().for_each(|&(id, place)| index.remove(id, place));
             }
             let mut table = self.shared.table();
-            summary.finals.iter().for_each(|(&member, &count)| table.kept.remove(member, count));
+            for (&member, &(count, bytes)) in &summary.finals {
+                table.kept.remove(member, count);
+                table.kept_bytes.remove(member, bytes);
+            }
             table.segments.pop_front();
             drop(table);
             self.spared = None;

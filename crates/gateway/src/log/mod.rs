@@ -245,6 +245,11 @@ impl Log {
         self.0.table().admit(member, &self.0.limits)
     }
 
+    /// Whether an open key with `member` may have a longer record than room was set aside for.
+    pub fn admit_extra(&self, member: IsdAs) -> Result<(), NoRoom> {
+        self.0.table().admit_extra(member, &self.0.limits)
+    }
+
     /// Makes `entry` its key's last.
     pub fn put(&self, entry: Entry) -> Seq {
         assert!(entry.key.text.len() <= MAX_KEY_BYTES && entry.record.len() <= MAX_RECORD_BYTES);
@@ -285,7 +290,8 @@ impl Log {
     /// What its operator must know.
     pub fn trouble(&self) -> Option<String> {
         let (table, limits) = (self.0.table(), &self.0.limits);
-        let mut largest = [&table.open, &table.kept].into_iter().filter_map(Shares::largest);
+        let mut largest =
+            [&table.open, &table.kept, &table.kept_bytes].into_iter().filter_map(Shares::largest);
         let refusal =
             table.disk_trouble().or_else(|| largest.find_map(|it| table.admit(it, limits).err()));
         let noted = |it: &Mutex<Option<String>>| it.lock().expect("nothing panics here").clone();

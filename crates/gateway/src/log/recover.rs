@@ -109,7 +109,10 @@ fn sync_all(disk: &dyn Disk) -> Result<(), LogError> {
 
 fn remember(table: &mut Table, summary: Summary) {
     summary.places.into_iter().for_each(|(id, place)| table.index.insert(id, place));
-    summary.finals.into_iter().for_each(|(member, count)| table.kept.add(member, count));
+    for (member, (count, bytes)) in summary.finals {
+        table.kept.add(member, count);
+        table.kept_bytes.add(member, bytes);
+    }
 }
 
 fn hold_open_keys(disk: &dyn Disk, table: &mut Table, head: &Head) -> Result<(), LogError> {

@@ -13,7 +13,7 @@ use super::segment::Scan;
 use super::{LogError, Seq, Stage};
 
 /// A file with another is made again.
-const LAYOUT: u8 = 1;
+const LAYOUT: u8 = 2;
 
 pub(super) fn name(number: u64) -> String {
     format!("{number:010}.keys")
@@ -25,8 +25,8 @@ pub(super) struct Summary {
     pub has_early_finals: bool,
     /// Of the others.
     pub horizons: Horizons,
-    /// How many final records each member has in it.
-    pub finals: BTreeMap<IsdAs, u64>,
+    /// How many final records each member has in it, and what their keys take of the disk.
+    pub finals: BTreeMap<IsdAs, (u64, u64)>,
     /// Each key's last record in it.
     pub places: Vec<(KeyId, Place)>,
 }
@@ -68,7 +68,8 @@ impl Summary {
                 Some(_) => self.has_early_finals = true,
                 None => raise(&mut self.horizons, entry.key.from, millis(entry.deadline)),
             }
-            *self.finals.entry(entry.member).or_default() += 1;
+            let (count, bytes) = self.finals.entry(entry.member).or_default();
+            (*count, *bytes) = (*count + 1, *bytes + entry.bytes_of_key());
         }
     }
 
@@ -82,9 +83,10 @@ impl Summary {
             }
         }
         out.put_u64(self.finals.len() as u64);
-        for (member, count) in &self.finals {
+        for (member, (count, bytes)) in &self.finals {
             out.put_u64(member.0);
             out.put_u64(*count);
+            out.put_u64(*bytes);
         }
         for (id, place) in &self.places {
             out.put_u128(id.0 << 32 | u128::from(place.spot()));
@@ -103,7 +105,7 @@ impl Summary {
         let horizons =
             (0..number()?).map(|_| Some(((number()? != 0).then_some(IsdAs(number()?)), number()?)));
         let horizons = horizons.collect::<Option<_>>()?;
-        let finals = (0..number()?).map(|_| Some((IsdAs(number()?), number()?)));
+        let finals = (0..number()?).map(|_| Some((IsdAs(number()?), (number()?, number()?))));
         let finals = finals.collect::<Option<_>>()?;
         let place = |bytes: &[u8; 16]| {
             let both = u128::from_be_bytes(*bytes);

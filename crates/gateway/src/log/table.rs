@@ -14,8 +14,6 @@ use super::{Entry, Limits, NoRoom, Seq, Stage};
 
 /// Room on the disk for the rest of an open key's records, which take 300 to 600 bytes with two paths.
 const ROOM_FOR_A_KEY: u64 = 2 << 10;
-/// What a payment takes of the disk in all, with one path.
-const BYTES_OF_A_KEY: u64 = 700;
 /// The most room that is set aside for them: that for a key on each client's connection.
 const MAX_ROOM: u64 = 32 << 20;
 /// With so many records waiting for the disk, new keys are refused: half a second's at 100,000
@@ -59,6 +57,8 @@ pub(super) struct Table {
     pub horizons: Horizons,
     pub open: Shares,
     pub kept: Shares,
+    /// What those take of the disk.
+    pub kept_bytes: Shares,
     /// What the disk has set aside, if it has refused more.
     pub scarce_room: Option<u64>,
     /// What it had left at the last look.
@@ -87,6 +87,7 @@ impl Table {
             horizons,
             open: Shares::default(),
             kept: Shares::default(),
+            kept_bytes: Shares::default(),
             scarce_room: None,
             free_bytes: None,
             failure: None,
@@ -137,12 +138,18 @@ impl Table {
             return Err(NoRoom::Kept(member));
         }
         self.disk_trouble().map_or(Ok(()), Err)?;
+        self.share_disk(member, limits)
+    }
+
+    pub fn admit_extra(&self, member: IsdAs, limits: &Limits) -> Result<(), NoRoom> {
+        self.scarce_room.map_or_else(|| self.share_disk(member, limits), |_| Err(NoRoom::Full))
+    }
+
+    fn share_disk(&self, member: IsdAs, limits: &Limits) -> Result<(), NoRoom> {
         let set_aside = self.scarce_room.unwrap_or(limits.slack_bytes / 2);
-        let room = self.free_bytes.unwrap_or(u64::MAX).saturating_add(set_aside) / BYTES_OF_A_KEY;
-        self.kept
-            .has_room_for(member, self.kept.total + room)
-            .then_some(())
-            .ok_or(NoRoom::Disk(member))
+        let all =
+            self.free_bytes.unwrap_or(u64::MAX).saturating_add(set_aside + self.kept_bytes.total);
+        self.kept_bytes.has_room_for(member, all).then_some(()).ok_or(NoRoom::Disk(member))
     }
 
     /// What must be set aside on the disk so that all that is under way can finish.
@@ -194,6 +201,7 @@ impl Table {
         self.index.insert(*id, Place::new(segment, offset, entry.stage == Stage::Open));
         if entry.stage != Stage::Open {
             self.kept.add(entry.member, 1);
+            self.kept_bytes.add(entry.member, entry.bytes_of_key());
             if self.recent.get(id).is_some_and(|live| live.seq == *seq) {
                 self.recent.remove(id);
             }

@@ -1,10 +1,12 @@
 //! The log, in the terms of records.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use tessa_clock::Wall;
 use tessa_endpoint::IsdAs;
+use tessa_endpoint::courier::{Answer, Missing};
 
 use super::{EVERY_TRY, Id, Key, MAX_OFFERING, Record, system_time};
 use crate::log::{self, Entry, Log, Seq, Stage};
@@ -34,7 +36,6 @@ impl Book {
 
     /// Records become durable in order, and a crash loses only the last ones.
     pub(super) fn put(&self, record: &Record, stage: Stage) -> Seq {
-        let peer = record.key.member.or(record.to.first().map(|to| to.isd_as));
         // Forgetting a void makes no later answer wrong, and neither does a key that nobody can name.
         let horizon = match record.key.member {
             // For an open key the log wants to know when it is overdue, by this machine's clock.
@@ -54,7 +55,7 @@ impl Book {
         };
         self.0.put(Entry {
             key: stored(&record.key),
-            member: peer.unwrap_or(record.from.isd_as),
+            member: holder(record),
             deadline: horizon,
             stage,
             kept_since: None,
@@ -74,6 +75,23 @@ impl Book {
     /// Whether there is room for a new try to or from `member`.
     pub(super) fn admit(&self, member: IsdAs) -> Result<(), String> {
         self.0.admit(member).map_err(|why| why.to_string())
+    }
+
+    /// The `answer` for a key's next `record`, or that there is no room for it. The room that is set aside
+    /// for an open key is for its verdict.
+    pub(super) fn to_keep(
+        &self,
+        answer: Option<Arc<Answer>>,
+        record: &Record,
+    ) -> Option<Arc<Answer>> {
+        if let Some(Answer::Given { .. }) = answer.as_deref()
+            && let Err(why) = self.0.admit_extra(holder(record))
+        {
+            let end = if record.key.member.is_some() { "receiving" } else { "sending" };
+            let why = format!("the {end} gateway could not keep it: {why}");
+            return Some(Arc::new(Answer::Missing(Missing::NoRoom, why)));
+        }
+        answer
     }
 
     /// Whether a verdict may have been forgotten: one of a received try that was opened at `time`, or of a
@@ -96,6 +114,11 @@ impl Book {
         open.sort_by_key(|(_, seq)| *seq);
         Ok(open)
     }
+}
+
+/// The member whose share of the log a record counts against.
+fn holder(record: &Record) -> IsdAs {
+    record.key.member.or(record.to.first().map(|to| to.isd_as)).unwrap_or(record.from.isd_as)
 }
 
 fn stored(key: &Key) -> log::Key {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tessa_clock::Wall;
 use tessa_endpoint::Address;
+use tessa_endpoint::courier::Answer;
 
 use super::sender::Heard;
 use super::wire::{About, Question, Word};
@@ -23,11 +24,15 @@ pub(crate) const PAUSE: Duration = Duration::from_millis(250);
 pub(crate) struct Inquiry {
     /// The answer, but for its state.
     record: Record,
+    answer: Option<Arc<Answer>>,
 }
 
 impl Inquiry {
     pub fn new(key: Key, here: Address, to: &[Address], now: Wall) -> Inquiry {
-        Inquiry { record: Record { to: to.to_vec(), ..Record::deleted(key, here, now) } }
+        Inquiry {
+            record: Record { to: to.to_vec(), ..Record::deleted(key, here, now) },
+            answer: None,
+        }
     }
 
     /// Those of the next round.
@@ -51,7 +56,7 @@ impl Inquiry {
             match decided.clone().find(|(_, state)| state.is_verdict()) {
                 Some((to, state)) => {
                     (record.state, record.reason) = (state, state.reason());
-                    record.bound = Some((to, ledger));
+                    (record.bound, record.answer) = (Some((to, ledger)), self.answer.take());
                 }
                 None if decided.count() == heard.len() => {}
                 None => return None,
@@ -74,6 +79,13 @@ impl Inquiry {
         // One that is silent may have had no ledger, and have booked the key.
         self.record.bound = (described.len() == heard.len()).then_some((first, ledger));
         None
+    }
+
+    /// Takes the answer that came with a verdict, ahead of that round's end.
+    pub fn enclose(&mut self, answer: Arc<Answer>) {
+        if !matches!(self.answer.as_deref(), Some(Answer::Given { .. })) {
+            self.answer = Some(answer);
+        }
     }
 
     /// Whether the last round has got no further.

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::digest::{Context, SHA256, digest};
 use tessa_clock::Wall;
+use tessa_endpoint::courier::Answer;
 use tessa_endpoint::{Address, IsdAs};
 
 use super::plan::Plan;
@@ -175,6 +176,8 @@ pub(crate) struct Record {
     /// `None` if nothing is known of it yet, or a crash has lost it.
     pub route: Option<Route>,
     pub plan: Option<Box<Plan>>,
+    /// What the application said with its verdict, if anything.
+    pub answer: Option<Arc<Answer>>,
 }
 
 impl Record {
@@ -194,6 +197,7 @@ impl Record {
             reason: Some(super::BY_DELETE.to_owned()),
             route: Some(Route::default()),
             plan: None,
+            answer: None,
         }
     }
 

@@ -1,13 +1,15 @@
 //! A record's bytes in the log, which stores the key beside them. Every later release must read these.
 //!
-//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to bound content reason route plan`,
+//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to bound content reason route plan answer`,
 //! big-endian. A list starts with its length in two bytes, and so does text. An optional part starts
 //! with 0 or 1, and a route that is an estimate with 2.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use tessa_clock::Wall;
+use tessa_endpoint::courier::Answer;
 use tessa_endpoint::{Address, IsdAs};
 
 use super::plan::Plan;
@@ -54,6 +56,7 @@ impl Record {
             put_networks(&mut out, route.networks());
         }
         put_option(&mut out, &self.plan, |out, plan| Plan::put(out, plan));
+        put_option(&mut out, &self.answer, |out, answer| answer.write(out));
         out.into()
     }
 
@@ -78,6 +81,7 @@ impl Record {
             reason: option(bytes, |bytes| text(bytes).map(str::to_owned))?,
             route: route(bytes)?,
             plan: option(bytes, Plan::take)?,
+            answer: option(bytes, Answer::read)?.map(Arc::new),
         };
         bytes.is_empty().then_some(record)
     }

@@ -1,8 +1,11 @@
 //! Calls between gateways, and their replies. `docs/protocol/payments.md` has the layouts.
 
+use std::sync::Arc;
+
 use bytes::{Buf, BufMut, Bytes};
 use tessa_clock::Wall;
-use tessa_endpoint::{IsdAs, MAX_REPLY};
+use tessa_endpoint::IsdAs;
+use tessa_endpoint::courier::{Answer, MAX_ANSWERED_REPLY};
 
 use super::stored::{
     arbiter, array, networks, option, put_arbiter, put_networks, put_option, put_state, put_text,
@@ -14,7 +17,7 @@ const VERSION: u8 = 2;
 /// The longest key or type.
 pub(crate) const MAX_VALUE_BYTES: usize = 255;
 /// As many as fit a reply, after the decision and their number.
-const MAX_NETWORKS: usize = (MAX_REPLY - 6) / 8;
+const MAX_NETWORKS: usize = (MAX_ANSWERED_REPLY - 6) / 8;
 
 /// A call's label.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,6 +55,14 @@ pub(crate) enum Word {
     Declined(Why),
     /// This call did nothing, since it asked who decides here, or named another.
     Arbiter(Arbiter),
+}
+
+/// What comes with a decision.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Enclosed {
+    /// For a void: those that its try's message came by, if it came.
+    pub networks: Vec<IsdAs>,
+    pub answer: Option<Arc<Answer>>,
 }
 
 /// Why a call did nothing.
@@ -232,7 +243,7 @@ mod tests {
         let (word, text) = (Word::Decided(State::Void), "01 04 0000 0001 0001000000000002");
         assert_eq!(word.to_bytes(&[IsdAs::new(1, 2)]), bytes(text));
         assert_eq!(Word::parse(&bytes(text)), Some((word, vec![IsdAs::new(1, 2)])));
-        assert!(word.to_bytes(&[IsdAs(1); 200]).len() <= MAX_REPLY);
+        assert!(word.to_bytes(&[IsdAs(1); 200]).len() <= MAX_ANSWERED_REPLY);
     }
 
     #[test]

@@ -8,6 +8,8 @@ pub(super) const VERSION: u8 = 2;
 pub(super) const FAILING: u64 = 1;
 /// The reply to an open whose marks are not those that the serving side holds. It was not taken.
 pub(super) const OTHER_POLICIES: &[u8] = &[1];
+/// The first byte of a [`Kind::Policy`] frame.
+pub(super) const POLICY_TAG: u8 = VERSION << 4 | Kind::Policy as u8;
 const HEADER_BYTES: usize = 17;
 
 /// One message of a tunnel.
@@ -23,7 +25,7 @@ pub(super) struct Frame {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
-    /// Asks the serving side to connect to its target. It is a call with the [`Mark`]s of the two ends'
+    /// Asks the serving side to connect to its target. It is a call with the marks of the two ends'
     /// policies, the sender's first. Release 0.3 sends and takes it as a plain message, without them.
     Open = 0,
     Data = 1,
@@ -37,53 +39,8 @@ pub(super) enum Kind {
     Credit = 5,
     /// All data and the end have been written to the socket.
     Done = 6,
-    /// A [`Statement`], which belongs to no connection. It is a call, so release 0.3 never gets one.
+    /// An end's statement of its policy, which belongs to no connection. It is a call, so release 0.3 never gets one.
     Policy = 7,
-}
-
-/// An end's policy, as it tells it to another.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Statement {
-    /// The endpoint whose policy it is, on the host that sends it.
-    pub endpoint: u16,
-    /// Whether the other end is to state its own in return.
-    pub asks: bool,
-    /// A random number of its process, and how many policies that has had before.
-    pub version: (u64, u64),
-    /// Empty if it forbids nothing.
-    pub text: Bytes,
-}
-
-/// Tells an end's policies apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Mark(u64);
-
-impl Mark {
-    /// Ends that forbid nothing need not state that.
-    pub const NO_POLICY: Mark = Mark(0);
-
-    pub fn of((process, count): (u64, u64), text: &[u8]) -> Mark {
-        if text.is_empty() { Mark::NO_POLICY } else { Mark(process.wrapping_add(count).max(1)) }
-    }
-
-    pub fn to_bytes(both: [Mark; 2]) -> Bytes {
-        both.iter().flat_map(|mark| mark.0.to_be_bytes()).collect()
-    }
-}
-
-impl Statement {
-    pub fn parse(Frame { stream, sequence, mut data, .. }: Frame) -> Result<Statement, BadFrame> {
-        let (Ok(flags), Ok(endpoint)) = (data.try_get_u8(), data.try_get_u16()) else {
-            return Err(BadFrame::Malformed);
-        };
-        Ok(Statement { endpoint, asks: flags & 1 == 1, version: (stream, sequence), text: data })
-    }
-
-    pub fn to_frame(&self) -> Frame {
-        let data = [&[self.asks.into()][..], &self.endpoint.to_be_bytes(), &self.text].concat();
-        let (stream, sequence) = self.version;
-        Frame { kind: Kind::Policy, stream, sequence, data: data.into() }
-    }
 }
 
 /// Why a message is no frame.

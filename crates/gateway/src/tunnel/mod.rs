@@ -4,9 +4,7 @@ mod carry;
 mod frame;
 mod pace;
 mod peer;
-mod policies;
 mod reader;
-mod stated;
 mod stream;
 mod switch;
 mod tellers;
@@ -21,14 +19,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use socket2::SockRef;
 use tessa_clock::Deadline;
-use tessa_endpoint::{
-    Address, EndpointOptions, Host, HostError, Policy, PolicyError, Reply, SendError, Terms,
-};
+pub use tessa_endpoint::policies::OpenError;
+use tessa_endpoint::policies::Policies;
+use tessa_endpoint::{Address, EndpointOptions, Host, HostError, Policy, Reply, SendError, Terms};
 use tessa_ops::Snapshot;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep_until};
 
-use self::policies::Policies;
 use self::switch::Switch;
 use crate::meter::Outcome;
 use crate::{ACCEPT_PAUSE, Station};
@@ -37,18 +34,9 @@ use crate::{ACCEPT_PAUSE, Station};
 pub struct Tunnel {
     station: Station,
     policies: Policies,
+    /// Whether an end with a policy deals with far ends that cannot obey it.
+    allows_unbound: bool,
     counts: Counts,
-}
-
-/// Why a tunnel's end cannot start.
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    /// Its host has failed.
-    #[error(transparent)]
-    Host(#[from] HostError),
-    /// Its policy cannot be stated to a far end.
-    #[error(transparent)]
-    Policy(#[from] PolicyError),
 }
 
 #[derive(Default)]
@@ -106,22 +94,20 @@ impl Tunnel {
     ) -> Result<Arc<Tunnel>, OpenError> {
         let answering = EndpointOptions { answers_calls: true, ..options.clone() };
         let station = Station::open(host.clone(), answering).await?;
-        let herald = host.endpoint(EndpointOptions { number: None, ..options.clone() }).await?;
-        herald.stop_receiving().await;
-        let policies = Policies::new(station.address(), &options.policy, herald, allows_unbound)?;
-        Ok(Arc::new(Tunnel { station, policies, counts: Counts::default() }))
+        let bound = Arc::clone(&station.endpoint);
+        let policies = Policies::open(&host, bound, &options, frame::POLICY_TAG).await?;
+        Ok(Arc::new(Tunnel { station, policies, allows_unbound, counts: Counts::default() }))
     }
 
     /// Takes a policy that has been read again, and tells the far ends. If that failed, the old one
     /// stays, with an alarm.
     pub fn reload(&self, policy: Result<Policy, String>) {
-        let stated = policy.and_then(|policy| {
-            Ok((policy.statement().map_err(|error| error.to_string())?, policy))
-        });
-        self.station.reload(stated.clone().map(|(_, policy)| policy));
-        if let Ok((text, policy)) = stated {
-            self.policies.replace(policy, text.into());
-        }
+        self.station.reload(policy, |policy| self.policies.replace(&policy));
+    }
+
+    /// Whether what a far end sends must obey this end's policy.
+    fn must_bind(&self) -> bool {
+        !self.allows_unbound && self.policies.restricts()
     }
 
     /// Its place in the network.

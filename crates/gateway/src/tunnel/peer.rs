@@ -4,14 +4,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tessa_endpoint::policies::{Mark, TELLING};
 use tessa_endpoint::{Address, NotSent, Reply, SendError};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Tunnel;
-use super::frame::{Frame, Kind, Mark, OTHER_POLICIES};
+use super::frame::{Frame, Kind, OTHER_POLICIES};
 use super::pace::Pace;
-use super::policies::TELLING;
 
 /// How long a peer may acknowledge nothing: the 5 s between pings, the 30 s of an outage that a
 /// connection outlasts, and 5 s for lookups to offer the way again. The manual's 45 s have slack.
@@ -82,8 +82,8 @@ impl Peer {
         let Some(marks) = policies.marks(self.address) else { return Ok(false) };
         let frame = Frame { data: Mark::to_bytes(marks), ..plain.clone() }.to_bytes();
         let result = match self.tunnel.call(self.address, frame, timeout).await {
-            Err(SendError::NotSent(NotSent::NoCalls)) if !policies.must_bind() => {
-                self.tunnel.unbind(self.address);
+            Err(SendError::NotSent(NotSent::NoCalls)) if !self.tunnel.must_bind() => {
+                policies.unbind(self.address);
                 let sent = self.tunnel.send(self.address, plain.to_bytes(), timeout).await;
                 sent.map(|()| Reply::default())
             }
@@ -102,8 +102,8 @@ impl Peer {
         let Ok(_introducing) = self.introducing.try_lock() else {
             return drop(self.introducing.lock().await);
         };
-        let heard = self.tunnel.policies.heard.notified();
-        if self.tunnel.tell(self.address, true).await.is_ok() {
+        let heard = self.tunnel.policies.heard();
+        if self.tunnel.policies.tell(self.address, true).await.is_ok() {
             _ = timeout(2 * TELLING, heard).await;
         }
     }

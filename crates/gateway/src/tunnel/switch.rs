@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit};
+use tessa_endpoint::policies::{Mark, Statement};
 use tessa_endpoint::{Address, HostError, IsdAs, Pending, Reply};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -13,7 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Tunnel;
 use super::carry::carry;
-use super::frame::{BadFrame, Frame, Kind, Mark, OTHER_POLICIES, Statement};
+use super::frame::{BadFrame, Frame, Kind, OTHER_POLICIES};
 use super::peer::Peer;
 use super::stream::{Broken, Opening, Stream};
 use super::tellers::{Tellers, Told};
@@ -112,10 +113,10 @@ impl Switch {
 
     /// Takes a statement. A connecting end hears only the end that it connects to.
     fn hear(&mut self, from: Address, frame: Frame) -> Result<Reply, BadFrame> {
-        let statement = Statement::parse(frame)?;
+        let statement = Statement::parse(frame.to_bytes()).ok_or(BadFrame::Malformed)?;
         let peer = Address { endpoint: statement.endpoint, ..from };
         if (self.target.is_some() || self.is_connected(peer))
-            && self.tunnel.hear(peer, &statement, |it| self.is_connected(it))
+            && self.tunnel.policies.hear(peer, &statement, |it| self.is_connected(it), drop)
             && statement.asks
         {
             self.tellers.tell(peer);
@@ -129,11 +130,11 @@ impl Switch {
         let marks = policies.marks(peer).map(|[own, theirs]| Mark::to_bytes([theirs, own]));
         if is_call && marks.as_ref() != Some(&frame.data) {
             return Reply::new(OTHER_POLICIES).ok();
-        } else if !is_call && policies.must_bind() {
+        } else if !is_call && self.tunnel.must_bind() {
             tracing::warn!(%peer, error = %Broken::Unbound, "a connection was refused");
             return None;
         } else if !is_call {
-            self.tunnel.unbind(peer);
+            policies.unbind(peer);
         }
         self.take(name, frame).then(Reply::default)
     }
@@ -152,7 +153,7 @@ impl Switch {
             Told::Failed(peer, false) if self.is_connected(peer) => self.tellers.tell(peer),
             // Its next frame is then declined, which is the only word that can still reach it.
             Told::Untold(peer) => self.cut_all(peer, || Broken::Untold),
-            Told::CannotObey(peer) if self.tunnel.policies.must_bind() => {
+            Told::CannotObey(peer) if self.tunnel.must_bind() => {
                 self.cut_all(peer, || Broken::Unbound)
             }
             Told::Failed(..) | Told::CannotObey(_) => {}
@@ -250,7 +251,7 @@ impl Switch {
         if self.lines.get(&name).is_some_and(|line| Arc::ptr_eq(line, stream)) {
             self.lines.remove(&name);
         }
-        self.tunnel.policies.stated().touch(name.0, Instant::now());
+        self.tunnel.policies.touch(name.0);
         if !matches!(end, Ok(End::Completed) | Err(Broken::Reset | Broken::Refused(_)))
             && self.resets.len() < MAX_RESETS
         {

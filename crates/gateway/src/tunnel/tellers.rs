@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use tessa_endpoint::policies::Statement;
 use tessa_endpoint::{Address, NotSent, SendError};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use super::Tunnel;
-use super::frame::Statement;
 use super::stream::RETRY_PAUSE;
 
 const CANNOT_OBEY: SendError = SendError::NotSent(NotSent::NoCalls);
@@ -38,7 +38,7 @@ pub(super) enum Told {
 
 impl Tellers {
     pub fn new(tunnel: Arc<Tunnel>) -> Tellers {
-        let own = tunnel.policies.own.subscribe();
+        let own = tunnel.policies.own();
         Tellers {
             tunnel,
             own,
@@ -69,7 +69,7 @@ impl Tellers {
         }
         let tunnel = Arc::clone(&self.tunnel);
         let task = self.tries.spawn(async move {
-            let told = tunnel.tell(peer, false).await;
+            let told = tunnel.policies.tell(peer, false).await;
             if told.as_ref().is_err_and(|error| *error != CANNOT_OBEY) {
                 sleep(RETRY_PAUSE).await;
             }

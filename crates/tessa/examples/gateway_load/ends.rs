@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Empty, Full};
+use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::server::conn::http1::Builder;
@@ -32,7 +32,15 @@ pub fn body(number: u64) -> Vec<u8> {
     bytes
 }
 
+/// Text that follows from a payment's number.
+fn answer(number: u64, len: usize) -> String {
+    let mut text = format!("{number:016x}").repeat(len.div_ceil(16));
+    text.truncate(len);
+    text
+}
+
 pub struct Client {
+    answer_bytes: usize,
     gateway: SocketAddr,
     target: Uri,
     idle: Mutex<Vec<SendRequest<Full<Bytes>>>>,
@@ -40,12 +48,18 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(gateway: SocketAddr, to: &str) -> Client {
+    pub fn new(gateway: SocketAddr, to: &str, answer_bytes: usize) -> Client {
         let target = format!("/v1/messages?to={to}").parse().unwrap();
-        Client { gateway, target, idle: Mutex::default(), turns: Semaphore::new(MAX_CONNECTIONS) }
+        Client {
+            answer_bytes,
+            gateway,
+            target,
+            idle: Mutex::default(),
+            turns: Semaphore::new(MAX_CONNECTIONS),
+        }
     }
 
-    /// Fails unless the payment is acknowledged.
+    /// Fails unless the payment is acknowledged, with its answer.
     pub async fn pay(&self, number: u64) -> Result<()> {
         self.post(number, self.target.clone()).await
     }
@@ -77,23 +91,34 @@ impl Client {
         let (head, reply) = connection.send_request(request).await?.into_parts();
         let reply = reply.collect().await?.to_bytes();
         self.idle.lock().unwrap().push(connection);
-        ensure!(head.status.is_success(), "{}", String::from_utf8_lossy(&reply));
+        let end = match self.answer_bytes {
+            0 => String::new(),
+            len => format!("\"body\":\"{}\"}}}}\n", answer(number, len)),
+        };
+        ensure!(
+            head.status == 202 || head.status == 200 && reply.ends_with(end.as_bytes()),
+            "{}",
+            String::from_utf8_lossy(&reply)
+        );
         Ok(())
     }
 }
 
 #[derive(Default)]
 pub struct Ledger {
+    answer_bytes: usize,
     numbers: [Mutex<HashSet<u64>>; 32],
     wrong: AtomicU64,
 }
 
 impl Ledger {
     /// Starts the application, and returns its URL too.
-    pub async fn serve() -> Result<(Arc<Ledger>, String)> {
+    pub async fn serve(answer_bytes: usize) -> Result<(Arc<Ledger>, String)> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
-        let (ledger, url) =
-            (Arc::new(Ledger::default()), format!("http://{}", listener.local_addr()?));
+        let (ledger, url) = (
+            Arc::new(Ledger { answer_bytes, ..Ledger::default() }),
+            format!("http://{}", listener.local_addr()?),
+        );
         let shared = Arc::clone(&ledger);
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
@@ -107,7 +132,7 @@ impl Ledger {
         Ok((ledger, url))
     }
 
-    async fn book(&self, request: Request<Incoming>) -> hyper::Result<Response<Empty<Bytes>>> {
+    async fn book(&self, request: Request<Incoming>) -> hyper::Result<Response<Full<Bytes>>> {
         let (head, bytes) = request.into_parts();
         let bytes = bytes.collect().await?.to_bytes();
         let text = |name| head.headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or("");
@@ -117,7 +142,9 @@ impl Ledger {
                 && self.numbers[number as usize % 32].lock().unwrap().insert(number)
         });
         self.wrong.fetch_add(u64::from(!is_right), Relaxed);
-        Ok(Response::default())
+        Ok(Response::new(
+            answer(text("idempotency-key").parse().unwrap_or(0), self.answer_bytes).into(),
+        ))
     }
 
     pub fn has(&self, number: u64) -> bool {

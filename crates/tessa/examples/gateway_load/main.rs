@@ -7,7 +7,8 @@
 //!
 //! The gateways are in two members with a core between them, and each has cores of its own. The
 //! load is open: a payment's delay runs from when it was due until its client has the reply. The
-//! receiving application checks every payment's bytes and headers, and that it comes once.
+//! receiving application checks every payment's bytes and headers, and that it comes once. The client
+//! checks every answer.
 
 #![allow(clippy::print_stderr, clippy::print_stdout)]
 
@@ -56,6 +57,9 @@ struct Args {
     /// How those are sent. Each way has a batch of its own.
     #[arg(long, value_delimiter = ',', default_value = "plain,bulk,stored,chain")]
     ways: Vec<batch::Way>,
+    /// The length of the application's answer to each payment.
+    #[arg(long, default_value_t = 0)]
+    answer_bytes: usize,
 }
 
 fn main() -> Result<()> {
@@ -64,10 +68,10 @@ fn main() -> Result<()> {
     let network = setup::network(args.cores, args.latency_ms)?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(6).enable_all().build()?.block_on(async {
-        let (ledger, url) = Ledger::serve().await?;
+        let (ledger, url) = Ledger::serve(args.answer_bytes).await?;
         let payee = network.gateway(1, PAYEE, args.audit, &["--deliver-to", &url])?;
         let payer = network.gateway(0, PAYER, args.audit, &[])?;
-        let client = Arc::new(Client::new(payer.listen, &payee.address));
+        let client = Arc::new(Client::new(payer.listen, &payee.address, args.answer_bytes));
 
         let direct = singly_without_gateways(&network).await?;
         let through = singly(async |number| client.pay(number).await).await?;

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tessa_endpoint::{EndpointOptions, Host, IsdAs, Policy};
-use tessa_gateway::Station;
 use tessa_ops::Snapshot;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -52,12 +51,6 @@ impl ServiceArgs {
         let lines = addresses.iter().cloned().chain(pages);
         Ok(tessa_ops::stdout()
             .write_all(lines.map(|line| line + "\n").collect::<String>().as_bytes())?)
-    }
-
-    /// What reads the policy again, and gives it to a station.
-    pub fn policy_reloader(&self) -> impl Fn(&Station) + Send + use<> {
-        let read = self.policy_reader();
-        move |station| station.reload(read())
     }
 
     /// What reads the policy again.

@@ -6,6 +6,7 @@ mod alarms;
 mod beaconing;
 mod callers;
 mod ceremony;
+mod couriers;
 mod doctor;
 mod every_path;
 mod faults;

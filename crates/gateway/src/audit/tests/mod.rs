@@ -73,6 +73,7 @@ impl Payer {
         let (key, bound, reason, route) = (Key::sent(name), None, None, None);
         let record = Record {
             plan: None,
+            answer: None,
             key,
             state,
             time,

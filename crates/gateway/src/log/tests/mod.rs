@@ -326,6 +326,25 @@ fn nor_does_it_take_the_last_of_the_disk() {
 }
 
 #[test]
+fn the_disk_is_shared_by_bytes_and_not_by_keys() {
+    let disk = SimDisk::new(1);
+    disk.set_size(4 << 20);
+    let mut rig = Rig::on(&disk);
+    (0..500).for_each(|it| rig.commit(Entry { member: OTHER_BANK, ..entry(it, Stage::Ended) }));
+    for number in 500.. {
+        if rig.log.admit_extra(BANK).is_err() {
+            break;
+        }
+        rig.commit(Entry { record: vec![0; 16 << 10].into(), ..entry(number, Stage::Ended) });
+    }
+    for _ in 0..2 {
+        let admitted = [BANK, OTHER_BANK].map(|it| rig.log.admit_extra(it));
+        assert_eq!(admitted, [Err(NoRoom::Disk(BANK)), Ok(())]);
+        rig = Rig::on(&disk);
+    }
+}
+
+#[test]
 fn open_keys_with_one_member_leave_room_for_others() {
     let mut rig = Rig::with(&SimDisk::new(1), Limits { max_open: 34, ..Limits::tiny() });
     (0..32).for_each(|number| rig.commit(entry(number, Stage::Open)));

@@ -150,7 +150,7 @@ impl<C: Caller> Receiver<C> {
         let ((state, word), is_void) = (answer.meaning(), request.message.is_none());
         match answer {
             Answer::Taken(_) => self.lacks_ledger = true,
-            Answer::Decided(_) => self.lacks_ledger = false,
+            Answer::Decided(..) => self.lacks_ledger = false,
             _ => {}
         }
         let (ticket, sample) = match phase {
@@ -174,13 +174,29 @@ impl<C: Caller> Receiver<C> {
             _ if is_decided && it.state == state && request.is_about(it) => true,
             decided => decided.is_some_and(|it| it == state || !is_decided),
         };
+        let said = match &answer {
+            Answer::Decided(_, said) => said.clone(),
+            _ => None,
+        };
         let written = match last {
             _ if is_void && !is_decided => None,
+            // That may have been a DELETE, whose reply had no body.
+            Some((mut record, _))
+                if is_known(&record)
+                    && said.is_some()
+                    && record.state == state
+                    && record.answer.is_none() =>
+            {
+                record.answer = self.book.to_keep(said, &record);
+                let seq = self.book.put(&record, Stage::Noted);
+                Some((record, seq))
+            }
             Some(last) if is_known(&last.0) => Some(last),
             last => {
                 let last = last.as_ref().map(|(record, _)| record);
                 let mut record = request.record(last, state, self.address, now.wall);
                 record.reason = answer.reason();
+                record.answer = self.book.to_keep(said, &record);
                 let stage = match rules::stage_at_rest(&record) {
                     Stage::Ended if is_repeat && state == State::Handed => Stage::Noted,
                     stage => stage,

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
-use tessa_endpoint::{Address, IsdAs};
+use tessa_endpoint::Address;
 
 use self::job::Job;
 pub(crate) use self::rules::{Answer, Offered, Request};
@@ -29,7 +29,7 @@ use self::slots::Slots;
 use super::agenda::Agenda;
 use super::book::Last;
 use super::census::{Census, Mark};
-use super::wire::{Why, Word};
+use super::wire::{Enclosed, Why, Word};
 use super::{Arbiter, Book, Id, Key, Machine, NoOutcome, Record, State};
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
@@ -51,10 +51,14 @@ pub(crate) trait Caller {
 pub(crate) enum Action<C: Caller> {
     /// POST the offer, or DELETE for the void. The answer must come back, to [`Receiver::hear`].
     Ask(JobId, Arc<Request>, C::Permit),
-    /// A void's comes with the networks that its try's message came by, if it came.
-    Reply(C, Word, Vec<IsdAs>),
+    Reply(C, Word, Enclosed),
     /// An offer has ended after so long, with a reason unless it was acknowledged.
-    Count { from: Address, outcome: Outcome, took: Duration, why: Option<String> },
+    Count {
+        from: Address,
+        outcome: Outcome,
+        took: Duration,
+        why: Option<String>,
+    },
 }
 
 pub(crate) struct Receiver<C: Caller> {
@@ -251,7 +255,7 @@ impl<C: Caller> Receiver<C> {
 
     /// For a word that is no decision.
     fn reply(&mut self, caller: C, word: Word) {
-        self.actions.push(Action::Reply(caller, word, Vec::new()));
+        self.actions.push(Action::Reply(caller, word, Enclosed::default()));
     }
 
     /// Gives a decision once the record that holds it is durable.
@@ -259,7 +263,9 @@ impl<C: Caller> Receiver<C> {
         // An offer's sender knows where it went.
         let is_wanted = request.message.is_none() && record.deadline == request.deadline;
         let networks = record.route.filter(|_| is_wanted).unwrap_or_default().networks().to_vec();
-        let reply = Action::Reply(caller, Word::Decided(state), networks);
+        // Another message under the same key does not get this one's answer.
+        let answer = record.answer.filter(|_| state == record.state);
+        let reply = Action::Reply(caller, Word::Decided(state), Enclosed { networks, answer });
         match seq <= self.book.durable() {
             true => self.actions.push(reply),
             false => self.unsynced.entry(seq).or_default().push(reply),

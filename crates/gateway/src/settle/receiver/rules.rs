@@ -1,8 +1,10 @@
 //! What a key's record says to a call, and what record follows from an answer.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tessa_clock::{Mono, Wall};
-use tessa_endpoint::{Address, IsdAs};
+use tessa_endpoint::{Address, IsdAs, courier};
 
 use super::slots::Holder;
 use crate::log::Stage;
@@ -37,8 +39,8 @@ pub(crate) struct Offered {
 /// What came of a request to the application.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Answer {
-    /// A verdict, or a ledger's void.
-    Decided(State),
+    /// A verdict, or a ledger's void, with what the application said beside a verdict.
+    Decided(State, Option<Arc<courier::Answer>>),
     /// It did not see the request, or has said that it did not take it.
     NotTaken(Why, String),
     /// It may have acted.
@@ -108,6 +110,7 @@ impl Request {
             reason: state.reason(),
             route: self.message.as_ref().map(route).or(same.and_then(|it| it.route.clone())),
             plan: None,
+            answer: None,
         }
     }
 }
@@ -116,7 +119,7 @@ impl Answer {
     /// The state that follows from it, and the reply.
     pub(super) fn meaning(&self) -> (State, Word) {
         match *self {
-            Answer::Decided(state) => (state, Word::Decided(state)),
+            Answer::Decided(state, _) => (state, Word::Decided(state)),
             Answer::NotTaken(why, _) => (State::Returned, Word::Declined(why)),
             Answer::Unanswered(_) => (State::Handed, Word::Open),
             Answer::Taken(_) => (State::Handed, Word::Taken),
@@ -125,7 +128,7 @@ impl Answer {
 
     pub(super) fn reason(&self) -> Option<String> {
         match self {
-            Answer::Decided(state) => state.reason(),
+            Answer::Decided(state, _) => state.reason(),
             Answer::NotTaken(_, why) | Answer::Unanswered(why) | Answer::Taken(why) => {
                 Some(why.clone())
             }

@@ -393,7 +393,7 @@ impl Attempt {
     }
 }
 
-fn about(record: &Record, arbiter: Arbiter) -> About {
+pub(super) fn about(record: &Record, arbiter: Arbiter) -> About {
     let (opened, deadline) = (record.opened, record.round());
     About { arbiter, opened, deadline, key: record.key.name.to_string() }
 }

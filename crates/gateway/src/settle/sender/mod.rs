@@ -9,6 +9,7 @@
 
 mod attempt;
 mod instances;
+mod missing;
 mod outbox;
 mod payment;
 mod roll;
@@ -30,7 +31,7 @@ use self::payment::Payment;
 pub(crate) use self::roll::Roll;
 use self::turn::Shared;
 use super::census::Census;
-use super::wire::{Question, Word};
+use super::wire::{Enclosed, Question, Word};
 use super::{
     Arbiter, Book, EVERY_TRY, Key, Machine, NoOutcome, Order, Record, Route, State, Trail,
 };
@@ -203,11 +204,11 @@ impl<W> Sender<W> {
         }
     }
 
-    /// Takes the end of a call. A void's reply gives the `networks` that the offer came by.
-    pub fn hear(&mut self, call: &Call, heard: Heard, networks: Vec<IsdAs>, now: Now) {
+    /// Takes the end of a call.
+    pub fn hear(&mut self, call: &Call, heard: Heard, enclosed: Enclosed, now: Now) {
         let taken = call.trail.as_ref().map(|trail| trail.route());
         taken.iter().for_each(|route| self.shared.learn_route(call.to, route));
-        let route = taken.unwrap_or_else(|| Route::new(Vec::new(), networks));
+        let route = taken.unwrap_or_else(|| Route::new(Vec::new(), enclosed.networks));
         if let Heard::Word(Word::Arbiter(arbiter)) = heard {
             self.shared.watch.roll.learn(call.to, arbiter);
         }
@@ -220,7 +221,7 @@ impl<W> Sender<W> {
             let is_own_void = matches!(call.sent, Sent::Call(Question::Void { .. }, _));
             match state == State::Void && is_own_void && payment.record.kept().is_some() {
                 true => self.shared.void_round(payment, now),
-                false => self.shared.decide(payment, state, by, now),
+                false => self.shared.decide(payment, (state, enclosed.answer), by, now),
             }
         }
         if let Sent::Call(Question::Void { .. }, _) = call.sent {

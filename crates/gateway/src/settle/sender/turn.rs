@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::Address;
+use tessa_endpoint::courier::Answer;
 use tessa_endpoint::pacing::Fate;
 
 use super::attempt::{Attempt, Step};
@@ -226,6 +227,7 @@ impl<W> Shared<W> {
             reason: None,
             route: None,
             plan: None,
+            answer: None,
         };
         if let Some(after) = last.and_then(Record::after) {
             record.plan_mut().after = Some(after.clone());
@@ -280,9 +282,17 @@ impl<W> Shared<W> {
     }
 
     /// Ends the try with its arbiter's record, which the instance `by` has given.
-    pub fn decide(&mut self, payment: &mut Payment<W>, state: State, by: Address, now: Now) {
+    pub fn decide(
+        &mut self,
+        payment: &mut Payment<W>,
+        (state, answer): (State, Option<Arc<Answer>>),
+        by: Address,
+        now: Now,
+    ) {
         let (_, arbiter) = payment.record.bound.expect("only a bound try hears a decision");
-        Arc::make_mut(&mut payment.record).bound = Some((by, arbiter));
+        let record = Arc::make_mut(&mut payment.record);
+        record.bound = Some((by, arbiter));
+        record.answer = self.book.to_keep(answer.filter(|_| state.is_verdict()), record);
         let why = match state {
             State::Void if payment.record.voided == EVERY_TRY => {
                 Some(crate::settle::BY_DELETE.to_owned())

@@ -55,7 +55,7 @@ fn all_are_acknowledged(workers: usize, service: Duration, timeout: Duration) {
         node.sync(now.mono);
         let receiver = &mut node.process.as_mut().unwrap().machine;
         for (job, _) in asked.extract_if(.., |(_, at)| *at <= now.mono) {
-            receiver.hear(job, Answer::Decided(State::Acknowledged), now);
+            receiver.hear(job, Answer::Decided(State::Acknowledged, None), now);
         }
         receiver.poll(now);
         for action in receiver.actions() {

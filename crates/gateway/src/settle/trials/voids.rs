@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::Mono;
+use tessa_endpoint::courier;
 
 use super::node::Node;
 use super::world::CallId;
@@ -11,9 +12,8 @@ use crate::settle::receiver::{Action, Answer, Offered, Receiver, Request};
 use crate::settle::wire::Word;
 use crate::settle::{Arbiter, Book, Content, EVERY_TRY, Key, Machine, State, ledger_id};
 
-/// A second record would be a second verdict in the audit record.
-#[test]
-fn a_void_of_a_paid_key_is_told_so_and_adds_no_record() {
+/// A receiver with a ledger, an offer, and a void of every try of its key.
+fn set_up() -> (Node<Receiver<CallId>>, [Request; 2]) {
     let (ledger, second) = (ledger_id("books"), Duration::from_secs(1));
     let mut node = Node::new("1-2,10.0.1.1:1/0", 0, Duration::from_secs(86_400));
     node.start(0, Mono::START, |book, here, _| Receiver::new(book, here, true, Some(ledger)))
@@ -31,9 +31,33 @@ fn a_void_of_a_paid_key_is_told_so_and_adds_no_record() {
         message: Some(Offered { kind, body, content, route, is_bulk: false }),
     };
     let void = Request { deadline: EVERY_TRY, fingerprint: None, message: None, ..offer.clone() };
+    (node, [offer, void])
+}
 
-    let mut mono = start.mono;
-    let [paid, voided] = [offer, void].map(|request| {
+#[test]
+fn an_answer_is_kept_although_a_void_has_learnt_the_verdict_first() {
+    let ((mut node, requests), mut jobs) = (set_up(), Vec::new());
+    let (key, now) = (requests[0].key.clone(), node.now(Mono::START));
+    for request in requests {
+        node.process.as_mut().unwrap().machine.call(request, CallId(0), now);
+        node.sync(now.mono);
+        let receiver = &mut node.process.as_mut().unwrap().machine;
+        receiver.poll(now);
+        let [Action::Ask(job, ..)] = receiver.actions()[..] else { panic!("it did not ask") };
+        jobs.push(job);
+    }
+    let (process, said) =
+        (node.process.as_mut().unwrap(), Some(courier::Answer::new("", "ok").into()));
+    process.machine.hear(jobs[1], Answer::Decided(State::Acknowledged, None), now);
+    process.machine.hear(jobs[0], Answer::Decided(State::Acknowledged, said.clone()), now);
+    assert_eq!(Book(process.log.clone()).get(&key).unwrap().unwrap().0.answer, said);
+}
+
+/// A second record would be a second verdict in the audit record.
+#[test]
+fn a_void_of_a_paid_key_is_told_so_and_adds_no_record() {
+    let ((mut node, requests), mut mono, second) = (set_up(), Mono::START, Duration::from_secs(1));
+    let [paid, voided] = requests.map(|request| {
         let (key, now, mut words) = (request.key.clone(), node.now(mono), Vec::new());
         node.process.as_mut().unwrap().machine.call(request, CallId(0), now);
         for _ in 0..10 {
@@ -45,7 +69,7 @@ fn a_void_of_a_paid_key_is_told_so_and_adds_no_record() {
             for action in receiver.actions() {
                 match action {
                     Action::Ask(job, ..) => {
-                        receiver.hear(job, Answer::Decided(State::Acknowledged), now);
+                        receiver.hear(job, Answer::Decided(State::Acknowledged, None), now);
                     }
                     Action::Reply(_, word, _) => words.push(word),
                     Action::Count { .. } => {}

@@ -271,7 +271,7 @@ impl World {
         }
         let ending = move |world: &mut World, heard| {
             if world.senders[at].run == run {
-                world.send(at, |sender, now| sender.hear(&call, heard, Vec::new(), now));
+                world.send(at, |sender, now| sender.hear(&call, heard, Default::default(), now));
             }
         };
         self.call(from, to, sent, deadline, Box::new(ending));
@@ -389,7 +389,7 @@ impl World {
                 None => panic!("an application with no ledger was sent a DELETE"),
             };
             if fault.is_none() {
-                answer(world, Answer::Decided(state));
+                answer(world, Answer::Decided(state, None));
             }
         });
     }

@@ -141,7 +141,7 @@ impl Serve {
             let (log, audit) = self.open_files(folder, limits)?;
             let ledger = self.ledger.clone();
             let options = Options { application, token, tls, ledger, log, audit: audit.clone() };
-            let gateway = Gateway::new(station, options)?;
+            let gateway = Gateway::new(station, options).await?;
             let watched = Arc::clone(&gateway);
             let addresses = [gateway.station().address().to_string(), owner.listen.to_string()];
             let snapshot = async move || watched.snapshot().await;
@@ -149,9 +149,9 @@ impl Serve {
                 gateway.close().await?;
                 return Err(error);
             }
-            let (reloaded, reload_policy) = (Arc::clone(&gateway), service.policy_reloader());
+            let (reloaded, read_policy) = (Arc::clone(&gateway), service.policy_reader());
             let stop = signals.until_stop(move || {
-                reload_policy(reloaded.station());
+                reloaded.reload(read_policy());
                 reloaded.reload_tls();
                 audit.iter().for_each(AuditFile::reopen);
             });

@@ -4,9 +4,11 @@ use std::fs;
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
+use std::sync::{Arc, Mutex};
 
 use nix::sys::signal::Signal;
 
+use super::answers::reply;
 use super::{EVERY_TRY, after, bob, fixed_socket};
 use crate::harness::http::{Application, Gateway, exchange};
 use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, own_address, skipped};
@@ -27,10 +29,10 @@ const JAVA: Language = Language(
 );
 
 impl Language {
-    fn command(&self, role: &str, gateway: &Gateway, listen: &str) -> Command {
+    fn command(&self, role: &str, place: &str) -> Command {
         let mut command = Command::new(self.0);
         command.arg(Path::new(EXAMPLES).join(self.1));
-        command.args([role, &gateway.listen.to_string(), listen]);
+        command.args([role, place]);
         command
     }
 
@@ -43,8 +45,15 @@ fn sample() -> String {
     fs::read_to_string(Path::new(EXAMPLES).join("payment-0001.xml")).unwrap()
 }
 
-/// Makes a request as a gateway would, and returns the status and `Tessa-Outcome`. A void has no body.
-fn deliver(place: &str, from: &str, key: &str, deadline: &str, body: Option<&[u8]>) -> String {
+/// Makes a request as a gateway would, and returns the status and `Tessa-Outcome`, and the answer.
+/// A void has no body.
+fn deliver(
+    place: &str,
+    from: &str,
+    key: &str,
+    deadline: &str,
+    body: Option<&[u8]>,
+) -> (String, String) {
     let mut headers = vec![
         format!("Tessa-From: {from}"),
         format!("Tessa-Deadline: {deadline}"),
@@ -55,7 +64,7 @@ fn deliver(place: &str, from: &str, key: &str, deadline: &str, body: Option<&[u8
     let request = if body.is_some() { "POST /" } else { "DELETE /" };
     let reply = exchange(place.parse().unwrap(), request, &headers, body.unwrap_or(b"")).unwrap();
     let outcome = reply.headers.get("tessa-outcome").map_or("-", String::as_str);
-    format!("{} {outcome}", reply.status())
+    (format!("{} {outcome}", reply.status()), String::from_utf8(reply.body).unwrap())
 }
 
 #[test]
@@ -75,29 +84,29 @@ fn pays(payer: &Language, payee: &Language, ip: &str) {
     }
     let lab = Lab::up(SMALL);
     let ledger = lab.scratch("ledger");
-    let [paying, receiving, alices, bobs] = [8001, 8002, 8003, 8004].map(|it| format!("{ip}:{it}"));
-    let start = |member, socket: &str, listen: &str, application: &str, more: &[&str]| {
-        let url = format!("http://{application}");
-        let args = [&["--listen", listen, "--bind", socket, "--deliver-to", &url], more].concat();
+    let [receiving, alices, bobs] = [8002, 8003, 8004].map(|it| format!("{ip}:{it}"));
+    let url = format!("http://{receiving}");
+    let start = |member, socket: &str, listen: &str, more: &[&str]| {
+        let args = [&["--listen", listen, "--bind", socket], more].concat();
         Gateway::start(&lab, member, &args)
     };
     let sockets = [ALICE, BOB].map(|member| fixed_socket(&lab, member));
-    let start_alice = || start(ALICE, &sockets[0], &alices, &paying, &[]);
-    let start_bob = || start(BOB, &sockets[1], &bobs, &receiving, &["--ledger", "books"]);
+    let start_alice = || start(ALICE, &sockets[0], &alices, &[]);
+    let start_bob = || start(BOB, &sockets[1], &bobs, &["--deliver-to", &url, "--ledger", "books"]);
     let (mut alice, mut bob) = (start_alice(), start_bob());
-    let start_payee = |bob: &Gateway| {
-        let mut receive = payee.command("receive", bob, &receiving).arg(&ledger).background();
+    let start_payee = || {
+        let mut receive = payee.command("receive", &receiving).arg(&ledger).background();
         assert_eq!(receive.line(), "ready");
         receive
     };
-    let mut receive = start_payee(&bob);
+    let mut receive = start_payee();
 
     let sample = sample();
     assert_eq!(sample.len(), 2425);
     let keys: Vec<_> = (1..=PAYMENTS).map(|n| format!("payment-{n:04}")).collect();
     let body = |key: &str| sample.replace("payment-0001", key);
     let files = keys.iter().map(|it| lab.file(&format!("{it}.xml"), body(it)));
-    let mut pay = payer.command("pay", &alice, &paying).arg(&bob.address).args(files).background();
+    let mut pay = payer.command("pay", &alices).arg(&bob.address).args(files).background();
     for (done, key) in keys.iter().enumerate() {
         let line = pay.line();
         assert!(line.starts_with(key) && line.contains(&format!(">{key}<")), "{line}");
@@ -123,7 +132,7 @@ fn pays(payer: &Language, payee: &Language, ip: &str) {
         } else {
             drop((bob, receive));
             bob = start_bob();
-            receive = start_payee(&bob);
+            receive = start_payee();
         }
         receive.signal(Signal::SIGCONT);
     }
@@ -138,23 +147,27 @@ fn pays(payer: &Language, payee: &Language, ip: &str) {
 
 #[test]
 fn python_goes_by_its_own_payments_status() {
-    goes_by_its_own_status(&PYTHON, &own_address(66));
+    goes_by_its_own_status(&PYTHON);
 }
 
 #[test]
 fn java_goes_by_its_own_payments_status() {
-    goes_by_its_own_status(&JAVA, &own_address(67));
+    goes_by_its_own_status(&JAVA);
 }
 
-fn goes_by_its_own_status(language: &Language, ip: &str) {
+fn goes_by_its_own_status(language: &Language) {
     if !language.is_installed() {
         return skipped(&format!("{} is missing or too old", language.0));
     }
-    let (lab, bobs, payment) = (Lab::up(SMALL), Application::willing(), sample());
+    let next = Arc::<Mutex<Vec<u8>>>::default();
+    let given = Arc::clone(&next);
+    let bobs =
+        Application::with_replies("127.0.0.1:0", move |_| reply("200 X", &given.lock().unwrap()));
+    let (lab, payment) = (Lab::up(SMALL), sample());
     let ((bob, _), alice) = (bob(&lab, &bobs, &[]), Gateway::start(&lab, ALICE, &[]));
-    let (paying, to) = (format!("{ip}:8001"), bob.address.replace(BOB, "02-FF00:0000:0211"));
+    let to = bob.address.replace(BOB, "02-FF00:0000:0211");
     let pay = |files: &[(&str, &str)]| {
-        let mut command = language.command("pay", &alice, &paying);
+        let mut command = language.command("pay", &alice.listen.to_string());
         command
             .arg(&to)
             .args(files.iter().map(|(key, body)| lab.file(&format!("{key}.xml"), body)));
@@ -166,9 +179,6 @@ fn goes_by_its_own_status(language: &Language, ip: &str) {
         assert!(said.contains("bad: not a well-formed") && bobs.requests().is_empty(), "{said}");
     }
 
-    let answer = |from: &str, key: &str, body: &str| {
-        deliver(&paying, from, key, &after(600.0), Some(body.as_bytes()))
-    };
     let report =
         |parts: &[&str]| format!("<Document xmlns='{REPORT}'>{}</Document>", parts.concat());
     let entry = |id: &str, status: &str| {
@@ -185,36 +195,40 @@ fn goes_by_its_own_status(language: &Language, ip: &str) {
     for (key, is_settled, last) in [
         ("beside", true, report(&[&entry("other", "RJCT"), &entry(ours, "ACSC")])),
         ("rejected", false, report(&[&entry("other", "ACSC"), &entry(ours, "RJCT")])),
+        ("long", true, report(&[&"\"\\n\n".repeat(4000), &entry(ours, "ACCC")])),
         ("group", true, prefixed.replace("xmlns=", "xmlns:a=")),
     ] {
         let full = fs::File::create("/dev/full").unwrap();
+        *next.lock().unwrap() = last.clone().into();
         let mut payer = pay(&[(key, &payment)]).stderr(full).background();
-        let has_come = || bobs.requests().iter().any(|it| it.headers["idempotency-key"] == key);
-        eventually(60, "it pays", has_come);
-        let wrong = if is_settled { "RJCT" } else { "ACSC" };
-        for not_final in [
-            report(&[]),
-            report(&[&entry(ours, "PDNG"), &entry("other", wrong)]),
-            report(&[&group("other", wrong), &entry(ours, wrong)]),
-        ] {
-            assert_eq!(answer(&bob.address, key, &not_final), "204 acknowledged");
-        }
-        let wrong = report(&[&entry(ours, wrong)]);
-        answer(&alice.address, key, &wrong);
-        assert_eq!(answer(&bob.address, "other", &wrong), "422 rejected");
-        let disguised = format!("{payment}<!-- {REPORT} -->");
-        assert_eq!(answer(&bob.address, key, &disguised), "422 rejected");
-        assert_eq!(answer(&bob.address, &format!("status of {key}"), &last), "204 acknowledged");
         let (status, said) = payer.finish();
         assert_eq!((status.success(), said), (is_settled, format!("{key}: {last}\n")));
     }
 
-    // A late answer to the first could pass for a correction's. A repeat reaches no bank either.
+    let not_final = [
+        String::new(),
+        report(&[]),
+        report(&[&entry(ours, "PDNG"), &entry("other", "ACSC")]),
+        report(&[&group("other", "ACSC"), &entry(ours, "ACSC")]),
+        format!("{payment}<!-- {REPORT} -->"),
+    ];
+    for (number, answer) in not_final.into_iter().enumerate() {
+        *next.lock().unwrap() = answer.into();
+        let said = pay(&[(&format!("open-{number}"), &payment)]).fails(1);
+        assert!(said.contains("do not pay again"), "{said}");
+    }
+    let wide = format!("\u{feff}{}", report(&[&entry(ours, "ACSC")]));
+    *next.lock().unwrap() = wide.encode_utf16().flat_map(u16::to_le_bytes).collect();
+
+    // The first's answer could pass for a correction's. A repeat reaches no bank either, and has its answer.
     let said = pay(&[("rejected", &payment.replace(">100.00<", ">900.00<"))]).fails(1);
     assert!(said.contains("another"), "{said}");
-    let said = pay(&[("beside", &payment)]).fails(1);
-    assert!(said.contains("do not pay again"), "{said}");
-    assert_eq!(bobs.requests().len(), 3);
+    let (status, said) = pay(&[("beside", &payment), ("wide", &payment)]).background().finish();
+    assert!(
+        status.success() && said.contains(">other<") && said.ends_with("wide: ACSC\n"),
+        "{said}"
+    );
+    assert_eq!(bobs.requests().len(), 10);
 }
 
 #[test]
@@ -231,20 +245,20 @@ fn keeps_a_ledger(language: &Language, ip: &str) {
     if !language.is_installed() {
         return skipped(&format!("{} is missing or too old", language.0));
     }
-    let (lab, bobs, payment) = (Lab::up(SMALL), Application::willing(), sample());
-    let ((bob, _), alice) = (bob(&lab, &bobs, &[]), Gateway::start(&lab, ALICE, &[]));
-    let (receiving, ledger) = (format!("{ip}:8002"), lab.scratch("ledger"));
-    let mut receive = language.command("receive", &alice, &receiving).arg(&ledger).background();
+    let (folder, payment, from) =
+        (tempfile::tempdir().unwrap(), sample(), format!("{BOB},10.0.0.1:1/0"));
+    let (receiving, ledger) = (format!("{ip}:8002"), folder.path().join("ledger"));
+    let mut receive = language.command("receive", &receiving).arg(&ledger).background();
     assert_eq!(receive.line(), "ready");
     let [past, first, second, third] = [0.0, 500.0, 600.0, 700.0].map(after);
-    let ask = |key, by: &str, body: Option<&[u8]>| deliver(&receiving, &bob.address, key, by, body);
+    let ask = |key, by: &str, body: Option<&[u8]>| deliver(&receiving, &from, key, by, body).0;
     let offer = |key, by: &str, body: &str| ask(key, by, Some(body.as_bytes()));
 
     let odd =
         payment.replace("Id>payment-0001</M", "Id>a&amp;b</M").replace("pacs.008", "pacs.009");
-    assert_eq!(offer("own", &first, &odd), "204 acknowledged");
-    eventually(20, "it answers", || !bobs.requests().is_empty());
-    let answer = bobs.texts().remove(0);
+    let (outcome, answer) = deliver(&receiving, &from, "own", &first, Some(odd.as_bytes()));
+    assert_eq!(outcome, "200 acknowledged");
+    assert_eq!(deliver(&receiving, &from, "own", EVERY_TRY, None).1, answer);
     let shape = format!(
         "<Document xmlns=\"{REPORT}\"><FIToFIPmtStsRpt><GrpHdr><MsgId>{}</MsgId><CreDtTm>{}</CreDtTm>\
          </GrpHdr><TxInfAndSts><OrgnlGrpInf><OrgnlMsgId>a&amp;b</OrgnlMsgId><OrgnlMsgNmId>\
@@ -271,8 +285,8 @@ fn keeps_a_ledger(language: &Language, ip: &str) {
     assert_eq!(offer("key", &past, &payment), "408 -");
     assert_eq!([&second, &first].map(|by| ask("key", by, None)), ["408 not_sent"; 2]);
     assert_eq!([&first, &second].map(|by| offer("key", by, &payment)), ["408 not_sent"; 2]);
-    assert_eq!([&third, &first].map(|by| offer("key", by, &payment)), ["204 acknowledged"; 2]);
-    assert_eq!(ask("key", EVERY_TRY, None), "204 acknowledged");
+    assert_eq!([&third, &first].map(|by| offer("key", by, &payment)), ["200 acknowledged"; 2]);
+    assert_eq!(ask("key", EVERY_TRY, None), "200 acknowledged");
     let other = payment.replace(">100.00<", ">900.00<");
     assert_eq!(offer("key", &third, &other), "409 conflict");
     assert_eq!(fs::read_to_string(ledger.join(format!("{BOB} key"))).unwrap(), payment);
@@ -289,21 +303,20 @@ fn keeps_a_ledger(language: &Language, ip: &str) {
         ("shift-jis", with("Shift_JIS", b"\x8c\xa9")),
         ("gb2312", with("GB2312", b"\xca\xbe")),
     ] {
-        assert_eq!(ask(key, &first, Some(&body)), "204 acknowledged", "{key}");
+        assert_eq!(ask(key, &first, Some(&body)), "200 acknowledged", "{key}");
     }
 
     // No file can grow, as on a full disk. Or the log's descriptor is free for a connection to take.
     drop(receive);
     for start in [r#"ulimit -f 0; exec "$@" > /dev/full"#, r#"exec "$@" >&- 2>&-"#] {
-        let (plain, mut shell) =
-            (language.command("receive", &alice, &receiving), Command::new("sh"));
+        let (plain, mut shell) = (language.command("receive", &receiving), Command::new("sh"));
         shell.args(["-c", start, "sh", language.0]).args(plain.get_args());
         let _receive =
             shell.arg(&ledger).stderr(fs::File::create("/dev/full").unwrap()).background();
         eventually(60, "it listens", || TcpStream::connect(&receiving).is_ok());
         for _ in 0..20 {
             let outcomes = [&payment, &other].map(|body| offer("key", &third, body));
-            assert_eq!(outcomes, ["204 acknowledged", "409 conflict"]);
+            assert_eq!(outcomes, ["200 acknowledged", "409 conflict"]);
         }
     }
 }

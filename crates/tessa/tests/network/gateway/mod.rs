@@ -1,5 +1,6 @@
 //! `tessa gateway` on a running network.
 
+mod answers;
 mod audit;
 mod examples;
 mod handover;

@@ -178,6 +178,16 @@ impl Application {
         address: &str,
         answer: impl Fn(&Http) -> String + Send + Sync + 'static,
     ) -> Application {
+        Application::with_replies(address, move |request| {
+            format!("HTTP/1.1 {}\r\nContent-Length: 0\r\n\r\n", answer(request)).into()
+        })
+    }
+
+    /// `answer` gives every byte of each reply.
+    pub fn with_replies(
+        address: &str,
+        answer: impl Fn(&Http) -> Vec<u8> + Send + Sync + 'static,
+    ) -> Application {
         let listener = TcpListener::bind(address).unwrap();
         let url = format!("http://{}/in?v=1", listener.local_addr().unwrap());
         let requests = Arc::new(Mutex::new(Vec::new()));
@@ -189,9 +199,7 @@ impl Application {
                     loop {
                         let request = Http::read(&mut socket)?;
                         shared.0.lock().unwrap().push(request.clone());
-                        let head = shared.1(&request);
-                        let reply = format!("HTTP/1.1 {head}\r\nContent-Length: 0\r\n\r\n");
-                        socket.get_mut().write_all(reply.as_bytes())?;
+                        socket.get_mut().write_all(&shared.1(&request))?;
                     }
                 });
             }

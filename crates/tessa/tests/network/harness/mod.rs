@@ -43,6 +43,28 @@ links:
 /// A core, `1-1`, and its child `1-2`, with one router and one replica each.
 pub const PAIR: &str = "ASes: {1-1: {core: true, replicas: 1}, 1-2: {replicas: 1}}\n\
                         links: [{a: 1-1#1, b: 1-2#1, linkAtoB: CHILD}]";
+/// Two banks, `1-10` and `1-11`, and four carriers between them: `1-1`, the fastest, to `1-4`.
+pub const CARRIERS: &str = "
+ASes:
+  1-1: {core: true, replicas: 1}
+  1-2: {core: true, replicas: 1}
+  1-3: {core: true, replicas: 1}
+  1-4: {core: true, replicas: 1}
+  1-10: {replicas: 1}
+  1-11: {replicas: 1}
+links:
+  - {a: 1-1-A#1, b: 1-10-A#1, linkAtoB: CHILD, latency_ms: 1}
+  - {a: 1-1-A#2, b: 1-11-A#1, linkAtoB: CHILD, latency_ms: 1}
+  - {a: 1-2-A#1, b: 1-10-A#2, linkAtoB: CHILD, latency_ms: 4}
+  - {a: 1-2-A#2, b: 1-11-A#2, linkAtoB: CHILD, latency_ms: 4}
+  - {a: 1-3-A#1, b: 1-10-A#3, linkAtoB: CHILD, latency_ms: 7}
+  - {a: 1-3-A#2, b: 1-11-A#3, linkAtoB: CHILD, latency_ms: 7}
+  - {a: 1-4-A#1, b: 1-10-A#4, linkAtoB: CHILD, latency_ms: 10}
+  - {a: 1-4-A#2, b: 1-11-A#4, linkAtoB: CHILD, latency_ms: 10}
+  - {a: 1-1-A#3, b: 1-2-A#4, linkAtoB: CORE}
+  - {a: 1-2-A#3, b: 1-3-A#4, linkAtoB: CORE}
+  - {a: 1-3-A#3, b: 1-4-A#4, linkAtoB: CORE}
+";
 /// The bank in domain 1 of [`SMALL`].
 pub const ALICE: &str = "1-ff00:0:111";
 /// The bank in domain 2 of [`SMALL`].

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessa_endpoint::{Address, IsdAs, PeerPolicy, PolicyError};
 use tokio::time::Instant;
 
-use super::frame::{Mark, Statement};
+use super::{Mark, Statement};
+use crate::{Address, IsdAs, PeerPolicy, PolicyError};
 
 /// The most far ends of one member that are remembered: as many as a tunnel has connections.
 const MAX_ENDS: usize = 1024;
@@ -16,10 +16,10 @@ const SHARE_BYTES: usize = 1 << 20;
 /// The least that one counts for, since it has a route of its own: about what a route holds.
 const ROUTE_BYTES: usize = 16 << 10;
 /// How long a policy or an end still counts once it is unused. An endpoint keeps a route for as long,
-/// and every frame to that end has been given up by then.
+/// and every message to that end has been given up by then.
 const LINGER: Duration = Duration::from_secs(60);
 
-/// A change for the endpoint: what now binds the frames to a far end.
+/// A change for the endpoint: what now binds the messages to a far end.
 pub(super) type Binding = (Address, Option<PeerPolicy>);
 
 #[derive(Default)]
@@ -58,6 +58,13 @@ impl Stated {
         end.map_or(Some(Mark::NO_POLICY), |end| Some(Mark::of(end.version, end.text.as_ref()?)))
     }
 
+    /// The policy that is held for `peer`, if it forbids anything.
+    pub fn policy(&self, peer: Address) -> Option<PeerPolicy> {
+        let share = self.members.get(&peer.isd_as)?;
+        let text = share.ends.get(&peer)?.text.as_ref().filter(|text| !text.is_empty())?;
+        share.policies.get(text).map(|(policy, _)| policy.clone())
+    }
+
     /// Takes a statement of `peer`, unless a later one is held. Ends that are neither `is_connected`
     /// nor recent make room for it.
     pub fn take(
@@ -93,7 +100,7 @@ impl Stated {
         policy.map(drop)
     }
 
-    /// Notes that a connection to `peer` has ended, so that frames may be under way for a while yet.
+    /// Notes that a connection to `peer` has ended, so that messages may be under way for a while yet.
     pub fn touch(&mut self, peer: Address, now: Instant) {
         if let Some(end) = self.members.get_mut(&peer.isd_as).and_then(|it| it.ends.get_mut(&peer))
         {
@@ -141,9 +148,8 @@ impl Share {
 
 #[cfg(test)]
 mod tests {
-    use tessa_endpoint::Policy;
-
     use super::*;
+    use crate::Policy;
 
     struct Rig {
         stated: Stated,

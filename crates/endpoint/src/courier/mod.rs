@@ -1,0 +1,269 @@
+//! Calls whose answers take only paths that both ends allow.
+//!
+//! A reply returns on its call's path, which the answerer cannot judge. So an answer travels as a message
+//! of its own, between two further endpoints, the **carriers**, which both ends' policies bind. The call
+//! stays open meanwhile, and its reply says why if the answer did not get through.
+//!
+//! ```text
+//! caller's endpoint ── call, with a ticket ──▶ answerer's endpoint
+//! caller's carrier ◀── reply and answer ────── answerer's carrier
+//! caller's endpoint ◀─ reply, or why not ───── answerer's endpoint
+//! ```
+
+mod answer;
+mod calls;
+mod desk;
+mod giving;
+mod wire;
+
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
+
+pub use self::answer::{Answer, MAX_ANSWER, Missing};
+use self::calls::Calls;
+use self::desk::Desk;
+use self::giving::{Giving, RETRY_PAUSE, undelivered};
+pub(crate) use self::wire::Ticket;
+use self::wire::twin;
+use crate::policies::{Mark, OpenError, Policies};
+use crate::{
+    Address, Deadline, Endpoint, EndpointOptions, Host, HostError, NotSent, Pending, Policy,
+    PolicyError, Priority, Reply, Report, SendError, Terms,
+};
+
+/// The longest reply that an answer goes with. The rest of a reply's room is for why that is missing.
+pub const MAX_ANSWERED_REPLY: usize = 248;
+/// The longest that a reply waits for its answer to get through: one try to state a policy, and a failover.
+const MAX_HOLD: Duration = Duration::from_secs(3);
+
+/// Makes and takes an endpoint's calls, so that each can have an [`Answer`] of up to 16 KiB.
+///
+/// ```no_run
+/// # use tessa_endpoint::{Courier, Reply, Terms, courier::Answer};
+/// # async fn both(alice: Courier, bob: Courier, terms: Terms) -> Result<(), Box<dyn std::error::Error>> {
+/// let pending = bob.recv_pending().await?;
+/// bob.answer(pending, Reply::default(), &Answer::new("application/xml", "<Document/>")).await;
+///
+/// match alice.call(bob.endpoint().address(), "pay 100", terms).await?.answer {
+///     Some(Answer::Given { body, .. }) => println!("{body:?}"),
+///     Some(Answer::Missing(_, why)) => println!("acknowledged, but {why}"),
+///     None => println!("acknowledged"),
+/// }
+/// # Ok(()) }
+/// ```
+pub struct Courier {
+    shared: Arc<Shared>,
+    desk: AbortHandle,
+}
+
+/// The end of a call that was acknowledged.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Answered {
+    /// It comes whatever the answerer's policy is.
+    pub reply: Reply,
+    /// `None` if the application gave none.
+    pub answer: Option<Answer>,
+}
+
+/// Neither lock is held while `policies` is asked, since that takes them under its own.
+struct Shared {
+    endpoint: Arc<Endpoint>,
+    carrier: Arc<Endpoint>,
+    policies: Policies,
+    calls: Mutex<Calls>,
+    giving: Mutex<Giving>,
+    /// Tells the desk that a steered call may be under way.
+    steered_call: Notify,
+}
+
+/// A call's place among those that wait.
+struct Waiting<'a> {
+    calls: &'a Mutex<Calls>,
+    to: Address,
+    number: u64,
+    is_answered: bool,
+}
+
+impl Courier {
+    /// Opens an endpoint of `host` that answers calls, with its courier.
+    pub async fn open(host: &Host, options: EndpointOptions) -> Result<Courier, OpenError> {
+        let options = EndpointOptions { answers_calls: true, ..options };
+        Courier::of(host, Arc::new(host.endpoint(options.clone()).await?), options).await
+    }
+
+    /// The courier of an `endpoint` that `host` has opened with `options`. It takes two more endpoints: that
+    /// with the number 65,535 less the first's, and any other. It sets the first's peer policies.
+    pub async fn of(
+        host: &Host,
+        endpoint: Arc<Endpoint>,
+        mut options: EndpointOptions,
+    ) -> Result<Courier, OpenError> {
+        // Whoever is called may answer.
+        let allow = std::mem::take(&mut options.allow);
+        (options.number, options.answers_calls) = (Some(twin(endpoint.address()).endpoint), true);
+        let carrier = Arc::new(host.endpoint(options.clone()).await?);
+        let policies =
+            Policies::open(host, Arc::clone(&carrier), &options, wire::STATEMENT).await?;
+        let (calls, giving, steered_call) = (Calls::new().into(), Mutex::default(), Notify::new());
+        let shared = Arc::new(Shared { endpoint, carrier, policies, calls, giving, steered_call });
+        let desk = tokio::spawn(Desk::new(Arc::clone(&shared), allow).run()).abort_handle();
+        Ok(Courier { shared, desk })
+    }
+
+    /// The endpoint that others call. [Close](Endpoint::close) it for a planned stop.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.shared.endpoint
+    }
+
+    /// Like [`Endpoint::call`], with the answer. The label has room for 32 bytes less.
+    ///
+    /// Once a peer has answered, calls to it keep to the paths that it allows, for as long as one works.
+    pub async fn call(
+        &self,
+        to: Address,
+        body: impl Into<Bytes>,
+        mut terms: Terms,
+    ) -> Result<Answered, SendError> {
+        let (shared, body, (waiter, mut answer)) = (&*self.shared, body.into(), oneshot::channel());
+        let (number, mut was_steered) = {
+            let mut calls = lock(&shared.calls);
+            (calls.begin(to, waiter), calls.steered.contains(&to))
+        };
+        let mut waiting = Waiting { calls: &shared.calls, to, number, is_answered: false };
+        if was_steered {
+            shared.steered_call.notify_one();
+        }
+        // Only now: a later policy than this is told to all that are being called.
+        let marks = shared.policies.marks(twin(to));
+        let marks = marks.unwrap_or_else(|| [shared.policies.mark(), Mark::NO_POLICY]);
+        let (protected, yields) = (terms.protected, terms.priority != Priority::Normal);
+        terms.label = Ticket { number, marks, protected, yields }.after(&terms.label);
+        let calling = async {
+            loop {
+                let report = shared.endpoint.call(to, body.clone(), terms.clone()).await;
+                let Err(SendError::NotSent(why)) = &report.result else { break report };
+                if why.was_seen() || *why == NotSent::Busy {
+                    break report;
+                }
+                let is_freed = shared.unsteer(to) | std::mem::take(&mut was_steered);
+                if !is_freed || terms.leave_by.has_passed() {
+                    break report;
+                }
+            }
+        };
+        let answered = tokio::select! {
+            biased;
+            // Bulk calls are paced by how the earlier ones ended.
+            Ok(answered) = &mut answer, if terms.priority != Priority::Bulk => answered,
+            report = calling => answer.try_recv().or_else(|_| Answered::by(report))?,
+        };
+        waiting.is_answered = true;
+        drop(waiting);
+        Ok(answered)
+    }
+
+    /// Like [`Endpoint::recv_pending`]. What needs no answer is acknowledged or declined as usual.
+    pub async fn recv_pending(&self) -> Result<Pending, HostError> {
+        let mut pending = self.shared.endpoint.recv_pending().await?;
+        if pending.is_call() {
+            pending.ticket = Ticket::take(&mut pending.message.label);
+        }
+        Ok(pending)
+    }
+
+    /// Acknowledges a call with a `reply` and an `answer`. A sender with no courier gets no answer.
+    ///
+    /// The answer has two thirds of the call's remaining time, and 3 s at most. If it does not get
+    /// through, the reply still does, and says why. Run each as a task of its own: it takes a round trip,
+    /// and if it is dropped the call may end unknown.
+    ///
+    /// # Panics
+    ///
+    /// If `reply` is longer than [`MAX_ANSWERED_REPLY`].
+    pub async fn answer(&self, pending: Pending, reply: Reply, answer: &Answer) {
+        assert!(reply.len() <= MAX_ANSWERED_REPLY, "the reply leaves no room for its answer");
+        let Some(ticket) = pending.ticket else { return drop(pending.reply(reply)) };
+        // The call's own path will do if this end forbids none.
+        if (matches!(answer, Answer::Missing(..)) || !self.shared.policies.restricts())
+            && let Some(both) = wire::enclose(&reply, answer)
+        {
+            return drop(pending.reply(both));
+        }
+        let time = (pending.permit().answer_by.left() * 2 / 3).min(MAX_HOLD);
+        let (peer, message) =
+            (twin(pending.message.from), wire::message(ticket.number, &reply, answer));
+        let mut giving = pin!(self.shared.give(peer, ticket, message, Deadline::after(time)));
+        let given = timeout(time + 2 * RETRY_PAUSE, &mut giving).await;
+        let is_unfinished = given.is_err();
+        let missing = match given {
+            // The caller has taken the answer, and so no longer waits for this.
+            Ok(Ok(())) => undelivered("no call waited for it"),
+            Ok(Err(missing)) => missing,
+            Err(_) => undelivered("the two ends have not exchanged their policies yet"),
+        };
+        pending.reply(wire::enclose(&reply, &missing).expect("there is room for any reason"));
+        if is_unfinished {
+            // Otherwise short calls would each begin the exchange anew.
+            _ = giving.await;
+        }
+    }
+
+    /// Replaces the policy, as [`Endpoint::set_policy`] does, unless it cannot be stated. It binds the
+    /// answers to later calls, and those to calls under way once their answerers have been told.
+    pub fn set_policy(&self, policy: Policy) -> Result<(), PolicyError> {
+        self.shared.policies.replace(&policy)?;
+        let steered = lock(&self.shared.calls).steered.clone();
+        steered.into_iter().for_each(|peer| _ = self.shared.unsteer(peer));
+        self.shared.endpoint.set_policy(policy);
+        Ok(())
+    }
+}
+
+impl Drop for Courier {
+    fn drop(&mut self) {
+        self.desk.abort();
+    }
+}
+
+impl Answered {
+    fn by(Report { result, paths }: Report<Reply>) -> Result<Answered, SendError> {
+        let whole = result?;
+        let Some((reply, answer)) = wire::enclosed(&whole) else {
+            return Ok(Answered { reply: whole, answer: None });
+        };
+        let networks = paths.iter().flat_map(|path| path.hops().iter().rev()).map(|hop| hop.isd_as);
+        Ok(Answered { reply, answer: Some(answer.by_way_of(networks)) })
+    }
+}
+
+impl Shared {
+    /// Lets the calls to `peer` take every path that this end allows. Returns whether they could not.
+    fn unsteer(&self, peer: Address) -> bool {
+        let mut calls = lock(&self.calls);
+        let was_steered = calls.steered.remove(&peer);
+        if was_steered {
+            self.endpoint.set_peer_policy(peer, None);
+        }
+        was_steered
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let mut calls = lock(self.calls);
+        if self.is_answered {
+            calls.hear(self.to);
+        }
+        calls.end(self.to, self.number);
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds a courier's state")
+}

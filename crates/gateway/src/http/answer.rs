@@ -1,0 +1,112 @@
+//! Answers in HTTP: read from the application's reply, and shown to the client.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use http_body_util::BodyExt;
+use hyper::HeaderMap;
+use hyper::body::{Body, Incoming};
+use hyper::header::CONTENT_TYPE;
+use serde::Serialize;
+use tessa_endpoint::IsdAs;
+use tessa_endpoint::courier::{Answer, MAX_ANSWER, Missing};
+
+use super::request::check_codings;
+
+/// The body of the application's reply, and what has come of it.
+pub(super) struct Reading {
+    pub body: Incoming,
+    /// One byte over the limit at most.
+    bytes: Vec<u8>,
+    /// Whether it has ended in order, once it has ended.
+    end: Option<Result<(), String>>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+pub(super) enum Shown<'a> {
+    Given {
+        r#type: Option<&'a str>,
+        networks: &'a [IsdAs],
+        #[serde(flatten)]
+        content: Content<'a>,
+    },
+    Missing {
+        missing: &'static str,
+        reason: &'a str,
+    },
+}
+
+/// A JSON string holds only text.
+#[derive(Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Content<'a> {
+    Body(&'a str),
+    Base64(String),
+}
+
+impl Reading {
+    pub fn new(body: Incoming) -> Reading {
+        Reading { end: body.is_end_stream().then_some(Ok(())), body, bytes: Vec::new() }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.end.is_some() || self.bytes.len() > MAX_ANSWER
+    }
+
+    /// Reads some more, and returns whether there was any. Safe to cancel.
+    pub async fn more(&mut self) -> bool {
+        if self.end.is_none() {
+            match self.body.frame().await {
+                Some(Ok(frame)) => {
+                    let data = frame.into_data().unwrap_or_default();
+                    let room = MAX_ANSWER + 1 - self.bytes.len();
+                    self.bytes.extend_from_slice(&data[..data.len().min(room)]);
+                }
+                Some(Err(error)) => self.end = Some(Err(error.to_string())),
+                None => self.end = Some(Ok(())),
+            }
+        }
+        self.end.is_none()
+    }
+
+    /// The answer in a reply with these `headers`, by what has come. An empty body is none.
+    pub fn answer(&mut self, headers: &HeaderMap) -> Option<Answer> {
+        let kind = headers.get(CONTENT_TYPE).map_or(Ok(""), |it| str::from_utf8(it.as_bytes()));
+        let fault = match (&self.end, kind) {
+            (Some(Ok(())), _) if self.bytes.is_empty() => return None,
+            (Some(Err(error)), _) => format!("broke off: {error}"),
+            _ if !self.is_over() => "did not end in time".to_owned(),
+            _ if check_codings(headers).is_err() => {
+                "has a Content-Encoding, or a Transfer-Encoding but chunked".to_owned()
+            }
+            (_, Err(_)) => "has a Content-Type that is not UTF-8".to_owned(),
+            (_, Ok(kind)) => return Some(Answer::new(kind, std::mem::take(&mut self.bytes))),
+        };
+        Some(Answer::Missing(Missing::Unreadable, format!("the application's reply {fault}")))
+    }
+}
+
+impl<'a> Shown<'a> {
+    pub fn of(answer: &'a Answer) -> Shown<'a> {
+        match answer {
+            Answer::Given { kind, body, networks, .. } => {
+                let encoded = |_| Content::Base64(BASE64_STANDARD.encode(body));
+                let content = str::from_utf8(body).map_or_else(encoded, Content::Body);
+                Shown::Given {
+                    r#type: Some(&**kind).filter(|it| !it.is_empty()),
+                    networks,
+                    content,
+                }
+            }
+            Answer::Missing(cause, reason) => {
+                let missing = match cause {
+                    Missing::TooLong => "too_long",
+                    Missing::Unreadable => "unreadable",
+                    Missing::NoRoom => "no_room",
+                    Missing::NoSharedPath => "no_shared_path",
+                    Missing::Undelivered => "undelivered",
+                };
+                Shown::Missing { missing, reason }
+            }
+        }
+    }
+}
