@@ -95,7 +95,7 @@ fn bad_input_web_pages_and_strangers_send_nothing() {
 
     let start = |args: &[&str]| lab.at(ALICE, &[&["gateway", "--listen"], args].concat()).fails(2);
     assert!(start(&["0.0.0.0:0"]).contains("--token-file"));
-    assert!(start(&["127.0.0.1:0", "--deliver-to", "https://localhost"]).contains("TLS"));
+    assert!(start(&["127.0.0.1:0", "--deliver-to", "ftp://localhost"]).contains("https://"));
     let token = lab.file("token", "short").display().to_string();
     assert!(start(&["127.0.0.1:0", "--token-file", &token]).contains("16 or more"));
     lab.file("token", "\u{feff}0123456789abcdef\r\n");
