@@ -19,7 +19,7 @@ from uuid import uuid4
 
 from .applications import Application
 from .commands import run
-from .domains import Network
+from .domains import Member, Network
 from .pages import fetch
 from .process import Process
 from .setting import PORTS, TESSA, WORK
@@ -44,7 +44,7 @@ LINKS = {
 }
 
 
-def start_network() -> None:
+def start_network() -> dict[str, Member]:
     net = Network()
     members = {name: net.add(name, isd_as, core=name.startswith("core")) for name, isd_as in MEMBERS.items()}
     for upper, lower in LINKS.values():
@@ -54,6 +54,7 @@ def start_network() -> None:
     net.start()
     for source, to, through in (alice, bob, [core1, core2]), (bob, alice, [core1, core2]), (alice, carol, [core2]):
         wait(f"paths from {source.name} to {to.name}", lambda: source.reaches(to, through), 60)
+    return members
 
 
 @dataclass

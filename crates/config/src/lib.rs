@@ -11,6 +11,7 @@
 //!   keys/internal.key    the secret by which the member's own processes know each other
 //! ```
 
+mod bic;
 mod files;
 mod netdir;
 mod ports;
@@ -22,6 +23,7 @@ mod zone;
 
 use std::path::{Path, PathBuf};
 
+pub use bic::{BadBic, Bic};
 pub use files::{
     Error, MAX_TEXT_BYTES, read_json, read_text, write_private, write_public, write_scratch,
 };

@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessa_wire::IfId;
+use tessa_wire::{IfId, Isd};
 
-use crate::Topology;
 use crate::unique::unique;
+use crate::{Bic, Topology};
 
 const VERSION: u32 = 1;
 /// What carriers' shapers commonly buffer, and the lab's lines.
@@ -54,6 +54,9 @@ pub struct Settings {
     /// The address that hosts bind. By default, the one that leads to the first router.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub host_ip: Option<IpAddr>,
+    /// For each of these BICs, the only domain whose word on it counts.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "unique")]
+    pub pinned_bics: BTreeMap<Bic, Isd>,
     /// Per router or replica, by its name in the topology.
     #[serde(deserialize_with = "unique")]
     pub nodes: BTreeMap<String, NodeSettings>,
@@ -92,6 +95,7 @@ impl Default for Settings {
             queue_ms: BTreeMap::new(),
             drained: BTreeSet::new(),
             host_ip: None,
+            pinned_bics: BTreeMap::new(),
             nodes: BTreeMap::new(),
         }
     }

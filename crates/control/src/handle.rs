@@ -139,6 +139,11 @@ impl Handle {
         self.send_blocking(Input::Written(result));
     }
 
+    /// For the thread that writes the names.
+    pub fn on_names_written(&self, result: Result<(), String>) {
+        self.send_blocking(Input::Call(Box::new(|replica, _| replica.on_names_written(result))));
+    }
+
     fn send_blocking(&self, input: Input) {
         // This fails only during shutdown.
         let _ = self.inputs.blocking_send(Knock::Input(input));

@@ -30,6 +30,7 @@ mod driver;
 mod engine;
 mod host;
 mod message;
+mod names;
 pub mod pacing;
 mod packet;
 pub mod policies;
@@ -53,9 +54,11 @@ pub use message::{
     NotSent, Outcome, Refusal, Reply, ReplyTooLong, Settled, SharedPath, Submission, Token,
     Unknown, Witness,
 };
+pub use names::{Named, Resolver, Service};
 pub use packet::{Kind, Prefix};
 pub use spread::spread;
 pub use status::{AvoidedLink, RouteStatus, Stats, Status};
 pub use tessa_clock::Deadline;
 pub use tessa_path::{Path, PeerPolicy, Policy, PolicyError};
+pub use tessa_trust::names::{BadName, Name, Unresolved};
 pub use tessa_wire::IsdAs;

@@ -19,7 +19,7 @@ const AVOIDED_TOO_LONG: Duration = Duration::from_secs(10);
 
 /// A host with one endpoint.
 pub struct Station {
-    host: Host,
+    pub(crate) host: Host,
     pub(crate) endpoint: Arc<Endpoint>,
     /// As it was opened.
     options: EndpointOptions,

@@ -41,11 +41,8 @@ impl Grant {
         (key, ip): (&PublicKey, IpAddr),
         time: Validity,
     ) -> Result<Grant, FormatError> {
-        let ip = match ip.to_canonical() {
-            IpAddr::V4(ip) => ip.octets().to_vec(),
-            IpAddr::V6(ip) => ip.octets().to_vec(),
-        };
-        let body = GrantBody { key: key.spki().into(), ip: ip.into(), until: time.until.0 };
+        let ip = write_ip(ip.to_canonical());
+        let body = GrantBody { key: key.spki().into(), ip, until: time.until.0 };
         let no_trc = TrcId { isd: isd_as.isd(), base: 0, serial: 0 };
         let name = signed::name_key(isd_as, &by.public().id(), no_trc);
         let message = signed::sign(by, &name, None, &body.encode_to_vec(), &[CONTEXT], time.from);
@@ -57,9 +54,7 @@ impl Grant {
         limit("grant", raw, MAX_BYTES)?;
         let signed = Box::new(Signed::parse(&SignedMessage::decode(raw)?)?);
         let GrantBody { key, ip, until } = GrantBody::decode(signed.body.clone())?;
-        let ip = (<[u8; 4]>::try_from(&*ip).map(IpAddr::from))
-            .or_else(|_| <[u8; 16]>::try_from(&*ip).map(IpAddr::from))
-            .map_err(|_| FormatError::Rule("a grant names an IPv4 or IPv6 address"))?;
+        let ip = read_ip(&ip).ok_or(FormatError::Rule("a grant names an IPv4 or IPv6 address"))?;
         Ok(Grant { key: PublicKey::from_spki(&key)?, ip, until: Wall(until), signed })
     }
 
@@ -83,6 +78,18 @@ impl Grant {
     pub(crate) fn names(&self, member_key: &PublicKey) -> bool {
         self.signed.key_id == member_key.id()
     }
+}
+
+pub(crate) fn write_ip(ip: IpAddr) -> Bytes {
+    match ip {
+        IpAddr::V4(ip) => ip.octets().to_vec().into(),
+        IpAddr::V6(ip) => ip.octets().to_vec().into(),
+    }
+}
+
+pub(crate) fn read_ip(bytes: &[u8]) -> Option<IpAddr> {
+    let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+    v4.or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()
 }
 
 impl TrustStore {

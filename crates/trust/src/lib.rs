@@ -21,6 +21,7 @@ pub mod folder;
 mod grant;
 mod key;
 mod material;
+pub mod names;
 pub mod news;
 mod register;
 mod roster;

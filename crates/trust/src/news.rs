@@ -15,6 +15,7 @@ pub use tessa_proto::tessa::trust::question::Asks;
 pub use tessa_proto::tessa::trust::{Answer, List, Part, Question};
 use tessa_wire::IsdAs;
 
+use crate::names::{Entry, Table};
 use crate::{Material, MaterialId, Signer, TrustStore};
 
 /// The first byte of both. It is none that hosts use among themselves, or replicas, so release 0.3 skips it.
@@ -23,7 +24,7 @@ const PROOF: &[u8] = b"tessa news 1";
 /// How far a proof's date may be from the replica's time: the clocks' skew, and a slow way.
 const PROOF_LIFE: Duration = Duration::from_secs(5);
 /// The most that an answer takes beside its ticket and its content.
-const ANSWER_BYTES: usize = 64;
+const ANSWER_BYTES: usize = 72;
 
 /// Whether a UDP payload is a question or an answer.
 pub fn is_news(payload: &[u8]) -> bool {
@@ -73,27 +74,37 @@ impl TrustStore {
     pub fn answer(
         &self,
         asks: &Asks,
+        names: &Table,
         mut answer: Answer,
         size: usize,
         worth_listing: impl Fn(&Material) -> bool,
     ) -> Option<Vec<u8>> {
         let room = size.checked_sub(ANSWER_BYTES + answer.ticket.len())?;
-        answer.last = self.generation();
+        (answer.last, answer.last_name) = (self.generation(), names.generation());
         match asks {
-            Asks::List(List { run, after, urgent }) => {
+            Asks::List(List { run, after, urgent, names: is_for_names }) => {
                 let after = if *run == answer.run { *after } else { 0 };
                 let is_asked = |piece| is_urgent(piece) == *urgent && worth_listing(piece);
-                let mut ids = self.since(after).filter(|it| is_asked(it.1)).map(|it| it.0);
-                let page = Vec::from_iter(ids.by_ref().take(room / size_of::<MaterialId>()));
-                answer.up_to = match ids.next() {
-                    Some(_) => self.position(*page.last()?)?,
-                    None => answer.last,
-                };
-                answer.content = MaterialId::join(page);
+                let pieces = self.since(after).filter(|it| is_asked(it.1));
+                let (ids, last): (&mut dyn Iterator<Item = (u64, MaterialId)>, _) =
+                    match is_for_names {
+                        true => {
+                            (&mut names.since(after).map(|(at, _, id)| (at, id)), answer.last_name)
+                        }
+                        false => (
+                            &mut pieces.filter_map(|(id, _)| Some((self.position(id)?, id))),
+                            answer.last,
+                        ),
+                    };
+                let page = Vec::from_iter(ids.take(room / size_of::<MaterialId>()));
+                answer.up_to = if ids.next().is_some() { page.last()?.0 } else { last };
+                answer.content = MaterialId::join(page.iter().map(|it| it.1));
             }
             Asks::Part(Part { id, offset }) => {
-                let piece = self.piece(MaterialId::split(id).next()?);
-                let whole = piece.map(Material::encode).unwrap_or_default();
+                let id = MaterialId::split(id).next()?;
+                let piece = self.piece(id).map(Material::encode);
+                let whole =
+                    piece.or_else(|| names.by_id(id).map(Entry::encode)).unwrap_or_default();
                 let rest = whole.get(*offset as usize..).unwrap_or_default();
                 answer.content = whole.slice_ref(&rest[..rest.len().min(room)]);
                 answer.length = whole.len() as u32;

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use super::certs::Certs;
 use super::fixed::Fixed;
 use super::moves::MovesFile;
+use super::names::NamesFile;
 use super::{Error, acts, guests, interfaces, load};
 use crate::context::Action;
 use crate::handle::{Handle, Input};
@@ -40,6 +41,7 @@ pub(super) struct Desk {
     memo: Memo,
     certs: Certs,
     moves: MovesFile,
+    names: NamesFile,
     netdir: PathBuf,
     data_dir: PathBuf,
     /// The administrative acts that it runs with.
@@ -72,6 +74,7 @@ impl Desk {
         let (member, secret) = (setup.member.clone(), setup.internal_key.as_bytes().to_vec());
         let name = &member.topology.replicas[usize::from(index)].name;
         let data_dir = member.data_dir(name);
+        let names = NamesFile::new(&data_dir, handle.clone());
         let (disk, log) = Disk::open(&data_dir, move |result| handle.on_written(result))?;
         let acts = acts::follow(&acts::recall(&data_dir), &member, &data_dir)?;
         acts::save(&acts, &data_dir);
@@ -83,6 +86,7 @@ impl Desk {
         replica.on_former_interfaces(removed, clock.now());
         let moves = MovesFile::new(&data_dir);
         replica.on_saved_moves(&moves.read());
+        replica.on_saved_names(&names.read());
         let memo = Memo::open(&data_dir, &secret, index, replica.verifier(), clock.mono());
         Ok(Desk {
             replica,
@@ -97,6 +101,7 @@ impl Desk {
             memo,
             certs: Certs::default(),
             moves,
+            names,
             netdir,
             data_dir,
             acts,
@@ -155,6 +160,11 @@ impl Desk {
                 Action::Disk(write) => self.disk.submit(write),
                 Action::SaveTrcs(trcs) => self.certs.save(&self.replica.member().dir, trcs),
                 Action::SaveMoves(moves) => self.moves.save(moves),
+                Action::SaveNames(names) => {
+                    if let Err(error) = self.names.save(names) {
+                        self.replica.on_names_written(Err(error));
+                    }
+                }
                 action => self.outbox.push(Output::Action(action)),
             }
         }

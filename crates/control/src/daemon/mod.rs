@@ -22,6 +22,7 @@ mod guests;
 mod interfaces;
 mod listen;
 mod moves;
+mod names;
 mod seats;
 mod siblings;
 mod silence;

@@ -175,6 +175,16 @@ impl Replica {
         self.modules.trust.on_saved_moves(saved);
     }
 
+    /// The same for its last [`Action::SaveNames`].
+    pub fn on_saved_names(&mut self, saved: &[u8]) {
+        self.modules.trust.names.on_saved(&self.cx, saved);
+    }
+
+    /// The last [`Action::SaveNames`] has ended.
+    pub fn on_names_written(&mut self, result: Result<(), String>) {
+        self.modules.trust.names.on_written(&mut self.cx, result);
+    }
+
     /// More of a long message has arrived on an open connection.
     pub fn on_progress(&mut self, peer: Peer, now: Now) {
         self.modules.lookup.on_progress(peer, now.mono);
@@ -265,7 +275,12 @@ impl Replica {
         now: Now,
     ) -> Option<Vec<u8>> {
         self.cx.now = now;
-        self.modules.trust.guests.answer(&self.cx, from, link, question)
+        self.modules.trust.guests.answer(
+            (&self.cx, self.modules.trust.names.table()),
+            from,
+            link,
+            question,
+        )
     }
 
     /// The oldest outstanding [`Action::Disk`] has ended.
@@ -358,6 +373,7 @@ impl Replica {
         let (cx, modules) = (&mut self.cx, &mut self.modules);
         match (body, sender.peer) {
             (Body::Trust(message), _) => modules.trust.on_message(cx, sender, message),
+            (Body::Names(message), peer) => modules.trust.names.on_message(cx, peer, message),
             (Body::Links(message), _) => modules.links.on_message(cx, sender, message),
             (Body::Beacon(message), _) => modules.beaconing.on_message(cx, sender, message),
             (Body::Register(message), _) => modules.registration.on_message(cx, sender, message),

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tessa_clock::{Budget, Mono, Wall};
 use tessa_ops::Snapshot;
 use tessa_store::State;
+use tessa_trust::names::Table;
 use tessa_trust::news::{self, Answer, Question};
 use tessa_wire::{Host, IfId, IsdAs, ScionAddr};
 
@@ -65,7 +66,7 @@ impl Guests {
     /// The answer to a question that has come in by `link`. Past a share, there is none.
     pub fn answer(
         &mut self,
-        cx: &Cx,
+        (cx, names): (&Cx, &Table),
         from: ScionAddr,
         link: IfId,
         payload: &[u8],
@@ -94,7 +95,7 @@ impl Guests {
         };
         self.answered += 1;
         let answer = Answer { number: question.number, run: self.run, ticket, ..Answer::default() };
-        cx.trust.answer(&question.asks?, answer, payload.len(), |piece| is_live(cx, piece))
+        cx.trust.answer(&question.asks?, names, answer, payload.len(), |piece| is_live(cx, piece))
     }
 
     pub fn report(&self, snapshot: &mut Snapshot) {

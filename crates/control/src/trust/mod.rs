@@ -13,11 +13,13 @@ mod flood;
 mod gathering;
 mod guests;
 mod health;
+mod hosts;
 mod issuer;
 pub(crate) mod missed;
 #[cfg(test)]
 mod model;
 mod moves;
+mod names;
 mod saving;
 #[cfg(test)]
 mod tests;
@@ -38,7 +40,7 @@ use tessa_store::{Record, Shelf, State};
 use tessa_trust::folder::{Folder, FolderError};
 use tessa_trust::{
     Announcement, Authority, Decision, Material, MaterialId, Signer, Subject, TrustError,
-    TrustStore, feed,
+    TrustStore,
 };
 use tessa_wire::Isd;
 
@@ -49,7 +51,9 @@ use self::far::FarCores;
 use self::flood::Flood;
 use self::gathering::Gathering;
 use self::guests::Guests;
+use self::hosts::Hosts;
 use self::issuer::Issuer;
+use self::names::Names;
 use self::saving::Saving;
 use self::ways::Ways;
 use crate::context::{Action, Cx, Event, Line, Module, Sender};
@@ -69,13 +73,16 @@ pub struct Credentials {
     pub member: tessa_trust::Credentials,
     /// Its CA, if it is issuing.
     pub authority: Option<Authority>,
+    /// Its copy of its services and of its domain's BICs.
+    pub names: Vec<tessa_trust::names::Entry>,
 }
 
 impl Credentials {
     /// Reads the member's folder, and verifies the TRCs in it.
     pub fn load(member: &Member) -> Result<Credentials, FolderError> {
-        let authority = Folder::new(member.dir.root()).authority()?;
-        Ok(Credentials { member: tessa_trust::Credentials::of(member)?, authority })
+        let folder = Folder::new(member.dir.root());
+        let (authority, names) = (folder.authority()?, folder.names()?);
+        Ok(Credentials { member: tessa_trust::Credentials::of(member)?, authority, names })
     }
 
     /// Whether a replica that holds `trust` can take all of it.
@@ -107,14 +114,11 @@ pub(crate) struct Trust {
     far_cores: FarCores,
     pub ways: Ways,
     pub guests: Guests,
+    pub names: Names,
     saving: Saving,
     /// Whether a decision was refused that a roster may yet attest.
     awaits_roster: bool,
-    hosts: BTreeSet<Peer>,
-    /// What they were last told.
-    reach: Reach,
-    /// Whether they have been kept from pieces, since those may rest on roots that the member has given up.
-    has_withheld: bool,
+    hosts: Hosts,
     waiting: BTreeMap<Peer, Waiting>,
     /// The generation that the hosts and the signer are up to date with.
     passed_on: u64,
@@ -122,16 +126,6 @@ pub(crate) struct Trust {
     refused: u64,
     /// Until when the CA waits to hear from a neighbour, after a start.
     deaf_until: Mono,
-}
-
-/// Whose news a replica can vouch for.
-#[derive(Clone, Copy, PartialEq)]
-enum Reach {
-    Itself,
-    /// It is in touch with a majority of its siblings.
-    Member,
-    /// And it hears a router.
-    Network,
 }
 
 /// Pieces from one peer that cannot be verified yet.
@@ -142,7 +136,8 @@ struct Waiting {
 
 impl Trust {
     pub fn new(cx: &mut Cx, credentials: Credentials) -> Trust {
-        let Credentials { member: own, authority } = credentials;
+        let names = Names::new(cx, &credentials);
+        let Credentials { member: own, authority, .. } = credentials;
         cx.signer = own.signer(&cx.trust, cx.now.wall);
         let mut trust = Trust {
             issuer: authority.map(Issuer::new),
@@ -155,11 +150,10 @@ impl Trust {
             far_cores: FarCores::default(),
             ways: Ways::default(),
             guests: Guests::new(cx),
+            names,
             saving: Saving::new(cx),
             awaits_roster: false,
-            hosts: BTreeSet::new(),
-            reach: Reach::Itself,
-            has_withheld: false,
+            hosts: Hosts::default(),
             waiting: BTreeMap::new(),
             passed_on: 0,
             disputes: Disputes::default(),
@@ -175,6 +169,7 @@ impl Trust {
     pub fn on_credentials(&mut self, cx: &mut Cx, credentials: Credentials) {
         let before = cx.trust.generation();
         credentials.install(&mut cx.trust, cx.now.wall);
+        self.names.on_credentials(&credentials);
         self.own = credentials.member;
         self.deposits.renew(cx, &self.own.past);
         let former = self.issuer.take();
@@ -257,42 +252,11 @@ impl Trust {
     fn subscribe(&mut self, cx: &mut Cx, host: Peer, held: &[u8]) {
         self.pass_on(cx);
         self.confirm(cx);
-        if self.hosts.insert(host) {
-            let held: BTreeSet<MaterialId> = MaterialId::split(held).collect();
-            let lacking = live(cx, 0).filter(|(id, _)| !self.has_withheld && !held.contains(id));
-            let batches = feed::pack(&cx.trust, lacking.map(|(_, piece)| piece));
-            send_batches(cx, host, &batches);
-            let end = self.end_of_feed(cx);
-            send(cx, host, end);
-        }
+        self.hosts.subscribe(cx, host, held, &mut self.flood);
     }
 
-    /// Tells the hosts when this replica gains or loses touch with a majority, or with its routers.
     fn confirm(&mut self, cx: &mut Cx) {
-        let withholds = self.deposits.has_abandoned_roots();
-        if std::mem::replace(&mut self.has_withheld, withholds) && !withholds {
-            // They subscribe again.
-            std::mem::take(&mut self.hosts).into_iter().for_each(|host| cx.hang_up(host));
-        }
-        let links = cx.member.topology.interfaces().count();
-        let reach = if cx.store.state() == State::CatchingUp || !cx.has_majority() || withholds {
-            Reach::Itself
-        } else if links > 0 && cx.links.hearing.unheard.len() >= links {
-            Reach::Member
-        } else {
-            Reach::Network
-        };
-        if std::mem::replace(&mut self.reach, reach) != reach {
-            let end = self.end_of_feed(cx);
-            self.hosts.iter().for_each(|&host| send(cx, host, end.clone()));
-        }
-    }
-
-    fn end_of_feed(&mut self, cx: &Cx) -> Kind {
-        match self.reach {
-            Reach::Network => Kind::Digest(self.flood.digest(cx).to_vec().into()),
-            reach => Kind::Unsure(reach == Reach::Itself),
-        }
+        self.hosts.confirm(cx, self.deposits.has_abandoned_roots(), &mut self.flood);
     }
 
     fn receive(&mut self, cx: &mut Cx, from: Sender, batch: &Batch) {
@@ -410,14 +374,7 @@ impl Trust {
                 _ => false,
             };
         }
-        if !self.hosts.is_empty() && !self.has_withheld {
-            // Until its admission, hosts refuse a domain that this replica has from its folder.
-            let whole =
-                decided.iter().flat_map(|&isd| live(cx, 0).filter(move |(_, it)| it.isd() == isd));
-            let news = news(cx, since).filter(|(_, piece)| !decided.contains(&piece.isd()));
-            let batches = feed::pack(&cx.trust, news.chain(whole).map(|(_, piece)| piece));
-            self.hosts.iter().for_each(|&host| send_batches(cx, host, &batches));
-        }
+        self.hosts.pass_on(cx, since, &decided);
         let line =
             |isd| Line { trcs: cx.trust.trcs(isd).to_vec(), admitted: cx.trust.is_settled(isd) };
         let lines: Vec<Line> = updated.into_iter().map(line).collect();
@@ -474,6 +431,7 @@ impl Trust {
 impl Module for Trust {
     fn on_event(&mut self, cx: &mut Cx, event: &Event) {
         self.pass_on(cx);
+        self.names.on_event(cx, event);
         match *event {
             Event::Opened(sender) => {
                 // First, since a CA that has started issues once it has had the offers.
@@ -482,7 +440,7 @@ impl Module for Trust {
             }
             Event::Gone(peer) => {
                 self.deposits.on_gone(peer);
-                self.hosts.remove(&peer);
+                self.hosts.on_gone(peer);
                 self.waiting.remove(&peer);
                 self.flood.on_gone(cx, peer);
                 self.ways.on_gone(peer);
@@ -547,6 +505,8 @@ impl Module for Trust {
         let due = self.flood.poll(cx, self.gathering.domain(cx)).min(self.gathering.ends_by());
         let due = due.min(self.far_cores.poll(cx)).min(self.ways.poll(cx));
         let due = due.min(self.disputes.poll(cx)).min(announced.err().unwrap_or(cx.now.mono));
+        let has_news = self.flood.has_caught_up(cx);
+        let due = due.min(self.names.poll(cx, has_news));
         let saves = self.issuer.as_mut().map(|issuer| self.saving.write_moves(cx, issuer));
         waits.chain(saves).fold(due, Mono::min).min(cx.now.mono + (next - cx.now.wall))
     }
@@ -556,6 +516,7 @@ impl Module for Trust {
         self.deposits.report(snapshot);
         self.disputes.report(snapshot);
         self.guests.report(snapshot);
+        self.names.report(cx, snapshot);
         snapshot.counter("tessa_trust_refused_total", &[], self.refused);
         snapshot.counter("tessa_trust_over_budget_total", &[], self.flood.over_budget);
         if let Some(issuer) = &self.issuer {

@@ -59,7 +59,11 @@ impl Bench {
             },
             master_key: Secret::generate(),
             internal_key: Secret::generate(),
-            credentials: Credentials { member: domain.credentials(ME), authority: None },
+            credentials: Credentials {
+                member: domain.credentials(ME),
+                authority: None,
+                names: Vec::new(),
+            },
         };
         change(&domain, &mut setup);
         let now = Now { mono: Mono::START, wall: START };

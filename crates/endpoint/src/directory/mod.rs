@@ -18,6 +18,7 @@ mod host;
 mod link_news;
 mod lookups;
 mod map;
+mod names;
 mod news;
 mod refresh;
 mod reminders;
@@ -125,6 +126,8 @@ pub struct Directory {
     link_news: LinkNews,
     /// Present while some route needs it.
     map: Option<Box<Map>>,
+    /// Present once the host uses names.
+    names: Option<Box<names::Names>>,
     stats: Stats,
 }
 
@@ -175,6 +178,7 @@ impl Directory {
             reminders: Reminders::default(),
             link_news: LinkNews::default(),
             map: None,
+            names: None,
             stats: Stats::default(),
         }
     }
@@ -292,6 +296,7 @@ impl Directory {
         match body {
             Body::Lookup(message) => self.fetcher.on_answers(replica, message.answers, now.mono),
             Body::Trust(TrustMessage { kind: Some(Kind::Ways(ways)) }) => self.on_ways(&ways),
+            Body::Names(message) => self.on_names(replica, message, now),
             Body::Map(message) => self.on_map_message(replica, message, now),
             Body::Trust(message) => self.on_trust_material(replica, message, now),
             Body::Links(LinksMessage { kind: Some(links_message::Kind::States(states)) }) => {
@@ -320,6 +325,7 @@ impl Directory {
     /// The connection to a replica has ended, or could not be made.
     pub fn on_closed(&mut self, replica: usize, now: Now) {
         self.fetcher.on_closed(replica, now.mono);
+        self.names.iter_mut().for_each(|names| names.exchange.on_gone(replica));
     }
 
     /// Does a few milliseconds of what is due, and returns when to be polled again at the latest.
@@ -359,6 +365,7 @@ impl Directory {
         self.fetcher.flush(&self.host.trust, now.mono);
         deadline = deadline.min(self.fetcher.check_patience(now.mono));
         deadline = deadline.min(self.fetcher.replicas.poll(&self.host.trust, now.mono));
+        deadline = deadline.min(self.keep_names(now));
         let replicas = &mut self.fetcher.replicas;
         deadline = deadline.min(self.reminders.poll(&self.host, replicas, now.mono));
         if !self.fetcher.ended.is_empty() || deadline <= now.mono {

@@ -33,6 +33,7 @@ use self::paths::Users;
 use crate::directory::{self, Client};
 use crate::engine::Recalled;
 use crate::message::SWEEP_GAP;
+use crate::names::{Publisher, Resolver};
 use crate::{
     Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Reply, Stats, Status,
     Submission, Token,
@@ -95,6 +96,7 @@ pub struct Driver {
     socket: HostSocket,
     directory: Client,
     membership: Membership,
+    pub(crate) names: Publisher,
     clock: Clock,
     waker: Waker,
     users: Users,
@@ -158,6 +160,7 @@ impl Driver {
             directory: Client::open(&membership.member.topology, trust, Default::default(), now)?,
             relay: Relay::new(Assignment::new(membership.member.topology.isd_as)),
             membership,
+            names: Publisher::default(),
             clock: options.clock,
             waker: Waker::new()?,
             users: Users::default(),
@@ -321,6 +324,11 @@ impl Driver {
     /// The same, for reading only, which does not cut the next sleep short.
     pub fn known(&self) -> &directory::Directory {
         &self.directory
+    }
+
+    /// Says what names resolve to. From the first call on, the host keeps a copy of all of them.
+    pub fn resolver(&self) -> Resolver {
+        self.names.resolver(self.waker()).start()
     }
 
     /// A handle with which other threads end a turn.

@@ -101,6 +101,11 @@ impl Driver {
 
     pub(super) fn drive_directory(&mut self, now: Now) {
         self.directory_due = self.directory.drive(now);
+        if let Some(book) =
+            self.directory.take_book(&self.membership.member.settings.pinned_bics, now)
+        {
+            self.names.book.send_replace(Some(book));
+        }
         while let Some(event) = self.directory.next_event() {
             let is_used = |route| self.users.by_route.contains_key(route);
             match event {

@@ -46,6 +46,9 @@ impl Driver {
         if self.membership.follow_folder(parts, ip, now) {
             self.directory_due = now.mono;
         }
+        if self.names.is_newly_wanted() {
+            self.directory().follow_names();
+        }
         let is_due = now.mono >= self.directory_due || self.directory.has_clock_been_set(now);
         if directory_is_ready || is_due {
             self.drive_directory(now);

@@ -45,6 +45,7 @@ const BUSY_PAUSE: (Duration, Duration) = (Duration::from_millis(2), Duration::fr
 /// host and all its endpoints are dropped.
 #[derive(Clone)]
 pub struct Host {
+    resolver: crate::Resolver,
     crew: Arc<Crew>,
     numbers: Arc<Numbers>,
 }
@@ -146,7 +147,12 @@ impl Host {
         };
         let mut driver = Driver::open(netdir, options)?;
         driver.diagnose(true);
-        Ok(Host { crew: Arc::new(Crew::start(driver, threads)?), numbers: Arc::default() })
+        let resolver = driver.names.resolver(driver.waker());
+        Ok(Host {
+            resolver,
+            crew: Arc::new(Crew::start(driver, threads)?),
+            numbers: Arc::default(),
+        })
     }
 
     /// Opens an endpoint.
@@ -201,6 +207,11 @@ impl Host {
             others.extend(answer.await);
         }
         Ok((first, others))
+    }
+
+    /// Says what names resolve to. From the first call on, the host keeps a copy of all of them.
+    pub fn resolver(&self) -> crate::Resolver {
+        self.resolver.clone().start()
     }
 
     /// Counts since the host started.

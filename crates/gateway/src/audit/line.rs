@@ -20,6 +20,8 @@ struct Line<'a> {
     from: String,
     /// The instance that has the message, or may have it; failing that, all that were named.
     to: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
     key: Option<&'a str>,
     /// Neither is known of a key that only a void has named.
     digest: Option<String>,
@@ -61,6 +63,7 @@ pub(super) fn write(
         direction: if record.key.member.is_some() { "received" } else { "sent" },
         from: record.from.to_string(),
         to,
+        name: record.name.as_ref().map(ToString::to_string),
         key: record.key.given(),
         digest: record.content.map(|it| format!("sha256:{}", hex::encode(it.digest))),
         bytes: record.content.map(|it| it.bytes),

@@ -47,6 +47,11 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
             call.waiting(wait, |wait| gateway.void(key.clone(), &query.to, query.deadline, wait))
                 .await
         }
+        Err(mut refusal) if query.name.is_some() => {
+            refusal.reason +=
+                "; a name may lead elsewhere by now, so give as `to` the addresses that it had";
+            return Err(refusal);
+        }
         Err(refusal) if query.to.is_empty() => return Err(refusal),
         Err(_) => call.waiting(wait, |it| gateway.void_at_ledger(key.clone(), &query.to, it)).await,
     };

@@ -16,6 +16,7 @@ mod gate;
 mod guard;
 mod keys;
 mod label;
+mod names;
 mod operator;
 mod outcomes;
 mod post;
@@ -109,6 +110,7 @@ pub struct Gateway {
     courier: Courier,
     options: Options,
     book: Book,
+    resolver: tessa_endpoint::Resolver,
     senders: send::Senders,
     store: store::Store,
     receiver: Driver<deliver::Receiver>,
@@ -127,13 +129,14 @@ impl Gateway {
         let (book, here, clock) = (Book(options.log.clone()), station.address(), Clock::system());
         let (has_application, ledger) =
             (options.application.is_some(), options.ledger.as_deref().map(ledger_id));
-        let threads = Threads::start()?;
-        let senders =
-            send::Senders::new(&book, here, &clock, threads.count()).map_err(io::Error::other)?;
+        let (threads, resolver) = (Threads::start()?, station.host.resolver());
+        let senders = send::Senders::new(&book, here, &clock, resolver.clone(), threads.count())
+            .map_err(io::Error::other)?;
         let receiver = deliver::Receiver::new(book.clone(), here, has_application, ledger)
             .map_err(io::Error::other)?;
         Ok(Arc::new(Gateway {
             book,
+            resolver,
             senders,
             store: store::Store::default(),
             receiver: Driver::new(receiver, clock),

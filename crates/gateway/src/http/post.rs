@@ -32,7 +32,7 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
     let under_way = UnderWay(&state.under_way);
     let head = match state.is_stopping.load(SeqCst) {
         true => Err(Refusal::no_room("the gateway is stopping")),
-        false => read_head(call),
+        false => read_head(call).await,
     };
     let (query, label, key, mut wishes) = match head {
         Ok(head) => head,
@@ -41,9 +41,9 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
             return Box::pin(look_up_before(refusal, call, body)).await;
         }
     };
-    let member = query.to[0].isd_as;
+    let member = query.to.first().map(|to| to.isd_as).unwrap_or_default();
     call.seat.set(Doing::Busy(Some(member)), call.began);
-    let is_stored = query.is_stored(call.began);
+    let is_stored = query.is_stored(call.began) && !query.to.is_empty();
     let can_wait = is_stored || wishes.is_bulk;
     let mut body = match state.room.read(&call.head.headers, body, member, can_wait).await {
         Ok(body) => body,
@@ -60,9 +60,9 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
             }
         }
     }
-    let Query { to, deadline, protected, wait, .. } = query;
+    let Query { to, name, deadline, protected, wait, .. } = query;
     let (protected, kind) = (protected.unwrap_or(false), label.kind().to_owned());
-    let order = Order { key, to, deadline, protected, kind, content, body, wishes };
+    let order = Order { key, to, name, deadline, protected, kind, content, body, wishes };
     let mut record =
         call.waiting(wait, |wait| call.gateway.offer(order.clone(), ends, wait)).await?;
     // The request that opened the try has just had its turn.
@@ -73,17 +73,26 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
     tell(call, &record, wait)
 }
 
-fn read_head(call: &Call) -> Result<(Query, Label, Key, Wishes), Refusal> {
-    let query = call.query(OF_POST)?;
-    if query.to.is_empty() {
-        return Err(Refusal::bad("to is missing; give the receiver as ?to=ADDRESS"));
+async fn read_head(call: &Call<'_>) -> Result<(Query, Label, Key, Wishes), Refusal> {
+    let mut query = call.query(OF_POST)?;
+    if !query.has_receiver() {
+        return Err(Refusal::bad(
+            "to is missing; give the receiver as ?to=SERVICE@BIC or ?to=ADDRESS",
+        ));
     }
     let label = Label::of(&call.head.headers).map_err(Refusal::bad)?;
     let key = label.key().map(Key::sent).ok_or_else(|| {
         Refusal::bad("the header Idempotency-Key is missing; give each payment a key of its own")
     })?;
     let after = query.after_key(&key).map_err(Refusal::bad)?;
-    let wishes = Wishes { is_bulk: query.is_bulk.unwrap_or(false), after, stored: None };
+    if let Some(name) = &query.name {
+        query.to = Box::pin(super::names::instances(call, name, &key)).await?;
+    }
+    let wishes = Wishes {
+        is_bulk: query.is_bulk == Some(true) && !query.to.is_empty(),
+        after,
+        stored: None,
+    };
     Ok((query, label, key, wishes))
 }
 
@@ -127,7 +136,7 @@ async fn record_of(call: &Call<'_>, key: &Key) -> Result<Option<std::sync::Arc<R
 async fn judge(refusal: Refusal, call: &Call<'_>, key: &Key) -> Result<Reply, Refusal> {
     let Some(record) = record_of(call, key).await? else { return Err(refusal) };
     let only = |name| Query::only(call.query_text(), name);
-    let to = only("to").map(|query| query.to).ok().filter(|to| !to.is_empty());
+    let to = only("to").ok().filter(Query::has_receiver);
     let (Some(to), Ok(label), Some(body)) = (to, Label::of(&call.head.headers), &refusal.body)
     else {
         if refusal.status.is_server_error() {
@@ -137,7 +146,7 @@ async fn judge(refusal: Refusal, call: &Call<'_>, key: &Key) -> Result<Reply, Re
             format!("the log has this key, so ask for its outcome with GET; {}", refusal.reason);
         return Err(Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, why));
     };
-    if !record.matches(&to, &Content::of(label.kind(), body)) {
+    if !record.matches(&to.to, to.name.as_ref(), &Content::of(label.kind(), body)) {
         return Err(NoOutcome::Conflict.into());
     }
     let is_covered = only("deadline").is_ok_and(|it| it.deadline <= Some(record.covers()));

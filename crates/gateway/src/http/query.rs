@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use tessa_clock::Wall;
-use tessa_endpoint::{Address, DEFAULT_TIMEOUT, Deadline, IsdAs};
+use tessa_endpoint::{Address, DEFAULT_TIMEOUT, Deadline, IsdAs, Name};
 
 use crate::log::Seq;
 use crate::settle::wire::is_header_value;
@@ -21,6 +21,8 @@ pub(super) const OF_POST: &[&str] =
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct Query {
     pub to: Vec<Address>,
+    /// Given as `to`, in place of addresses.
+    pub name: Option<Name>,
     timeout: Option<Duration>,
     pub deadline: Option<Wall>,
     pub protected: Option<bool>,
@@ -58,8 +60,16 @@ impl Query {
     fn set(&mut self, name: &str, value: &str) -> Result<(), String> {
         let named = |error: &dyn std::fmt::Display| format!("{name}: {error}");
         let is_repeat = match name {
+            "to" if self.name.is_some() || value.contains('@') && !self.to.is_empty() => {
+                return Err("to is one name, or else addresses".to_owned());
+            }
+            "to" if value.contains('@') => {
+                self.name.replace(value.parse().map_err(|it| named(&it))?).is_some()
+            }
             "to" => {
-                self.to.push(value.parse().map_err(|it| named(&it))?);
+                let or_name =
+                    |it| named(&format_args!("{it}, or a name such as payments@BANKDEFF"));
+                self.to.push(value.parse().map_err(or_name)?);
                 false
             }
             "timeout" => self.timeout.replace(duration(name, value, false)?).is_some(),
@@ -95,6 +105,10 @@ impl Query {
             Some(key) if is_header_value(key) => Ok(Some(Some(Key::sent(key)))),
             Some(key) => Err(format!("after is {key:?}; give an Idempotency-Key, percent-encoded")),
         }
+    }
+
+    pub fn has_receiver(&self) -> bool {
+        !self.to.is_empty() || self.name.is_some()
     }
 
     /// Whether the message goes to the outbox.

@@ -39,6 +39,8 @@ pub(super) struct Told<'a> {
     log: LogId,
     /// The instance that has it, or may have it.
     to: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
     paths: &'a [String],
     networks: &'a [IsdAs],
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -117,6 +119,7 @@ impl<'a> Told<'a> {
             deadline: deadline_text(record.covers()),
             log,
             to: record.bound.filter(|_| outcome != Outcome::NotSent).map(|(to, _)| to.to_string()),
+            name: record.name.as_ref().map(ToString::to_string),
             paths: route.map_or(&[], |route| route.paths()),
             networks: route.map_or(&[], |route| route.networks()),
             estimated: route.is_some_and(|route| route.is_estimate),

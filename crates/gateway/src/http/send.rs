@@ -12,7 +12,8 @@ use foldhash::quality::RandomState;
 use tessa_clock::{Clock, Mono, Now, Wall};
 use tessa_endpoint::courier::Answered;
 use tessa_endpoint::{
-    Address, DEFAULT_TIMEOUT, Deadline, MAX_LATENESS, NotSent, Priority, Refusal, SendError, Terms,
+    Address, DEFAULT_TIMEOUT, Deadline, MAX_LATENESS, NotSent, Priority, Refusal, Resolver,
+    SendError, Terms,
 };
 use tessa_ops::Snapshot;
 use tokio::sync::{Notify, oneshot};
@@ -37,11 +38,11 @@ type Sender = sender::Sender<Waiter>;
 /// payment takes three times, around state that the last holder has in its cache.
 pub(super) struct Senders {
     each: Vec<Driver<Sender>>,
-    roll: Roll,
+    pub roll: Roll,
     /// For each, the keys that others have woken. Each open key is there a few times at most.
     woken: Vec<Woken>,
     pub outbox: Outbox,
-    clock: Clock,
+    pub clock: Clock,
     hasher: RandomState,
 }
 
@@ -62,9 +63,11 @@ impl Senders {
         book: &Book,
         here: Address,
         clock: &Clock,
+        resolver: Resolver,
         threads: usize,
     ) -> Result<Senders, String> {
-        let (hasher, roll) = (RandomState::default(), Roll::default());
+        let hasher = RandomState::default();
+        let roll = Roll::new(move |name| resolver.resolve_now(name), fastrand::u32(..));
         let outbox = Outbox::open(book, Default::default())?;
         let mut each = Vec::<Driver<Sender>>::new();
         for thread in 0..threads {

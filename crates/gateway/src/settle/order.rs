@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tessa_clock::Wall;
-use tessa_endpoint::Address;
+use tessa_endpoint::{Address, Name};
 
 use super::{Content, Key};
 use crate::bodies::Written;
@@ -13,8 +13,10 @@ use crate::bodies::Written;
 #[derive(Clone, Debug)]
 pub(crate) struct Order {
     pub key: Key,
-    /// The receiver's instances, in the order to try them. Never empty.
+    /// The receiver's instances, in the order to try them. Empty only if `name` leads nowhere.
     pub to: Vec<Address>,
+    /// What the client called the receiver, unless it gave addresses.
+    pub name: Option<Name>,
     /// The client's `deadline` as it gave it, even if the timeout ends sooner: it names the try, so it
     /// must be the same in a repeat.
     pub deadline: Option<Wall>,
@@ -43,7 +45,7 @@ pub(crate) enum NoOutcome {
     NoRecord,
     #[error("the log has no record of this key, and has forgotten keys with deadlines as early")]
     Forgotten,
-    #[error("the key was used for another receiving member, type or body")]
+    #[error("the key was used for another receiving member or name, type or body")]
     Conflict,
     /// The log is full or failing, or has not synced in time.
     #[error("{0}")]

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use aws_lc_rs::digest::{Context, SHA256, digest};
 use tessa_clock::Wall;
 use tessa_endpoint::courier::Answer;
-use tessa_endpoint::{Address, IsdAs};
+use tessa_endpoint::{Address, IsdAs, Name};
 
 use super::plan::Plan;
 use super::{NoOutcome, Route};
@@ -168,6 +168,8 @@ pub(crate) struct Record {
     pub from: Address,
     /// The instances that the client named, or this gateway. Empty if only a DELETE has named the key.
     pub to: Vec<Address>,
+    /// What the client called the receiver. `to` is then where that led as the try opened, which may be nowhere.
+    pub name: Option<Name>,
     /// The instance that has it or may have it, and whose record decides.
     pub bound: Option<(Address, Arbiter)>,
     /// `None` if only a void has named the key.
@@ -192,6 +194,7 @@ impl Record {
             voided: EVERY_TRY,
             from: here,
             to: Vec::new(),
+            name: None,
             bound: None,
             content: None,
             reason: Some(super::BY_DELETE.to_owned()),
@@ -208,14 +211,17 @@ impl Record {
         (outcome == word.outcome()).then_some(()).ok_or_else(differs)
     }
 
-    /// Whether a request is for the same payment. Any is, if only a DELETE has named the key.
-    pub fn matches(&self, to: &[Address], content: &Content) -> bool {
+    /// Whether a request is for the same payment. Any is, if only a DELETE has named the key. A name is the same
+    /// receiver wherever it leads by now.
+    pub fn matches(&self, to: &[Address], name: Option<&Name>, content: &Content) -> bool {
         let within = |these: &[Address], those: &[Address]| {
             these.iter().all(|this| those.iter().any(|that| that.isd_as == this.isd_as))
         };
-        self.content.is_none_or(|own| {
-            own.fingerprint == content.fingerprint && within(to, &self.to) && within(&self.to, to)
-        })
+        let is_same_receiver = match self.name.as_ref().zip(name) {
+            Some((own, named)) => own == named,
+            None => within(to, &self.to) && within(&self.to, to),
+        };
+        self.content.is_none_or(|own| own.fingerprint == content.fingerprint && is_same_receiver)
     }
 
     /// The deadline that goes with its outcome: for "not sent", how far that holds.

@@ -1,6 +1,6 @@
 //! A record's bytes in the log, which stores the key beside them. Every later release must read these.
 //!
-//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to bound content reason route plan answer`,
+//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to name bound content reason route plan answer`,
 //! big-endian. A list starts with its length in two bytes, and so does text. An optional part starts
 //! with 0 or 1, and a route that is an estimate with 2.
 
@@ -31,6 +31,7 @@ impl Record {
         }
         put_address(&mut out, &self.from);
         put_list(&mut out, &self.to, put_address);
+        put_option(&mut out, &self.name, |out, name| put_text(out, &name.to_string()));
         put_option(&mut out, &self.bound, |out, (to, arbiter)| {
             put_address(out, to);
             put_arbiter(out, *arbiter);
@@ -73,6 +74,7 @@ impl Record {
             voided: wall(bytes)?,
             from: address(bytes)?,
             to: list(bytes, address)?,
+            name: option(bytes, |bytes| text(bytes)?.parse().ok())?,
             bound: option(bytes, |bytes| Some((address(bytes)?, arbiter(bytes)?)))?,
             content: option(bytes, |bytes| {
                 let (fingerprint, digest) = (array(bytes)?, array(bytes)?);

@@ -200,6 +200,7 @@ impl World {
                 Action::Disk(write) => self.start_write(node, write),
                 Action::SaveTrcs(_)
                 | Action::SaveMoves(_)
+                | Action::SaveNames(_)
                 | Action::Proven(..)
                 | Action::LinkState(_) => {}
                 Action::Identity(signer) => self.set_identity(node, signer.chain()),

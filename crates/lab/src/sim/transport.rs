@@ -457,6 +457,7 @@ fn protocol(body: &Body) -> &'static str {
         Body::Beacon(_) => "beacon",
         Body::Register(_) => "register",
         Body::Map(_) => "map",
+        Body::Names(_) => "names",
         Body::Lookup(_) => "lookup",
         Body::Store(_) | Body::Heartbeat(_) => "replication",
     }

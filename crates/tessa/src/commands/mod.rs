@@ -47,6 +47,9 @@ pub enum Command {
     Paths(paths::Args),
     /// Make keys, approve members, hold TRC ceremonies and ban.
     Pki(pki::Args),
+    /// Give BICs to members, publish services under them, and show what names resolve to.
+    #[command(subcommand)]
+    Name(pki::name::Command),
     /// Run one of a member's border routers.
     Router(router::Args),
     /// Send files, each as one message.
@@ -71,6 +74,7 @@ impl Command {
             Command::Doctor(args) => doctor::run(args),
             Command::Paths(args) => paths::run(args),
             Command::Pki(args) => pki::run(args),
+            Command::Name(command) => pki::name::run(command),
             Command::Router(args) => router::run(args),
             Command::Send(args) => send::run(args),
             Command::Recv(args) => recv::run(args),

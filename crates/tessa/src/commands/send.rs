@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use humantime::format_rfc3339_millis;
 use tessa_endpoint::{
-    Address, Deadline, Endpoint, EndpointOptions, MAX_LATENESS, MAX_MESSAGE, SendError, SharedPath,
-    Terms, Unsettled,
+    Address, Deadline, Endpoint, EndpointOptions, MAX_LATENESS, MAX_MESSAGE, Name, Named,
+    SendError, SharedPath, Terms, Unsettled,
 };
 use tessa_ops::note;
 use tokio::sync::oneshot;
@@ -29,8 +29,9 @@ const INTERRUPTED: &str = "a signal stopped the command";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The receiver, as `tessa recv` prints it.
-    address: Address,
+    /// The receiver, as `tessa recv` prints it, or its name.
+    #[arg(value_name = "ADDRESS|SERVICE@BIC", value_parser = parse_receiver)]
+    to: Receiver<Name>,
     /// Each is sent as one message of at most 16 MiB, once the one before has ended.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
@@ -44,6 +45,20 @@ pub struct Args {
     timeout: Option<u32>,
 }
 
+#[derive(Clone)]
+enum Receiver<N> {
+    At(Address),
+    Called(N),
+}
+
+fn parse_receiver(text: &str) -> Result<Receiver<Name>> {
+    Ok(if text.contains('@') {
+        Receiver::Called(text.parse()?)
+    } else {
+        Receiver::At(text.parse()?)
+    })
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
     let policy = read_policy(args.policy.as_deref())?;
     // A mistake in the last file's name must not come to light after the first is sent.
@@ -52,17 +67,27 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     let mut interrupt = Interrupt::catch(UNKNOWN, || ())?;
     block_on(async {
-        let endpoint = args.host.endpoint(EndpointOptions { policy, ..Default::default() }).await?;
+        let host = args.host.host()?;
+        let to = match args.to.clone() {
+            Receiver::At(address) => Receiver::At(address),
+            Receiver::Called(name) => Receiver::Called(host.resolver().named(name)),
+        };
+        let endpoint = host.endpoint(EndpointOptions { policy, ..Default::default() }).await?;
         let mut code = 0;
         for file in &args.files {
-            code = code.max(send(&args, &endpoint, file, &mut interrupt).await);
+            code = code.max(send(&args, (&endpoint, &to), file, &mut interrupt).await);
         }
         Ok(ExitCode::from(code))
     })
 }
 
 /// Sends one file, prints its line, and returns its exit code.
-async fn send(args: &Args, endpoint: &Endpoint, file: &Path, interrupt: &mut Interrupt) -> u8 {
+async fn send(
+    args: &Args,
+    (endpoint, to): (&Endpoint, &Receiver<Named>),
+    file: &Path,
+    interrupt: &mut Interrupt,
+) -> u8 {
     let name = file.display();
     let reading = interrupt.unless_caught(read_aside(file)).await;
     let body = match reading.unwrap_or_else(|_| Err(anyhow!(INTERRUPTED))) {
@@ -76,18 +101,34 @@ async fn send(args: &Args, endpoint: &Endpoint, file: &Path, interrupt: &mut Int
     let len = body.len();
     let timeout = Duration::from_secs(args.timeout.map_or(5 + (len as u64 >> 20), u64::from));
     let deadline = Deadline::after(timeout);
-    let mut sending = pin!(endpoint.send_by(args.address, body, Terms::by(deadline)));
+    let mut sending = pin!(async {
+        match to {
+            Receiver::At(to) => {
+                Ok((String::new(), endpoint.send_by(*to, body, Terms::by(deadline)).await))
+            }
+            Receiver::Called(name) => (name.send_by(endpoint, body, Terms::by(deadline)).await)
+                .map(|(instance, report)| (format!("; the instance is {instance}"), report)),
+        }
+    });
     let report = match interrupt.unless_caught(&mut sending).await {
         Ok(report) => Ok(report),
         Err(_) => tokio::time::timeout(LAST_WAIT, sending).await,
     };
-    let (why, safe_from, over) = match report.map(|report| report.result) {
+    let (by, result) = match report {
+        Ok(Ok((by, report))) => (by, Ok(report.result)),
+        Ok(Err(why)) => {
+            note!("{name}: not sent: {why}");
+            return NOT_SENT;
+        }
+        Err(late) => (String::new(), Err(late)),
+    };
+    let (why, safe_from, over) = match result {
         Ok(Ok(it)) => {
-            say!("{name}: acknowledged, {len} bytes over {}", listed(&it.paths));
+            say!("{name}: acknowledged, {len} bytes over {}{by}", listed(&it.paths));
             return 0;
         }
         Ok(Err(error @ SendError::NotSent(_))) => {
-            note!("{name}: {error}");
+            note!("{name}: {error}{by}");
             return NOT_SENT;
         }
         Ok(Err(SendError::Unknown(Unsettled { why, safe_from, paths }))) => {
@@ -98,7 +139,7 @@ async fn send(args: &Args, endpoint: &Endpoint, file: &Path, interrupt: &mut Int
         }
     };
     let after = format_rfc3339_millis(safe_from);
-    note!("{name}: outcome unknown: {why}; ask the receiver after {after}{over}");
+    note!("{name}: outcome unknown: {why}; ask the receiver after {after}{over}{by}");
     UNKNOWN
 }
 

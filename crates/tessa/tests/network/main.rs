@@ -22,6 +22,7 @@ mod lines;
 mod machines;
 mod messages;
 mod monitoring;
+mod names;
 mod notices;
 mod operations;
 mod orders;

@@ -194,3 +194,22 @@ fn a_restore_ends_on_the_key_in_use_although_the_neighbours_are_heard_late() {
     ];
     run_after_joining(37, &steps);
 }
+
+#[test]
+fn names_outlast_the_runbooks_and_a_thiefs_do_not() {
+    let (_, root) = JOINING.split_once("\n## Replace a root").unwrap();
+    let root = commands(root.split("\n#").next().unwrap()).replace("--grace 2h", "--grace 0s");
+    let steps = [
+        "shown() { until tessa name show payments@BANKDEFF --net house | grep \"$1\"; do sleep 0.2; done; }",
+        &commands(include_str!("../../../../docs/names.md")),
+        "cp -r bank-replica thief
+         tessa name publish payments@BANKDEFF 7-ff00:0:20,10.6.6.6:31000/0 --net thief; shown 10.6.6.6",
+        &section("A replica"),
+        "shown 10.0.0.7",
+        &root.replace("publish S2.trc --net house", "publish S2.trc --net bank"),
+        "shown 'no longer counts'; tessa pki trc publish S2.trc --net house; shown 10.0.0.7",
+        &section("A member's own folder"),
+        "pays teller; shown 10.0.0.7",
+    ];
+    run_after_joining(38, &steps);
+}

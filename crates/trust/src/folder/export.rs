@@ -99,6 +99,7 @@ impl Folder {
             trust.domains().try_for_each(|isd| out.keep_trcs(trust.trcs(isd), true))?;
             out.merge(own.decisions.iter().filter(|decision| decision.is_by_root()))?;
             out.keep_decisions(trust, signer.isd_as())?;
+            out.merge_names(&self.names()?)?;
             out.save_chain(signer.chain())?;
         }
         authority.map_or(Ok(()), |authority| self.export_ca(authority, out, now))?;

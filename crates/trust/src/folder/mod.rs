@@ -14,6 +14,7 @@
 //! crypto/ca/cp-ca.key, *.key, *.crt an issuer's CA key, root keys and certificates
 //! crypto/ca/register.json           whom the CA certifies
 //! crypto/ca/issued/*.pem            the chains that its operator approved
+//! names/*.pem                       the member's services, and the domain's BICs
 //! ```
 //!
 //! A file is written beside its place and then renamed, so an error leaves the old one whole.
@@ -23,6 +24,7 @@ mod ca;
 mod catch_up;
 mod export;
 mod files;
+mod names;
 mod stamp;
 mod unchained;
 

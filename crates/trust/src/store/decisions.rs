@@ -15,7 +15,7 @@ const MAX_ADMISSIONS_PER_DOMAIN: usize = 1024;
 const MAX_REVOKED_KEYS_PER_DOMAIN: usize = 16_384;
 
 /// No decision is dated further ahead, so there is always room for a later one.
-const FURTHEST_AHEAD: Duration = Duration::from_secs(100 * 365 * 86_400);
+pub(crate) const FURTHEST_AHEAD: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 impl TrustStore {
     /// Adds a decision that an active root signed, or that a trusted CA attests. It then stays until
@@ -100,14 +100,24 @@ impl TrustStore {
 
     fn check_root(&self, decision: &Decision, restored: bool, now: Wall) -> Result<(), TrustError> {
         let signer = decision.signed_by();
-        let roots = self.roots(signer.isd())?;
-        let trcs = roots.trcs().iter().rev().chain(&roots.former);
-        let root = root_of(decision, trcs).ok_or(TrustError::UnknownRoot(signer))?;
-        let is_active = || roots.holding(root).iter().any(|(_, active)| now <= active.until);
-        if !(restored || is_active() || self.is_attested(decision, now)) {
+        let (root, is_active) = self.root(signer, decision.key_id(), now)?;
+        if !(restored || is_active || self.is_attested(decision, now)) {
             return Err(TrustError::NoActiveTrc(signer));
         }
         decision.verify(root.key())
+    }
+
+    /// The newest root of the signer's domain that has this name, and whether a TRC that has it is yet to end.
+    pub(crate) fn root(
+        &self,
+        signer: IsdAs,
+        key_id: &[u8],
+        now: Wall,
+    ) -> Result<(&Certificate, bool), TrustError> {
+        let roots = self.roots(signer.isd())?;
+        let trcs = roots.trcs().iter().rev().chain(&roots.former);
+        let root = root_called(key_id, trcs).ok_or(TrustError::UnknownRoot(signer))?;
+        Ok((root, roots.holding(root).iter().any(|(_, active)| now <= active.until)))
     }
 
     fn is_attested(&self, decision: &Decision, now: Wall) -> bool {
@@ -237,7 +247,8 @@ impl TrustStore {
         }
     }
 
-    pub(super) fn has_revoked(&self, member: IsdAs, key_id: &[u8]) -> bool {
+    /// Whether the member's key of this name is revoked.
+    pub fn has_revoked(&self, member: IsdAs, key_id: &[u8]) -> bool {
         let names_it = |it: &Decision| matches!(&it.subject, Subject::Key(owner, key) if *owner == member && key.id() == key_id);
         self.domains.get(&member.isd()).is_some_and(|roots| roots.revoked.values().any(names_it))
     }
@@ -248,6 +259,13 @@ fn root_of<'a>(
     decision: &Decision,
     trcs: impl IntoIterator<Item = &'a Trc>,
 ) -> Option<&'a Certificate> {
+    root_called(decision.key_id(), trcs)
+}
+
+fn root_called<'a>(
+    key_id: &[u8],
+    trcs: impl IntoIterator<Item = &'a Trc>,
+) -> Option<&'a Certificate> {
     let mut roots = trcs.into_iter().flat_map(|trc| trc.payload().of_kind(Kind::Root));
-    roots.find(|root| decision.names(root))
+    roots.find(|root| root.key_id() == key_id)
 }

@@ -17,6 +17,7 @@ use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_wire::{Isd, IsdAs};
 
 pub use admit::LINGER;
+pub(crate) use decisions::FURTHEST_AHEAD;
 pub use grace::{Grace, Graces};
 pub use roots::CHANGEOVER;
 

@@ -6,6 +6,7 @@ mod decisions;
 mod export;
 mod files;
 mod grants;
+mod names;
 mod parsing;
 mod revoked_hosts;
 mod rosters;

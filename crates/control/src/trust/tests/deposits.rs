@@ -17,7 +17,8 @@ fn deposit(base: u64, signer: &Signer) -> Kind {
 impl Bench {
     /// Whether it raises the alarm, and whether it gives a new host any piece.
     fn alarms_and_feeds(&mut self) -> (bool, bool) {
-        let (peer, subscription) = (Peer::Host(1), feed::subscribe(&TrustStore::new()));
+        let (peer, subscription) =
+            (Peer::Host(1), tessa_trust::feed::subscribe(&TrustStore::new()));
         self.replica.on_opened(Sender { peer, isd_as: ME, interface: None }, None, self.now);
         self.replica.on_message(peer, Body::Trust(subscription), self.now);
         let sent = self.sent_after(SECOND);

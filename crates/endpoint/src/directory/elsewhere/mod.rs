@@ -19,7 +19,7 @@ use tessa_trust::news::{self, Answer, Asks};
 use tessa_trust::{Material, Signer, TrustStore};
 use tessa_wire::{Host as HostAddr, IsdAs, ScionAddr};
 
-use self::source::Source;
+use self::source::{Piece, Source};
 use self::ways::Ways;
 use super::Directory;
 use super::currency::{DOUBTED_AFTER, FRESH_FOR};
@@ -141,9 +141,10 @@ impl Directory {
             self.begin_round(&mut asking, asker, now);
         }
         let (trust, rng) = (&self.host.trust, &mut self.elsewhere.rng);
+        let held = (trust, self.names.as_ref().map(|it| &it.table));
         for it in &mut asking.asked {
             while let Some((mut question, is_large)) =
-                it.source.next_question(trust, asking.hurry, rng, now.mono)
+                it.source.next_question(held, asking.hurry, rng, now.mono)
                 // A policy may have been replaced since the round began.
                 && asker.allows(&it.path)
             {
@@ -184,9 +185,15 @@ impl Directory {
         let Some(it) = asking.asked.iter_mut().find(|it| it.source.awaits(&answer)) else { return };
         let (trust, is_small) = (&mut self.host.trust, answer.length as usize <= MAX_WAITING_BYTES);
         it.heard = Some(now.mono);
-        let piece = it.source.on_answer(answer, trust);
+        let piece = it.source.on_answer(answer, (trust, self.names.as_ref().map(|it| &it.table)));
         *confirmed = it.source.take_confirmation().map(|at| (at, it.to.isd_as)).max(*confirmed);
-        let Some(piece) = piece else { return };
+        let piece = match (piece, &mut self.names) {
+            (Some(Piece::Trust(piece)), _) => piece,
+            (Some(Piece::Names(entry)), Some(names)) => {
+                return asking.hurry |= names.learn(entry, trust, now);
+            }
+            _ => return,
+        };
         asking.hurry |= matches!(piece, Material::Trc(_));
         match trust.learn(piece.clone(), now.wall) {
             Ok(true) => asking.retry_waiting(trust, now),

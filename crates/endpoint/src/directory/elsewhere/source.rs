@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tessa_clock::Mono;
+use tessa_trust::names::{Entry, Table};
 use tessa_trust::news::{Answer, Asks, List, Part, Question};
 use tessa_trust::{Material, MaterialId, TrustStore};
 
@@ -21,10 +22,8 @@ const MAX_PIECE: usize = 257 << 10;
 pub(super) struct Source {
     /// Names the start of the replica that the places in `lists` are of.
     run: u64,
-    /// The place of the last piece that it has.
-    last: u64,
-    /// The urgent pieces, and the others.
-    lists: [Listing; 2],
+    /// The urgent pieces, the others, and the names.
+    lists: [Listing; 3],
     open: Vec<Open>,
     pub ticket: Bytes,
     /// How many new questions this round still allows.
@@ -33,8 +32,9 @@ pub(super) struct Source {
 
 #[derive(Default)]
 struct Listing {
-    /// The place up to which it has been listed.
+    /// The place up to which it has been listed, and that of its end.
     up_to: u64,
+    last: u64,
     /// Whether its next page is to be asked for in this round.
     is_due: bool,
     /// The last page's ids that have yet to be asked for.
@@ -54,6 +54,20 @@ struct Open {
 }
 
 const URGENT: usize = 0;
+const NAMES: usize = 2;
+
+/// What the host holds. It has no table unless it uses names.
+pub(super) type Holdings<'a> = (&'a TrustStore, Option<&'a Table>);
+
+/// Unverified.
+pub(super) enum Piece {
+    Trust(Material),
+    Names(Entry),
+}
+
+fn lacks((trust, names): Holdings, id: MaterialId) -> bool {
+    !trust.holds(id) && names.is_none_or(|names| names.by_id(id).is_none())
+}
 
 impl Source {
     /// Has it ask for the next pages, and again for whatever has had no answer.
@@ -67,53 +81,52 @@ impl Source {
     /// that are not urgent are listed at a page a round.
     pub fn next_question(
         &mut self,
-        trust: &TrustStore,
+        held: Holdings,
         hurry: bool,
         rng: &mut fastrand::Rng,
         now: Mono,
     ) -> Option<(Question, bool)> {
         if !self.open.iter().any(|open| open.is_due) {
-            let (list, id) =
-                (0..2).find_map(|list| Some((list, self.next_in(list, trust, hurry)?)))?;
+            let (list, id) = (0..NAMES + usize::from(held.1.is_some()))
+                .find_map(|list| Some((list, self.next_in(list, held, hurry)?)))?;
             let piece = id.map(|id| (id, Vec::new()));
             self.open.push(Open { number: rng.u64(..), list, piece, asked: now, is_due: true });
             self.allowance -= 1;
         }
         let open = self.open.iter_mut().find(|open| open.is_due)?;
-        let after = self.lists[open.list].up_to;
+        let Listing { up_to: after, last, .. } = self.lists[open.list];
         let asks = match &open.piece {
             Some((id, part)) => {
                 Asks::Part(Part { id: id.0.to_vec().into(), offset: part.len() as u32 })
             }
-            None => Asks::List(List { run: self.run, after, urgent: open.list == URGENT }),
+            None => Asks::List(List {
+                run: self.run,
+                after,
+                urgent: open.list == URGENT,
+                names: open.list == NAMES,
+            }),
         };
         open.is_due = false;
         let (number, ticket) = (open.number, self.ticket.clone());
         let question = Question { number, ticket, asks: Some(asks), ..Question::default() };
-        Some((question, open.piece.is_some() || after < self.last))
+        Some((question, open.piece.is_some() || after < last))
     }
 
     /// What to ask next about one list: for a piece, or else for a page.
-    fn next_in(
-        &mut self,
-        list: usize,
-        trust: &TrustStore,
-        hurry: bool,
-    ) -> Option<Option<MaterialId>> {
+    fn next_in(&mut self, list: usize, held: Holdings, hurry: bool) -> Option<Option<MaterialId>> {
         // The last place is kept for what is urgent.
-        if self.allowance == 0 || self.open.len() + list >= WINDOW {
+        if self.allowance == 0 || self.open.len() + usize::from(list != URGENT) >= WINDOW {
             return None;
         }
         let listing = &mut self.lists[list];
-        if let Some(id) =
-            std::iter::from_fn(|| listing.ids.pop_front()).find(|&id| !trust.holds(id))
+        if let Some(id) = std::iter::from_fn(|| listing.ids.pop_front()).find(|&id| lacks(held, id))
         {
             return Some(Some(id));
         }
-        let (is_urgent, is_behind) = (list == URGENT, listing.up_to < self.last);
+        let (is_urgent, is_behind) = (list == URGENT, listing.up_to < listing.last);
         let is_asked = self.open.iter().any(|open| open.list == list && open.piece.is_none());
         let is_due = match is_behind {
-            true => listing.is_due || is_urgent || hurry,
+            true => listing.is_due || is_urgent || list == NAMES || hurry,
             false => listing.is_due && is_urgent,
         };
         (is_due && !is_asked).then(|| listing.is_due = false).map(|()| None)
@@ -123,26 +136,30 @@ impl Source {
         self.open.iter().any(|open| open.number == answer.number)
     }
 
-    /// Takes an answer that it [`awaits`](Self::awaits). Returns the piece that this completes, unverified.
-    pub fn on_answer(&mut self, answer: Answer, trust: &TrustStore) -> Option<Material> {
+    /// Takes an answer that it [`awaits`](Self::awaits). Returns the piece that this completes.
+    pub fn on_answer(&mut self, answer: Answer, held: Holdings) -> Option<Piece> {
         let mut open =
             self.open.remove(self.open.iter().position(|it| it.number == answer.number)?);
-        (self.ticket, self.last) =
-            (answer.ticket.slice(..answer.ticket.len().min(32)), answer.last);
+        self.ticket = answer.ticket.slice(..answer.ticket.len().min(32));
+        let ends = [answer.last, answer.last, answer.last_name];
+        self.lists.iter_mut().zip(ends).for_each(|(list, last)| list.last = last);
         if std::mem::replace(&mut self.run, answer.run) != answer.run {
             self.open.clear();
             self.lists.iter_mut().for_each(|list| (list.up_to, list.is_due) = (0, true));
         }
         let Some((_, part)) = &mut open.piece else {
             let listing = &mut self.lists[open.list];
-            listing.ids.extend(MaterialId::split(&answer.content).filter(|&id| !trust.holds(id)));
+            listing.ids.extend(MaterialId::split(&answer.content).filter(|&id| lacks(held, id)));
             listing.ended = (answer.up_to == answer.last).then_some(open.asked);
             (listing.up_to, listing.is_due) = (answer.up_to, false);
             return None;
         };
         part.extend_from_slice(&answer.content);
         if part.len() >= answer.length as usize {
-            return Material::decode_beside(part, trust).ok();
+            return match open.list {
+                NAMES => Entry::parse(part).ok().map(Piece::Names),
+                _ => Material::decode_beside(part, held.0).ok().map(Piece::Trust),
+            };
         } else if !answer.content.is_empty() && answer.length as usize <= MAX_PIECE {
             // A repeat of this answer must not be taken for the next part.
             (open.number, open.is_due) = (open.number.wrapping_add(1), self.allowance > 0);
@@ -169,9 +186,11 @@ mod tests {
         let (mut source, trust) = (Source::default(), TrustStore::new());
         let (mut rng, mut count) = (fastrand::Rng::with_seed(1), 0);
         source.begin_round();
-        while let Some((question, _)) = source.next_question(&trust, true, &mut rng, Mono::START) {
+        while let Some((question, _)) =
+            source.next_question((&trust, None), true, &mut rng, Mono::START)
+        {
             let answer = answer(&mut rng);
-            source.on_answer(Answer { number: question.number, ..answer }, &trust);
+            source.on_answer(Answer { number: question.number, ..answer }, (&trust, None));
             assert_eq!(source.take_confirmation(), None);
             count += 1;
         }

@@ -105,6 +105,7 @@ impl Request {
             voided: if state == State::Void { voided.max(self.deadline) } else { voided },
             from: self.from,
             to: vec![here],
+            name: None,
             bound: Some((here, self.arbiter)),
             content: self.message.as_ref().map(|it| it.content).or(same.and_then(|it| it.content)),
             reason: state.reason(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::Mono;
-use tessa_endpoint::Address;
+use tessa_endpoint::{Address, Name, Service};
 
 use super::instances::{Doubt, Instances};
 use super::roll::{PROBE_AFTER, Roll, Standing};
@@ -27,6 +27,8 @@ pub(super) struct Attempt {
     /// When it stops at the latest.
     ends: Mono,
     instances: Instances,
+    /// Why its name does not lead to its member now.
+    astray: Option<String>,
     is_in_doubt: bool,
     /// A describe or an offer that is under way.
     offering: Option<UnderWay>,
@@ -124,6 +126,7 @@ impl Attempt {
             message: None,
             ends: Mono::default(),
             instances,
+            astray: None,
             is_in_doubt: false,
             offering: None,
             check_at: Mono::default(),
@@ -138,6 +141,29 @@ impl Attempt {
     /// A repeat may name an instance's new address. Returns all instances if it did.
     pub fn widen(&mut self, to: &[Address], roll: &Roll) -> Option<Vec<Address>> {
         self.instances.add(to, roll).then(|| self.instances.addresses().collect())
+    }
+
+    pub fn addresses(&self) -> impl ExactSizeIterator<Item = Address> {
+        self.instances.addresses()
+    }
+
+    /// Takes up what the try's name leads to now. A try stays with one member, so that a restored log knows whom
+    /// to ask.
+    fn follow_name(&mut self, record: &Record, roll: &Roll) {
+        let Some(name) = &record.name else { return };
+        let member = record.to.first().map(|to| to.isd_as);
+        let (why, may_pass) = match roll.resolve(name) {
+            Ok(service) if Some(service.member()) == member => {
+                let [offer, void] = [self.offering, self.voiding].map(|call| Some(call?.to));
+                let in_use = [record.bound.map(|(to, _)| to), offer, void];
+                self.instances.relist(service.instances().map(|(to, _)| to), &in_use, roll);
+                return self.astray = None;
+            }
+            Ok(service) => (moved(name, &service), false),
+            Err(why) => (why.to_string(), why.is_transient() && member.is_some()),
+        };
+        self.astray = Some(why);
+        self.message.take_if(|_| !may_pass);
     }
 
     /// The arbiter for the try's first record, if it is known, which saves a sync.
@@ -203,6 +229,10 @@ impl Attempt {
         match record.bound.filter(|_| self.is_in_doubt || self.offering.is_some()) {
             Some((to, _)) if self.instances.has_failed(to) => self.instances.failures(&[to]),
             Some((to, _)) => format!("{to}: it has not answered yet"),
+            None if record.name.is_some() => {
+                let of_each = || self.instances.failures(&Vec::from_iter(self.addresses()));
+                self.astray.clone().unwrap_or_else(of_each)
+            }
             None => self.instances.failures(&record.to),
         }
     }
@@ -216,6 +246,7 @@ impl Attempt {
         roll: &Roll,
         now: Mono,
     ) -> Step {
+        self.follow_name(record, roll);
         let is_spent = self.message.as_ref().is_some_and(|it| it.offers == 0);
         if now >= self.ends || record.voided == EVERY_TRY || is_spent {
             self.message = None;
@@ -233,6 +264,8 @@ impl Attempt {
                     Some(until) => Step::Wait(Some(until.min(self.ends))),
                     None => self.step(record, is_durable, id, roll, now),
                 };
+            } else if self.astray.is_some() {
+                return Step::Wait(Some(self.ends.min(now + PROBE_AFTER)));
             }
             self.instances.rank(roll, now);
             match self.offer(record, is_durable, id, now) {
@@ -391,6 +424,11 @@ impl Attempt {
         }
         None
     }
+}
+
+/// Why a try ends whose name has come to lead to another member.
+pub(super) fn moved(name: &Name, service: &Service) -> String {
+    format!("the BIC {} has since been given to {}", name.bic, service.member())
 }
 
 pub(super) fn about(record: &Record, arbiter: Arbiter) -> About {

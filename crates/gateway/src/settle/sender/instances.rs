@@ -15,8 +15,8 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 const MOST_PATIENCE: Duration = Duration::from_secs(4);
 /// No instance is offered a message again with less time left: it would hardly be answered in time.
 const LAST_OFFER: Duration = Duration::from_millis(500);
-/// The most instances of one try, when repeats name further ones: twice what a request may name.
-const MAX_INSTANCES: usize = 16;
+/// The most instances of one try, when repeats name further ones: twice what a name may have.
+const MAX_INSTANCES: usize = 32;
 
 pub(super) struct Instance {
     pub address: Address,
@@ -27,6 +27,8 @@ pub(super) struct Instance {
     failure: Option<String>,
     /// Whether another offer would be in vain.
     is_spent: bool,
+    /// Whether the try's name no longer leads there. It can still settle what it has.
+    is_unlisted: bool,
 }
 
 /// In the order in which to call them.
@@ -46,7 +48,8 @@ impl Instance {
     }
 
     fn has_time(&self, from: Mono, ends: Mono) -> bool {
-        !self.is_spent && (self.failure.is_none() || self.not_before.max(from) + LAST_OFFER < ends)
+        !(self.is_spent || self.is_unlisted)
+            && (self.failure.is_none() || self.not_before.max(from) + LAST_OFFER < ends)
     }
 }
 
@@ -63,13 +66,29 @@ impl Instances {
                     not_before: Mono::default(),
                     failure: None,
                     is_spent: false,
+                    is_unlisted: false,
                 });
             }
         }
         self.0.len() > before
     }
 
-    pub fn addresses(&self) -> impl Iterator<Item = Address> {
+    /// The try's name now leads to the `listed` ones. Those `in_use` stay even if there is no room.
+    pub fn relist(
+        &mut self,
+        listed: impl Iterator<Item = Address> + Clone,
+        in_use: &[Option<Address>],
+        roll: &Roll,
+    ) {
+        self.0.iter_mut().for_each(|it| it.is_unlisted = listed.clone().all(|to| to != it.address));
+        let new = Vec::from_iter(listed.filter(|&to| self.0.iter().all(|it| it.address != to)));
+        if self.0.len() + new.len() > MAX_INSTANCES {
+            self.0.retain(|it| !it.is_unlisted || in_use.contains(&Some(it.address)));
+        }
+        self.add(&new, roll);
+    }
+
+    pub fn addresses(&self) -> impl ExactSizeIterator<Item = Address> {
         self.0.iter().map(|it| it.address)
     }
 

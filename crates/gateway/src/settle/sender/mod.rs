@@ -131,12 +131,12 @@ impl<W> Sender<W> {
             let is_one_member = record.to.iter().all(|to| to.isd_as == record.to[0].isd_as);
             let is_settled_there = match record.bound {
                 Some((_, Arbiter::Ledger(_))) => is_one_member,
-                bound => bound.is_some() && record.to.len() == 1,
+                bound => bound.is_some() && record.to.len() == 1 && record.name.is_none(),
             };
             let place = record.kept().map(|kept| kept.place);
             if sender.shared.book.is_inherited(seq) && (!is_settled_there || place.is_some()) {
                 if !is_settled_there {
-                    record.bound = Some((record.to[0], Arbiter::Nobody));
+                    record.bound = record.to.first().map(|&to| (to, Arbiter::Nobody));
                 }
                 // It may have begun further rounds too, so all are voided, and none follows.
                 record.plan.iter_mut().for_each(|plan| (plan.round, plan.kept) = (None, None));
@@ -289,7 +289,7 @@ impl<W> Sender<W> {
             self.payments.insert(key, payment);
             return Ok(());
         };
-        if !payment.record.matches(&order.to, &order.content) {
+        if !payment.record.matches(&order.to, order.name.as_ref(), &order.content) {
             return Err(NoOutcome::Conflict);
         }
         shared.widen(payment, &order.to, now);

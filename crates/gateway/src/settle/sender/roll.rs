@@ -1,15 +1,18 @@
-//! What all payments know of the instances that they go to: who decides there, and which answer.
+//! What all payments know of the instances that they go to: which a name has, who decides there, and which answer.
 //!
 //! An instance is **out** once it has owed an answer for a second, and until any word comes from it. That only
 //! orders the instances, so a wrong guess costs time and never an outcome. Only the instance can tell a slow
 //! application from its own crash, so one that is quiet gets a **probe**: a describe that no payment waits for.
 
 use std::collections::{BTreeSet, HashMap};
+use std::hash::BuildHasher;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_endpoint::Address;
+use tessa_endpoint::{Address, Name, Service, Unresolved};
 
 use super::Heard;
 use crate::settle::Arbiter;
@@ -28,12 +31,20 @@ const SHUNNED_FOR: Duration = Duration::from_secs(1);
 /// As many as a host has sessions. Past it, all are learnt anew.
 const MAX_KNOWN: usize = 100_000;
 
+/// An instance with fewer open calls is never taken for crowded: so many may wait for one commit of its log.
+const FEW_CALLS: u32 = 16;
+/// Names share so many counts of turns. Two that share one are still spread by weight, only less evenly.
+const TURN_COUNTS: usize = 4096;
+
+type Resolve = dyn Fn(&Name) -> Result<Service, Unresolved> + Send + Sync;
+
 /// Clones share it.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Roll(Arc<Known>);
 
-#[derive(Default)]
 struct Known {
+    resolve: Box<Resolve>,
+    turns: Vec<AtomicU32>,
     /// As last heard. It may be out of date, since each call names its arbiter.
     arbiters: RwLock<HashMap<Address, Arbiter>>,
     /// Only of instances that have an alternative, so other payments never take this lock.
@@ -41,7 +52,7 @@ struct Known {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Health {
+pub(crate) struct Health {
     pub open_calls: u32,
     /// Since when it has owed an answer, and said nothing.
     silent_since: Option<Mono>,
@@ -75,7 +86,46 @@ impl Health {
     }
 }
 
+impl Default for Roll {
+    fn default() -> Roll {
+        Roll::new(|name| Err(Unresolved::NoOwner(name.bic)), 0)
+    }
+}
+
 impl Roll {
+    /// `resolve` must answer at once. Gateways that start together differ in their `first_turn`.
+    pub fn new(
+        resolve: impl Fn(&Name) -> Result<Service, Unresolved> + Send + Sync + 'static,
+        first_turn: u32,
+    ) -> Roll {
+        let (arbiters, health) = Default::default();
+        let turns = (0..TURN_COUNTS).map(|_| first_turn.into()).collect();
+        Roll(Arc::new(Known { resolve: Box::new(resolve), turns, arbiters, health }))
+    }
+
+    pub(super) fn resolve(&self, name: &Name) -> Result<Service, Unresolved> {
+        (self.0.resolve)(name)
+    }
+
+    /// The order in which the next payment to `name` tries its instances. It goes by weight among those that are
+    /// in, but for any that has over twice the open calls for its weight that another has.
+    pub fn in_turn(&self, name: &Name, service: &Service, now: Mono) -> Vec<Address> {
+        let count = foldhash::fast::FixedState::default().hash_one(name) as usize % TURN_COUNTS;
+        let loads = Vec::from_iter(service.instances().filter_map(|(address, weight)| {
+            let health = self.health_of(address);
+            let load = || f64::from(health.open_calls + 1) / f64::from(weight);
+            (weight > 0 && health.standing(now) == Standing::In)
+                .then(|| (address, health.open_calls, load()))
+        }));
+        let least = loads.iter().map(|it| it.2).fold(f64::INFINITY, f64::min);
+        let is_fit = |to| {
+            loads
+                .iter()
+                .any(|&(it, calls, load)| it == to && (calls < FEW_CALLS || load <= 2.0 * least))
+        };
+        service.in_turn(self.0.turns[count].fetch_add(1, Relaxed), is_fit)
+    }
+
     /// That a peer takes no calls is not kept: the host knows it, and learns first of an upgrade.
     pub(super) fn learn(&self, address: Address, arbiter: Arbiter) {
         let mut known = self.0.arbiters.write().expect("nothing panics while it holds them");
@@ -92,7 +142,7 @@ impl Roll {
         self.0.arbiters.read().expect("nothing panics while it holds them").get(&address).copied()
     }
 
-    pub(super) fn health_of(&self, address: Address) -> Health {
+    pub fn health_of(&self, address: Address) -> Health {
         self.health().get(&address).copied().unwrap_or_default()
     }
 
@@ -127,12 +177,18 @@ pub(super) struct Watch {
 
 impl Watch {
     /// A try that may use all of `among` has begun the call `id`.
-    pub fn begin(&mut self, id: u64, to: Address, among: &[Address], now: Mono) {
+    pub fn begin(
+        &mut self,
+        id: u64,
+        to: Address,
+        among: impl ExactSizeIterator<Item = Address>,
+        now: Mono,
+    ) {
         if among.len() < 2 {
             return;
         }
         self.calls.insert(id, false);
-        for &address in among {
+        for address in among {
             let is_to_watch = self.roll.change(address, |it| {
                 if address == to {
                     it.open_calls += 1;

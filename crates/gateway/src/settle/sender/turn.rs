@@ -131,7 +131,7 @@ impl<W> Shared<W> {
                     let route = attempt.route_to_record(None);
                     self.put(payment, Stage::Open, |record| record.route = route);
                 }
-                Step::Call(call) => self.place(call, &payment.record, now.mono),
+                Step::Call(call) => self.place(call, attempt, now.mono),
                 Step::Void(_) if payment.is_in_line => return None,
                 Step::Void(to) => {
                     let line = self.voids.entry(to).or_default();
@@ -141,7 +141,7 @@ impl<W> Shared<W> {
                     } else {
                         line.under_way += 1;
                         let call = attempt.void(&payment.record, self.last_call, now.mono);
-                        self.place(Box::new(call), &payment.record, now.mono);
+                        self.place(Box::new(call), attempt, now.mono);
                     }
                 }
                 Step::End => {
@@ -158,8 +158,8 @@ impl<W> Shared<W> {
         }
     }
 
-    fn place(&mut self, call: Box<Call>, record: &Record, now: Mono) {
-        self.watch.begin(call.id, call.to, &record.to, now);
+    fn place(&mut self, call: Box<Call>, attempt: &Attempt, now: Mono) {
+        self.watch.begin(call.id, call.to, attempt.addresses(), now);
         self.actions.push(Action::Call(call));
     }
 
@@ -210,7 +210,8 @@ impl<W> Shared<W> {
         ends: Mono,
         now: Now,
     ) -> Result<(Record, Seq, Option<Box<Attempt>>), NoOutcome> {
-        self.book.admit(order.to[0].isd_as).map_err(NoOutcome::NoRoom)?;
+        let member = order.to.first().unwrap_or(&self.address).isd_as;
+        self.book.admit(member).map_err(NoOutcome::NoRoom)?;
         let by_timeout = || deadline_at(system_time(now.wall + (ends - now.mono)));
         let mut record = Record {
             key: order.key.clone(),
@@ -222,6 +223,7 @@ impl<W> Shared<W> {
             voided: last.map(|last| last.voided).unwrap_or_default(),
             from: self.address,
             to: order.to.clone(),
+            name: order.name.clone(),
             bound: None,
             content: Some(order.content),
             reason: None,

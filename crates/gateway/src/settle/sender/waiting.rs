@@ -9,7 +9,7 @@ use tessa_endpoint::MAX_LATENESS;
 use tessa_endpoint::pacing::{Fate, Seat};
 
 use super::Action;
-use super::attempt::Attempt;
+use super::attempt::{Attempt, moved};
 use super::payment::Payment;
 use super::roll::Roll;
 use super::turn::Shared;
@@ -36,6 +36,12 @@ impl<W> Shared<W> {
             () if record.voided == EVERY_TRY => Err(BY_DELETE.to_owned()),
             () if ends < payment.began => Err("the timeout passed before it was tried".to_owned()),
             () if ends <= now.mono => Err(too_late(payment)),
+            () if let Some(name) = &record.name
+                && let Ok(service) = self.watch.roll.resolve(name)
+                && record.to.iter().all(|to| to.isd_as != service.member()) =>
+            {
+                Err(moved(name, &service))
+            }
             () => self.has_its_lead(payment),
         };
         drop(record);

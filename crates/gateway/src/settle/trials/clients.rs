@@ -40,7 +40,7 @@ pub fn payment_of(key: &str, from: Address) -> Payment {
 /// One with no deadline and no wishes.
 pub fn order(key: Key, to: Vec<Address>, body: Bytes) -> Order {
     let (kind, content, wishes) = (String::new(), Content::of("", &body), Default::default());
-    Order { key, to, deadline: None, protected: false, kind, content, body, wishes }
+    Order { key, to, name: None, deadline: None, protected: false, kind, content, body, wishes }
 }
 
 impl World {

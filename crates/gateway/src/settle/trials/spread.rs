@@ -5,9 +5,9 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::books::Asked;
-use super::clients::Client;
+use super::clients::{Client, order};
 use super::world::World;
-use crate::settle::{Content, Key, Order, State};
+use crate::settle::{Key, State};
 
 const GAP: Duration = Duration::from_millis(100);
 /// The trials' disks and network take up to this for a payment.
@@ -20,18 +20,7 @@ fn pay(world: &mut World, seconds: usize) -> Vec<(usize, Mono)> {
         let to = world.receivers.iter().map(|node| node.address).collect();
         let (who, began) = (((key, 0), Asked::Post(None)), world.now);
         world.clients.insert(who.0, Client::default());
-        let (name, content) = (Key::sent(&key.to_string()), Content::of("", b""));
-        let (deadline, protected, kind, body) = Default::default();
-        let order = Order {
-            key: name,
-            to,
-            deadline,
-            protected,
-            kind,
-            content,
-            body,
-            wishes: Default::default(),
-        };
+        let order = order(Key::sent(&key.to_string()), to, Default::default());
         let ends = began + 100 * GAP;
         world.send(0, |sender, now| sender.offer(who, order, ends, ends, now));
         world.run_for(GAP);

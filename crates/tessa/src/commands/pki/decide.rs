@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tessa_clock::Wall;
 use tessa_trust::folder::read_trc;
-use tessa_trust::{Authority, Decision, Material, PublicKey, Subject, TrustStore};
+use tessa_trust::{Authority, Decision, Material, PublicKey, Subject, Trc, TrustStore};
 use tessa_wire::{Isd, IsdAs};
 
 use super::ca::{authority, own_trc};
@@ -168,6 +168,12 @@ pub fn hand_over(net: &Net, mut pieces: Vec<Material>, decision: Decision) -> Re
     }
 }
 
+/// The TRC to decide under. Earlier decisions may already be signed again under one that is yet to start.
+pub fn signing_trc<'a>(ca: &Authority, trust: &'a TrustStore, now: Wall) -> Result<&'a Trc> {
+    let latest = own_trc(ca, ca.isd_as, trust, now)?;
+    Ok(trust.trcs(ca.isd_as.isd()).last().filter(|trc| ca.root(trc).is_some()).unwrap_or(latest))
+}
+
 /// A folder that has a root's key, and all that it and its replicas know.
 struct Root<'a> {
     net: &'a Net,
@@ -184,10 +190,7 @@ impl Root<'_> {
     /// Signs a decision and saves it.
     fn decide(&mut self, subject: &Subject, lifted: bool) -> Result<Decision> {
         let (ca, isd) = (&self.ca, self.ca.isd_as.isd());
-        let latest = own_trc(ca, ca.isd_as, &self.trust, self.now)?;
-        // Earlier decisions may already be signed again under a TRC that is yet to start.
-        let trc =
-            self.trust.trcs(isd).last().filter(|trc| ca.root(trc).is_some()).unwrap_or(latest);
+        let trc = signing_trc(ca, &self.trust, self.now)?;
         // This decision is the later one, whatever the clock of the last one said.
         // The margin leaves room for a carried copy of that one.
         let earlier = self.trust.decision(isd, subject);

@@ -139,6 +139,7 @@ pub fn pull(net: Net, now: Wall) -> Result<()> {
     ensure!(answered > 0, "no replica of {} answers", net.dir.display());
     save_learned(&net, &own, &trust, now)?;
     if !own.keys().is_empty() {
+        super::name::pull(&net, &trust, own.installed_signer().isd_as())?;
         match acts::check_not_behind(&net, &own.past.acts) {
             Ok(lost) => acts::check_repeated(&net, &lost, now)?,
             Err(behind) if own.past.acts.last().is_some() => say!("{behind}"),

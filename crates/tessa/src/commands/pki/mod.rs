@@ -6,6 +6,7 @@ mod decide;
 mod export;
 mod host;
 mod member;
+pub mod name;
 mod out;
 mod replicas;
 mod trc;

@@ -23,7 +23,7 @@ use super::Net;
 pub const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A replica gives up on a majority after 5 s.
-const SAVE_TIMEOUT: Duration = Duration::from_secs(6);
+pub const SAVE_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// What became of pieces that were handed over.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,7 +117,7 @@ fn holds_all(answer: &[TrustMessage], pieces: &[Material]) -> bool {
 }
 
 /// Calls `ask` for all replicas at once, with their number. A folder with no topology has none.
-fn ask_all<T: Send>(net: &Net, ask: impl Fn(SocketAddr, usize) -> T + Sync) -> Result<Vec<T>> {
+pub fn ask_all<T: Send>(net: &Net, ask: impl Fn(SocketAddr, usize) -> T + Sync) -> Result<Vec<T>> {
     if !NetDir::new(&net.dir).topology().try_exists()? {
         return Ok(Vec::new());
     }

@@ -383,5 +383,5 @@ fn publish(args: PublishArgs, now: Wall) -> Result<()> {
         Taken::Held => say!("it is spreading, but no majority of the replicas has it on disk yet"),
         Taken::No => say!("the replicas will take it up when they start, or on SIGHUP"),
     }
-    Ok(())
+    super::name::carry_over(&args.net, &trust, now)
 }

@@ -7,6 +7,7 @@ mod handover;
 mod input;
 mod keys;
 mod ledger;
+mod names;
 mod outbox;
 mod outcomes;
 mod restarts;

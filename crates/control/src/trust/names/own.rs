@@ -1,0 +1,153 @@
+//! Keeps the member's own names signed by keys that count, and says when they do not lead to it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+use tessa_ops::Snapshot;
+use tessa_trust::names::{Book, Entry, Says, Slot, Source, Table};
+use tessa_trust::{Authority, PublicKey};
+
+use super::Credentials;
+use crate::context::Cx;
+
+/// The speaker signs at once. The others do after this long, if its signature has not come.
+const STANDBY_WAIT: Duration = Duration::from_millis(500);
+
+pub struct Own {
+    /// The member's last list that one of this replica's keys has signed.
+    pub word: Option<Entry>,
+    folder: Vec<Entry>,
+    keys: Vec<PublicKey>,
+    /// If the folder has a root's key.
+    root: Option<Authority>,
+    /// The generations of the table and the trust store, and the signer's key, at the last look.
+    seen: ([u64; 2], Vec<u8>),
+    due: Mono,
+}
+
+impl Own {
+    pub fn new(folder: &Credentials, word: Option<Entry>) -> Own {
+        Own {
+            word,
+            folder: folder.names.clone(),
+            keys: folder.member.keys().iter().map(|key| key.public().clone()).collect(),
+            root: folder.authority.clone().filter(|it| !it.root_keys.is_empty()),
+            seen: Default::default(),
+            due: Mono(0),
+        }
+    }
+
+    pub fn poll(&mut self, cx: &Cx, table: &mut Table) -> Mono {
+        if table.generation() == 0 && self.folder.is_empty() && self.word.is_none() {
+            return Mono::NEVER;
+        }
+        if self.seen.0 != [table.generation(), cx.trust.generation()]
+            || self.seen.1 != cx.signer.key_id()
+        {
+            self.note_word(cx, table);
+            self.due = self.due.min(cx.now.mono + STANDBY_WAIT * u32::from(!cx.speaker));
+        }
+        if self.due <= cx.now.mono {
+            self.due = Mono::NEVER;
+            // One that fails may be waiting for its TRC or its chain.
+            self.folder
+                .iter()
+                .for_each(|it| drop(table.add(it, Source::OwnMember, &cx.trust, cx.now.wall)));
+            self.root.iter().for_each(|root| drop(table.carry_over(root, &cx.trust, cx.now.wall)));
+            self.sign_again(cx, table);
+            self.note_word(cx, table);
+        }
+        self.seen.0 = [table.generation(), cx.trust.generation()];
+        cx.signer.key_id().clone_into(&mut self.seen.1);
+        self.due
+    }
+
+    /// A list under a key that is not the member's own was made with a stolen CA, and is never signed again.
+    fn note_word(&mut self, cx: &Cx, table: &Table) {
+        let Some(held) = table.get(Slot::of_member(cx.me)) else { return };
+        let is_next = self.word.as_ref().is_none_or(|word| {
+            // The operator has spoken again since, or had said the same.
+            let is_answered = || {
+                held.says() == word.says()
+                    || self.saved(cx).is_none_or(|it| it.decided_at() < held.decided_at())
+            };
+            held.overrides(word) || held != word && is_revoked(cx, word) && is_answered()
+        });
+        let mut chains = cx.trust.chains(cx.me).iter();
+        if is_next
+            && chains.any(|it| {
+                it.key_id() == held.key_id()
+                    && self.keys.contains(it.key())
+                    && held.verify(it.key()).is_ok()
+            })
+        {
+            self.word = Some(held.clone());
+        }
+    }
+
+    /// The list in the folder.
+    fn saved(&self, cx: &Cx) -> Option<&Entry> {
+        self.folder.iter().find(|it| it.slot() == Slot::of_member(cx.me))
+    }
+
+    /// What only the network says may be the word of a revoked key's thief, and ends with that key.
+    fn sign_again(&self, cx: &Cx, table: &mut Table) {
+        let (slot, trust, now) = (Slot::of_member(cx.me), &cx.trust, cx.now.wall);
+        let sound = self.word.iter().filter(|it| !is_revoked(cx, it)).chain(self.saved(cx));
+        let Some(list) = sound.max_by_key(|it| it.decided_at()) else { return };
+        let end = |key_id| {
+            let chains = trust.chains(cx.me).iter().filter(|it| it.key_id() == key_id);
+            chains.map(|it| trust.trusted_until(it)).max()
+        };
+        let held = table.get(slot).filter(|_| table.standing(slot, trust, now).is_ok());
+        let worth = |list: &Entry, key_id| (list.decided_at(), end(key_id));
+        if held.is_none_or(|held| worth(held, held.key_id()) < worth(list, cx.signer.key_id()))
+            && let Ok(again) = list.signed_again(&cx.signer, held.map_or(now, |it| it.after(now)))
+        {
+            // It fails while the member has no trusted key, and is tried again with the next.
+            drop(table.add(&again, Source::Anywhere, trust, now));
+        }
+    }
+
+    pub fn report(&self, cx: &Cx, table: &Table, snapshot: &mut Snapshot) {
+        let (slot, trust, now) = (Slot::of_member(cx.me), &cx.trust, cx.now.wall);
+        let concerns_us = |it: &Entry| match *it.says() {
+            Says::Owner(bic, Some(owner)) if owner == cx.me || cx.member.topology.core => Some(bic),
+            _ => None,
+        };
+        let mut ending = table.by_replaced_roots(cx.me.isd(), trust).filter_map(concerns_us);
+        if let Some(bic) = ending.next() {
+            snapshot.alarm(format!(
+                "the BIC {bic} and {} more were given by a root that is replaced, and end with it; a \
+                 holder of a new root must run `tessa pki trc publish` again",
+                ending.count()
+            ));
+        }
+        let listed = table.get(slot).filter(|_| table.standing(slot, trust, now).is_ok());
+        let meant = self.word.as_ref().or(self.saved(cx)).or(table.get(slot));
+        let is_lost = |it: &Entry| {
+            listed.is_none_or(|listed| is_revoked(cx, it) && listed.says() != it.says())
+        };
+        if meant.is_some_and(is_lost) {
+            snapshot.alarm(
+                "the names that this member last published are signed by no key that counts; check \
+                 them with `tessa name show`, and run `tessa name publish` again",
+            );
+        }
+        let Some(services) = listed.and_then(Entry::services) else { return };
+        let book = Book::new(table, &cx.member.settings.pinned_bics, trust, now);
+        for bic in BTreeSet::from_iter(services.keys().map(|name| name.bic)) {
+            let why = match book.owner(bic) {
+                Ok(owner) if owner == cx.me => continue,
+                Ok(owner) => format!("that BIC is given to {owner}"),
+                Err(why) => why.to_string(),
+            };
+            snapshot.alarm(format!("this member's names at {bic} do not lead to it: {why}"));
+        }
+    }
+}
+
+fn is_revoked(cx: &Cx, list: &Entry) -> bool {
+    cx.trust.has_revoked(cx.me, list.key_id())
+}

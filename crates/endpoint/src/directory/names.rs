@@ -1,0 +1,89 @@
+//! Names, for a host that uses them: it follows each replica that it is connected to, and verifies all itself.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tessa_clock::{Mono, Now};
+use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::names::NamesMessage;
+use tessa_trust::TrustStore;
+use tessa_trust::names::{Bic, Book, Entry, Exchange, Source, Table};
+use tessa_wire::Isd;
+
+use super::{Directory, Output};
+
+/// The most entries from other members' replicas that wait for their keys: a domain's, after a rollover. The
+/// oldest gives way.
+const MAX_WAITING: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Names {
+    pub table: Table,
+    pub exchange: Exchange<usize>,
+    waiting: VecDeque<Entry>,
+    /// Whether some replica has told all. Until then, a BIC may have a second owner.
+    has_heard: bool,
+    /// The trust store's generation at the last poll.
+    tried_at: u64,
+    /// What the last book was made of: the generations of the table and the trust store, and the pins.
+    judged: Option<([u64; 2], BTreeMap<Bic, Isd>)>,
+}
+
+impl Names {
+    /// Takes an entry from another member's replica. Returns whether it waits for trust material.
+    pub fn learn(&mut self, entry: Entry, trust: &TrustStore, now: Now) -> bool {
+        let added = self.table.add(&entry, Source::Anywhere, trust, now.wall);
+        let waits = added.is_err_and(|error| error.is_unknown());
+        if waits {
+            self.waiting.drain(..self.waiting.len().saturating_sub(MAX_WAITING - 1));
+            self.waiting.push_back(entry);
+        }
+        waits
+    }
+}
+
+impl Directory {
+    /// Fetches all names, and keeps them current from now on.
+    pub fn follow_names(&mut self) {
+        self.names.get_or_insert_default();
+    }
+
+    /// What names resolve to, if that may have changed since the last call.
+    pub fn take_book(&mut self, pins: &BTreeMap<Bic, Isd>, now: Now) -> Option<Book> {
+        let (names, trust) = (self.names.as_mut().filter(|it| it.has_heard)?, &self.host.trust);
+        let generations = [names.table.generation(), trust.generation()];
+        if names.judged.as_ref().is_some_and(|last| last.0 == generations && last.1 == *pins) {
+            return None;
+        }
+        names.judged = Some((generations, pins.clone()));
+        Some(Book::new(&names.table, pins, trust, now.wall))
+    }
+
+    pub(super) fn on_names(&mut self, replica: usize, message: NamesMessage, now: Now) {
+        if let (Some(names), Some(kind)) = (&mut self.names, message.kind) {
+            names.exchange.on_message(replica, kind, &mut names.table, &self.host.trust, now);
+        }
+    }
+
+    pub(super) fn keep_names(&mut self, now: Now) -> Mono {
+        let Some(names) = &mut self.names else { return Mono::NEVER };
+        let (replicas, trust) = (&mut self.fetcher.replicas, &self.host.trust);
+        if std::mem::replace(&mut names.tried_at, trust.generation()) != trust.generation() {
+            std::mem::take(&mut names.waiting)
+                .into_iter()
+                .for_each(|it| _ = names.learn(it, trust, now));
+        }
+        let to =
+            |replica, kind| Output::Send(replica, Body::Names(NamesMessage { kind: Some(kind) }));
+        for replica in 0..replicas.count() {
+            if replicas.connection(replica).is_some() {
+                // A replaced root's word counts for nothing, but keeps its BIC from another domain's claim.
+                let follow = names.exchange.follow(replica, Source::OwnMember, &names.table);
+                replicas.outputs.extend(follow.map(|kind| to(replica, kind)));
+            }
+        }
+        let send = |replica, kind| replicas.outputs.push_back(to(replica, kind));
+        let due = names.exchange.poll(&names.table, trust, now, send);
+        names.has_heard |= (0..replicas.count()).any(|replica| names.exchange.has_heard(replica));
+        due
+    }
+}

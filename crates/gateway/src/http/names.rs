@@ -1,0 +1,63 @@
+//! `to=SERVICE@BIC`, and `/v1/names/SERVICE@BIC`.
+
+use std::time::Duration;
+
+use hyper::StatusCode;
+use percent_encoding::percent_decode_str;
+use serde_json::json;
+use tessa_endpoint::{Address, Name, Unresolved};
+
+use super::reply::{Refusal, Reply, json};
+use super::server::Call;
+use crate::settle::{Key, State};
+
+/// How long a request waits for names that are on their way. A replica that has just started tells them within this.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The instances to try for `key`. There are none if the name leads nowhere: the log must then say "not sent",
+/// since a repeat that was held up might find that it leads somewhere.
+pub(super) async fn instances(
+    call: &Call<'_>,
+    name: &Name,
+    key: &Key,
+) -> Result<Vec<Address>, Refusal> {
+    let gateway = call.gateway;
+    let mut found = gateway.resolver.resolve_now(name);
+    if found.is_err() {
+        // A repeat is the payment that the log has.
+        if let Ok(record) = gateway.read(key, Duration::ZERO).await
+            && record.state != State::Void
+            && record.name.is_some()
+        {
+            return Ok(record.to.clone());
+        }
+        found = gateway.resolver.resolve(name, call.began + PATIENCE).await;
+        if found == Err(Unresolved::NotHeard) {
+            return Err(Refusal::no_room(Unresolved::NotHeard.to_string()));
+        }
+    }
+    let senders = &gateway.senders;
+    Ok(found
+        .map(|service| senders.roll.in_turn(name, &service, senders.clock.mono()))
+        .unwrap_or_default())
+}
+
+pub(super) async fn get(call: &Call<'_>, escaped: &str) -> Result<Reply, Refusal> {
+    call.query(&[])?;
+    let name = percent_decode_str(escaped).decode_utf8_lossy().parse::<Name>();
+    let name = name.map_err(|why| Refusal::bad(why.to_string()))?;
+    let service = call.gateway.resolver.resolve(&name, call.began + PATIENCE).await;
+    let service = service.map_err(|why| match why {
+        Unresolved::NotHeard => Refusal::no_room(why.to_string()),
+        _ => Refusal::new(StatusCode::NOT_FOUND, why.to_string()),
+    })?;
+    let senders = &call.gateway.senders;
+    let instances = Vec::from_iter(service.instances().map(|(address, weight)| {
+        let health = senders.roll.health_of(address);
+        let (standing, address) = (health.standing(senders.clock.mono()), address.to_string());
+        json!({ "address": address, "weight": weight, "standing": standing, "open_calls": health.open_calls })
+    }));
+    let shown =
+        json!({ "name": name.to_string(), "member": service.member(), "instances": instances });
+    Ok(json(StatusCode::OK, &shown))
+}

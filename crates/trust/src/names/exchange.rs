@@ -1,0 +1,262 @@
+//! Keeps the tables at the two ends of connections alike.
+//!
+//! An end that *follows* the other is offered all that that holds, and from then on each change. It fetches
+//! what it lacks from one of those that offered it. Connections lose nothing, so nothing is compared or
+//! repeated later, and an exchange that has no news sends nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessa_clock::{Budget, Mono, Now};
+use tessa_proto::tessa::names::names_message::Kind;
+use tessa_proto::tessa::names::{Entries, Have};
+
+use super::entry::Head;
+use super::{Entry, Slot, Source, Table};
+use crate::{MaterialId, TrustStore};
+
+/// The least time between two offers to one follower. However often a member signs, each other process
+/// then verifies a few of its lists a second.
+const OFFER_GAP: Duration = Duration::from_millis(250);
+/// After this long, an entry is asked of the next that offered it.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Verifying so many takes 3 ms, and they have 1 MiB at most.
+const PER_WANT: usize = 32;
+const OFFER_BYTES: usize = Slot::BYTES + size_of::<MaterialId>();
+/// 140 KiB.
+const PER_HAVE: usize = 4096;
+/// The offers that are remembered per connection: those of twelve full domains. Further ones are dropped.
+const MAX_OFFERS: usize = 65_536;
+/// The bytes that one connection may cost, per second and at once. Past that, it waits.
+const BUDGET: Budget = Budget::new(1 << 20, 32 << 20);
+/// What checking a signature costs, in those bytes.
+const SIGNATURE_BYTES: usize = 2048;
+
+type Offer = (Slot, MaterialId);
+
+/// `P` names a connection. After any call, [`poll`](Self::poll).
+pub struct Exchange<P> {
+    links: BTreeMap<P, Link>,
+    /// Until when nobody else is asked for each.
+    asked: BTreeMap<Offer, Mono>,
+    /// Offered entries that the table would not take. They are fetched again once it would.
+    refused: BTreeMap<Offer, Head>,
+    /// The generations of the table and the trust store at the last poll, and when the next has work.
+    seen: [u64; 2],
+    due: Mono,
+    /// How many entries were malformed or forged.
+    pub bad_entries: u64,
+}
+
+struct Link {
+    /// How far its entries are believed, if we follow it.
+    source: Option<Source>,
+    /// Its offers that the table lacks.
+    offers: BTreeMap<Slot, MaterialId>,
+    has_offered_all: bool,
+    /// Whether all of those have once been fetched.
+    has_told_all: bool,
+    asked: Vec<Offer>,
+    /// If it follows us: up to which generation it has had offers, and whether it has had the first.
+    offered: Option<(u64, bool)>,
+    next_offer: Mono,
+    wanted: Option<Vec<Slot>>,
+    budget: Budget,
+}
+
+impl<P> Default for Exchange<P> {
+    fn default() -> Exchange<P> {
+        let (links, asked, refused) = Default::default();
+        Exchange { links, asked, refused, seen: [0; 2], due: Mono::NEVER, bad_entries: 0 }
+    }
+}
+
+impl<P: Copy + Ord> Exchange<P> {
+    /// The message with which to follow `peer`, unless it has been sent on this connection.
+    pub fn follow(&mut self, peer: P, source: Source, table: &Table) -> Option<Kind> {
+        let is_new = self.link(peer).source.replace(source).is_none();
+        is_new.then(|| Kind::Follow(table.digest().to_vec().into()))
+    }
+
+    /// The connection has ended.
+    pub fn on_gone(&mut self, peer: P) {
+        if let Some(link) = self.links.remove(&peer) {
+            link.asked.iter().for_each(|offer| _ = self.asked.remove(offer));
+            self.due = Mono(0);
+        }
+    }
+
+    /// Whether the table has once had all that it could take of what `peer` held.
+    pub fn has_heard(&self, peer: P) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.has_told_all)
+    }
+
+    /// Whether some answer is still expected.
+    pub fn is_fetching(&self) -> bool {
+        !self.asked.is_empty()
+    }
+
+    /// Takes a message. Those about saving are the caller's.
+    pub fn on_message(
+        &mut self,
+        peer: P,
+        message: Kind,
+        table: &mut Table,
+        trust: &TrustStore,
+        now: Now,
+    ) {
+        self.due = Mono(0);
+        let link = self.link(peer);
+        match message {
+            Kind::Follow(digest) if link.offered.is_none() => {
+                let is_alike = digest == table.digest()[..];
+                link.offered = Some((if is_alike { table.generation() } else { 0 }, false));
+            }
+            Kind::Have(Have { offers, is_all }) if link.source.is_some() => {
+                for (slot, id) in
+                    offers.chunks_exact(OFFER_BYTES).take(PER_HAVE).filter_map(read_offer)
+                {
+                    link.offers.remove(&slot);
+                    link.offers.extend((link.offers.len() < MAX_OFFERS).then_some((slot, id)));
+                }
+                link.has_offered_all |= is_all;
+            }
+            Kind::Want(slots) => {
+                let slots = slots.chunks_exact(Slot::BYTES).take(PER_WANT);
+                link.wanted = Some(slots.filter_map(Slot::from_bytes).collect());
+            }
+            Kind::Entries(entries) => self.on_entries(peer, &entries, table, trust, now),
+            _ => {}
+        }
+    }
+
+    fn on_entries(
+        &mut self,
+        peer: P,
+        sent: &Entries,
+        table: &mut Table,
+        trust: &TrustStore,
+        now: Now,
+    ) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let (asked, source) = (std::mem::take(&mut link.asked), link.source());
+        for offer in &asked {
+            self.asked.remove(offer);
+            link.offers.remove(&offer.0);
+        }
+        // An answer has what was in each slot after every offer that came before it.
+        for raw in sent.entries.iter().take(asked.len()) {
+            link.budget.spend(raw.len(), now.mono);
+            let is_asked = |it: &Entry| asked.iter().any(|offer| offer.0 == it.slot());
+            let Some(entry) = Entry::parse(raw).ok().filter(is_asked) else {
+                self.bad_entries += 1;
+                continue;
+            };
+            match table.add(&entry, source, trust, now.wall) {
+                Ok(true) => {}
+                Err(crate::TrustError::BadSignature(_)) => self.bad_entries += 1,
+                Ok(false) | Err(_) => {
+                    let head = entry.head();
+                    link.offers.insert(head.slot, head.id);
+                    self.refused.insert((head.slot, head.id), head.clone());
+                }
+            }
+        }
+    }
+
+    /// Sends what is due, and returns when to be polled again at the latest. Cheap when nothing has changed.
+    pub fn poll(
+        &mut self,
+        table: &Table,
+        trust: &TrustStore,
+        now: Now,
+        mut send: impl FnMut(P, Kind),
+    ) -> Mono {
+        let seen =
+            [table.generation(), if self.refused.is_empty() { 0 } else { trust.generation() }];
+        if std::mem::replace(&mut self.seen, seen) == seen && now.mono < self.due {
+            return self.due;
+        }
+        let Exchange { links, asked, refused, due, .. } = self;
+        asked.retain(|_, until| now.mono < *until);
+        *due = Mono::NEVER;
+        for (&peer, link) in &mut *links {
+            *due = link.offer(table, now.mono, |it| send(peer, it)).min(*due);
+            link.offers.retain(|_, id| table.by_id(*id).is_none());
+            if link.budget.available(now.mono) == 0 {
+                *due = link.budget.ready_at(SIGNATURE_BYTES).min(*due);
+                continue;
+            }
+            if let Some(slots) = link.wanted.take() {
+                let entries =
+                    Vec::from_iter(slots.iter().filter_map(|&it| table.get(it)).map(Entry::encode));
+                link.budget.spend(entries.iter().map(|it| it.len()).sum(), now.mono);
+                send(peer, Kind::Entries(Entries { entries }));
+            }
+            if !link.asked.is_empty() {
+                continue;
+            }
+            let is_takeable =
+                |it| matches!(table.admit(it, link.source(), trust, now.wall), Ok(Some(_)));
+            let offers = link.offers.iter().map(|(&slot, &id)| (slot, id));
+            let mut lacking =
+                offers.filter(|offer| refused.get(offer).is_none_or(is_takeable)).peekable();
+            let has_told_all = link.has_offered_all && lacking.peek().is_none();
+            link.asked =
+                lacking.filter(|offer| !asked.contains_key(offer)).take(PER_WANT).collect();
+            link.has_told_all |= has_told_all;
+            if !link.asked.is_empty() {
+                link.budget.spend(link.asked.len() * SIGNATURE_BYTES, now.mono);
+                asked.extend(link.asked.iter().map(|&offer| (offer, now.mono + ANSWER_TIMEOUT)));
+                send(peer, Kind::Want(link.asked.iter().flat_map(|it| it.0.to_bytes()).collect()));
+            }
+        }
+        refused.retain(|(slot, id), _| links.values().any(|it| it.offers.get(slot) == Some(id)));
+        *due = asked.values().copied().fold(*due, Mono::min);
+        *due
+    }
+
+    fn link(&mut self, peer: P) -> &mut Link {
+        self.links.entry(peer).or_insert_with(|| Link {
+            source: None,
+            offers: BTreeMap::new(),
+            has_offered_all: false,
+            has_told_all: false,
+            asked: Vec::new(),
+            offered: None,
+            next_offer: Mono(0),
+            wanted: None,
+            budget: BUDGET,
+        })
+    }
+}
+
+impl Link {
+    fn source(&self) -> Source {
+        self.source.unwrap_or(Source::Anywhere)
+    }
+
+    /// Returns when it has more to offer.
+    fn offer(&mut self, table: &Table, now: Mono, mut send: impl FnMut(Kind)) -> Mono {
+        let all = (table.generation(), true);
+        let Some((up_to, _)) = self.offered.filter(|&it| it != all) else { return Mono::NEVER };
+        if now < self.next_offer {
+            return self.next_offer;
+        }
+        (self.offered, self.next_offer) = (Some(all), now + OFFER_GAP);
+        let (mut news, mut is_all) = (table.since(up_to).peekable(), false);
+        while !is_all {
+            let page = news.by_ref().take(PER_HAVE);
+            let offers =
+                page.flat_map(|(_, slot, id)| slot.to_bytes().into_iter().chain(id.0)).collect();
+            is_all = news.peek().is_none();
+            send(Kind::Have(Have { offers, is_all }));
+        }
+        Mono::NEVER
+    }
+}
+
+fn read_offer(bytes: &[u8]) -> Option<Offer> {
+    let (slot, &id) = bytes.split_last_chunk()?;
+    Some((Slot::from_bytes(slot)?, MaterialId(id)))
+}

@@ -1,0 +1,171 @@
+//! Who may say what of a name, and how tables come to agree.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now, Wall};
+use tessa_trust::names::*;
+use tessa_trust::{Domain, Subject, TrustError, TrustStore};
+use tessa_wire::IsdAs;
+
+const NOW: Wall = Wall::from_secs(1_800_000_000);
+const SECOND: Duration = Duration::from_secs(1);
+const BANK: IsdAs = IsdAs::new(1, 2);
+const RIVAL: IsdAs = IsdAs::new(1, 3);
+const ABROAD: IsdAs = IsdAs::new(2, 2);
+
+struct World {
+    domains: [Domain; 2],
+    trust: TrustStore,
+    table: Table,
+}
+
+fn name() -> Name {
+    "pay@BANKDEFF".parse().unwrap()
+}
+
+impl World {
+    fn new() -> World {
+        let found = |isd| {
+            Domain::with_members(&[IsdAs::new(isd, 1)], &[2, 3].map(|it| IsdAs::new(isd, it)), NOW)
+        };
+        let (domains, mut trust) = ([1, 2].map(found), TrustStore::new());
+        domains.iter().for_each(|domain| domain.add_to(&mut trust, NOW).unwrap());
+        World { domains, trust, table: Table::default() }
+    }
+
+    fn gift(&self, isd: u16, bic: Bic, to: Option<IsdAs>, at: u32) -> Option<Entry> {
+        let domain = &self.domains[usize::from(isd) - 1];
+        Entry::give(bic, to, NOW + at * SECOND, domain.authority(IsdAs::new(isd, 1))?, domain.trc())
+            .ok()
+    }
+
+    fn list(&self, member: IsdAs, port: u16, at: u32) -> Entry {
+        let instance = Instance { host: ([10, 0, 0, 1], port).into(), endpoint: 0, weight: 1 };
+        let signer = self.domains[usize::from(member.isd()) - 1].signer(member);
+        Entry::list(&[(name(), [instance].into())].into(), NOW + at * SECOND, &signer).unwrap()
+    }
+
+    fn add(&mut self, entry: &Entry) -> Result<bool, TrustError> {
+        self.table.add(entry, Source::Anywhere, &self.trust, NOW)
+    }
+
+    fn give(&mut self, isd: u16, to: Option<IsdAs>, at: u32) -> bool {
+        self.add(&self.gift(isd, name().bic, to, at).unwrap()).unwrap()
+    }
+
+    fn publish(&mut self, member: IsdAs, port: u16, at: u32) -> bool {
+        self.add(&self.list(member, port, at)).unwrap()
+    }
+
+    fn resolve(&self, pin: Option<u16>) -> Result<(IsdAs, u16), Unresolved> {
+        let pins = BTreeMap::from_iter(pin.map(|isd| (name().bic, isd)));
+        let found = Book::new(&self.table, &pins, &self.trust, NOW).resolve(&name())?;
+        Ok((found.member, found.instances[0].host.port()))
+    }
+}
+
+#[test]
+fn a_name_follows_its_bic_and_no_older_word_comes_back() {
+    let mut world = World::new();
+    assert!(world.publish(RIVAL, 9, 100));
+    assert_eq!(world.resolve(None), Err(Unresolved::NoOwner(name().bic)));
+    assert!(world.give(1, Some(BANK), 1));
+    assert_eq!(world.resolve(None), Err(Unresolved::NoService(name(), BANK)));
+    assert!(world.publish(BANK, 2, 2) && !world.publish(BANK, 1, 1));
+    assert_eq!(world.resolve(None), Ok((BANK, 2)));
+    assert!(world.give(1, Some(RIVAL), 2) && !world.give(1, Some(BANK), 1));
+    assert_eq!(world.resolve(None), Ok((RIVAL, 9)));
+    assert!(world.give(1, None, 2) && !world.give(1, Some(RIVAL), 2));
+    assert_eq!(world.resolve(None), Err(Unresolved::NoOwner(name().bic)));
+}
+
+#[test]
+fn a_bic_in_two_domains_is_refused_unless_it_is_pinned() {
+    let mut world = World::new();
+    assert!(world.gift(2, name().bic, Some(BANK), 1).is_none());
+    assert!(
+        world.publish(BANK, 1, 1) && world.publish(ABROAD, 2, 1) && world.give(2, Some(ABROAD), 1)
+    );
+    assert_eq!(world.resolve(Some(1)), Err(Unresolved::NotWherePinned(name().bic, 1)));
+    assert!(world.give(1, Some(BANK), 1));
+    assert_eq!(world.resolve(None), Err(Unresolved::Contested(name().bic, BANK, ABROAD)));
+    assert_eq!([1, 2].map(|isd| world.resolve(Some(isd))), [Ok((BANK, 1)), Ok((ABROAD, 2))]);
+}
+
+#[test]
+fn no_changed_byte_gives_another_entry() {
+    let mut world = World::new();
+    for entry in [world.gift(1, name().bic, Some(BANK), 1).unwrap(), world.list(BANK, 1, 1)] {
+        for at in 0..entry.encode().len() {
+            let mut raw = entry.encode().to_vec();
+            raw[at] ^= 1;
+            assert!(Entry::parse(&raw).ok().is_none_or(|it| world.add(&it).is_err()), "byte {at}");
+        }
+    }
+}
+
+#[test]
+fn a_revoked_keys_list_ends_and_gives_way_however_it_is_dated() {
+    let mut world = World::new();
+    assert!(world.give(1, Some(BANK), 1) && world.publish(BANK, 666, 1_000_000));
+    let (domain, core) = (&mut world.domains[0], IsdAs::new(1, 1));
+    let stolen = Subject::Key(BANK, domain.signer(BANK).public().clone());
+    let mut ca = domain.authority(core).unwrap().clone();
+    world.trust.add_decision(ca.decide(&stolen, false, NOW, domain.trc()).unwrap(), NOW).unwrap();
+    ca.register.get_mut(&BANK).unwrap().keys.remove(0);
+    world.trust.add_chain(ca.issue(BANK, domain.trc(), NOW).unwrap(), NOW).unwrap();
+    let next = domain.credentials(BANK).signer(&world.trust, NOW);
+    assert_eq!(
+        world.resolve(None),
+        Err(Unresolved::KeyEnded(BANK, TrustError::Revoked(BANK).into()))
+    );
+    assert_eq!(world.add(&world.list(BANK, 1, 1).signed_again(&next, NOW).unwrap()), Ok(true));
+    assert_eq!(world.resolve(None), Ok((BANK, 1)));
+}
+
+#[test]
+fn a_member_that_has_all_its_bics_takes_none_of_anothers() {
+    let mut world = World::new();
+    let mut give = |number: u32, to, at| {
+        let bic = format!("BANKDEFF{number:03}").parse().unwrap();
+        world.add(&world.gift(1, bic, to, at).unwrap())
+    };
+    (0..256).for_each(|number| assert_eq!(give(number, Some(BANK), 1), Ok(true)));
+    assert_eq!(give(256, Some(BANK), 1), Err(TrustError::Full("BICs of one member")));
+    for (number, to) in [(257, Some(RIVAL)), (0, Some(BANK)), (1, None), (256, Some(BANK))] {
+        assert_eq!(give(number, to, 2), Ok(true));
+    }
+}
+
+#[test]
+fn what_was_refused_is_fetched_again_once_its_key_counts_and_only_then() {
+    let mut world = World::new();
+    assert!(world.publish(BANK, 1, 1) && world.publish(ABROAD, 2, 1));
+    let (mut table, mut trust) = (Table::default(), TrustStore::new());
+    let (mut near, mut far) = (Exchange::default(), Exchange::default());
+    let mut now = Now { mono: Mono::START, wall: NOW };
+    let mut outward = Vec::from_iter(near.follow((), Source::Anywhere, &table));
+    // Returns how many messages a minute brings, and how many entries the near end then has.
+    let mut talk = |trust: &TrustStore| {
+        let mut count = 0;
+        for _ in 0..60 {
+            let mut inward = Vec::new();
+            count += outward.len();
+            outward
+                .drain(..)
+                .for_each(|it| far.on_message((), it, &mut world.table, &world.trust, now));
+            far.poll(&world.table, &world.trust, now, |(), it| inward.push(it));
+            count += inward.len();
+            inward.into_iter().for_each(|it| near.on_message((), it, &mut table, trust, now));
+            near.poll(&table, trust, now, |(), it| outward.push(it));
+            now = now + SECOND;
+        }
+        (count, table.entries().len())
+    };
+    assert_eq!([talk(&trust), talk(&trust)], [(4, 0), (0, 0)]);
+    for (domain, held) in world.domains.iter().zip(1..) {
+        domain.add_to(&mut trust, NOW).unwrap();
+        assert_eq!([talk(&trust), talk(&trust)], [(2, held), (0, held)]);
+    }
+}
