@@ -25,6 +25,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [The door: busy always gets out](the-door.md)
 - [One link on several cores](lanes.md)
 - [What wakes an idle router](idle-routers.md)
+- [Flattening a message's path](flat-hosts.md)
 - [Evidence on links, for the whole host](shared-evidence.md)
 - [Trust and policies, tried from the manual](testing-trust.md)
 - [Trials that fail as the lab does](trials.md)

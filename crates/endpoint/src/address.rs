@@ -1,7 +1,8 @@
 //! Where an endpoint is reached.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::hash::{Hash, Hasher};
+use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
 use tessa_wire::{IsdAs, ScionAddr};
@@ -10,7 +11,7 @@ use tessa_wire::{IsdAs, ScionAddr};
 pub type EndpointId = u16;
 
 /// A network, a host's socket in it and an endpoint there: `1-ff00:0:110,10.0.0.7:31000/0`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Address {
     /// The member network, which vouches for the host's key.
     pub isd_as: IsdAs,
@@ -23,6 +24,19 @@ pub struct Address {
 impl Address {
     pub(crate) fn socket(&self) -> ScionAddr {
         ScionAddr::new(self.isd_as, self.host)
+    }
+}
+
+/// In three words, since each message is looked up by one.
+impl Hash for Address {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u64(self.isd_as.0);
+        state.write_u32(u32::from(self.host.port()) << 16 | u32::from(self.endpoint));
+        match self.host.ip() {
+            IpAddr::V4(ip) => state.write_u32(ip.to_bits()),
+            IpAddr::V6(ip) => state.write_u128(ip.to_bits()),
+        }
     }
 }
 

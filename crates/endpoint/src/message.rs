@@ -365,9 +365,9 @@ impl SharedPath {
         SharedPath { set: Arc::clone(set), index }
     }
 
-    /// Starts loading the path, and the count of its owners, which lies just before the set.
-    pub(crate) fn prefetch(&self) {
-        tessa_underlay::prefetch(&**self);
+    /// Starts loading the count that a clone or a drop changes.
+    #[inline]
+    pub(crate) fn prefetch_count(&self) {
         tessa_underlay::prefetch_at(self.set.as_ptr().cast::<usize>().wrapping_sub(2));
     }
 }
@@ -382,7 +382,7 @@ impl Deref for SharedPath {
 
 impl PartialEq for SharedPath {
     fn eq(&self, other: &SharedPath) -> bool {
-        self.hops() == other.hops()
+        std::ptr::eq::<Path>(&**self, &**other) || self.hops() == other.hops()
     }
 }
 

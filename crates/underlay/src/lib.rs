@@ -32,7 +32,7 @@ pub use join::{Joiner, Packets, Train};
 pub use outbox::{Outbox, SocketPair};
 pub use pacer::Pacer;
 pub use poller::Poller;
-pub use prefetch::{prefetch, prefetch_at, prefetch_each};
+pub use prefetch::{prefetch, prefetch_at, prefetch_each, prefetch_room};
 pub use seam::{Arrival, Held, Release, Seam};
 pub use socket::{BUFFER_BYTES, Socket};
 pub use underlay::{Batch, Losses, Traffic, Underlay};

@@ -23,6 +23,15 @@ pub fn prefetch_at<T>(place: *const T) {
     prefetch_bytes(place.cast(), size_of::<T>());
 }
 
+/// The same for the places of the next `count` entries of a list.
+///
+/// A store does not wait for its line. But stores complete in order, so the next atomic operation or
+/// copy of a structure waits for it.
+#[inline]
+pub fn prefetch_room<T>(list: &[T], count: usize) {
+    prefetch_bytes(list.as_ptr_range().end.cast(), count * size_of::<T>());
+}
+
 #[inline]
 fn prefetch_bytes(start: *const i8, len: usize) {
     #[cfg(target_arch = "x86_64")]

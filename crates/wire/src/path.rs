@@ -33,7 +33,7 @@ impl TryFrom<u8> for PathType {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RawPath {
     kind: PathType,
-    bytes: Box<[u8]>,
+    bytes: Vec<u8>,
 }
 
 impl RawPath {
@@ -65,18 +65,25 @@ impl RawPath {
             bytes.extend_from_slice(&hop.to_bytes());
         }
         ScionPath::parse(&bytes)?;
-        Ok(RawPath { kind: PathType::Scion, bytes: bytes.into() })
+        Ok(RawPath { kind: PathType::Scion, bytes })
     }
 
     /// Checks and copies a path's bytes.
     pub fn from_bytes(kind: PathType, bytes: &[u8]) -> Result<RawPath, Malformed> {
+        RawPath { kind, bytes: Vec::with_capacity(bytes.len()) }.refilled(kind, bytes)
+    }
+
+    /// The same, in the memory of this path.
+    #[inline]
+    pub fn refilled(mut self, kind: PathType, bytes: &[u8]) -> Result<RawPath, Malformed> {
         match kind {
             PathType::Empty if bytes.is_empty() => {}
             PathType::Empty => return Err(Malformed::Path),
             PathType::Scion => _ = ScionPath::parse(bytes)?,
             PathType::OneHop => _ = OneHopPath::parse(bytes)?,
         }
-        Ok(RawPath { kind, bytes: bytes.into() })
+        bytes.clone_into(&mut self.bytes);
+        Ok(RawPath { kind, ..self })
     }
 
     /// The kind of path.
@@ -329,7 +336,7 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> ScionPath<B> {
     }
 
     /// Moves on to the next hop.
-    #[inline]
+    #[inline(always)]
     pub fn advance(&mut self) -> Result<(), Malformed> {
         if self.at_last_hop() {
             return Err(Malformed::Path);

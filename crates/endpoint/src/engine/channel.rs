@@ -175,9 +175,17 @@ impl Channel {
         self.id
     }
 
-    /// Starts loading what it shares with other sessions.
-    pub fn prefetch(&self) {
+    /// Starts loading what it needs to send.
+    #[inline]
+    pub fn prefetch_to_send(&self) {
         tessa_underlay::prefetch(&*self.authority);
+        self.keys.sealing.prefetch();
+    }
+
+    /// The same for a receipt.
+    #[inline]
+    pub fn prefetch_to_open(&self) {
+        self.keys.opening.prefetch();
     }
 
     /// Whether its peer takes such a message. A call is for an endpoint that has said it answers them.
@@ -276,6 +284,7 @@ impl Channel {
         }
         let prefix = Prefix { kind: Kind::Data, session: self.id, number };
         out.send(way, prefix, Some(&self.keys.sealing), |out| {
+            tessa_underlay::prefetch_room(out, more.len());
             frame.write(out);
             out.extend_from_slice(more);
         })

@@ -50,13 +50,21 @@ impl Engine {
         self.sender.cx.now = now;
         self.receiver.addressed_at = self.receiver.addressed_at.min(now.mono);
         for packets in packets.chunks(FETCHED_TOGETHER) {
-            let parsed: SmallVec<[_; FETCHED_TOGETHER]> =
-                packets.iter().map(|packet| Parsed::new(via, packet.as_ref())).collect();
-            let prefixes = parsed.iter().flatten().filter_map(Parsed::prefix);
-            let sessions =
-                |kind| prefixes.clone().filter(move |it| it.kind == kind).map(|it| it.session);
-            self.receiver.prefetch(sessions(Kind::Data));
-            self.sender.prefetch(sessions(Kind::Receipt));
+            let mut parsed = SmallVec::<[_; FETCHED_TOGETHER]>::new();
+            let [mut data, mut receipts] =
+                [(); 2].map(|()| SmallVec::<[_; FETCHED_TOGETHER]>::new());
+            for packet in packets {
+                parsed.push(Parsed::new(via, packet.as_ref()));
+            }
+            for Prefix { kind, session, .. } in parsed.iter().flatten().filter_map(Parsed::prefix) {
+                match kind {
+                    Kind::Data => data.push(session),
+                    Kind::Receipt => receipts.push(session),
+                    _ => {}
+                }
+            }
+            self.receiver.prefetch(&data);
+            self.sender.prefetch(&receipts);
             for (packet, bytes) in parsed.iter().zip(packets) {
                 let kind = packet.as_ref().and_then(Parsed::prefix).map(|prefix| prefix.kind);
                 if let (Some(held), Some(Kind::Hello | Kind::Welcome)) = (&mut self.held, kind) {
@@ -131,6 +139,7 @@ enum Parsed<'a> {
 }
 
 impl<'a> Parsed<'a> {
+    #[inline]
     fn new(via: SocketAddr, bytes: &'a [u8]) -> Option<Parsed<'a>> {
         let packet = Packet::parse(bytes).ok()?;
         let Some(udp) = packet.udp().ok().filter(|it| it.src.port != 0) else {

@@ -3,12 +3,16 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use tessa_underlay::prefetch_room;
 use tessa_wire::notice::WANTS_NOTICES;
 use tessa_wire::{Header, RawPath, ScionAddr};
 
 use crate::packet::{Kind, Prefix};
 use crate::session::Key;
 use crate::{EndpointId, Event, Stats};
+
+/// The mean length of a data packet at the peak. So much room is loaded ahead of the next.
+const USUAL_PACKET: usize = 768;
 
 /// Where a packet goes.
 #[derive(Clone, Copy)]
@@ -24,6 +28,8 @@ pub(super) struct Outbox {
     pub stats: Stats,
     /// The host's key and present credential.
     pub renewal: Vec<u8>,
+    /// Memory for the next path that is turned round.
+    pub spare_path: RawPath,
     bytes: Vec<u8>,
     /// Each packet's next hop and length, and the endpoint whose policy has permitted its path.
     packets: Vec<(SocketAddr, usize, Option<EndpointId>)>,
@@ -31,8 +37,15 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn new(local: ScionAddr) -> Outbox {
-        let (events, stats) = (VecDeque::new(), Stats::default());
-        Outbox { local, events, stats, renewal: Vec::new(), bytes: Vec::new(), packets: Vec::new() }
+        let (events, stats, renewal, spare_path, bytes, packets) = Default::default();
+        Outbox { local, events, stats, renewal, spare_path, bytes, packets }
+    }
+
+    /// Queues one of the events that each message has, and starts loading the place of the next.
+    #[inline]
+    pub fn tell(&mut self, event: Event) {
+        self.events.push_back(event);
+        prefetch_room(self.events.as_slices().0, 2);
     }
 
     #[inline]
@@ -92,6 +105,8 @@ impl Outbox {
         header.write_udp_with(&mut self.bytes, fill);
         let size = self.bytes.len() - before;
         self.packets.push((way.next_hop, size, None));
+        prefetch_room(&self.bytes, USUAL_PACKET);
+        prefetch_room(&self.packets, 2);
         self.stats.packets_sent += 1;
         self.stats.bytes_sent += size as u64;
         size as u16

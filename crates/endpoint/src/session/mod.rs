@@ -5,6 +5,8 @@
 
 mod authority;
 mod identity;
+#[allow(unsafe_code)]
+mod key;
 mod primitives;
 
 use std::sync::Arc;
@@ -19,7 +21,7 @@ use tessa_wire::IsdAs;
 
 pub(crate) use self::authority::{Authorities, Authority, Peer};
 pub(crate) use self::identity::{HostKey, Identity};
-pub(crate) use self::primitives::{Key, TAG_LEN};
+pub(crate) use self::key::{Key, TAG_LEN};
 use crate::{Address, EndpointId};
 
 const PATTERN: &str = "Noise_IX_25519_AESGCM_SHA256";

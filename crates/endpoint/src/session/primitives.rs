@@ -1,86 +1,13 @@
 //! Lends aws-lc's X25519, SHA-256 and AES-GCM to the Noise library.
 
-use std::cell::RefCell;
-use std::sync::atomic::{AtomicU64, Ordering};
-
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use aws_lc_rs::digest::{self, SHA256};
 use snow::Error;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::CryptoResolver;
 use snow::types::{Cipher, Dh, Hash, Random};
-use zeroize::Zeroizing;
 
-/// Bytes that sealing adds.
-pub(crate) const TAG_LEN: usize = 16;
-
-/// One direction's AES-256-GCM key, with nonces laid out as Noise specifies.
-///
-/// It is expanded when it is used, which is quicker than fetching 600 bytes of cold memory.
-pub(crate) struct Key {
-    bytes: Zeroizing<[u8; 32]>,
-    /// No other key of this process has it.
-    serial: u64,
-}
-
-thread_local! {
-    /// The keys that have sealed and opened last, expanded. A run of packets in one session then
-    /// pays for one expansion, which is half the cost of sealing a short message.
-    static LATEST: RefCell<[Option<(u64, LessSafeKey)>; 2]> = const { RefCell::new([None, None]) };
-}
-
-impl Key {
-    pub fn new(bytes: &[u8; 32]) -> Key {
-        static SERIAL: AtomicU64 = AtomicU64::new(0);
-        Key { bytes: Zeroizing::new(*bytes), serial: SERIAL.fetch_add(1, Ordering::Relaxed) }
-    }
-
-    fn expanded<T>(&self, seals: bool, work: impl FnOnce(&LessSafeKey) -> T) -> T {
-        LATEST.with_borrow_mut(|latest| {
-            let latest = &mut latest[usize::from(seals)];
-            latest.take_if(|(serial, _)| *serial != self.serial);
-            let (_, key) = latest.get_or_insert_with(|| {
-                let key = UnboundKey::new(&AES_256_GCM, &*self.bytes);
-                (self.serial, LessSafeKey::new(key.expect("the key has 32 bytes")))
-            });
-            work(key)
-        })
-    }
-
-    /// Encrypts `buffer[start..]` and appends the tag. Each `number` may be used only once.
-    pub fn seal(&self, number: u64, clear: &[u8], buffer: &mut Vec<u8>, start: usize) {
-        let tag = self.expanded(true, |key| {
-            key.seal_in_place_separate_tag(nonce(number), Aad::from(clear), &mut buffer[start..])
-        });
-        buffer.extend_from_slice(tag.expect("a packet is far below AES-GCM's limit").as_ref());
-    }
-
-    /// Decrypts `sealed` into `scratch`, unless it or `clear` was altered.
-    pub fn open<'a>(
-        &self,
-        number: u64,
-        clear: &[u8],
-        sealed: &[u8],
-        scratch: &'a mut Vec<u8>,
-    ) -> Option<&'a [u8]> {
-        let (sealed, tag) = sealed.split_last_chunk::<TAG_LEN>()?;
-        if scratch.len() < sealed.len() {
-            scratch.resize(sealed.len(), 0);
-        }
-        let plain = &mut scratch[..sealed.len()];
-        let opened = self.expanded(false, |key| {
-            key.open_separate_gather(nonce(number), Aad::from(clear), sealed, tag, plain)
-        });
-        opened.ok().map(|()| &*plain)
-    }
-}
-
-fn nonce(number: u64) -> Nonce {
-    let mut bytes = [0; 12];
-    bytes[4..].copy_from_slice(&number.to_be_bytes());
-    Nonce::assume_unique_for_key(bytes)
-}
+use super::key::Key;
 
 /// The X25519 public key of `private`.
 pub(super) fn public_key(private: &[u8; 32]) -> [u8; 32] {

@@ -14,6 +14,8 @@ use super::schedule::{Due, Schedule};
 pub const HEADER: u32 = 12;
 /// Holds some 25 messages of the peak's sizes, so one that stays unsettled keeps little else.
 const BLOCK: usize = 16 << 10;
+/// Their mean length. So much room is loaded ahead of the next.
+const USUAL: usize = 600;
 
 /// What arrived.
 #[derive(Debug, PartialEq, Eq)]
@@ -34,6 +36,7 @@ pub fn make(schedule: &Schedule, flow: u32, due: Due, size: u32, block: &mut Byt
     if block.capacity() < room {
         *block = BytesMut::with_capacity(room.max(BLOCK));
     }
+    tessa_underlay::prefetch_room(block, (room + USUAL).min(BLOCK));
     block.resize(room, 0);
     let (mut next, mut rest) = contents(schedule, flow, Some(due).filter(|_| size >= HEADER));
     for word in block.as_chunks_mut().0 {
@@ -73,12 +76,10 @@ pub fn check(schedule: &Schedule, flow: u32, after: Nanos, body: &[u8]) -> Arriv
     }
     let (mut expected, mut rest) = contents(schedule, flow, due);
     let (words, tail) = body.as_chunks();
-    let mut wrong = 0;
-    for word in words {
-        wrong |= u64::from_le_bytes(*word) ^ std::mem::replace(&mut expected, rest.u64(..));
-    }
+    let mut next = || std::mem::replace(&mut expected, rest.u64(..));
+    let is_right = words.iter().all(|word| u64::from_le_bytes(*word) == next());
     match due {
-        _ if wrong != 0 || !expected.to_le_bytes().starts_with(tail) => Arrival::Damaged,
+        _ if !is_right || !expected.to_le_bytes().starts_with(tail) => Arrival::Damaged,
         Some(due) => Arrival::Numbered(due),
         None => Arrival::Unnumbered,
     }

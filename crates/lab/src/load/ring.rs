@@ -23,6 +23,8 @@ const REWOUND: usize = 3;
 const READ: usize = 8;
 const SAMPLING: usize = 9;
 const HEADER: usize = 16;
+/// The writer loads the word so far ahead: two cache lines.
+const AHEAD: usize = 16;
 
 impl Ring {
     /// Makes an empty queue of at least `words`.
@@ -58,6 +60,8 @@ impl Ring {
                 slots[at & (slots.len() - 1)].store(*word, Relaxed);
             }
             self.0[WRITTEN].store((written + words.len()) as u64, Release);
+            let ahead = (written + words.len() + AHEAD) & (slots.len() - 1);
+            tessa_underlay::prefetch(&slots[ahead]);
         }
         fits
     }

@@ -59,7 +59,7 @@ pub(super) struct Incoming {
     earlier: Vec<(Box<[u8]>, Networks)>,
     /// The longest wait in each [`Queue`] since its last receipt.
     waits: [Load; 2],
-    notes: SmallVec<[Note; 2]>,
+    notes: SmallVec<[Note; 4]>,
     answers: Vec<Answer>,
     receipts_sent: u32,
 }
@@ -177,12 +177,16 @@ impl Incoming {
 
     /// Shows its sender this host's new credential.
     pub fn renew(&self, id: u64, out: &mut Outbox) {
-        let way = Way { dst: self.from.socket(), path: &self.way_back(), next_hop: self.via };
+        let way = Way {
+            dst: self.from.socket(),
+            path: &self.way_back(RawPath::empty()),
+            next_hop: self.via,
+        };
         out.send_renewal(way, Kind::ReturningRenewal, id);
     }
 
-    fn way_back(&self) -> RawPath {
-        let back = RawPath::from_bytes(self.came_by.0, &self.came_by.1).and_then(RawPath::reversed);
+    fn way_back(&self, spare: RawPath) -> RawPath {
+        let back = spare.refilled(self.came_by.0, &self.came_by.1).and_then(RawPath::reversed);
         back.expect("it was reversed when it came")
     }
 
@@ -198,7 +202,8 @@ impl Incoming {
             let room = Note::PER_PACKET.saturating_sub(self.notes.len());
             self.notes.extend(self.inbox.ended().map(Note::on).take(room));
         }
-        let way = Way { dst: self.from.socket(), path: &self.way_back(), next_hop: self.via };
+        let path = self.way_back(std::mem::take(&mut out.spare_path));
+        let way = Way { dst: self.from.socket(), path: &path, next_hop: self.via };
         let (mut notes, mut answers) =
             (&self.notes[..], std::mem::take(&mut self.answers).into_iter().peekable());
         while !notes.is_empty() || answers.peek().is_some() {
@@ -233,6 +238,7 @@ impl Incoming {
                 these.iter().for_each(|note| note.write(out));
             });
         }
+        out.spare_path = path;
         self.notes.clear();
         if self.notes.spilled() {
             self.notes.shrink_to_fit();

@@ -3,6 +3,7 @@
 
 mod accept;
 mod assembly;
+mod bodies;
 mod inbox;
 mod incoming;
 mod kept;
@@ -18,20 +19,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use slotmap::SlotMap;
+use smallvec::SmallVec;
 use tessa_clock::{Budget, Mono, Now};
 use tessa_underlay::{Backlog, prefetch};
 use tessa_wire::notice::Load;
 use tessa_wire::{IsdAs, Packet, ScionAddr};
 
 use self::assembly::{Assemblies, Assembly, Name};
+use self::bodies::Bodies;
 use self::inbox::State;
 use self::incoming::{Incoming, Queue};
 use self::kept::Kept;
 pub(crate) use self::recalled::Recalled;
 use self::room::{Claim, Rooms};
 use self::shares::Shares;
-use super::Endpoint;
 use super::outbox::Outbox;
+use super::{Endpoint, FETCHED_TOGETHER};
 use crate::message::SWEEP_GAP;
 use crate::packet::{Chunk, Frame, Prefix, Verdict};
 use crate::session::Authorities;
@@ -54,6 +57,7 @@ pub(super) struct Receiver {
     pub addressed_at: Mono,
     rooms: Rooms,
     assemblies: Assemblies,
+    bodies: Bodies,
     /// The member whose search for room has failed last, and when.
     searched: (IsdAs, Mono),
     /// Deliveries that wait for their application's answer.
@@ -115,6 +119,7 @@ impl Receiver {
             addressed_at: Mono(0),
             rooms: Rooms::default(),
             assemblies: Assemblies::new(),
+            bodies: Bodies::default(),
             searched: Default::default(),
             handed: SlotMap::default(),
             kept: Kept::default(),
@@ -155,8 +160,11 @@ impl Receiver {
     }
 
     /// Starts loading what the data packets of these sessions will need.
-    pub fn prefetch(&self, ids: impl Iterator<Item = u64>) {
-        ids.filter_map(|id| self.sessions.get(&id)).for_each(|session| prefetch(&**session));
+    pub fn prefetch(&self, ids: &[u64]) {
+        let sessions: SmallVec<[&Incoming; FETCHED_TOGETHER]> =
+            ids.iter().filter_map(|id| Some(&**self.sessions.get(id)?)).collect();
+        sessions.iter().for_each(|&session| prefetch(session));
+        sessions.iter().for_each(|session| session.keys.opening.prefetch());
     }
 
     /// Takes a data packet. `None` means that it is not genuine.
@@ -258,7 +266,7 @@ impl Receiver {
         }
         let session = self.sessions.get_mut(&id)?;
         let (mut body, networks) = if !is_begun && chunk.bytes.len() == chunk.total as usize {
-            (Bytes::copy_from_slice(chunk.bytes), session.networks.clone())
+            (self.bodies.copy(chunk.bytes), session.networks.clone())
         } else {
             let new = || Assembly::new(claim, chunk.label, now);
             let assembly = self.assemblies.entry(name).or_insert_with(new);
@@ -278,7 +286,7 @@ impl Receiver {
         self.handed[token].kept_until = delivery.kept_until(now);
         self.awaited = (self.awaited.0 + 1, self.awaited.1.min(now + self.hold));
         cx.out.stats.delivered += 1;
-        cx.out.events.push_back(Event::Delivered(delivery));
+        cx.out.tell(Event::Delivered(delivery));
         Some(true)
     }
 
@@ -402,11 +410,15 @@ impl Receiver {
             return;
         }
         self.awaited = (0, Mono::NEVER);
-        for id in self.to_answer.drain(..) {
-            if let Some(session) = self.sessions.get_mut(&id) {
-                session.answer(id, out, now);
+        for (place, id) in self.to_answer.iter().enumerate() {
+            if let Some(next) = self.to_answer.get(place + 1).and_then(|id| self.sessions.get(id)) {
+                next.keys.sealing.prefetch();
+            }
+            if let Some(session) = self.sessions.get_mut(id) {
+                session.answer(*id, out, now);
             }
         }
+        self.to_answer.clear();
     }
 
     pub fn deadline(&self) -> Mono {

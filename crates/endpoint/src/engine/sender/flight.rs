@@ -96,9 +96,14 @@ impl Flight {
         self.awaited.push_back(Some(sent));
     }
 
-    /// Starts loading the oldest packet or, if there is none, the place of the next.
+    /// Starts loading the oldest packets, and the place of the next.
+    #[inline]
     pub fn prefetch(&self) {
-        tessa_underlay::prefetch_at(self.awaited.as_slices().0.as_ptr());
+        let (older, newer) = self.awaited.as_slices();
+        tessa_underlay::prefetch(&older[..older.len().min(2)]);
+        tessa_underlay::prefetch_at(
+            if newer.is_empty() { older } else { newer }.as_ptr_range().end,
+        );
     }
 
     pub fn get(&self, number: u64) -> Option<&Sent> {

@@ -171,7 +171,7 @@ impl Message {
         self.fate = if self.sent == self.len() { Fate::InDoubt } else { Fate::Partly };
         self.first_sent = self.first_sent.min(now);
         self.resent |= is_resend;
-        if !self.paths.iter().rev().any(|used| used.hops() == path.hops()) {
+        if !self.paths.iter().rev().any(|used| used == path) {
             self.paths.push(path.clone());
         }
         is_resend

@@ -88,7 +88,7 @@ const PROMISE: Duration = Duration::from_secs(1);
 /// The most that the unsettled messages of one host count for. No peer gets more than is left for
 /// the others. Past either, senders are told "busy".
 const MAX_HOST_BYTES: usize = 256 << 20;
-/// The most outgoing sessions of one host, at about 2 KB each. Past it, likewise.
+/// The most outgoing sessions of one host, at about 3 KB each. Past it, likewise.
 const MAX_SESSIONS: usize = 100_000;
 
 pub(super) struct Sender {
@@ -334,6 +334,7 @@ impl Sender {
 
     fn do_chores(&mut self) {
         while let Some(&(_, key)) = self.cx.chores.first().filter(|it| it.0 <= self.cx.now.mono) {
+            self.prefetch_chore(key);
             self.cx.chores.pop_first();
             self.cx.sessions[key].wake = Mono::NEVER;
             if !self.tend(key) {

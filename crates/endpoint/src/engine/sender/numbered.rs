@@ -27,6 +27,15 @@ impl<T: Copy> Numbered<T> {
         self.len == 0
     }
 
+    /// Starts loading both ends of a long list.
+    #[inline]
+    pub fn prefetch(&self) {
+        if self.entries.spilled() {
+            let ends = self.entries[self.first as usize..].as_ptr_range();
+            [ends.start, ends.end].into_iter().for_each(tessa_underlay::prefetch_at);
+        }
+    }
+
     #[inline]
     pub fn insert(&mut self, number: u32, value: T) {
         assert!(self.entries.last().is_none_or(|last| last.0 < number), "numbers only rise");

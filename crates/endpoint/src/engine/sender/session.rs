@@ -167,7 +167,7 @@ impl Context {
         let Message { session, content, tag, deadline, resent, paths, .. } = self.take(key);
         let Session { from, to, .. } = self.sessions[session];
         let settled = Settled { tag, from, to, outcome, reply, deadline, resent, paths };
-        self.out.events.push_back(Event::Settled(settled));
+        self.out.tell(Event::Settled(settled));
         charge(content.len())
     }
 }

@@ -169,7 +169,7 @@ impl Peer {
                 }
                 if cx.trace && !piece.is_ask {
                     let (tag, path) = (message.tag, state.path.clone());
-                    cx.out.events.push_back(Event::Transmitted { tag, path, resend });
+                    cx.out.tell(Event::Transmitted { tag, path, resend });
                 }
                 let (content, deadline) = (&message.content, message.deadline);
                 let range = piece.offset..piece.offset + piece.len;

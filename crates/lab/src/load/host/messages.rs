@@ -143,6 +143,7 @@ impl<'a> Messages<'a> {
             let flight =
                 Flight { place, flow, seq, due, submitted: t, latest: None, earlier: Vec::new() };
             let tag = self.free.pop().unwrap_or(self.flights.len());
+            self.free.last().into_iter().for_each(|&next| prefetch(&self.flights[next]));
             match self.flights.get_mut(tag) {
                 Some(slot) => *slot = flight,
                 None => self.flights.push(flight),

@@ -47,6 +47,9 @@ const LOOKUP_TIME: Nanos = 5 * SECOND;
 const COUNT_EVERY: Nanos = 2 * SECOND;
 const COUNT_LOOKUPS_EVERY: Nanos = SECOND / 10;
 
+/// So many events are fetched together. Their list then stays in the cache.
+const EVENTS_AT_ONCE: usize = 16;
+
 /// Runs the host until it is killed.
 pub fn run(dir: &LabDir, spec: &NodeSpec, clock: Clock) -> Result<()> {
     let (duty, board) = (Duty::load(dir, spec.index)?, Board::open(dir)?);
@@ -172,26 +175,31 @@ impl Host<'_> {
         let Host { driver, pen, messages, events, .. } = self;
         let (t, at) = (now(), self.clock.mono());
         let start = self.board.start().unwrap_or(t);
-        events.extend(std::iter::from_fn(|| driver.next_event_at(at)));
-        messages.prefetch(events);
-        for event in events.drain(..) {
-            match event {
-                Event::Transmitted { tag, path, resend } => {
-                    messages.transmitted(t, tag, path, resend, pen)
+        loop {
+            events.extend(std::iter::from_fn(|| driver.next_event_at(at)).take(EVENTS_AT_ONCE));
+            if events.is_empty() {
+                break;
+            }
+            messages.prefetch(events);
+            for event in events.drain(..) {
+                match event {
+                    Event::Transmitted { tag, path, resend } => {
+                        messages.transmitted(t, tag, path, resend, pen)
+                    }
+                    Event::Delivered(delivery) => {
+                        messages.check(t.saturating_sub(start), &delivery);
+                        driver.acknowledge(delivery.token);
+                    }
+                    Event::Settled(settled) => messages.settle(t, &settled, pen),
+                    Event::Connected { from, to, result } => {
+                        self.sessions.ended(t, from, to, result.map(drop))
+                    }
+                    Event::Directory(directory::Event::Lookup(attempt)) => {
+                        let silent = driver.directory().last_silence(attempt.replica);
+                        self.lookups.ended(now(), &attempt, silent, &self.board, pen);
+                    }
+                    Event::Directory(_) => {}
                 }
-                Event::Delivered(delivery) => {
-                    messages.check(t.saturating_sub(start), &delivery);
-                    driver.acknowledge(delivery.token);
-                }
-                Event::Settled(settled) => messages.settle(t, &settled, pen),
-                Event::Connected { from, to, result } => {
-                    self.sessions.ended(t, from, to, result.map(drop))
-                }
-                Event::Directory(directory::Event::Lookup(attempt)) => {
-                    let silent = driver.directory().last_silence(attempt.replica);
-                    self.lookups.ended(now(), &attempt, silent, &self.board, pen);
-                }
-                Event::Directory(_) => {}
             }
         }
         messages.note_checked(t, start, pen);
