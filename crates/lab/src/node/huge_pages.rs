@@ -13,10 +13,14 @@ const ALLOCATOR: &str = "GLIBC_TUNABLES";
 const TUNABLES: &str = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x200000:\
     glibc.malloc.mmap_threshold=0x100000:glibc.malloc.trim_threshold=0x4000000:glibc.malloc.arena_max=1";
 
-/// Prepares the command that starts a node. Only a host's heap is large enough to gain.
+/// Has it keep what a router's emulated links free in one round and need in the next. The router
+/// still trims its heap every few seconds.
+const FOR_LINKS: &str = "glibc.malloc.mmap_threshold=0x100000:glibc.malloc.trim_threshold=0x400000";
+
+/// Prepares the command that starts a node. Only a host's heap is large enough to gain from huge pages.
 pub(crate) fn ask_for(command: &mut Command, role: Role) {
-    if role == Role::Host && std::env::var_os(ALLOCATOR).is_none() {
-        command.env(ALLOCATOR, TUNABLES);
+    if role != Role::Control && std::env::var_os(ALLOCATOR).is_none() {
+        command.env(ALLOCATOR, if role == Role::Host { TUNABLES } else { FOR_LINKS });
     }
 }
 

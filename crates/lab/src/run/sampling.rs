@@ -50,7 +50,7 @@ pub(super) fn control(stage: Stage, time_0: Instant, over: &Receiver<()>) {
     let period = if replicas <= FEW_REPLICAS { 1 } else { 30 };
     let sweep = (SWEEP_PER_REPLICA * replicas as f64).min(LONGEST_SWEEP);
     let mut times: Vec<f64> =
-        (1..scenario.duration_s as u64).step_by(period).map(|s| s as f64).collect();
+        (period..scenario.duration_s as usize).step_by(period).map(|s| s as f64).collect();
     for event in &scenario.events {
         times.extend([(event.at_s - AHEAD - sweep / 2.0).max(0.0), event.at_s + after]);
         if matches!(event.action, Action::Rollover { .. } | Action::Flood { .. }) {
