@@ -29,7 +29,7 @@ pub use agreement::{Agreement, Agreements, Bundling, overhead};
 pub use gauge::{Backlog, LineQueue};
 pub use host::HostSocket;
 pub use join::{Joiner, Packets, Train};
-pub use outbox::{Outbox, SocketPair};
+pub use outbox::{Outbox, Place, SocketPair};
 pub use pacer::Pacer;
 pub use poller::Poller;
 pub use prefetch::{prefetch, prefetch_at, prefetch_each, prefetch_room};

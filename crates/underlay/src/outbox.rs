@@ -1,10 +1,11 @@
 //! Packets that wait for the next flush, by next hop.
 
-use std::net::SocketAddr;
+use std::hash::{Hash, Hasher};
+use std::net::{IpAddr, SocketAddr};
 
 use foldhash::HashMap;
 
-use crate::{bundle, prefetch, prefetch_at, prefetch_each};
+use crate::{bundle, prefetch, prefetch_at, prefetch_each, prefetch_room};
 
 /// Beyond this, a queue keeps memory between flushes only while it uses a good part of it.
 const KEPT_BYTES: usize = 256 << 10;
@@ -14,12 +15,24 @@ const KEPT_QUEUES: usize = 256;
 const USUAL_PACKET: usize = 512;
 
 /// One of our sockets, by its index, and an address at the other end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SocketPair {
     /// Which socket.
     pub socket: usize,
     /// The other end.
     pub remote: SocketAddr,
+}
+
+/// In few words, since each packet for a host is looked up by one.
+impl Hash for SocketPair {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u64((self.socket as u64) << 16 | u64::from(self.remote.port()));
+        match self.remote.ip() {
+            IpAddr::V4(ip) => state.write_u32(ip.to_bits()),
+            IpAddr::V6(ip) => state.write_u128(ip.to_bits()),
+        }
+    }
 }
 
 /// Packets to send. Its owner bounds it by flushing.
@@ -33,6 +46,10 @@ pub struct Outbox {
     latest: Vec<usize>,
     bytes: usize,
 }
+
+/// Names one of an outbox's queues, until the next flush.
+#[derive(Debug)]
+pub struct Place(usize);
 
 /// The packets for one route, framed as a bundle's body.
 #[derive(Debug)]
@@ -50,12 +67,14 @@ impl Outbox {
     /// Queues the packet that `fill` appends to the buffer that it is given.
     #[inline]
     pub fn queue(&mut self, route: SocketPair, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.append(route, false, fill);
+        let place = self.place(&route);
+        self.append(place, false, fill);
     }
 
     /// Like [`queue`](Self::queue), but ahead of all packets that are not urgent.
     pub fn queue_urgent(&mut self, route: SocketPair, fill: impl FnOnce(&mut Vec<u8>)) {
-        self.append(route, true, fill);
+        let place = self.place(&route);
+        self.append(place, true, fill);
     }
 
     /// Takes out every packet, for a network that has no sockets.
@@ -118,35 +137,43 @@ impl Outbox {
         }
     }
 
+    /// Finds the queue for a route.
     #[inline]
-    fn append(&mut self, route: SocketPair, is_urgent: bool, fill: impl FnOnce(&mut Vec<u8>)) {
-        if self.latest.len() <= route.socket {
-            self.latest.resize(route.socket + 1, 0);
-        }
-        let latest = &mut self.latest[route.socket];
-        if self.queues.get(*latest).is_none_or(|queue| queue.route != route) {
-            *latest = *self.index.entry(route).or_insert_with(|| {
-                self.queues.push(Queue {
-                    route,
-                    body: Vec::new(),
-                    packets: 0,
-                    urgent: Vec::new(),
-                    peak: 0,
-                });
-                self.queues.len() - 1
-            });
-        }
-        let queue = &mut self.queues[*latest];
+    pub fn place(&mut self, route: &SocketPair) -> Place {
+        let is_its = |at: &usize| self.queues.get(*at).is_some_and(|queue| queue.route == *route);
+        let latest = self.latest.get(route.socket).copied().filter(is_its);
+        Place(latest.unwrap_or_else(|| self.find(route)))
+    }
+
+    /// Queues a packet there.
+    #[inline]
+    pub fn append(&mut self, Place(at): Place, is_urgent: bool, fill: impl FnOnce(&mut Vec<u8>)) {
+        let queue = &mut self.queues[at];
         let buffer = if is_urgent { &mut queue.urgent } else { &mut queue.body };
         let before = buffer.len();
         if bundle::append(buffer, fill) {
             self.bytes += buffer.len() - before;
-            prefetch_at(buffer.as_ptr_range().end.cast::<[u8; USUAL_PACKET]>());
+            prefetch_room(buffer, USUAL_PACKET);
             if queue.packets == 0 {
-                self.filled.push(*latest);
+                self.filled.push(at);
             }
             queue.packets += 1;
         }
+    }
+
+    /// The place of a route's queue, which becomes its socket's latest.
+    fn find(&mut self, route: &SocketPair) -> usize {
+        let at = self.index.get(route).copied().unwrap_or_else(|| {
+            let (body, urgent) = Default::default();
+            self.index.insert(*route, self.queues.len());
+            self.queues.push(Queue { route: *route, body, packets: 0, urgent, peak: 0 });
+            self.queues.len() - 1
+        });
+        if self.latest.len() <= route.socket {
+            self.latest.resize(route.socket + 1, 0);
+        }
+        self.latest[route.socket] = at;
+        at
     }
 }
 

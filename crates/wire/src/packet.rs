@@ -62,7 +62,11 @@ pub enum Malformed {
 #[derive(Clone, Copy, Debug)]
 pub struct Packet<B> {
     bytes: B,
-    common: [u8; COMMON_LEN],
+    /// The version, the traffic class and the flow label.
+    first: u32,
+    next_header: u8,
+    stated_len: u16,
+    host_kinds: u8,
     path_type: PathType,
     dst_isd_as: IsdAs,
     src_isd_as: IsdAs,
@@ -75,13 +79,16 @@ impl<B: AsRef<[u8]>> Packet<B> {
     #[inline]
     pub fn parse(bytes: B) -> Result<Packet<B>, Malformed> {
         let all = bytes.as_ref();
-        let common: [u8; COMMON_LEN] = array(all, 0)?;
-        if common[0] >> 4 != 0 {
+        let common: &[u8; COMMON_LEN] = all.first_chunk().ok_or(Malformed::Truncated)?;
+        let first = u32::from_be_bytes(array(common, 0)?);
+        if first >> 28 != 0 {
             return Err(Malformed::Version);
         }
         let path_type = PathType::try_from(common[8])?;
         let header_len = usize::from(common[5]) * 4;
-        let path_at = HOSTS_AT + Host::len_of(common[9] >> 4) + Host::len_of(common[9]);
+        let (next_header, host_kinds) = (common[4], common[9]);
+        let stated_len = u16::from_be_bytes([common[6], common[7]]);
+        let path_at = HOSTS_AT + Host::len_of(host_kinds >> 4) + Host::len_of(host_kinds);
         if header_len < path_at {
             return Err(Malformed::Length);
         }
@@ -90,7 +97,18 @@ impl<B: AsRef<[u8]>> Packet<B> {
         }
         let dst_isd_as = IsdAs(u64::from_be_bytes(array(all, COMMON_LEN)?));
         let src_isd_as = IsdAs(u64::from_be_bytes(array(all, COMMON_LEN + 8)?));
-        Ok(Packet { bytes, common, path_type, dst_isd_as, src_isd_as, path_at, header_len })
+        Ok(Packet {
+            bytes,
+            first,
+            next_header,
+            stated_len,
+            host_kinds,
+            path_type,
+            dst_isd_as,
+            src_isd_as,
+            path_at,
+            header_len,
+        })
     }
 
     /// The whole packet.
@@ -108,26 +126,25 @@ impl<B: AsRef<[u8]>> Packet<B> {
     /// The traffic class.
     #[inline]
     pub fn traffic_class(&self) -> u8 {
-        self.common[0] << 4 | self.common[1] >> 4
+        (self.first >> 20) as u8
     }
 
     /// The 20-bit flow label.
     #[inline]
     pub fn flow_id(&self) -> u32 {
-        u32::from_be_bytes([0, self.common[1] & 15, self.common[2], self.common[3]])
+        self.first & 0xf_ffff
     }
 
     /// What follows the header: one of [`protocol`].
     #[inline]
     pub fn next_header(&self) -> u8 {
-        self.common[4]
+        self.next_header
     }
 
     /// Whether the payload is as long as the header says.
     #[inline]
     pub fn length_is_exact(&self) -> bool {
-        let stated = u16::from_be_bytes([self.common[6], self.common[7]]);
-        self.header_len + usize::from(stated) == self.as_bytes().len()
+        self.header_len + usize::from(self.stated_len) == self.as_bytes().len()
     }
 
     /// The destination network.
@@ -145,14 +162,14 @@ impl<B: AsRef<[u8]>> Packet<B> {
     /// The destination host.
     #[inline]
     pub fn dst_host(&self) -> Result<Host, Malformed> {
-        Host::read(self.common[9] >> 4, self.as_bytes(), HOSTS_AT)
+        Host::read(self.host_kinds >> 4, self.as_bytes(), HOSTS_AT)
     }
 
     /// The source host.
     #[inline]
     pub fn src_host(&self) -> Result<Host, Malformed> {
-        let at = HOSTS_AT + Host::len_of(self.common[9] >> 4);
-        Host::read(self.common[9] & 15, self.as_bytes(), at)
+        let at = HOSTS_AT + Host::len_of(self.host_kinds >> 4);
+        Host::read(self.host_kinds & 15, self.as_bytes(), at)
     }
 
     /// The source and the destination, with port 0.

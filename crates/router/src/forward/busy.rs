@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::quality::FixedState;
 use tessa_clock::{Budget, Mono, Now};
-use tessa_underlay::{LineQueue, Outbox, SocketPair};
+use tessa_underlay::{LineQueue, Outbox};
 use tessa_wire::notice::{Load, Notice, Part, Report};
 use tessa_wire::{Header, ScionAddr};
 
@@ -82,9 +82,9 @@ impl Reporter {
         }
     }
 
-    /// Whether a packet that leaves by `next` meets a queue that is worth a notice.
+    /// Whether a packet that leaves by the socket `next` meets a queue that is worth a notice.
     #[inline]
-    pub fn is_busy(&self, now: Mono, next: SocketPair) -> bool {
+    pub fn is_busy(&self, now: Mono, next: usize) -> bool {
         self.backlog.is_busy() || self.full_queue(now, next).is_some()
     }
 
@@ -95,7 +95,7 @@ impl Reporter {
         table: &Table,
         now: Now,
         to: Original<'_>,
-        next: SocketPair,
+        next: usize,
         rewrite: Rewrite,
         out: &mut Outbox,
     ) {
@@ -106,7 +106,7 @@ impl Reporter {
             return;
         };
         let router = self.backlog.is_busy().then_some((INTERNAL, PACKETS_PER_ROUTER_NOTICE));
-        let link = self.full_queue(now.mono, next).map(|_| (next.socket, PACKETS_PER_LINK_NOTICE));
+        let link = self.full_queue(now.mono, next).map(|_| (next, PACKETS_PER_LINK_NOTICE));
         let payer = table.sender(to.route).link().unwrap_or(table.links.len());
         for (socket, packets_per_notice) in link.into_iter().chain(router) {
             let allowance = &mut self.allowances[payer];
@@ -129,8 +129,8 @@ impl Reporter {
     }
 
     #[inline]
-    fn full_queue(&self, now: Mono, next: SocketPair) -> Option<&LineQueue> {
-        self.queues.get(next.socket)?.as_ref().filter(|queue| queue.wait(now) > Load::TARGET)
+    fn full_queue(&self, now: Mono, next: usize) -> Option<&LineQueue> {
+        self.queues.get(next)?.as_ref().filter(|queue| queue.wait(now) > Load::TARGET)
     }
 
     /// The report on the queue at `socket`, signed with the forwarding key whose notice key the sender

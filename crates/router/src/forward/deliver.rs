@@ -10,7 +10,7 @@ use tessa_wire::{END_HOST_PORT, Host, Malformed, Packet, PathType, Scmp, protoco
 use super::verdict::{DropReason, Refusal, Rewrite, Verdict};
 use crate::table::Table;
 
-#[inline]
+#[inline(always)]
 pub fn to_host(
     table: &Table,
     packet: &Packet<&[u8]>,

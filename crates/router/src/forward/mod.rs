@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use tessa_clock::{Budget, Mono, Now};
+use tessa_clock::{Budget, Mono, Now, Wall};
 use tessa_underlay::{Outbox, SocketPair, prefetch};
 use tessa_wire::notice::{Load, wants_notices};
 use tessa_wire::scmp::ScmpError;
@@ -137,7 +137,7 @@ impl Forwarder {
         let lane = self.table.lane_link(route.socket);
         let route = lane.map_or(route, |link| self.table.links[link].route);
         if let Err(Refusal { reason, error }) =
-            self.try_handle(now, (route, lane.is_some()), bytes, out)
+            self.try_handle(now, (&route, lane.is_some()), bytes, out)
         {
             self.counters.dropped[reason as usize] += 1;
             // Those two are counted at the link that they were to leave by.
@@ -220,22 +220,36 @@ impl Forwarder {
     fn try_handle(
         &mut self,
         now: Now,
-        (route, by_lane): (SocketPair, bool),
+        (route, by_lane): (&SocketPair, bool),
         bytes: &mut [u8],
         out: &mut Outbox,
     ) -> Result<(), Refusal> {
         if is_status(bytes) {
-            return self.hear_question(route, bytes);
+            return self.hear_question(*route, bytes);
         }
         let packet = Packet::parse(&*bytes)?;
-        let table = &*self.table;
+        match (packet.path_type(), packet.next_header()) {
+            (PathType::Scion, _) => self.pass(now, (route, by_lane), bytes, out, segments::check),
+            (_, protocol::BFD) => self.hear_keepalive(now.mono, (*route, by_lane), bytes),
+            (PathType::OneHop, _) => self.pass(now, (route, by_lane), bytes, out, one_hop::check),
+            (PathType::Empty, _) => Err(DropReason::Malformed.into()),
+        }
+    }
+
+    /// Does what `check` decides. Each kind of path gets a copy of this, so that its verdict can stay in
+    /// registers.
+    #[inline]
+    fn pass(
+        &mut self,
+        now: Now,
+        (route, by_lane): (&SocketPair, bool),
+        bytes: &mut [u8],
+        out: &mut Outbox,
+        check: impl FnOnce(&Table, Wall, Sender<'_>, &Packet<&[u8]>) -> Result<Verdict, Refusal>,
+    ) -> Result<(), Refusal> {
+        let (packet, table, route) = (Packet::parse(&*bytes)?, &*self.table, *route);
         let sender = table.sender(route);
-        let verdict = match (packet.path_type(), packet.next_header()) {
-            (PathType::Scion, _) => segments::check(table, now.wall, sender, &packet)?,
-            (_, protocol::BFD) => return self.hear_keepalive(now.mono, (route, by_lane), &packet),
-            (PathType::OneHop, _) => one_hop::check(table, now.wall, sender, &packet)?,
-            (PathType::Empty, _) => return Err(DropReason::Malformed.into()),
-        };
+        let verdict = check(table, now.wall, sender, &packet)?;
         let (mut is_control, len) = (packet.traffic_class() == CONTROL_CLASS, bytes.len());
         // Only a replica may put its packets ahead of others', and a neighbour within its share.
         let demote = is_control
@@ -263,40 +277,37 @@ impl Forwarder {
         }
 
         let original = Original { packet, route };
-        let ((next, lane), rewrite) = match verdict {
+        let ((socket, queue), rewrite) = match verdict {
             Verdict::Forward(onward, rewrite) => {
-                (self.clear_to_send(now, original, onward, is_control, out)?, rewrite)
+                let lane = self.clear_to_send(now, original, onward, is_control, out)?;
+                let next = &self.table.links[onward.link].route;
+                ((next.socket, out.place(lane.as_ref().unwrap_or(next))), rewrite)
             }
             Verdict::Deliver(remote, _) if self.unresolved.contains(&remote.ip()) => {
                 return Err(DropReason::NoHost.into());
             }
             Verdict::Deliver(remote, rewrite) => {
                 self.counters.delivered += 1;
-                ((SocketPair { socket: INTERNAL, remote }, None), rewrite)
+                ((INTERNAL, out.place(&SocketPair { socket: INTERNAL, remote })), rewrite)
             }
             Verdict::Traceroute(interface) => return self.answer(now, original, interface, out),
             Verdict::Echo => return self.answer(now, original, 0, out),
         };
-        if wants_notices(packet.traffic_class()) && self.reporter.is_busy(now.mono, next) {
-            self.reporter.report(&self.table, now, original, next, rewrite, out);
+        if wants_notices(packet.traffic_class()) && self.reporter.is_busy(now.mono, socket) {
+            self.reporter.report(&self.table, now, original, socket, rewrite, out);
         }
         let path = packet.path_offset()..bytes.len() - packet.payload().len();
         Rewrite::apply(rewrite, &mut bytes[path])?;
         if demote {
             bytes[0] = 0;
         }
-        let fill = |out: &mut Vec<u8>| out.extend_from_slice(bytes);
-        if is_control {
-            out.queue_urgent(next, fill)
-        } else {
-            out.queue(lane.unwrap_or(next), fill)
-        }
+        out.append(queue, is_control, |out| out.extend_from_slice(bytes));
         Ok(())
     }
 
-    /// The link's route and the lane to take, if it can take the packet. If it is in doubt, the sender is warned but the
+    /// The lane to take, if any, provided that the link can take the packet. If it is in doubt, the sender is warned but the
     /// packet still goes, so a false alarm loses nothing.
-    #[inline]
+    #[inline(always)]
     fn clear_to_send(
         &mut self,
         now: Now,
@@ -304,7 +315,7 @@ impl Forwarder {
         onward: Onward,
         is_control: bool,
         out: &mut Outbox,
-    ) -> Result<(SocketPair, Option<SocketPair>), Refusal> {
+    ) -> Result<Option<SocketPair>, Refusal> {
         let (table, link) = (&*self.table, &self.table.links[onward.link]);
         let len = original.packet.as_bytes().len();
         let least_mtu = if is_control { LEAST_CONTROL_MTU } else { 0 };
@@ -343,7 +354,7 @@ impl Forwarder {
                 );
             }
         }
-        Ok((link.route, lane))
+        Ok(lane)
     }
 
     #[cold]
@@ -373,8 +384,9 @@ impl Forwarder {
         &mut self,
         now: Mono,
         (route, by_lane): (SocketPair, bool),
-        packet: &Packet<&[u8]>,
+        bytes: &[u8],
     ) -> Result<(), Refusal> {
+        let packet = Packet::parse(bytes)?;
         let control = bfd::Control::parse(packet.payload())?;
         let (link, expected, from_id) = match self.table.sender(route) {
             Sender::Outside(link, interface) => {

@@ -28,7 +28,7 @@ pub fn check_time(info: &InfoField, hop: &HopField, now: Wall) -> Result<(), Dro
     Ok(())
 }
 
-#[inline]
+#[inline(always)]
 pub fn check(
     table: &Table,
     now: Wall,

@@ -42,7 +42,7 @@ pub enum Rewrite {
 }
 
 impl Rewrite {
-    #[inline]
+    #[inline(always)]
     pub fn apply(self, bytes: &mut [u8]) -> Result<(), Malformed> {
         match self {
             Rewrite::OneHop(path) => bytes.copy_from_slice(&path.to_bytes()),
