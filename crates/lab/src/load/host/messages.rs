@@ -39,6 +39,8 @@ pub struct Messages<'a> {
     /// How many messages had a part sent again.
     pub resent: u64,
     pub trails: Trails,
+    /// With its wording, which would cost an overloaded host more than the refusal itself.
+    last_failure: (Outcome, String),
 }
 
 /// An outgoing flow.
@@ -95,6 +97,7 @@ impl<'a> Messages<'a> {
             twins,
             resent: 0,
             trails: Trails::default(),
+            last_failure: (Outcome::Acknowledged, String::new()),
         }
     }
 
@@ -228,28 +231,33 @@ impl<'a> Messages<'a> {
         self.resent += u64::from(settled.resent);
         let Flight { flow, seq, due, submitted, latest, ref earlier, .. } =
             self.flights[settled.tag as usize];
-        let (fact, failure) = match &settled.outcome {
-            Outcome::Acknowledged => (Fact::Ack { flow, seq }, None),
-            Outcome::NotSent(why) => {
-                (Fact::Refuse { flow, seq, due }, Some(format!("not sent: {why}")))
-            }
-            Outcome::Unknown(why) => {
-                (Fact::Unknown { flow, seq, due }, Some(format!("outcome unknown: {why}")))
-            }
+        let fact = match &settled.outcome {
+            Outcome::Acknowledged => Fact::Ack { flow, seq },
+            Outcome::NotSent(_) => Fact::Refuse { flow, seq, due },
+            Outcome::Unknown(_) => Fact::Unknown { flow, seq, due },
         };
         pen.fact(t, fact);
         let trail = |failure| {
             let attempts = earlier.iter().copied().chain(latest).collect();
             Trail { flow, seq, due, submitted, settled: t, attempts, failure }
         };
-        match failure {
-            None if self.trails.is_slow(likely_delay(due, latest, t)) => {
-                self.trails.add_slow(trail(None))
+        if settled.outcome == Outcome::Acknowledged {
+            if self.trails.is_slow(likely_delay(due, latest, t)) {
+                self.trails.add_slow(trail(None));
             }
-            Some(reason) if self.trails.failed(&reason) => {
-                pen.note(t, &Note::Trail(Box::new(trail(Some(reason)))))
-            }
-            _ => {}
+            return;
+        }
+        let (last, reason) = &mut self.last_failure;
+        if *last != settled.outcome {
+            *last = settled.outcome.clone();
+            *reason = match last {
+                Outcome::Acknowledged => String::new(),
+                Outcome::NotSent(why) => format!("not sent: {why}"),
+                Outcome::Unknown(why) => format!("outcome unknown: {why}"),
+            };
+        }
+        if self.trails.failed(reason) {
+            pen.note(t, &Note::Trail(Box::new(trail(Some(reason.clone())))));
         }
     }
 
