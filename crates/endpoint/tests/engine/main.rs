@@ -3,6 +3,7 @@
 #![allow(clippy::print_stderr, clippy::print_stdout)]
 
 mod aftermath;
+mod behind;
 mod delivery;
 mod failover;
 mod forbidden;

@@ -145,8 +145,10 @@ impl Peer {
             }
             let mut piece = self.backlog.pop_begun();
             if piece.is_none() {
-                let [small, large] =
+                let [mut small, large] =
                     [false, true].map(|it| self.pace.has_room(self.flight.bytes, it, strain, now));
+                // A strained peer would get a packet a round trip, until the message is in doubt at its deadline.
+                small |= self.backlog.oldest().is_some_and(|it| it.offset > 0);
                 if has_turn && hold.until <= now {
                     turn_ends.get_or_insert(self.flight.bytes + hold.turn());
                 }

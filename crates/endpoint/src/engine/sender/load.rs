@@ -128,6 +128,7 @@ impl Peer {
     /// measure that, so their delay and loss say nothing of links.
     pub fn is_starved(&self, cx: &Context) -> bool {
         self.lag.lasting(cx.now.mono) + cx.lag.lasting(cx.now.mono) > STRAINED
+            || cx.credit.binds(cx.now.mono)
     }
 
     /// A queue of over a second that no path avoids is as bad as a receiver that is so far behind.
@@ -143,6 +144,7 @@ impl Peer {
     /// Whether a queue holds it back. Copies and probes would only take room from messages.
     pub fn is_overloaded(&self, cx: &Context) -> bool {
         self.strain(cx).is_some()
+            || cx.lobby.is_crowded(cx.now.mono)
             || self.current().is_some_and(|path| self.hold(path, cx).is_limited())
     }
 

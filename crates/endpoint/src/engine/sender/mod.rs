@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | When to resend | [`recovery`] and [`search`], timed by [`rtt`] and the reported [`waits`] over the packets in [`flight`] |
 //! | Where to send | [`steering`]: a [`choice`] and a [`trial`], by each path's [`record`], the peer's [`suspects`], and the host's [`estimate`] and [`links`] |
-//! | How much to send | [`admission`], from the [`backlog`], within the limits of [`congestion`], which [`load`] feeds |
+//! | How much to send | The [`lobby`], and then [`admission`] from the [`backlog`], within the limits of [`congestion`], which [`load`] feeds |
 //!
 //! All three are done for each [`peer`]: a remote host under one policy. A [`session`] only numbers
 //! its messages and enforces their deadlines. `docs/failover.md` describes the behaviour.
@@ -24,6 +24,7 @@ mod learning;
 mod lease;
 mod links;
 mod load;
+mod lobby;
 mod message;
 mod numbered;
 mod peer;
@@ -59,10 +60,11 @@ use tessa_wire::notice::Load;
 
 use self::admission::Turns;
 use self::backlog::SMALL;
-use self::congestion::{Congestion, Lag};
+use self::congestion::{Congestion, Credit, Lag};
 pub(crate) use self::lanes::LinkNotice;
 use self::lease::Renewals;
 use self::links::Links;
+use self::lobby::Lobby;
 use self::message::{Message, charge};
 use self::peer::Peer;
 use self::route::{PathKey, PathState, Routes};
@@ -127,6 +129,8 @@ pub(super) struct Context {
     congestion: Congestion,
     /// How far the host itself is behind.
     lag: Lag,
+    credit: Credit,
+    lobby: Lobby,
     turns: Turns,
     timers: Timers,
     chores: BTreeSet<(Mono, SessionKey)>,
@@ -162,6 +166,8 @@ impl Sender {
             rtt: HostRtt::new(),
             congestion: Congestion::default(),
             lag: Lag::default(),
+            credit: Credit::default(),
+            lobby: Lobby::default(),
             turns: Turns::new(),
             timers: Timers::new(),
             chores: BTreeSet::new(),
@@ -190,7 +196,7 @@ impl Sender {
         self.cx.waits.unread = load.wait;
     }
 
-    pub fn submit(&mut self, submission: Submission, deadline: Mono) {
+    fn let_in(&mut self, submission: Submission, deadline: Mono) {
         self.submitted.push((submission, deadline));
         if self.submitted.len() >= FETCHED_TOGETHER {
             self.start_submitted();
@@ -213,8 +219,10 @@ impl Sender {
         }
     }
 
-    fn start_message(&mut self, submission: Submission, deadline: Mono) {
-        let Submission { from, to, body, label, tag, reserve, protected, is_call, .. } = submission;
+    fn start_message(&mut self, mut submission: Submission, deadline: Mono) {
+        let (body, label) =
+            (std::mem::take(&mut submission.body), std::mem::take(&mut submission.label));
+        let Submission { from, to, tag, reserve, protected, is_call, .. } = submission;
         let admit = |content: Content| match deadline > self.cx.now.mono {
             true => Ok((self.admit(from, to, Some(content.len()))?, content)),
             false => Err(NotSent::Late),
@@ -224,15 +232,28 @@ impl Sender {
                 let mut message =
                     Message::new(content, tag, [self.cx.now.mono, deadline], protected);
                 (message.leave_by, message.yields) = (deadline - reserve, submission.yields);
+                // A dead peer's messages would keep their credit until their deadlines.
+                if self.cx.credit.binds(self.cx.now.mono)
+                    && message.len() <= tuning::BULK
+                    && !self.peers[self.cx.sessions[key].peer].is_lost()
+                {
+                    self.cx.credit.on_start();
+                }
                 self.add(key, message);
             }
-            Err(why) => {
-                let (outcome, (reply, paths)) = (Outcome::NotSent(why), Default::default());
-                let settled =
-                    Settled { tag, from, to, outcome, reply, deadline, resent: false, paths };
-                self.cx.out.events.push_back(Event::Settled(settled));
-            }
+            Err(why) => self.refuse(&submission, deadline, why),
         }
+    }
+
+    fn refuse(
+        &mut self,
+        &Submission { tag, from, to, .. }: &Submission,
+        deadline: Mono,
+        why: NotSent,
+    ) {
+        let (outcome, (reply, paths)) = (Outcome::NotSent(why), Default::default());
+        let settled = Settled { tag, from, to, outcome, reply, deadline, resent: false, paths };
+        self.cx.out.events.push_back(Event::Settled(settled));
     }
 
     pub fn connect(&mut self, from: EndpointId, to: Address, timeout: Duration) {
@@ -301,6 +322,7 @@ impl Sender {
 
     /// Ends the sessions of the pairs that `doomed` picks.
     pub fn end_where(&mut self, why: NotSent, doomed: impl Fn(EndpointId, Address) -> bool) {
+        self.clear_lobby(why.clone(), |it| doomed(it.from, it.to));
         for key in self.sessions_where(|session| doomed(session.from, session.to)) {
             self.end(key, why.clone());
         }
@@ -354,6 +376,7 @@ impl Sender {
 
     /// Sends whatever has become possible or necessary.
     pub fn flush(&mut self) {
+        self.serve_lobby();
         self.act_on_reports();
         self.do_chores();
         let mut listed = std::mem::take(&mut self.cx.listed);
@@ -370,6 +393,12 @@ impl Sender {
 
     pub fn deadline(&self) -> Mono {
         let chore = self.cx.chores.first().map_or(Mono::NEVER, |&(at, _)| at);
-        self.cx.timers.deadline().min(chore).min(self.cx.routes.deadline()).min(self.cx.turns.due)
+        self.cx
+            .timers
+            .deadline()
+            .min(chore)
+            .min(self.cx.routes.deadline())
+            .min(self.cx.turns.due)
+            .min(self.lobby_due())
     }
 }

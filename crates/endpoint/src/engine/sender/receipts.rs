@@ -9,7 +9,7 @@ use super::fate::End;
 use super::flight::Cargo;
 use super::peer::Peer;
 use super::session::{GRAIN, Stage};
-use super::tuning::RETRY;
+use super::tuning::{BULK, RETRY};
 use super::{Context, MessageKey, Sender, SessionKey};
 use crate::Reply;
 use crate::packet::{Answer, Note, Prefix, Verdict};
@@ -40,7 +40,7 @@ impl Sender {
             held += socket.load().wait;
         }
         peer.lag.observe(held - receipt.held, now);
-        cx.lag.observe(cx.waits.unread, now);
+        cx.observe_lag();
         for note in receipt.notes() {
             let end = match note.verdict {
                 Verdict::Arrived | Verdict::Marked | Verdict::NoRoom => {
@@ -163,6 +163,13 @@ impl Peer {
             };
             let message = cx.messages.get_mut(piece.message).filter(|it| !it.is_returned());
             let Some(message) = message.filter(|_| !piece.is_knock) else { continue };
+            if cx.credit.binds(now) && message.needs(&piece) && !piece.is_ask {
+                if message.len() > BULK {
+                    cx.credit.on_other_work(1);
+                } else if piece.offset == 0 {
+                    cx.credit.on_arrival(now - sent.at, [cx.waits.unread, held]);
+                }
+            }
             if note.verdict == Verdict::NoRoom {
                 if sent.charge() > 0 {
                     message.hold_until = now + GRAIN;

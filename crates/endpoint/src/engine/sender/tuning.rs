@@ -44,6 +44,14 @@ pub(super) const HELLOS: Budget = Budget::new(2500, 512);
 /// A host is strained once packets lie for this long in its socket. On a healthy full machine one in a hundred
 /// waits for 20 ms (journal/measuring-waits.md).
 pub(super) const STRAINED: Duration = Duration::from_millis(100);
+/// A host that is behind starts as many payments as keep its socket's wait and its receivers' at this, together.
+/// A longer one delivers no more (journal/overloaded-hosts.md).
+pub(super) const AIMED_LAG: Duration = Duration::from_millis(50);
+/// It may start so many for each message that it receives, and save up for one turn. Hosts that pay each
+/// other slow down only if that is well under one.
+pub(super) const BESIDE_OTHER_WORK: (f32, f32) = (0.5, 256.0);
+/// So many of one flow leave the lobby together, as in a peer's turn, if they are among the first so many.
+pub(super) const GATHERED: (usize, usize) = (4, 64);
 /// How long a limit may hold a message: while others are being refused, and before.
 pub(super) const HOLD: (Duration, Duration) = (RETRY, PROMISE);
 

@@ -6,10 +6,12 @@
 //! | The same | A notice that only came back along a path | That path |
 //! | Of anything that does not report | A [`guess`] for each link | The peers that have lost or delayed a packet themselves |
 //! | Of a receiver's socket, or the host's own | Receipts or the driver, in [`lag`] | What is in flight to the peer, in [`pace`] |
+//! | Of the host's own socket | The same | All its new payments, in [`credit`] |
 //!
 //! So nobody can hold back a flow that avoids them. Where there is no queue there is no record, and a packet
 //! costs a few comparisons.
 
+mod credit;
 mod guess;
 mod lag;
 mod limit;
@@ -23,6 +25,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tessa_clock::Mono;
 
+pub(super) use self::credit::Credit;
 use self::guess::Guess;
 pub(super) use self::guess::Sample;
 pub(super) use self::lag::Lag;
