@@ -18,18 +18,18 @@ use crate::{MaterialId, TrustStore};
 /// The least time between two offers to one follower. However often a member signs, each other process
 /// then verifies a few of its lists a second.
 const OFFER_GAP: Duration = Duration::from_millis(250);
-/// After this long, an entry is asked of the next that offered it.
+/// After this long, an entry is asked of all that offer it, so that none can keep it from us.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Verifying so many takes 3 ms, and they have 1 MiB at most.
 const PER_WANT: usize = 32;
 const OFFER_BYTES: usize = Slot::BYTES + size_of::<MaterialId>();
 /// 140 KiB.
 const PER_HAVE: usize = 4096;
-/// The offers that are remembered per connection: those of twelve full domains. Further ones are dropped.
-const MAX_OFFERS: usize = 65_536;
+/// The offers that are remembered per connection: those of six full domains. Further ones are dropped.
+const MAX_OFFERS: usize = 32_768;
 /// The bytes that one connection may cost, per second and at once. Past that, it waits.
 const BUDGET: Budget = Budget::new(1 << 20, 32 << 20);
-/// What checking a signature costs, in those bytes.
+/// What checking a signature costs, in those bytes. Looking at an offer costs one.
 const SIGNATURE_BYTES: usize = 2048;
 
 type Offer = (Slot, MaterialId);
@@ -37,13 +37,15 @@ type Offer = (Slot, MaterialId);
 /// `P` names a connection. After any call, [`poll`](Self::poll).
 pub struct Exchange<P> {
     links: BTreeMap<P, Link>,
-    /// Until when nobody else is asked for each.
+    /// Until when nobody else is asked for each. It is never put off while anybody offers that.
     asked: BTreeMap<Offer, Mono>,
-    /// Offered entries that the table would not take. They are fetched again once it would.
-    refused: BTreeMap<Offer, Head>,
+    /// Whether any link has a refused entry.
+    has_refused: bool,
     /// The generations of the table and the trust store at the last poll, and when the next has work.
     seen: [u64; 2],
     due: Mono,
+    /// When the next of `asked` is open to all.
+    next_timeout: Mono,
     /// How many entries were malformed or forged.
     pub bad_entries: u64,
 }
@@ -53,6 +55,8 @@ struct Link {
     source: Option<Source>,
     /// Its offers that the table lacks.
     offers: BTreeMap<Slot, MaterialId>,
+    /// Those that it has sent, and that the table would not take. They are fetched again once it would.
+    refused: BTreeMap<Slot, Head>,
     has_offered_all: bool,
     /// Whether all of those have once been fetched.
     has_told_all: bool,
@@ -61,13 +65,23 @@ struct Link {
     offered: Option<(u64, bool)>,
     next_offer: Mono,
     wanted: Option<Vec<Slot>>,
+    /// Whether there may be something new to ask it for. So one's messages cost no look at the others' offers.
+    is_stirred: bool,
     budget: Budget,
 }
 
 impl<P> Default for Exchange<P> {
     fn default() -> Exchange<P> {
-        let (links, asked, refused) = Default::default();
-        Exchange { links, asked, refused, seen: [0; 2], due: Mono::NEVER, bad_entries: 0 }
+        let (links, asked, has_refused) = Default::default();
+        Exchange {
+            links,
+            asked,
+            has_refused,
+            seen: [0; 2],
+            due: Mono::NEVER,
+            next_timeout: Mono::NEVER,
+            bad_entries: 0,
+        }
     }
 }
 
@@ -81,8 +95,8 @@ impl<P: Copy + Ord> Exchange<P> {
     /// The connection has ended.
     pub fn on_gone(&mut self, peer: P) {
         if let Some(link) = self.links.remove(&peer) {
-            link.asked.iter().for_each(|offer| _ = self.asked.remove(offer));
-            self.due = Mono(0);
+            self.asked.extend(link.asked.iter().map(|&offer| (offer, Mono(0))));
+            (self.due, self.next_timeout) = (Mono(0), Mono(0));
         }
     }
 
@@ -93,7 +107,7 @@ impl<P: Copy + Ord> Exchange<P> {
 
     /// Whether some answer is still expected.
     pub fn is_fetching(&self) -> bool {
-        !self.asked.is_empty()
+        self.next_timeout != Mono::NEVER
     }
 
     /// Takes a message. Those about saving are the caller's.
@@ -107,6 +121,7 @@ impl<P: Copy + Ord> Exchange<P> {
     ) {
         self.due = Mono(0);
         let link = self.link(peer);
+        link.is_stirred = true;
         match message {
             Kind::Follow(digest) if link.offered.is_none() => {
                 let is_alike = digest == table.digest()[..];
@@ -141,7 +156,6 @@ impl<P: Copy + Ord> Exchange<P> {
         let Some(link) = self.links.get_mut(&peer) else { return };
         let (asked, source) = (std::mem::take(&mut link.asked), link.source());
         for offer in &asked {
-            self.asked.remove(offer);
             link.offers.remove(&offer.0);
         }
         // An answer has what was in each slot after every offer that came before it.
@@ -158,7 +172,7 @@ impl<P: Copy + Ord> Exchange<P> {
                 Ok(false) | Err(_) => {
                     let head = entry.head();
                     link.offers.insert(head.slot, head.id);
-                    self.refused.insert((head.slot, head.id), head.clone());
+                    link.refused.insert(head.slot, head.clone());
                 }
             }
         }
@@ -172,17 +186,17 @@ impl<P: Copy + Ord> Exchange<P> {
         now: Now,
         mut send: impl FnMut(P, Kind),
     ) -> Mono {
-        let seen =
-            [table.generation(), if self.refused.is_empty() { 0 } else { trust.generation() }];
-        if std::mem::replace(&mut self.seen, seen) == seen && now.mono < self.due {
+        let seen = [table.generation(), if self.has_refused { trust.generation() } else { 0 }];
+        let stirs_all =
+            std::mem::replace(&mut self.seen, seen) != seen || self.next_timeout <= now.mono;
+        if !stirs_all && now.mono < self.due {
             return self.due;
         }
-        let Exchange { links, asked, refused, due, .. } = self;
-        asked.retain(|_, until| now.mono < *until);
+        let Exchange { links, asked, has_refused, due, next_timeout, .. } = self;
         *due = Mono::NEVER;
         for (&peer, link) in &mut *links {
             *due = link.offer(table, now.mono, |it| send(peer, it)).min(*due);
-            link.offers.retain(|_, id| table.by_id(*id).is_none());
+            link.is_stirred |= stirs_all;
             if link.budget.available(now.mono) == 0 {
                 *due = link.budget.ready_at(SIGNATURE_BYTES).min(*due);
                 continue;
@@ -193,26 +207,40 @@ impl<P: Copy + Ord> Exchange<P> {
                 link.budget.spend(entries.iter().map(|it| it.len()).sum(), now.mono);
                 send(peer, Kind::Entries(Entries { entries }));
             }
-            if !link.asked.is_empty() {
+            if !link.asked.is_empty() || !std::mem::take(&mut link.is_stirred) {
                 continue;
             }
+            link.budget.spend(link.offers.len(), now.mono);
+            link.offers.retain(|_, id| table.by_id(*id).is_none());
+            link.refused.retain(|slot, head| link.offers.get(slot) == Some(&head.id));
             let is_takeable =
                 |it| matches!(table.admit(it, link.source(), trust, now.wall), Ok(Some(_)));
             let offers = link.offers.iter().map(|(&slot, &id)| (slot, id));
-            let mut lacking =
-                offers.filter(|offer| refused.get(offer).is_none_or(is_takeable)).peekable();
+            let mut lacking = offers
+                .filter(|offer| link.refused.get(&offer.0).is_none_or(is_takeable))
+                .peekable();
             let has_told_all = link.has_offered_all && lacking.peek().is_none();
-            link.asked =
-                lacking.filter(|offer| !asked.contains_key(offer)).take(PER_WANT).collect();
+            link.asked = lacking
+                .filter(|offer| asked.get(offer).is_none_or(|&until| until <= now.mono))
+                .take(PER_WANT)
+                .collect();
             link.has_told_all |= has_told_all;
             if !link.asked.is_empty() {
                 link.budget.spend(link.asked.len() * SIGNATURE_BYTES, now.mono);
-                asked.extend(link.asked.iter().map(|&offer| (offer, now.mono + ANSWER_TIMEOUT)));
+                for &offer in &link.asked {
+                    asked.entry(offer).or_insert(now.mono + ANSWER_TIMEOUT);
+                }
                 send(peer, Kind::Want(link.asked.iter().flat_map(|it| it.0.to_bytes()).collect()));
             }
         }
-        refused.retain(|(slot, id), _| links.values().any(|it| it.offers.get(slot) == Some(id)));
-        *due = asked.values().copied().fold(*due, Mono::min);
+        let is_lacking = |(slot, id): &Offer| {
+            table.by_id(*id).is_none() && links.values().any(|it| it.offers.get(slot) == Some(id))
+        };
+        *has_refused = links.values().any(|link| !link.refused.is_empty());
+        asked.retain(|offer, _| is_lacking(offer));
+        *next_timeout =
+            asked.values().copied().filter(|&at| now.mono < at).min().unwrap_or(Mono::NEVER);
+        *due = (*next_timeout).min(*due);
         *due
     }
 
@@ -220,12 +248,14 @@ impl<P: Copy + Ord> Exchange<P> {
         self.links.entry(peer).or_insert_with(|| Link {
             source: None,
             offers: BTreeMap::new(),
+            refused: BTreeMap::new(),
             has_offered_all: false,
             has_told_all: false,
             asked: Vec::new(),
             offered: None,
             next_offer: Mono(0),
             wanted: None,
+            is_stirred: false,
             budget: BUDGET,
         })
     }

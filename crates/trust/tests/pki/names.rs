@@ -169,3 +169,27 @@ fn what_was_refused_is_fetched_again_once_its_key_counts_and_only_then() {
         assert_eq!([talk(&trust), talk(&trust)], [(2, held), (0, held)]);
     }
 }
+
+#[test]
+fn a_peer_that_keeps_offering_what_it_never_sends_holds_it_up_for_a_second() {
+    use tessa_proto::tessa::names::names_message::Kind;
+    const LIAR: u8 = 0;
+    let (mut world, mut now) = (World::new(), Now { mono: Mono::START, wall: NOW });
+    assert!(world.give(1, None, 1));
+    let (mut near, mut far, mut table) =
+        (Exchange::default(), Exchange::default(), Table::default());
+    let [_, follow] = [LIAR, 1].map(|peer| near.follow(peer, Source::Anywhere, &table).unwrap());
+    let (trust, mut offer) = (&world.trust, None);
+    far.on_message((), follow, &mut world.table, trust, now);
+    far.poll(&world.table, trust, now, |(), it| offer = Some(it));
+    near.on_message(1, offer.clone().unwrap(), &mut table, trust, now);
+    let mut asked = Vec::new();
+    for _ in 0..3 {
+        for message in [Kind::Entries(Default::default()), offer.clone().unwrap()] {
+            near.on_message(LIAR, message, &mut table, trust, now);
+        }
+        near.poll(&table, trust, now, |peer, _| asked.push(peer));
+        now = now + SECOND / 2;
+    }
+    assert!(asked[0] == LIAR && asked.contains(&1), "{asked:?}");
+}
