@@ -7,6 +7,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 ## Entries that describe the product
 
 - [Keys that settle](keys-that-settle.md)
+- [Names and instances](names.md)
 - [TLS towards applications](tls.md)
 - [Metrics by member, alerts and a dashboard](monitoring.md)
 - [The gateway's log, and its front](gateway-log.md)
