@@ -34,6 +34,11 @@ fn only_a_bics_owner_is_found_under_it_and_two_owners_need_a_pin() {
     let (bob, rival) = (lab.receiver(BOB), lab.receiver(FIRST_CA));
     let (file, dead) = (lab.file("payment", "100"), format!("{BOB},127.0.0.1:31999/7"));
     let send = || lab.at(ALICE, &["send", NAME, file.to_str().unwrap(), "--timeout", "30"]);
+    // `show` hears all her replicas, and `send` any one of them.
+    let await_entries = |count| {
+        let held = |it| lab.metric(&format!("{ALICE}/control-{it}"), "tessa_names_entries");
+        eventually(30, "each replica has them", || (1..=3).all(|it| held(it) == count));
+    };
     assert!(send().fails(1).contains("no member is known to have the BIC"));
     assert!(name(&lab, BOB, &["give", BIC, BOB]).fails(2).contains("no CA"));
     name(&lab, FIRST_CA, &["give", BIC, BOB]).fails(2);
@@ -47,6 +52,7 @@ fn only_a_bics_owner_is_found_under_it_and_two_owners_need_a_pin() {
     );
     name(&lab, BOB, &["publish", NAME, &dead, &format!("{}=0", bob.address)]).succeeds();
     await_shown(&lab, ALICE, NAME, &bob.address);
+    await_entries(3.0);
     assert!(send().succeeds().contains(&bob.address));
 
     await_shown(&lab, FIRST_CA, NAME, &bob.address);
@@ -56,6 +62,7 @@ fn only_a_bics_owner_is_found_under_it_and_two_owners_need_a_pin() {
     eventually(30, "Bob's replicas say so", || {
         lab.page(&format!("{BOB}/control-2"), "/status").unwrap().contains("given to both")
     });
+    await_entries(4.0);
     assert!(send().fails(1).contains("given to both"));
     lab.edit(ALICE, "tessa.json", |it| it["pinned_bics"] = serde_json::json!({"bankdeffxxx": 2}));
     send().succeeds();
