@@ -8,6 +8,7 @@ mod input;
 mod keys;
 mod ledger;
 mod names;
+mod openapi;
 mod outbox;
 mod outcomes;
 mod restarts;
