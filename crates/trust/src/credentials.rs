@@ -70,6 +70,7 @@ impl Credentials {
     /// Adds the installed material. After an error, it has added all that is sound.
     pub fn add_to(&self, store: &mut TrustStore, now: Wall) -> Result<(), TrustError> {
         store.set_home(self.installed.isd_as().isd());
+        store.me = Some(self.installed.isd_as());
         store.serves_host = matches!(self.keys, Keys::Host(..));
         self.name_keys(store);
         let installed = store.install(&self.trcs, now);
@@ -77,13 +78,19 @@ impl Credentials {
     }
 
     /// The signer with the best trusted chain in `store` for one of the member's keys: by the
-    /// newest TRC, then the latest issued. Ask again whenever the store's generation has grown.
+    /// newest TRC, then the latest issued. One that is still being [made known](crate::Notice) comes last.
+    /// Ask again whenever the store's generation has grown.
     pub fn signer(&self, store: &TrustStore, now: Wall) -> Signer {
         let isd_as = self.installed.isd_as();
+        let notice = store.notice(isd_as.isd(), now);
         let usable = store.chains(isd_as).iter().filter_map(|chain| {
             let (key, signer) = self.keys.signer(chain, store.latest(isd_as.isd(), now)?.id())?;
             let valid = chain.validity();
-            Some(((store.standing(chain, now).ok()?, valid.from, key, valid.until), signer))
+            let is_known = notice.is_none_or(|it| !it.holds_back(chain, now));
+            Some((
+                (is_known, store.standing(chain, now).ok()?, valid.from, key, valid.until),
+                signer,
+            ))
         });
         let best = usable.max_by_key(|&(order, _)| order);
         best.map_or_else(|| self.installed.clone(), |(_, signer)| signer)

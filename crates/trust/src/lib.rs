@@ -49,6 +49,6 @@ pub use register::{Enrolment, Register};
 pub use roster::Roster;
 pub use signed::Signed;
 pub use signer::Signer;
-pub use store::{CHANGEOVER, Grace, Graces, LINGER, TrustStore};
+pub use store::{CHANGEOVER, Grace, Graces, LINGER, Notice, TrustStore};
 pub use trc::{Draft, Payload, Trc, TrcId, Update};
 pub use validity::Validity;

@@ -11,7 +11,7 @@ use tessa_clock::{Budget, MAX_SKEW, Mono};
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::Peer;
 use tessa_trust::{Announcement, Credentials, Material, MaterialId, PrivateKey, PublicKey, news};
-use tessa_wire::{IfId, LinkTo};
+use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use super::send;
 use crate::context::{Cx, Sender};
@@ -75,7 +75,7 @@ impl Announcing {
         // Only that replica is connected to the neighbours.
         let (key, trc) = key.zip(trc).filter(|_| cx.watches_links).ok_or(self.next)?;
         let bytes = Announcement::sign(cx.me, key, trc.id(), now.wall);
-        self.pass_on(cx, &bytes);
+        self.pass_on(cx, &bytes, None);
         Announcement::parse(&bytes).map_err(|_| self.next)
     }
 
@@ -121,10 +121,13 @@ impl Announcing {
             && (matches!(from.peer, Peer::Sibling(_))
                 || self.budgets.entry(from.interface?).or_insert(PER_LINK).take(now.mono));
         // A copy, since it may be a small part of a large frame.
-        is_taken.then(|| self.pass_on(cx, &Bytes::copy_from_slice(bytes))).map(|()| announcement)
+        is_taken
+            .then(|| self.pass_on(cx, &Bytes::copy_from_slice(bytes), Some(from.isd_as)))
+            .map(|()| announcement)
     }
 
-    fn pass_on(&mut self, cx: &mut Cx, bytes: &Bytes) {
+    /// It does not go back to the member that it has come `from`, which may be the own.
+    fn pass_on(&mut self, cx: &mut Cx, bytes: &Bytes, from: Option<IsdAs>) {
         let now = cx.now.mono;
         while let Some((_, old)) = self.forget.pop_front_if(|(until, _)| *until <= now) {
             self.seen.remove(&old);
@@ -135,8 +138,10 @@ impl Announcing {
         let above = topology.interfaces().filter(|link| {
             matches!(link.link_to, LinkTo::Parent | LinkTo::Core)
                 && link.isd_as.isd() == cx.me.isd()
+                && Some(link.isd_as) != from
         });
-        let siblings = (0..topology.replicas.len() as u8).map(Peer::Sibling);
+        let siblings =
+            (0..topology.replicas.len() as u8).filter(|_| from != Some(cx.me)).map(Peer::Sibling);
         for peer in Vec::from_iter(above.map(|link| Peer::Neighbour(link.id)).chain(siblings)) {
             send(cx, peer, Kind::KeyInUse(bytes.clone()));
         }

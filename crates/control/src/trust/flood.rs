@@ -9,6 +9,8 @@
 //! between two parents. There are many such *spare* ways, so each carries one late offer, of urgent
 //! news. Whoever needed that asks for the rest.
 
+mod turns;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -18,9 +20,11 @@ use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::Peer;
 use tessa_store::State;
+use tessa_trust::news::is_urgent;
 use tessa_trust::{Material, MaterialId};
 use tessa_wire::{IfId, Isd, IsdAs, LinkTo};
 
+use self::turns::Turns;
 use super::{live, send, send_batches};
 use crate::context::{Cx, Sender};
 
@@ -63,6 +67,7 @@ pub struct Flood {
     next_offer: Mono,
     /// The news that children are yet to be offered, and when.
     kept_back: (Vec<MaterialId>, Mono),
+    turns: Turns,
     next_compare: Mono,
     /// With the generation that it was made at.
     digest: (u64, [u8; 16]),
@@ -80,6 +85,8 @@ struct Asked {
     until: Mono,
     /// It has come, and was refused or waits for another piece.
     has_come: bool,
+    /// One who has it cannot [wait](turns).
+    is_hurried: bool,
 }
 
 struct Neighbour {
@@ -91,7 +98,7 @@ struct Neighbour {
     /// What it has sent of domains that we do not trust. That is not asked for again.
     declined: BTreeSet<MaterialId>,
     compare_at: Mono,
-    /// On a spare way: what it is yet to be offered, and when.
+    /// On a spare way, or until its turn: what it is yet to be offered, and when.
     owed: (BTreeSet<MaterialId>, Mono),
     follow_ups: u8,
 }
@@ -110,6 +117,11 @@ impl Neighbour {
     fn is_spare(&self) -> bool {
         matches!(self.link_to, None | Some(LinkTo::Peer))
     }
+
+    /// Whether it has a better source for most news.
+    fn is_late(&self) -> bool {
+        self.is_spare() || self.link_to == Some(LinkTo::Parent)
+    }
 }
 
 impl Flood {
@@ -122,6 +134,7 @@ impl Flood {
             next_offer: cx.now.mono,
             gathered_up_to: 0,
             kept_back: (Vec::new(), Mono::NEVER),
+            turns: Turns::default(),
             next_compare: Mono::NEVER,
             digest: (0, [0; 16]),
             budgets: BTreeMap::new(),
@@ -143,7 +156,7 @@ impl Flood {
         match link {
             Some((_, link_to)) if is_dialled(peer) => {
                 if link_to != LinkTo::Peer {
-                    offer_all(cx, peer, None);
+                    self.offer_all(cx, peer, None);
                 }
                 // The far end may take its own connection to an earlier start of ours for open.
                 self.compare_by(peer, soon);
@@ -211,9 +224,11 @@ impl Flood {
             MaterialId::split(ids).for_each(|id| _ = same.owed.0.remove(&id));
         }
         self.ask(cx, from.peer);
+        self.on_list(cx, ids);
     }
 
     pub fn on_want(&mut self, cx: &mut Cx, from: Sender, ids: &[u8]) {
+        self.on_list(cx, ids);
         for batch in Material::pack(cx.trust.select(MaterialId::split(ids).take(MAX_OFFERS))) {
             if !self.charge(cx, from, batch.encoded_len()) {
                 return;
@@ -228,7 +243,7 @@ impl Flood {
         if ours != theirs && self.charge(cx, from, cost()) {
             // What is being gathered goes out in one piece, and not with whichever round comes first.
             let is_gathering = self.offered_up_to < self.gathered_up_to;
-            offer_all(cx, from.peer, is_gathering.then_some(self.offered_up_to));
+            self.offer_all(cx, from.peer, is_gathering.then_some(self.offered_up_to));
             // There is no connection the other way on which we could ask.
             if is_far_caller(from) {
                 send(cx, from.peer, Kind::Digest(ours.to_vec().into()));
@@ -246,15 +261,18 @@ impl Flood {
     }
 
     /// Notes that a neighbour has sent this piece, and so needs no offer of it.
-    pub fn on_piece(&mut self, cx: &Cx, from: Sender, id: MaterialId) {
-        let neighbour = self.neighbours.get_mut(&from.peer);
+    pub fn on_piece(&mut self, cx: &Cx, from: Sender, piece: &Material) {
+        let (id, neighbour) = (piece.id(), self.neighbours.get_mut(&from.peer));
         if let Some(neighbour) = neighbour.filter(|n| n.holds.len() < MAX_OFFERS)
             && !cx.trust.holds(id)
         {
             neighbour.holds.insert(id);
             // If it is refused, it is not to be asked of the same neighbour again.
             let (peer, until) = (from.peer, cx.now.mono + ANSWER_TIMEOUT);
-            self.asked.entry(id).or_insert(Asked { peer, until, has_come: true }).has_come = true;
+            // A rollover that can wait is sent unasked only to its own cores.
+            let is_hurried = !cx.trust.cores(piece.isd(), cx.now.wall).contains(&cx.me);
+            let unasked = Asked { peer, until, has_come: true, is_hurried };
+            self.asked.entry(id).or_insert(unasked).has_come = true;
             self.next_timeout = self.next_timeout.min(until);
         }
     }
@@ -265,10 +283,11 @@ impl Flood {
         if generation == cx.trust.generation() {
             return;
         }
+        let cores_of = gathering.or_else(|| Some(turns::notice_of(cx, generation)?.0));
         let batches = Material::pack(live(cx, generation).map(|(_, piece)| piece));
         let ids: Vec<MaterialId> = live(cx, generation).map(|(id, _)| id).collect();
         for (&peer, neighbour) in &mut self.neighbours {
-            if is_dialled(peer) && gathering.is_none_or(|isd| neighbour.is_core_of(cx, isd)) {
+            if is_dialled(peer) && cores_of.is_none_or(|isd| neighbour.is_core_of(cx, isd)) {
                 send_batches(cx, peer, &batches);
                 neighbour.holds.extend(&ids);
             }
@@ -349,7 +368,7 @@ impl Flood {
             let (ids, _) = std::mem::replace(&mut self.kept_back, (Vec::new(), Mono::NEVER));
             let children =
                 self.neighbours.iter().filter(|(_, to)| to.link_to == Some(LinkTo::Child));
-            let ids = MaterialId::join(ids);
+            let ids = self.turns.list(cx, ids);
             for (&peer, _) in children.filter(|(peer, _)| is_dialled(**peer)) {
                 send(cx, peer, Kind::Have(ids.clone()));
             }
@@ -400,32 +419,25 @@ impl Flood {
         let unknown = |id: &MaterialId| !alike.iter().any(|other| other.holds.contains(id));
         let ids = Vec::from_iter(news.iter().copied().filter(unknown));
         if !ids.is_empty() {
-            send(cx, peer, Kind::Have(MaterialId::join(ids.iter().copied())));
+            send(cx, peer, Kind::Have(self.turns.list(cx, ids.iter().copied())));
         }
         ids
+    }
+
+    /// Offers all that is held, or only what was at the generation `up_to`.
+    fn offer_all(&self, cx: &mut Cx, to: Peer, up_to: Option<u64>) {
+        let end = up_to.and_then(|it| live(cx, it).next()).map(|(id, _)| id);
+        let ids = live(cx, 0).map(|(id, _)| id).take_while(|&id| Some(id) != end);
+        let list = self.turns.list(cx, ids);
+        send(cx, to, Kind::Have(list));
     }
 
     fn offer_news(&mut self, cx: &mut Cx) {
         let since = std::mem::replace(&mut self.offered_up_to, cx.trust.generation());
         let news: Vec<MaterialId> = live(cx, since).map(|(id, _)| id).collect();
-        let waits = !self.push_overdue(cx, since)
-            && cx.member.topology.core
-            && live(cx, since).all(|(_, piece)| {
-                piece.isd() != cx.me.isd() && !matches!(piece, Material::Decision(_))
-            });
-        if waits && !news.is_empty() {
-            self.kept_back.0.extend(&news);
-            self.kept_back.1 = self.kept_back.1.min(cx.now.mono + FOREIGN_WAIT);
+        if !self.offer_in_turns(cx, since, &news) {
+            self.offer_at_once(cx, since, &news);
         }
-        for (&peer, to) in self.neighbours.iter().filter(|(peer, _)| is_dialled(**peer)) {
-            if !(to.is_spare() || waits && to.link_to == Some(LinkTo::Child)) {
-                self.offer(cx, peer, &news);
-            }
-        }
-        let is_urgent = |it: &Material| matches!(it, Material::Trc(_) | Material::Decision(_));
-        let urgent = Vec::from_iter(live(cx, since).filter(|it| is_urgent(it.1)).map(|it| it.0));
-        self.owe_on_spare_ways(cx, &news, !urgent.is_empty());
-        urgent.into_iter().for_each(|id| self.follow_up(cx, id));
         for neighbour in self.neighbours.values_mut() {
             neighbour.holds.retain(|&id| !cx.trust.holds(id));
         }
@@ -435,17 +447,36 @@ impl Flood {
         }
     }
 
+    fn offer_at_once(&mut self, cx: &mut Cx, since: u64, news: &[MaterialId]) {
+        let waits = !self.push_overdue(cx, since)
+            && cx.member.topology.core
+            && live(cx, since).all(|(_, piece)| {
+                piece.isd() != cx.me.isd() && !matches!(piece, Material::Decision(_))
+            });
+        if waits && !news.is_empty() {
+            self.kept_back.0.extend(news);
+            self.kept_back.1 = self.kept_back.1.min(cx.now.mono + FOREIGN_WAIT);
+        }
+        for (&peer, to) in self.neighbours.iter().filter(|(peer, _)| is_dialled(**peer)) {
+            if !(to.is_spare() || waits && to.link_to == Some(LinkTo::Child)) {
+                self.offer(cx, peer, news);
+            }
+        }
+        let urgent = Vec::from_iter(live(cx, since).filter(|it| is_urgent(it.1)).map(|it| it.0));
+        self.owe_on_spare_ways(cx, news, !urgent.is_empty());
+        urgent.into_iter().for_each(|id| self.follow_up(cx, id));
+    }
+
     /// News that is not urgent goes along with what is, or waits for the next comparison.
     fn owe_on_spare_ways(&mut self, cx: &Cx, news: &[MaterialId], is_urgent: bool) {
-        let is_late = |it: &Neighbour| it.is_spare() || it.link_to == Some(LinkTo::Parent);
         let (mut held, mut from_parents) = (BTreeSet::new(), BTreeSet::new());
         let mut dialled = BTreeSet::new();
-        for (&peer, it) in self.neighbours.iter().filter(|(_, it)| is_late(it)) {
+        for (&peer, it) in self.neighbours.iter().filter(|(_, it)| it.is_late()) {
             held.extend(it.holds.iter().map(|&id| (it.isd_as, id)));
             from_parents.extend(it.holds.iter().copied().filter(|_| !it.is_spare()));
             dialled.extend(is_dialled(peer).then_some(it.isd_as));
         }
-        for (peer, to) in self.neighbours.iter_mut().filter(|(_, to)| is_late(to)) {
+        for (peer, to) in self.neighbours.iter_mut().filter(|(_, to)| to.is_late()) {
             let goes_second = match peer {
                 _ if !is_urgent && to.owed.1 == Mono::NEVER => continue,
                 Peer::Member(_) if !cx.watches_links => continue,
@@ -515,9 +546,10 @@ impl Flood {
         let ids: Vec<MaterialId> = neighbour.holds.iter().copied().filter(open).collect();
         if !ids.is_empty() {
             let until = cx.now.mono + ANSWER_TIMEOUT + cx.work.allowance(cx.now.mono);
-            self.asked.extend(ids.iter().map(|&id| (id, Asked { peer, until, has_come: false })));
+            let asked = || Asked { peer, until, has_come: false, is_hurried: false };
+            self.asked.extend(ids.iter().map(|&id| (id, asked())));
             self.next_timeout = self.next_timeout.min(until);
-            send(cx, peer, Kind::Want(MaterialId::join(ids)));
+            send(cx, peer, Kind::Want(self.turns.list(cx, ids)));
         }
     }
 
@@ -542,7 +574,7 @@ impl Flood {
                 let (ids, _) =
                     std::mem::replace(&mut neighbour.owed, (BTreeSet::new(), Mono::NEVER));
                 if !ids.is_empty() {
-                    send(cx, peer, Kind::Have(MaterialId::join(ids)));
+                    send(cx, peer, Kind::Have(self.turns.list(cx, ids)));
                 }
             }
             if neighbour.compare_at <= now {
@@ -573,11 +605,4 @@ fn is_dialled(peer: Peer) -> bool {
 
 fn is_far_caller(from: Sender) -> bool {
     from.interface.is_none() && matches!(from.peer, Peer::Caller(_))
-}
-
-/// Offers all that is held, or only what was at the generation `up_to`.
-fn offer_all(cx: &mut Cx, to: Peer, up_to: Option<u64>) {
-    let end = up_to.and_then(|it| live(cx, it).next()).map(|(id, _)| id);
-    let ids = MaterialId::join(live(cx, 0).map(|(id, _)| id).take_while(|&id| Some(id) != end));
-    send(cx, to, Kind::Have(ids));
 }

@@ -73,15 +73,19 @@ impl Gathering {
 fn lone_rollover(cx: &Cx, generation: u64) -> Option<&Trc> {
     let news = || live(cx, generation).map(|(_, piece)| piece);
     let trc = news().find_map(|it| if let Material::Trc(trc) = it { Some(trc) } else { None })?;
-    let belongs = |piece: &Material| match piece {
+    news().all(|piece| belongs_to(trc, piece)).then_some(trc)
+}
+
+/// Whether a piece that comes with `trc` may wait as long as that does.
+pub(super) fn belongs_to(trc: &Trc, piece: &Material) -> bool {
+    match piece {
         Material::Trc(other) => other == trc,
         Material::Decision(it) => {
             (it.trc() == trc.id() || !it.is_by_root())
                 && it.decided_at < trc.payload().validity.from
         }
         Material::Chain(_) | Material::Roster(_) => true,
-    };
-    news().all(belongs).then_some(trc)
+    }
 }
 
 /// How many members are trusted only under an earlier TRC, if this one has started.

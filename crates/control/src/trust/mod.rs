@@ -205,6 +205,9 @@ impl Trust {
             }
             return;
         }
+        if let (Some(Kind::Have(_)), Peer::Sibling(_)) = (&message.kind, from.peer) {
+            return self.flood.on_sibling_hurried(cx);
+        }
         let from_host = matches!(from.peer, Peer::Host(_));
         // Anybody can claim to be a member, so only a link or our own call stands in for a proof.
         let is_known = match from.peer {
@@ -266,7 +269,7 @@ impl Trust {
                 Ok(piece) => piece,
                 Err(error) => return self.refuse(from.peer, error.into()),
             };
-            self.flood.on_piece(cx, from, piece.id());
+            self.flood.on_piece(cx, from, &piece);
             match cx.trust.learn(piece.clone(), cx.now.wall) {
                 Ok(true) if matches!(piece, Material::Roster(_)) && self.awaits_roster => {
                     self.awaits_roster = false;

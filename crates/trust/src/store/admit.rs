@@ -210,6 +210,7 @@ impl TrustStore {
         self.domains.entry(isd_as.isd()).and_modify(|roots| roots.keep_ca(ca));
         self.wake_for(Validity { from: chain.validity().from, until }, now);
         self.record(Material::Chain(chain.clone()));
+        self.wake_for_own_turn(now);
         self.last_keys.remove(&isd_as);
         self.follow_return(isd_as, was_certified, now);
         if is_back {
@@ -343,6 +344,7 @@ impl TrustStore {
         let ends = self.domains().filter_map(|isd| self.grace_ends(isd, now));
         let others = ends.map(|end| end - LOOKAHEAD + MOMENT).chain(self.returns());
         self.next_change = edges.chain(others.filter(|&edge| now < edge)).min();
+        self.wake_for_own_turn(now);
     }
 
     fn wake_for(&mut self, span: Validity, now: Wall) {

@@ -5,6 +5,7 @@ mod decisions;
 mod grace;
 mod hosts;
 mod log;
+mod notice;
 mod returns;
 mod revocations;
 mod roots;
@@ -19,6 +20,7 @@ use tessa_wire::{Isd, IsdAs};
 pub use admit::LINGER;
 pub(crate) use decisions::FURTHEST_AHEAD;
 pub use grace::{Grace, Graces};
+pub use notice::Notice;
 pub use roots::CHANGEOVER;
 
 use crate::{
@@ -39,6 +41,8 @@ const LOOKAHEAD: Duration = CHANGEOVER.saturating_add(Duration::from_secs(1));
 #[derive(Clone, Debug, Default)]
 pub struct TrustStore {
     home: Option<Isd>,
+    /// The member whose folder it was filled from.
+    pub(crate) me: Option<IsdAs>,
     domains: BTreeMap<Isd, Roots>,
     members: BTreeMap<IsdAs, Member>,
     /// Whether the own folder is a host's, which also holds what nobody has looked at.

@@ -12,6 +12,7 @@ mod lone;
 mod lookups;
 mod news;
 mod no_path;
+mod notice;
 mod on_request;
 mod partitions;
 mod peering;
