@@ -1,4 +1,4 @@
-//! Collects a way to every member, slowly, since they are needed only when many are dead.
+//! Collects ways to far members, slowly, since they are needed only when many are dead.
 //!
 //! A member asks one of its cores. Cores ask each other, for the members that are not below them.
 
@@ -22,6 +22,9 @@ const PACE: Duration = Duration::from_secs(10);
 const CORES_ASKED: usize = 8;
 /// A way is looked at so often in its life, so that its successor can pass several cores in time.
 const LOOKS_PER_LIFE: u32 = 16;
+/// A member keeps ways to about so many others, or the network's would grow with its square. Each draws its
+/// own, so one that runs is cut off only if twice as many are all dead.
+const DRAWN_ENDS: u128 = 96;
 
 #[derive(Default)]
 pub struct Further {
@@ -63,6 +66,9 @@ impl Further {
 
 /// Whether a way to `end` is wanted, and none is held that will do for some time yet.
 pub fn lacks(cx: &Cx, end: IsdAs) -> bool {
+    if !is_wanted(cx, end) {
+        return false;
+    }
     let is_good = |way| is_usable(cx, way) && is_lasting(cx, way);
     let is_above = |core| cx.store.starting_at(Shelf::Up, core).any(|up| is_usable(cx, up));
     let has_one = match (cx.member.topology.core, is_core(cx, end)) {
@@ -76,6 +82,16 @@ pub fn lacks(cx: &Cx, end: IsdAs) -> bool {
         (false, false) => leading_to(cx, end).any(is_good),
     };
     !has_one && end != cx.me && cx.trust.is_certified(end, cx.now.wall) && !cx.trust.is_banned(end)
+}
+
+/// A core wants all, since its members draw theirs from it.
+fn is_wanted(cx: &Cx, end: IsdAs) -> bool {
+    // Turned, so that two members' draws of each other are independent.
+    let lot = u128::from(cx.preference_for(IsdAs(end.0.rotate_left(32))));
+    let leads_on = || cx.store.starting_at(Shelf::Beacon, end).any(|way| !is_core(cx, way.last()));
+    cx.member.topology.core
+        || lot * (cx.trust.member_count() as u128) < DRAWN_ENDS << u64::BITS
+        || is_core(cx, end) && (end.isd() == cx.me.isd() || leads_on())
 }
 
 fn givers(cx: &mut Cx) -> Vec<Peer> {

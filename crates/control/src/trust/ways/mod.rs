@@ -2,7 +2,7 @@
 //!
 //! Its hosts still pay on the paths that they hold, but its own segments lead only to those cores.
 //! So a core [gives](give) each member segments beforehand. The *near* ways lead to a few other cores, and
-//! to the first members below that core, its *hubs*. The [further] ones lead to everybody else. While
+//! to the first members below that core, its *hubs*. The [further] ones lead to a draw of all others. While
 //! none of its cores answers, the speaker dials along them, and the [flood](super::flood) takes it from
 //! there. One that answers is not enough: it may be cut off itself, or relay nothing.
 //!

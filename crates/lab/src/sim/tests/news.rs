@@ -1,5 +1,7 @@
 //! Trust news gets past members that do not relay it, with no lookup to pull it.
 
+use tessa_store::Shelf;
+
 use super::*;
 use crate::sim::{DiskAfter, Fault};
 
@@ -268,4 +270,20 @@ fn a_links_return_spreads_from_its_ends_while_the_core_has_no_replica() {
         kills.into_iter().for_each(|kill| script.world.end(kill));
         script.run_ms(60_000);
     }
+}
+
+/// Every fourth member stays alive. They are leaves, so only their ways join them.
+#[test]
+fn a_member_of_a_large_network_keeps_ways_to_a_part_of_it_and_still_reaches_all() {
+    let cores = ["1-1", "2-1", "3-1"];
+    let mut script = families(&cores, 50);
+    script.world.run_for(Duration::from_secs(50));
+    for node in script.world.replicas_of(ia("1-140")) {
+        let ways = script.world.replica(node).unwrap().store().segments(Shelf::Beacon).count();
+        assert!((80..120).contains(&ways), "{ways}");
+    }
+    let leaves = (1..=50).filter(|n| n % 4 != 0).flat_map(|n| cores.map(|it| format!("{it}{n}")));
+    let leaves = Vec::from_iter(leaves);
+    let dead = Vec::from_iter(leaves.iter().map(String::as_str).chain(cores));
+    assert_eq!(left_out(script, &dead, 0, "1-140"), [].into());
 }
