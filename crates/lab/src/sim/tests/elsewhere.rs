@@ -170,3 +170,19 @@ fn strangers_who_flood_a_replica_take_nothing_from_a_host_that_has_proven_its_me
     assert!((0..1_000).filter_map(|_| ask(other, showing())).count() < 250);
     assert_eq!((0..5_000).filter_map(|_| ask(host, showing())).count(), 2_500);
 }
+
+#[test]
+#[should_panic(expected = "it cannot pay")]
+fn known_issue_a_host_that_starts_while_its_replicas_are_down_gets_a_path() {
+    let mut script = Script::new();
+    let a_new_host_gets_a_path = |script: &mut Script| {
+        let host = script.world.add_host(ia(D));
+        let (directory, now) = script.world.directory(host);
+        let route = directory.want(ia(Y), &Policy::default(), now);
+        script.world.run_for(Duration::from_secs(10));
+        !script.world.directory(host).0.paths(route).is_empty()
+    };
+    assert!(a_new_host_gets_a_path(&mut script));
+    script.each_replica(D, KILL);
+    assert!(a_new_host_gets_a_path(&mut script), "it cannot pay");
+}

@@ -273,3 +273,15 @@ fn a_request_is_signed_once_if_it_is_genuine_well_formed_and_within_its_members_
     script.run_ms(900);
     assert!(script.paths(Z, route) > 0);
 }
+
+/// Members keep the fastest way, and not the one that differs from it in the first link alone.
+#[test]
+#[should_panic(expected = "it has no spare")]
+fn known_issue_a_route_with_a_kept_path_gets_the_spare_that_the_map_shows() {
+    let mut script = Script::line(21_600, None);
+    let route = script.want_only(&[(D, &[11, 18, 21]), (C, &[21, 31])]);
+    script.run_ms(10_000);
+    let exits = BTreeSet::from_iter(script.usable(route).iter().map(|it| it.hops()[0].egress));
+    assert!(exits.contains(&11));
+    assert!(exits.contains(&18), "it has no spare");
+}
