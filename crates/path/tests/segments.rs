@@ -227,7 +227,7 @@ fn threads_give_the_same_verdicts_and_check_shared_prefixes_once() {
     let mut net = net();
     let stem = net.append(None, CORE, Some(1));
     let beacon = net.append(Some(&stem), MIDDLE, Some(42));
-    let mut segments: Vec<_> = (0..200).map(|_| net.append(Some(&beacon), LEAF, None)).collect();
+    let mut segments: Vec<_> = (0..400).map(|_| net.append(Some(&beacon), LEAF, None)).collect();
     for segment in segments.iter_mut().step_by(7) {
         let mut bytes = segment.bytes().to_vec();
         *bytes.last_mut().unwrap() ^= 1;
@@ -241,7 +241,7 @@ fn threads_give_the_same_verdicts_and_check_shared_prefixes_once() {
         segments.into_iter().map(|segment| Verifier::new().verify(&net.trust, segment, net.now));
     assert_eq!(verdicts, alone.collect::<Vec<_>>());
     assert!(verdicts.iter().enumerate().all(|(i, verdict)| verdict.is_err() == (i % 7 == 0)));
-    assert_eq!(verifier.signatures_checked(), 202);
+    assert_eq!(verifier.signatures_checked(), 402);
 }
 
 #[test]

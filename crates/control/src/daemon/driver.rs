@@ -1,15 +1,18 @@
-//! The door's loop. It moves messages between the sockets and the replica, and never waits for the worker.
+//! The door's loop. It moves messages between the sockets and the replica, and keeps its deadlines
+//! whatever becomes of the worker.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tessa_clock::{Clock, Mono};
+use tessa_config::Member;
 use tessa_ops::Trimmer;
 use tessa_proto::tessa::lookup::Cause;
 use tessa_rpc::Mesh;
 use tessa_underlay::{Bundling, HostSocket};
 use tessa_wire::ScionAddr;
+use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::yield_now;
 
@@ -29,6 +32,10 @@ const STALE_AFTER: Duration = crate::context::links::FRESH_FOR;
 /// beacons from a sibling. It is the time after which a disk counts as hung.
 const HUNG_AFTER: Duration = Duration::from_secs(10);
 
+/// The door sleeps through a turn of the worker for so long at most. Acknowledgements then leave with the
+/// replies, and what arrives meanwhile is read at one go. QUIC lets an acknowledgement wait 25 ms.
+const NAP: Duration = Duration::from_millis(20);
+
 /// So many inputs from TCP connections are taken between two looks at the deadlines.
 const KNOCKS_PER_ROUND: usize = 256;
 
@@ -39,6 +46,12 @@ struct Driver<W> {
     called_at: Mono,
     trimmer: Trimmer,
     clock: Clock,
+}
+
+/// The worker has just been called.
+struct Call {
+    /// The connections' tasks may have something to write.
+    has_sent: bool,
 }
 
 pub(super) async fn run(
@@ -64,12 +77,21 @@ pub(super) async fn run(
         if batch.drain(..).try_for_each(|knock| sockets.on_knock(knock, cause)).is_break() {
             return Ok(());
         }
-        deadline = driver.turn();
+        let call;
+        (deadline, call) = driver.turn();
         let (now, has_room) = (Instant::now(), !driver.sockets.unread.is_full());
         if more || has_room && !knocks.is_empty() || deadline <= now {
             deadline = now;
             // The connections' tasks share this thread.
             yield_now().await;
+            continue;
+        }
+        if let Some(Call { has_sent }) = call {
+            if has_sent {
+                yield_now().await;
+            }
+            deadline = deadline.min(now + NAP);
+            driver.worker.sleep_through_turn(deadline);
             continue;
         }
         alarm.set(deadline)?;
@@ -92,23 +114,11 @@ impl<W: Witness> Driver<W> {
         is_isolated: IsIsolated,
     ) -> Result<Driver<W>, Error> {
         let trimmer = Trimmer::new(clock.mono());
-        let setup = load(netdir)?;
-        let (member, secret) = (setup.member.clone(), setup.internal_key.as_bytes().to_vec());
+        let its = (netdir.to_owned(), name.to_owned(), clock.clone(), handle.clone());
+        let (worker, Doorway { member, secret, index, socket, listener }) =
+            Worker::start(move || open(its.0, &its.1, its.2, its.3)).await?;
         let (me, replicas) = (member.topology.isd_as, &member.topology.replicas);
-        let index = member.topology.replica_index(name).ok_or_else(|| Error::UnknownName {
-            name: name.to_owned(),
-            known: replicas.iter().map(|replica| &*replica.name).collect::<Vec<_>>().join(", "),
-        })?;
-        let (addr, index) = (replicas[index].addr, index as u8);
-        let bundling =
-            Bundling { enabled: member.settings.bundles, mtu: member.settings.underlay_mtu };
-        let socket =
-            HostSocket::bind(addr, bundling).map_err(|error| Error::Listen(addr, error))?;
-        let listener = bind(addr).map_err(|error| Error::Listen(addr, error))?;
-
-        let (netdir, its_clock, its_handle) = (netdir.to_owned(), clock.clone(), handle.clone());
-        let open = move || Desk::open(netdir, setup, index, its_clock, its_handle);
-        let worker = Worker::start(open).await?;
+        let addr = replicas[usize::from(index)].addr;
         if let Some(addr) = member.metrics_addr(name) {
             let handle = handle.clone();
             let snapshot = move || handle.snapshot();
@@ -133,7 +143,7 @@ impl<W: Witness> Driver<W> {
     }
 
     /// Does all that is due and needs no worker. Returns the next deadline.
-    fn turn(&mut self) -> Instant {
+    fn turn(&mut self) -> (Instant, Option<Call>) {
         let cause = self.cause();
         let Driver { sockets, worker, called_at, trimmer, clock } = self;
         sockets.drop_silent_siblings();
@@ -143,8 +153,9 @@ impl<W: Witness> Driver<W> {
                 sockets.mesh.set_accepting(false, Instant::now());
                 due = clock.mono() + HUNG_AFTER;
             }
-            return sockets.flush(None, cause).min(clock.instant(due));
+            return (sockets.flush(None, cause).min(clock.instant(due)), None);
         };
+        let mut has_sent = *called_at != Mono::NEVER;
         if !desk.awaits_worker && std::mem::replace(called_at, Mono::NEVER) != Mono::NEVER {
             sockets.on_turn_ended();
         }
@@ -154,6 +165,10 @@ impl<W: Witness> Driver<W> {
             sockets.hand_in(&mut desk);
             let links_due = desk.replica.poll_links(clock.now());
             desk.collect();
+            has_sent |= !desk.outbox.is_empty() || clock.mono() < desk.work_due();
+            if !has_sent {
+                break clock.instant(links_due.min(sockets.owed.next_due()));
+            }
             for output in std::mem::take(&mut desk.outbox) {
                 sockets.carry_out(output, &desk.replica);
             }
@@ -171,11 +186,43 @@ impl<W: Witness> Driver<W> {
         });
         let (now, work_due) = (clock.mono(), desk.work_due());
         if now < work_due {
-            return due.min(clock.instant(work_due));
+            return (due.min(clock.instant(work_due)), None);
         }
         *called_at = now.min(*called_at);
         desk.replica.on_worker_called(now);
+        let call = (!desk.awaits_worker).then_some(Call { has_sent });
         worker.call(desk);
-        due
+        (due, call)
     }
+}
+
+/// What the door starts with.
+struct Doorway {
+    member: Member,
+    secret: Vec<u8>,
+    index: u8,
+    socket: HostSocket,
+    listener: TcpSocket,
+}
+
+/// Reads and verifies the member's folder and the replica's own, which is work for the worker.
+fn open(
+    netdir: PathBuf,
+    name: &str,
+    clock: Clock,
+    handle: Handle,
+) -> Result<(Desk, Doorway), Error> {
+    let setup = load(&netdir)?;
+    let (member, secret) = (setup.member.clone(), setup.internal_key.as_bytes().to_vec());
+    let replicas = &member.topology.replicas;
+    let index = member.topology.replica_index(name).ok_or_else(|| Error::UnknownName {
+        name: name.to_owned(),
+        known: replicas.iter().map(|replica| &*replica.name).collect::<Vec<_>>().join(", "),
+    })?;
+    let (addr, index) = (replicas[index].addr, index as u8);
+    let bundling = Bundling { enabled: member.settings.bundles, mtu: member.settings.underlay_mtu };
+    let socket = HostSocket::bind(addr, bundling).map_err(|error| Error::Listen(addr, error))?;
+    let listener = bind(addr).map_err(|error| Error::Listen(addr, error))?;
+    let desk = Desk::open(netdir, setup, index, clock, handle)?;
+    Ok((desk, Doorway { member, secret, index, socket, listener }))
 }

@@ -7,8 +7,8 @@
 //!                                  └─▶ "busy", if no reply has come in time
 //! ```
 //!
-//! The door is the main thread, and keeps the process's rank. The worker ranks lower, and the door
-//! never waits for it.
+//! The door is the main thread, and keeps the process's rank. The worker ranks lower, and no deadline
+//! of the door's waits for it.
 
 mod acts;
 mod alarm;

@@ -1,8 +1,10 @@
 //! The thread that verifies, signs, chooses and answers, at a rank below payments.
 
 use std::io;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use tokio::sync::{Notify, oneshot};
 
@@ -14,7 +16,7 @@ use super::desk::Desk;
 const NICENESS: i32 = 10;
 
 /// The door's end of that thread. It makes one turn for each call, so the door always gets the desk
-/// between two, and never waits for it.
+/// between two, and never has to wait for it.
 pub(super) struct Worker {
     desk: Arc<Mutex<Desk>>,
     has_ended_turn: Arc<Notify>,
@@ -22,31 +24,32 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    /// Starts the thread, which runs `open` first.
-    pub async fn start(
-        open: impl FnOnce() -> Result<Desk, Error> + Send + 'static,
-    ) -> Result<Worker, Error> {
+    /// Starts the thread, which runs `open` first. What that makes beside the desk is returned.
+    pub async fn start<T: Send + 'static>(
+        open: impl FnOnce() -> Result<(Desk, T), Error> + Send + 'static,
+    ) -> Result<(Worker, T), Error> {
         let ((calls, called), (tell, opened)) = (mpsc::channel(), oneshot::channel());
         let has_ended_turn = Arc::new(Notify::new());
-        let ended = has_ended_turn.clone();
+        let (ended, door) = (has_ended_turn.clone(), thread::current());
         let work = move || {
             // On Linux, each thread has a niceness of its own.
             if let Err(error) = rustix::process::nice(NICENESS) {
                 tracing::warn!(%error, "verification and beaconing do not yield to other processes");
             }
-            let desk = match open() {
-                Ok(desk) => Arc::new(Mutex::new(desk)),
+            let (desk, rest) = match open() {
+                Ok((desk, rest)) => (Arc::new(Mutex::new(desk)), rest),
                 Err(error) => return drop(tell.send(Err(error))),
             };
-            drop(tell.send(Ok(desk.clone())));
+            drop(tell.send(Ok((desk.clone(), rest))));
             for () in called {
                 desk.lock().expect("the door has not panicked").work();
                 ended.notify_one();
+                door.unpark();
             }
         };
         let thread = thread::Builder::new().name("worker".into()).spawn(work)?;
-        let desk = opened.await.map_err(io::Error::other)??;
-        Ok(Worker { desk, has_ended_turn, thread: Some((calls, thread)) })
+        let (desk, rest) = opened.await.map_err(io::Error::other)??;
+        Ok((Worker { desk, has_ended_turn, thread: Some((calls, thread)) }, rest))
     }
 
     /// The desk, unless the worker is at it.
@@ -68,6 +71,15 @@ impl Worker {
 
     pub async fn has_ended_turn(&self) {
         self.has_ended_turn.notified().await;
+    }
+
+    /// The same, but it stops the door's whole thread, `until` then at most.
+    pub fn sleep_through_turn(&self, until: Instant) {
+        while !pin!(self.has_ended_turn.notified()).enable()
+            && let Some(left) = until.checked_duration_since(Instant::now())
+        {
+            thread::park_timeout(left);
+        }
     }
 }
 

@@ -383,6 +383,8 @@ impl Replica {
                 let now = cx.now;
                 let (store, mut checks) = cx.store_and_checks();
                 store.on_message(sibling, message, &mut checks, now);
+                // Even link states that it has already may show that the sibling must be read.
+                self.turns.stir(now.mono);
             }
             (Body::Heartbeat(beat @ Heartbeat { able, speaking, .. }), Peer::Sibling(sibling)) => {
                 self.speaker.on_beat(sibling, Beat { able, speaking }, cx.now.mono);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now, TICK};
+use tessa_clock::{Mono, Now};
 use tessa_path::set::Waits;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message::Kind};
@@ -19,17 +19,14 @@ const SWEEP_GAP: Duration = Duration::from_secs(5);
 /// A sweep waits this long for a wake-up that happens anyway.
 const SWEEP_SLACK: Duration = Duration::from_secs(1);
 
-/// Other modules read the links' state without being told of each change. So a full turn follows a
-/// short one if there has been none for this long, which is once for each heartbeat.
-const LOOK_GAP: Duration = TICK.saturating_add(Duration::from_millis(300));
-
 pub(super) struct Turns {
     /// When each kind was last asked for.
     links_due: Mono,
     work_due: Mono,
     /// Since when a full one has been waited for.
     called_at: Mono,
-    worked_at: Mono,
+    /// What the last full one knew of the clock. No event tells of a change.
+    clock: [bool; 2],
     next_sweep: Mono,
 }
 
@@ -39,7 +36,7 @@ impl Turns {
             links_due: Mono::NEVER,
             work_due: Mono::NEVER,
             called_at: Mono::NEVER,
-            worked_at: Mono(0),
+            clock: [false; 2],
             next_sweep: now + SWEEP_GAP,
         }
     }
@@ -81,7 +78,7 @@ impl Replica {
     pub fn poll_links(&mut self, now: Now) -> Mono {
         let turns = &mut self.turns;
         let due = turns.links_due.min(turns.work_due);
-        if turns.work_due.min(turns.worked_at + LOOK_GAP) <= now.mono {
+        if turns.work_due.min(turns.next_sweep) <= now.mono {
             // From here on it is the full turn that is late, so no wait counts twice.
             turns.work_due = Mono::NEVER;
             turns.stir(now.mono);
@@ -93,7 +90,7 @@ impl Replica {
             let due = self.speaker.deadline(now.mono).min(self.modules.links.poll(&mut self.cx));
             self.cx.store.push();
             if !self.pass_on_link_news() {
-                if self.modules.lookup.can_go_on(&self.cx) {
+                if self.modules.lookup.can_go_on(&self.cx) || self.turns.clock != self.clock() {
                     self.turns.stir(now.mono);
                 }
                 self.turns.links_due = due.max(now.mono);
@@ -131,7 +128,7 @@ impl Replica {
                     links_due: links_due.max(now.mono),
                     work_due: work_due.max(now.mono),
                     called_at: Mono::NEVER,
-                    worked_at: now.mono,
+                    clock: self.clock(),
                     ..self.turns
                 };
                 return links_due.min(work_due);
@@ -147,6 +144,10 @@ impl Replica {
             self.turns.stir(self.cx.now.mono);
         }
         eventful
+    }
+
+    fn clock(&self) -> [bool; 2] {
+        [self.cx.links.clock_is_off, self.cx.links.clock_was_off]
     }
 
     fn begin_turn(&mut self, due: Mono, now: Now) {

@@ -90,6 +90,8 @@ pub(super) struct Node {
     pub owed: Owed,
     /// When the door has asked to be run, by the node's clock.
     pub door_due: Mono,
+    /// How often its worker has been woken.
+    pub worker_turns: u64,
     pub wake_at: Duration,
     pub disk: Disk,
     pub identity: Option<Chain>,
@@ -273,6 +275,7 @@ impl World {
             door_runs: false,
             owed: Owed::new(self.seed),
             door_due: Mono::NEVER,
+            worker_turns: 0,
             wake_at: Duration::MAX,
             disk: Disk::default(),
             identity: None,

@@ -12,8 +12,9 @@ use super::memory::{Entry, Fingerprint, Memory, Prefixes};
 use super::{Rejected, Verified, Verifier};
 use crate::{Malformed, Segment};
 
-/// Segments that make it worth starting one more thread.
-const PER_THREAD: usize = 16;
+/// Segments that make it worth starting one more thread. With its heap and its parsed keys, a thread
+/// costs about as much as ten of them.
+const PER_THREAD: usize = 128;
 
 type Verdict = Result<Verified<Segment>, Rejected>;
 

@@ -200,3 +200,14 @@ fn busy_cores_ask_one_core_of_each_other_domain() {
     let each_round = asked / (6.0 / 0.855) / hosts.len() as f64;
     assert!((4.5..5.5).contains(&each_round), "{each_round} of 11 other cores");
 }
+
+#[test]
+fn heartbeats_and_reports_leave_an_idle_standbys_worker_asleep() {
+    let mut network = Network::new();
+    network.run_ms(60_000);
+    let standby = network.world.replicas_of(network.banks[0]).end - 1;
+    let before = network.world.nodes[standby].worker_turns;
+    network.run_ms(60_000);
+    let turns = network.world.nodes[standby].worker_turns - before;
+    assert!(turns < 45, "{turns} turns in 70 heartbeats");
+}
