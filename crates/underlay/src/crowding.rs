@@ -7,12 +7,11 @@
 //! A backlog breeds timeouts and resends, which then keep it alive. So when the machine fills just as
 //! a node's own traffic leaps, the wait overshoots at once, and comes down at leisure.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use nix::unistd::{SysconfVar, sysconf};
 use tessa_clock::Mono;
+
+use crate::idle::Gauge;
 
 const LONGEST_WAIT: Duration = Duration::from_millis(32);
 /// With this share of the machine idle, the usual wait will do. As the share falls to [`FULL`],
@@ -45,9 +44,6 @@ const LATELY: Duration = Duration::from_secs(2);
 /// so late lengthens the wait by this factor.
 const STARVED: Duration = Duration::from_millis(3);
 const STARVED_RISE: f64 = 1.1;
-
-/// Says how long the machine's cores have been idle, on average, since some fixed moment.
-type Gauge = Box<dyn FnMut() -> Option<Duration> + Send>;
 
 /// The longest wait that is in order at present.
 pub(crate) struct Crowding {
@@ -149,19 +145,6 @@ impl Crowding {
 /// The share of the way that something with this time constant goes in `span`.
 fn settled(span: Duration, constant: Duration) -> f64 {
     1.0 - (-span.div_duration_f64(constant)).exp()
-}
-
-/// Linux's count of idle time. Some sandboxes hide it or leave it at zero.
-pub(crate) fn system_gauge() -> Gauge {
-    let file = File::open("/proc/uptime").ok();
-    let cores = sysconf(SysconfVar::_NPROCESSORS_ONLN).ok().flatten();
-    Box::new(move || {
-        let mut text = [0; 64];
-        let len = file.as_ref()?.read_at(&mut text, 0).ok()?;
-        let idle: f64 =
-            str::from_utf8(&text[..len]).ok()?.split_whitespace().nth(1)?.parse().ok()?;
-        Duration::try_from_secs_f64(idle / cores? as f64).ok().filter(|idle| !idle.is_zero())
-    })
 }
 
 #[cfg(test)]

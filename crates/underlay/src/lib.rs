@@ -10,6 +10,7 @@ pub mod bundle;
 mod crowding;
 mod gauge;
 mod host;
+mod idle;
 mod join;
 mod line;
 mod outbox;

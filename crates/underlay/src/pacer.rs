@@ -7,7 +7,8 @@ use nix::sys::prctl::set_timerslack;
 use tessa_clock::{Clock, Mono};
 
 use crate::Batch;
-use crate::crowding::{Crowding, system_gauge};
+use crate::crowding::Crowding;
+use crate::idle::system_gauge;
 
 /// With less extra wait than this, the machine has time to spare.
 const SLACK: Duration = Duration::from_millis(3);
