@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use tessa_clock::Mono;
-use tessa_underlay::SocketPair;
+use tessa_underlay::{SocketPair, prefetch_room};
 use tessa_wire::{IfId, Packet};
 
 use super::reply::{Original, sender_key};
@@ -97,12 +97,14 @@ impl Recent {
 }
 
 impl Slice {
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, Original { packet, route }: Original<'_>, onward: Onward) {
         let len = packet.as_bytes().len() - packet.payload().len().saturating_sub(QUOTED);
         let start = self.headers.len() as u32;
         self.headers.extend_from_slice(&packet.as_bytes()[..len]);
         self.notes.push(Note { route, onward, header: start..self.headers.len() as u32 });
+        prefetch_room(&self.headers, 2 * len);
+        prefetch_room(&self.notes, 2);
     }
 
     fn latest_first(&self, link: usize) -> impl Iterator<Item = (Original<'_>, IfId)> {
