@@ -78,6 +78,9 @@ pub struct Cost {
     pub memory_mib: f64,
     /// `cores`, by the processes' role.
     pub cores_by_role: BTreeMap<String, f64>,
+    /// How long the median router let packets gather, on the machine where that was longest.
+    #[serde(default)]
+    pub batch_wait_ms: f64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -177,6 +180,7 @@ impl Measured {
         cost.cores += other.cost.cores;
         cost.idle_cores += other.cost.idle_cores;
         cost.memory_mib += other.cost.memory_mib;
+        cost.batch_wait_ms = cost.batch_wait_ms.max(other.cost.batch_wait_ms);
         add(&mut cost.cores_by_role, other.cost.cores_by_role);
         add(&mut self.signatures_made, other.signatures_made);
         add(&mut self.achieved_per_s, other.achieved_per_s);

@@ -54,13 +54,15 @@ impl Stage<'_> {
             scenario.duration_s
         ));
 
-        let (at_end, achieved_per_s) = thread::scope(|scope| -> Result<_> {
+        let (at_end, achieved_per_s, batch_wait_ms) = thread::scope(|scope| -> Result<_> {
             // The samplers stop when these channels close.
             let [(_usage, usage_over), (_control, control_over), (_outside, outside_over)] =
                 [(); 3].map(|()| mpsc::channel());
             scope.spawn(move || sampling::outside(*self, &outside_over));
             scope.spawn(move || sampling::usage(meter, &usage_over));
             scope.spawn(move || sampling::control(*self, time_0, &control_over));
+            let (waits, waits_over) = mpsc::channel();
+            let batch_wait = scope.spawn(move || sampling::batch_wait(*self, &waits_over));
             // Threads that live at the same time get a heap each, and those stay as large as they were.
             let begin = |index: usize| {
                 sleep_until(self.choose_at(index, time_0).min(end));
@@ -69,8 +71,9 @@ impl Stage<'_> {
             let events = events::in_order(scenario).into_iter().map(begin).collect();
             sleep_until(end);
             let at_end = meter.cpu()?;
+            drop(waits);
             self.await_end(end)?;
-            Ok((at_end, achieved(events)?))
+            Ok((at_end, achieved(events)?, batch_wait.join().expect("sampling does not panic")))
         })?;
 
         let work = meter.control()?;
@@ -92,6 +95,7 @@ impl Stage<'_> {
                 idle_cores: measure::cores(&before, &at_start, idle_s).values().sum(),
                 memory_mib: meter.memory_mib(0.0)?,
                 cores_by_role,
+                batch_wait_ms,
             },
             signatures_made: signatures_made.collect(),
             achieved_per_s,

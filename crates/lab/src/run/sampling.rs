@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use tessa_clock::Clock;
-use tessa_ops::Trimmer;
+use tessa_ops::{Trimmer, metric_sum};
 
 use super::Stage;
 use crate::layout::Role;
@@ -65,6 +65,21 @@ pub(super) fn control(stage: Stage, time_0: Instant, over: &Receiver<()>) {
             return;
         }
     }
+}
+
+/// Asks one router each second for its batching wait. Returns the median in milliseconds, or 0 if none answered.
+pub(super) fn batch_wait(stage: Stage, over: &Receiver<()>) -> f64 {
+    let Ok(status) = stage.lab.keeper.status() else { return 0.0 };
+    let routers = Vec::from_iter(stage.lab.layout.nodes_on(status.machine, Role::Router));
+    let mut waits = Vec::new();
+    while wait(over, Instant::now() + Duration::from_secs(1))
+        && let Some((_, router)) = fastrand::choice(&routers)
+    {
+        let metrics = tessa_ops::get(router.metrics, "/metrics");
+        waits.extend(metrics.map(|it| metric_sum(&it, "tessa_batch_wait_seconds")));
+    }
+    waits.sort_by(f64::total_cmp);
+    waits.get(waits.len() / 2).map_or(0.0, |seconds| (seconds * 1e4).round() / 10.0)
 }
 
 /// Keeps the checker informed of the faults that are not the scenario's.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tessa_clock::Mono;
@@ -22,6 +23,7 @@ pub struct Board {
     /// By worker, since the last reload.
     pub workers: Vec<Totals>,
     pub backlogs: Backlogs,
+    pub batch_wait: Duration,
     pub reloads: u64,
     pub reload_error: Option<String>,
     /// From before the last reload.
@@ -73,6 +75,7 @@ impl Board {
             watch,
             workers: Vec::new(),
             backlogs: Backlogs::default(),
+            batch_wait: Duration::ZERO,
             reloads: 0,
             reload_error: None,
             earlier: BTreeMap::new(),
@@ -106,6 +109,7 @@ impl Board {
         }
         snapshot.counter("tessa_reloads_total", &[], self.reloads);
         self.backlogs.describe(&mut snapshot);
+        snapshot.gauge("tessa_batch_wait_seconds", &[], self.batch_wait.as_secs_f64());
         let up = self.watch.interfaces().filter(|(_, state)| *state == InterfaceState::Up);
         snapshot.gauge("tessa_interfaces_up", &[], up.count() as f64);
         snapshot.gauge("tessa_interfaces", &[], self.watch.interfaces().count() as f64);

@@ -240,6 +240,7 @@ impl<'a> Worker<'a> {
             traffic: underlay.traffic(),
             rounds: self.rounds,
         };
+        board.batch_wait = pacer.longest_wait();
         if let Some(load) = self.waits.end_round() {
             board.backlogs.record(load);
         }
