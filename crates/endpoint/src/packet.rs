@@ -333,12 +333,16 @@ impl<'a> Receipt<'a> {
         let (mut head, mut rest) = plain.split_at_checked(Self::HEAD)?;
         let flags = head.get_u8();
         let count = if flags & 2 == 2 { rest.try_get_u8().ok()? } else { 0 };
+        let mut answers = Vec::new();
+        for _ in 0..count {
+            answers.push(Answer::parse(&mut rest)?);
+        }
         Some(Receipt {
             renew: flags & 1 == 1,
             clock_ms: head.get_u32(),
             held: Duration::from_micros(head.get_u32().into()),
             below: head.get_u32(),
-            answers: (0..count).map(|_| Answer::parse(&mut rest)).collect::<Option<_>>()?,
+            answers,
             notes: rest.as_chunks().0,
         })
     }

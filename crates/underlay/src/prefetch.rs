@@ -4,13 +4,13 @@
 ///
 /// A node that shares its machine wakes with cold caches. Loads that are asked for together take
 /// about as long as one.
-#[inline]
+#[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
     prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
 /// The same for a table's entries, unless they are too many to be all wanted.
-#[inline]
+#[inline(always)]
 pub fn prefetch_each<'a, T: 'a>(entries: impl ExactSizeIterator<Item = &'a T>) {
     if entries.len() <= 64 {
         entries.for_each(prefetch);
@@ -18,7 +18,7 @@ pub fn prefetch_each<'a, T: 'a>(entries: impl ExactSizeIterator<Item = &'a T>) {
 }
 
 /// The same for a place that may hold no value yet. Any address is harmless.
-#[inline]
+#[inline(always)]
 pub fn prefetch_at<T>(place: *const T) {
     prefetch_bytes(place.cast(), size_of::<T>());
 }
@@ -27,22 +27,22 @@ pub fn prefetch_at<T>(place: *const T) {
 ///
 /// A store does not wait for its line. But stores complete in order, so the next atomic operation or
 /// copy of a structure waits for it.
-#[inline]
+#[inline(always)]
 pub fn prefetch_room<T>(list: &[T], count: usize) {
     prefetch_bytes(list.as_ptr_range().end.cast(), count * size_of::<T>());
 }
 
-#[inline]
+#[inline(always)]
 fn prefetch_bytes(start: *const i8, len: usize) {
     #[cfg(target_arch = "x86_64")]
     {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         const LINE: usize = 64;
-        let end = start.addr().saturating_add(len);
-        for line in (start.addr() / LINE * LINE..end).step_by(LINE) {
-            // SAFETY: every x86-64 processor has the instruction, which reads nothing and never faults.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(start.with_addr(line)) };
-        }
+        // SAFETY: every x86-64 processor has the instruction, which reads nothing and never faults.
+        let fetch = |at| unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(at)) };
+        // The count depends on the length alone, so for one type there is no branch to mispredict.
+        (0..len.div_ceil(LINE)).for_each(|line| fetch(line * LINE));
+        len.checked_sub(1).into_iter().for_each(fetch);
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = (start, len);

@@ -17,8 +17,7 @@ pub(crate) fn checksum(addresses: &[u8], protocol: u8, transport: &[u8]) -> u16 
 #[inline]
 fn sum(bytes: &[u8]) -> u64 {
     let (words, rest) = bytes.as_chunks::<4>();
-    let mut last = [0; 4];
-    last[..rest.len()].copy_from_slice(rest);
+    let last = std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0));
     let word = |word: &[u8; 4]| u64::from(u32::from_ne_bytes(*word));
     words.iter().map(word).sum::<u64>() + word(&last)
 }

@@ -260,7 +260,7 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> Packet<B> {
 
 impl<'a> Packet<&'a [u8]> {
     /// The UDP datagram that the packet carries. Its checksum is not checked.
-    #[inline]
+    #[inline(always)]
     pub fn udp(&self) -> Result<Udp<'a>, Malformed> {
         let bytes = self.whole(protocol::UDP)?;
         let [s0, s1, d0, d1, l0, l1, _, _] = array(bytes, 0)?;

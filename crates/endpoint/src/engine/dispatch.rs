@@ -139,7 +139,7 @@ enum Parsed<'a> {
 }
 
 impl<'a> Parsed<'a> {
-    #[inline]
+    #[inline(always)]
     fn new(via: SocketAddr, bytes: &'a [u8]) -> Option<Parsed<'a>> {
         let packet = Packet::parse(bytes).ok()?;
         let Some(udp) = packet.udp().ok().filter(|it| it.src.port != 0) else {

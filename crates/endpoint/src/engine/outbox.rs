@@ -42,7 +42,7 @@ impl Outbox {
     }
 
     /// Queues one of the events that each message has, and starts loading the place of the next.
-    #[inline]
+    #[inline(always)]
     pub fn tell(&mut self, event: Event) {
         self.events.push_back(event);
         prefetch_room(self.events.as_slices().0, 2);

@@ -107,7 +107,7 @@ pub const MAX_FLOWS: usize = 1 << 24;
 
 impl Note {
     /// Appends the note to `words`. The frequent kinds take a few words; the rest are JSON.
-    #[inline]
+    #[inline(always)]
     pub fn pack(&self, t: Nanos, words: &mut Vec<u64>) {
         let head = |kind: u64, flow: u32, number: u32| {
             kind << 56 | u64::from(flow) << 32 | u64::from(number)

@@ -66,6 +66,13 @@ impl Ring {
         fits
     }
 
+    /// Has the writer fault in the pages of the first so many `words`, which changes none.
+    pub fn touch(&self, words: usize) {
+        const PER_PAGE: usize = 512;
+        let slots = self.slots().iter().take(words).step_by(PER_PAGE);
+        slots.for_each(|slot| slot.store(slot.load(Relaxed), Relaxed));
+    }
+
     /// Like [`push`](Self::push), but lets the reader know of what does not fit.
     pub fn push_or_drop(&self, words: &[u64]) {
         if !self.push(words) {

@@ -64,19 +64,29 @@ impl Pen {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn note(&mut self, t: Nanos, note: &Note) {
         self.words.clear();
         note.pack(t, &mut self.words);
+        self.push();
+    }
+
+    fn push(&mut self) {
         while !self.ring.push(&self.words) && self.words.len() <= self.ring.capacity() {
             self.waits += 1;
             std::thread::sleep(Duration::from_millis(1));
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn fact(&mut self, t: Nanos, fact: Fact) {
         self.note(t, &Note::Fact(fact));
+    }
+
+    /// Touches the memory for the notes of so many `messages`, each way.
+    pub fn make_room(&self, messages: usize) {
+        const WORDS: usize = 12;
+        self.ring.touch(WORDS * messages);
     }
 
     /// The number of a path that a message has just left on. A new one is introduced.

@@ -64,7 +64,7 @@ impl<'a> Sessions<'a> {
         // A flow has its paths once no wider lookup for them is under way.
         let ready = connected && driver.known().unsettled() == 0;
         if ready {
-            make_room(self.duty);
+            make_room(self.duty, pen);
         }
         if ready || t >= tell_at {
             let wider = || connected.then(|| "some flows still look for more paths".to_owned());
@@ -93,8 +93,10 @@ impl<'a> Sessions<'a> {
 
 /// Touches the memory that the load will need. A virtual machine takes milliseconds to back a new
 /// huge page, and all hosts would ask for theirs at time 0.
-fn make_room(duty: &Duty) {
+fn make_room(duty: &Duty, pen: &Pen) {
     let per_s: f64 = duty.outgoing.iter().map(|out| out.cursor.per_s).sum();
+    // The collector empties the queue several times a second.
+    pen.make_room(per_s as usize / 2);
     let blocks = ((per_s * BYTES_PER_RATE) as usize / BLOCK).min(512);
     std::hint::black_box(vec![vec![1u8; BLOCK]; blocks]);
 }
