@@ -233,6 +233,30 @@ fn a_lossy_link_with_no_way_round_has_no_payment_refused() {
     }
 }
 
+/// Others keep a short queue full, whatever Alice does. Or it is her receipts that such a queue loses.
+#[test]
+fn payments_are_not_held_for_loss_that_their_resends_mend() {
+    for (loss, bulk) in
+        [([0.25, 0.0], 0), ([0.0, 0.5], 0), ([0.0, 0.4], 2_000_000), ([0.2, 0.2], 2_000_000)]
+    {
+        let (mut world, mut payments) = (warmed(&[(ALICE, BOB, 10)]), Vec::new());
+        stream(&mut world, 2425, ms(5), SECOND);
+        world.link(1).faults = loss.map(|loss| Fault { loss, delay: ms(15), ..Fault::default() });
+        for tick in 0..1600 {
+            payments.push(world.send(ALICE, BOB, 2425));
+            if bulk > 0 && tick % 400 == 0 {
+                world.send(ALICE, BOB, bulk);
+            }
+            world.run(ms(5));
+        }
+        world.run(6 * SECOND);
+        let mut delays = Vec::from_iter(payments.iter().map(|&it| world.messages[it].delay()));
+        delays.sort_unstable();
+        let (is_none_refused, median) = (delays[0].is_some(), delays[800]);
+        assert!(is_none_refused && median < Some(ms(150)), "{loss:?} beside {bulk}: {median:?}");
+    }
+}
+
 #[test]
 fn a_flow_is_back_at_its_rate_soon_after_heavy_loss_has_ended() {
     for latency in [5, 40] {

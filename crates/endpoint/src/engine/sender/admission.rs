@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | The rest of a payment, a small message's resend, or a question | A path, and the peer's pace |
 //! | The same, lost twice in a queue that nobody reports | Those, and a debt of a few packets at most |
-//! | Any other | Those, room in flight, and a token of each limit on its way |
+//! | Any other | Those, room in flight, and a token of each limit on its way. A payment needs none of a guess from mild loss |
 //!
 //! So what is in doubt gets through, and what a limit holds for too long can still end as "not sent".
 
@@ -78,8 +78,11 @@ impl Peer {
         let Some(since) = self.admission.waiting_since else { return false };
         let now = cx.now.mono;
         let oldest = self.backlog.oldest().and_then(|it| cx.messages.get(it.message));
+        // Once the host refuses others for a queue that it is sure of, this is no mere batch either.
+        let is_overload = now < cx.turns.refusing_until && cx.congestion.has_reports();
+        let longest = if is_overload || cx.lobby.is_crowded(now) { 2 * HOLD.0 } else { HOLD.1 };
         let is_refusing = self.is_refusing(now)
-            || oldest.is_some_and(|it| now - since.max(it.submitted) > HOLD.1);
+            || oldest.is_some_and(|it| now - since.max(it.submitted) > longest);
         let is_long = oldest.is_some_and(|it| now - it.submitted > HOLD.0 / 2)
             && self.backlog.small_bytes as f32
                 > self.pace.delivered(now) * HOLD.0.as_secs_f32() + 2.0 * PACKET;
@@ -102,7 +105,7 @@ impl Peer {
             && let Some(path) = self.clearance(cx)
             && (!piece.is_new()
                 || self.pace.has_room(self.flight.bytes, false, self.strain(cx), now)
-                    && self.hold(path, cx).until <= now)
+                    && self.hold(path, cx).lets_go(piece.is_bulk(), now))
         {
             rest = self.send_piece(piece, path, cx);
         }
@@ -155,6 +158,11 @@ impl Peer {
                 let is_its_turn = turn_ends.is_some_and(|it| self.flight.bytes < it);
                 if small && (is_its_turn || !hold.is_limited()) {
                     piece = self.backlog.pop(large);
+                } else if small
+                    && hold.is_for_bulk
+                    && self.backlog.oldest().is_some_and(|it| !it.is_bulk())
+                {
+                    piece = self.backlog.pop_oldest();
                 } else if small && hold.until <= now {
                     next_turn = Some(now);
                 } else if hold.is_limited() || !self.lasting_strain(cx).is_zero() {

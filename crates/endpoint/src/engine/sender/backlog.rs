@@ -120,11 +120,9 @@ impl Backlog {
         self.queues[0][1].front()
     }
 
-    pub fn pop_oldest(&mut self) {
-        if let Some(piece) = self.queues[0][1].pop_front() {
-            (self.count, self.small_bytes) =
-                (self.count - 1, self.small_bytes - piece.small_bytes());
-        }
+    pub fn pop_oldest(&mut self) -> Option<Piece> {
+        let piece = self.queues[0][1].pop_front()?;
+        self.taken(piece)
     }
 
     /// Notes that `bytes` of a piece have left.

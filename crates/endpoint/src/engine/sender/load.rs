@@ -163,6 +163,10 @@ impl Peer {
     /// A path that delivers nothing has failed and is not full. So a loss counts only with an answer to a later
     /// packet, and a run of them as a few.
     pub fn count_lost(&mut self, sent: &Sent, cx: &mut Context) {
+        // If its message has been acknowledged since, only a receipt was lost.
+        if matches!(sent.cargo, Cargo::Lead(it) if !cx.messages.contains_key(it.message)) {
+            return;
+        }
         self.trouble = Trouble::BEGUN;
         let state = &mut cx.paths[sent.path];
         if sent.at < state.resumed {
@@ -209,7 +213,8 @@ impl Peer {
         let is_capped =
             self.admission.is_capped && matches!(sent.cargo, Cargo::Lead(it) if it.is_large);
         let usual = cx.rtt.usual(state.rtt.nodes);
-        let sample = Sample { sent: sent.at, bytes, queued, usual, is_late, is_capped };
+        let has_bulk = now < cx.congestion.bulk_until;
+        let sample = Sample { sent: sent.at, bytes, queued, usual, is_late, is_capped, has_bulk };
         let state = &mut cx.paths[sent.path];
         if state.uncounted.0 >= SIGNS && sent.at - state.answered > ROUND {
             state.resumed = sent.at;

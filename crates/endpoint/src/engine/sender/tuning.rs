@@ -28,6 +28,9 @@ pub(super) const NOISE: Duration = Duration::from_millis(4);
 pub(super) const SIGNS: u8 = 3;
 /// Loss behind a short queue says that it is full from this share on.
 pub(super) const OVERFLOW: f32 = 0.15;
+/// Up to this loss payments fare better with resends than with a limit. If they overfill a queue, their resends
+/// soon take it past that.
+pub(super) const STORM: f32 = 0.5;
 /// No loss without a queue holds a sender below this, in bytes a second.
 pub(super) const LOSSY_RATE: f32 = 100e3;
 /// A peer starts at 100 Mbit/s, the slowest line that members lease, in bytes a second.

@@ -17,7 +17,7 @@ use tessa_clock::Mono;
 use super::super::PROMISE;
 use super::super::tuning::{
     FIRST_RATE, GROWS_IN, KEPT, LOSSY_RATE, NOISE, OVERFLOW, PACKET, RETRY, ROUND, SAMPLE, SIGNS,
-    TOLERATED,
+    STORM, TOLERATED,
 };
 use super::limit::{Limit, Meter, seconds};
 
@@ -34,6 +34,8 @@ pub struct Sample {
     pub is_late: bool,
     /// Its sender keeps as much in flight as it may, so that a queue of its making would not grow.
     pub is_capped: bool,
+    /// Its host sends bulk, which can give way first.
+    pub has_bulk: bool,
 }
 
 /// What has lately arrived over a link, and how.
@@ -46,6 +48,8 @@ pub struct Seen {
 
 pub struct Guess {
     pub limit: Option<Limit>,
+    /// That holds payments too. Else it rests on loss that they can bear, and holds only bulk.
+    pub is_severe: bool,
     /// What arrived when this limit began.
     first: Seen,
     /// Loss that has gone on although far less was sent. It is the link's own.
@@ -74,6 +78,7 @@ impl Guess {
         let (arrived, least, tolerated) = (Meter::new(now), Duration::MAX, TOLERATED);
         Guess {
             limit,
+            is_severe: false,
             first: Seen::default(),
             stray: 0.0,
             longest: Duration::ZERO,
@@ -164,7 +169,7 @@ impl Guess {
         let is_measured = self.first.rate > LOSSY_RATE && self.first.loss > 0.0;
         let is_short = self.first.wait.max(self.wait()) < 2 * TOLERATED;
         // Resends make a full queue lose more than that, and one of its senders may get ever less.
-        let is_a_storm = self.first.wait > NOISE && self.first.loss.max(loss) > 0.5;
+        let is_a_storm = self.first.wait > NOISE && self.first.loss.max(loss) > STORM;
         if self.limit.take_if(|_| has_no_effect && is_measured && is_short && !is_a_storm).is_some()
         {
             (self.stray, self.signs, self.tolerated) = (loss.max(self.first.loss), 0, TOLERATED);
@@ -179,6 +184,9 @@ impl Guess {
     /// Sets the limit, to `least` at least.
     fn back_off(&mut self, least: f32, last: Sample, now: Mono) {
         let (wait, mut rate, loss) = (self.wait(), self.arrived.rate(now), self.arrived.loss());
+        // Payments that fill a good part of a leased line are bulk to others.
+        let is_their_own = !last.has_bulk && (loss > STORM || 4.0 * rate > FIRST_RATE);
+        self.is_severe = self.is_severe && self.limit.is_some() || is_their_own || wait > TOLERATED;
         if self.limit.is_none() {
             self.first = Seen { rate, wait, loss };
             // A full queue may drop nearly all of one sender's packets, and few of another's.
@@ -203,7 +211,7 @@ impl Guess {
             rate += 3.0 * PACKET / (now - last.sent).max(2 * RETRY).as_secs_f32();
         }
         if let Some(before) =
-            self.limit.filter(|_| loss > 0.5 && (NOISE..TOLERATED).contains(&wait))
+            self.limit.filter(|_| loss > STORM && (NOISE..TOLERATED).contains(&wait))
         {
             rate = rate.max(before.rate * 0.75);
         }

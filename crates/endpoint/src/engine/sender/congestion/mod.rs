@@ -98,10 +98,12 @@ pub(super) struct Hold {
     pub reported: u8,
     /// The lowest, in bytes a second.
     pub rate: f32,
+    /// None of them holds payments.
+    pub is_for_bulk: bool,
 }
 
 impl Hold {
-    pub const NONE: Hold = Hold { until: Mono(0), reported: 0, rate: f32::MAX };
+    pub const NONE: Hold = Hold { until: Mono(0), reported: 0, rate: f32::MAX, is_for_bulk: true };
 
     /// The bytes of one peer's turn: a few packets, which one receipt can answer, if the limit soon makes up for them.
     pub fn turn(&self) -> usize {
@@ -112,7 +114,13 @@ impl Hold {
     /// then resends alone can keep its queue full.
     pub fn for_repeats(&self) -> Mono {
         let lead = seconds(SAMPLE / 2.0 * PACKET / self.rate).min(GROWS_IN.0);
-        if self.reported > 0 { Mono(0) } else { self.until - lead }
+        if self.reported > 0 || self.is_for_bulk { Mono(0) } else { self.until - lead }
+    }
+
+    /// Whether something new may leave `now`.
+    #[inline]
+    pub fn lets_go(&self, is_bulk: bool, now: Mono) -> bool {
+        self.until <= now || self.is_for_bulk && !is_bulk
     }
 
     pub fn is_limited(&self) -> bool {
@@ -147,10 +155,15 @@ impl Congestion {
     }
 
     pub fn hold(&self, way: Way) -> Hold {
-        let told = way.told.iter().filter_map(|it| Some((self.told.get(&it)?.limit.as_ref()?, 1)));
-        let guessed =
-            way.guessed.iter().filter_map(|it| Some((self.guesses.get(&it)?.limit.as_ref()?, 0)));
-        told.chain(guessed).fold(Hold::NONE, |hold, (limit, reported)| Hold {
+        let told =
+            way.told.iter().filter_map(|it| Some((self.told.get(&it)?.limit.as_ref()?, 1, true)));
+        let guessed = way
+            .guessed
+            .iter()
+            .filter_map(|it| self.guesses.get(&it))
+            .filter_map(|it| Some((it.limit.as_ref()?, 0, it.is_severe)));
+        told.chain(guessed).fold(Hold::NONE, |hold, (limit, reported, is_severe)| Hold {
+            is_for_bulk: hold.is_for_bulk && !is_severe,
             until: hold.until.max(limit.ready_at()),
             reported: hold.reported + reported,
             rate: hold.rate.min(limit.rate),
