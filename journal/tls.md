@@ -41,3 +41,6 @@ Medians through two gateways to a Node.js server, one payment at a time, three t
 
 **A wrong guess:** that a self-signed certificate, given as its own authority, would just work. `openssl req -x509` marks it as an authority, and webpki refuses that at an end.
 Taking it would need a verifier of our own, so the error says how to make one that works.
+
+**An independent test had a revoked certificate pay in three ways,** all by files as people make them. The library reads only an authority's first revocation list, so two are now refused.
+It skips a section that does not begin its line, as after `cat` of a file with no last newline. And it trusts a revoked intermediate that is listed as an authority, which is now left out.

@@ -9,6 +9,7 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use webpki::{BorrowedCertRevocationList, CertRevocationList, EndEntityCert};
 
 /// TLS files that cannot be used. It names the file.
 #[derive(Debug, thiserror::Error)]
@@ -59,11 +60,33 @@ impl Identity {
 
 impl Authorities {
     pub fn read(file: &Path) -> Result<Authorities, TlsError> {
+        let (revoked, mut lists) = (sections::<CertificateRevocationListDer>(file)?, Vec::new());
+        for list in &revoked {
+            let list = BorrowedCertRevocationList::from_der(list);
+            let list = CertRevocationList::from(list.map_err(|error| {
+                TlsError::of(file, format!("a revocation list cannot be used: {error}"))
+            })?);
+            // The library would look only at the first.
+            if lists.iter().any(|other: &CertRevocationList| other.issuer() == list.issuer()) {
+                return Err(TlsError::of(
+                    file,
+                    "it holds two revocation lists of one authority; keep only the newer",
+                ));
+            }
+            lists.push(list);
+        }
+        // Nor does it ask whether an authority that it is given has been revoked by another.
+        let is_revoked = |certificate: EndEntityCert| {
+            let mut lists = lists.iter().filter(|list| list.issuer() == certificate.issuer());
+            lists.any(|list| !matches!(list.find_serial(certificate.serial()), Ok(None)))
+        };
         let mut roots = RootCertStore::empty();
         for certificate in certificates(file)? {
-            roots.add(certificate).map_err(|error| TlsError::of(file, error))?;
+            if !EndEntityCert::try_from(&certificate).is_ok_and(is_revoked) {
+                roots.add(certificate).map_err(|error| TlsError::of(file, error))?;
+            }
         }
-        Ok(Authorities { roots: Arc::new(roots), revoked: sections(file)? })
+        Ok(Authorities { roots: Arc::new(roots), revoked })
     }
 
     /// Those that this machine trusts.
@@ -82,6 +105,8 @@ fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
 /// The sections of one kind. The library skips the others.
 fn sections<T: PemObject>(file: &Path) -> Result<Vec<T>, TlsError> {
     let text = tessa_config::read_text(file).map_err(|error| TlsError(error.to_string()))?;
+    // After `cat`, a section may follow the last one's end, or a byte-order mark, on its line.
+    let text = text.replace("-----BEGIN ", "\n-----BEGIN ");
     let found: Result<_, _> = T::pem_slice_iter(text.as_bytes()).collect();
-    found.map_err(|error| TlsError::of(file, error))
+    found.map_err(|_| TlsError::of(file, "a section of its PEM is cut short, damaged or encrypted"))
 }

@@ -40,7 +40,7 @@ fn only_clients_with_a_trusted_certificate_pay_and_a_reload_binds_open_connectio
     assert_eq!(pay(&mut client(Some(bank.issue(5))), "c").unwrap(), 200);
 
     lab.file("own.pem", other.issue(1));
-    lab.file("ca.pem", &(bank.pem() + &bank.revoke(3)));
+    lab.file("ca.pem", format!("{}\u{feff}{}", bank.pem().trim(), bank.revoke(3)));
     alice.process.signal(Signal::SIGHUP);
     eventually(5, "no alarm", || !kept.health().unwrap().contains("TLS"));
     assert_eq!((pay(&mut kept, "d").unwrap(), pay(&mut stolen, "revoked").unwrap()), (200, 403));
@@ -95,10 +95,12 @@ fn tls_files_that_cannot_work_are_refused_by_name() {
     };
     let (own, next) = (write("own.pem", &bank.issue(1)), write("next.pem", &bank.issue(2)));
     let (empty, cut) = (write("empty.pem", ""), write("cut.pem", &bank.pem()[..100]));
-    let cases: [(&str, &[&str], &str); 5] = [
+    let twice = write("twice.pem", &(bank.pem() + &bank.revoke(1) + &bank.revoke(2)));
+    let cases: [(&str, &[&str], &str); 6] = [
+        ("127.0.0.1:0", &["--tls-client-ca", &twice], "twice.pem: it holds two revocation lists"),
         ("127.0.0.1:0", &["--tls-key", &next], "next.pem: it is not the key of the first"),
         ("127.0.0.1:0", &["--tls-client-ca", &empty], "empty.pem: it holds no certificate"),
-        ("127.0.0.1:0", &["--tls-client-ca", &cut], "cut.pem: missing section end"),
+        ("127.0.0.1:0", &["--tls-client-ca", &cut], "cut.pem: a section of its PEM is cut short"),
         ("127.0.0.1:0", &["--deliver-to", "http://localhost", "--deliver-ca", &own], "https://"),
         ("0.0.0.0:0", &[], "--tls-client-ca"),
     ];
