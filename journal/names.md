@@ -62,3 +62,11 @@ The largest gap is that a command fetches and parses every list to use one. Pars
 
 - "Ask the next after 1 s" let a neighbour hide a withdrawal for ever: it answered with nothing, offered the entry again, and was first in line again. After 1 s, all who offer it are asked.
 - Hosts first refused a replaced root's entry, since it counts for nothing. But then another domain's claim to that BIC stood alone.
+
+## What an independent test found
+
+- **A payer that came back paid the BIC's old owner** (`repro/run PAY-13`). After a site's outage, replicas counted as caught up once they had *begun* to follow others, and the outbox sent within that 0.4 s.
+  A paused gateway used its old book in the same way. "Stale lists are safe, since keys bind to arbiters" is true of instances, and false of owners. Now a starting replica answers hosts and siblings
+  only once one replica has told it all, and a host's book lapses unless its thread keeps finding itself in touch. The price: a host that reaches no replica of any member cannot pay by name.
+- **Of two commands at once, a confirmed one was lost** in 2 of 52 (`repro/run PAY-14`), since each rewrites the member's whole list. A compare-and-set at each replica looked enough, but is not:
+  the loser's entry can reach a minority, and spreads from there with its later date. So a command first takes a turn at a majority. The turn is in memory only, so a replica that restarts during one could give a second.

@@ -23,7 +23,7 @@ const GOLDEN: u32 = 0x9e37_79b9;
 /// Says what names resolve to, from the host's verified copy. Cheap to clone.
 #[derive(Clone)]
 pub struct Resolver {
-    book: watch::Receiver<Option<Book>>,
+    book: watch::Receiver<Option<(Book, Deadline)>>,
     is_wanted: Arc<AtomicBool>,
     waker: Waker,
 }
@@ -31,7 +31,7 @@ pub struct Resolver {
 /// The driver's end of its [`Resolver`]s.
 #[derive(Default)]
 pub(crate) struct Publisher {
-    pub book: watch::Sender<Option<Book>>,
+    book: watch::Sender<Option<(Book, Deadline)>>,
     is_wanted: Arc<AtomicBool>,
     was_wanted: bool,
 }
@@ -54,6 +54,13 @@ impl Publisher {
         Resolver { book: self.book.subscribe(), is_wanted: Arc::clone(&self.is_wanted), waker }
     }
 
+    /// Lets a `new` book, or else the last, be used `until` then.
+    pub fn publish(&self, new: Option<Book>, until: Deadline) {
+        self.book.send_modify(|last| {
+            *last = new.or(last.take().map(|it| it.0)).map(|book| (book, until))
+        });
+    }
+
     pub fn is_newly_wanted(&mut self) -> bool {
         self.is_wanted.load(Relaxed) && !std::mem::replace(&mut self.was_wanted, true)
     }
@@ -70,7 +77,10 @@ impl Resolver {
 
     /// Answers at once, and asks nobody.
     pub fn resolve_now(&self, name: &Name) -> Result<Service, Unresolved> {
-        self.book.borrow().as_ref().ok_or(Unresolved::NotHeard)?.resolve(name).map(Service)
+        match &*self.book.borrow() {
+            Some((book, until)) if !until.has_passed() => book.resolve(name).map(Service),
+            _ => Err(Unresolved::NotHeard),
+        }
     }
 
     /// The same, but waits until `deadline` while the failure [is transient](Unresolved::is_transient).

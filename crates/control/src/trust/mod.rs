@@ -508,8 +508,7 @@ impl Module for Trust {
         let due = self.flood.poll(cx, self.gathering.domain(cx)).min(self.gathering.ends_by());
         let due = due.min(self.far_cores.poll(cx)).min(self.ways.poll(cx));
         let due = due.min(self.disputes.poll(cx)).min(announced.err().unwrap_or(cx.now.mono));
-        let has_news = self.flood.has_caught_up(cx);
-        let due = due.min(self.names.poll(cx, has_news));
+        let due = due.min(self.names.poll(cx));
         let saves = self.issuer.as_mut().map(|issuer| self.saving.write_moves(cx, issuer));
         waits.chain(saves).fold(due, Mono::min).min(cx.now.mono + (next - cx.now.wall))
     }

@@ -1,6 +1,7 @@
 //! Names, for a host that uses them: it follows each replica that it is connected to, and verifies all itself.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 use tessa_proto::tessa::envelope::Body;
@@ -9,11 +10,16 @@ use tessa_trust::TrustStore;
 use tessa_trust::names::{Bic, Book, Entry, Exchange, Source, Table};
 use tessa_wire::Isd;
 
+use super::currency::FRESH_FOR;
 use super::{Directory, Output};
 
 /// The most entries from other members' replicas that wait for their keys: a domain's, after a rollover. The
 /// oldest gives way.
 const MAX_WAITING: usize = 256;
+/// How often a host looks whether it is in touch. It is also a round of questions to other members' replicas.
+const GLANCE: Duration = Duration::from_secs(1);
+/// Names hold for so long after it last was. A BIC may have moved while it was paused or cut off.
+const HOLD_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Names {
@@ -22,6 +28,10 @@ pub(super) struct Names {
     waiting: VecDeque<Entry>,
     /// Whether some replica has told all. Until then, a BIC may have a second owner.
     has_heard: bool,
+    /// Until when the table is current, once it has been.
+    holds_until: Option<Mono>,
+    /// Since when other members' replicas have answered, without a break.
+    elsewhere_since: Option<Mono>,
     /// The trust store's generation at the last poll.
     tried_at: u64,
     /// What the last book was made of: the generations of the table and the trust store, and the pins.
@@ -58,6 +68,11 @@ impl Directory {
         Some(Book::new(&names.table, pins, trust, now.wall))
     }
 
+    /// Until when the last book may be used.
+    pub fn names_hold_until(&self) -> Option<Mono> {
+        self.names.as_ref()?.holds_until
+    }
+
     pub(super) fn on_names(&mut self, replica: usize, message: NamesMessage, now: Now) {
         if let (Some(names), Some(kind)) = (&mut self.names, message.kind) {
             names.exchange.on_message(replica, kind, &mut names.table, &self.host.trust, now);
@@ -72,6 +87,10 @@ impl Directory {
                 .into_iter()
                 .for_each(|it| _ = names.learn(it, trust, now));
         }
+        if names.has_heard && names.holds_until.is_some_and(|until| until <= now.mono) {
+            (names.has_heard, names.elsewhere_since) = (false, None);
+            (0..replicas.count()).for_each(|replica| names.exchange.doubt(replica));
+        }
         let to =
             |replica, kind| Output::Send(replica, Body::Names(NamesMessage { kind: Some(kind) }));
         for replica in 0..replicas.count() {
@@ -84,6 +103,17 @@ impl Directory {
         let send = |replica, kind| replicas.outputs.push_back(to(replica, kind));
         let due = names.exchange.poll(&names.table, trust, now, send);
         names.has_heard |= (0..replicas.count()).any(|replica| names.exchange.has_heard(replica));
-        due
+        let elsewhere = self.elsewhere.confirmed_by(now.mono);
+        names.elsewhere_since = elsewhere.and(names.elsewhere_since.or(Some(now.mono)));
+        names.has_heard |= names
+            .holds_until
+            .and(names.elsewhere_since)
+            .is_some_and(|since| since + GLANCE <= now.mono);
+        if names.has_heard
+            && (elsewhere.is_some() || replicas.currency.behind_for(now.mono) < FRESH_FOR)
+        {
+            names.holds_until = Some(now.mono + HOLD_FOR);
+        }
+        due.min(now.mono + GLANCE)
     }
 }

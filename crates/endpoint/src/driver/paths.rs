@@ -101,10 +101,9 @@ impl Driver {
 
     pub(super) fn drive_directory(&mut self, now: Now) {
         self.directory_due = self.directory.drive(now);
-        if let Some(book) =
-            self.directory.take_book(&self.membership.member.settings.pinned_bics, now)
-        {
-            self.names.book.send_replace(Some(book));
+        if let Some(until) = self.directory.names_hold_until() {
+            let book = self.directory.take_book(&self.membership.member.settings.pinned_bics, now);
+            self.names.publish(book, self.clock.deadline(until));
         }
         while let Some(event) = self.directory.next_event() {
             let is_used = |route| self.users.by_route.contains_key(route);

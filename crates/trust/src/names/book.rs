@@ -55,8 +55,8 @@ pub enum Unresolved {
     /// The key of its owner's list does not count.
     #[error("the services of {0} do not count: {1}")]
     KeyEnded(IsdAs, Box<TrustError>),
-    /// The host has yet to hear the names.
-    #[error("no replica has told this host the names; they are down, or run release 0.3")]
+    /// The host has not heard the names lately.
+    #[error("no replica has told this host the names lately; they are down, or run release 0.3")]
     NotHeard,
 }
 

@@ -92,6 +92,13 @@ impl<P: Copy + Ord> Exchange<P> {
         is_new.then(|| Kind::Follow(table.digest().to_vec().into()))
     }
 
+    /// Counts `peer` as unheard until it has answered the next [`follow`](Self::follow).
+    pub fn doubt(&mut self, peer: P) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            (link.source, link.has_offered_all, link.has_told_all) = (None, false, false);
+        }
+    }
+
     /// The connection has ended.
     pub fn on_gone(&mut self, peer: P) {
         if let Some(link) = self.links.remove(&peer) {
@@ -127,6 +134,7 @@ impl<P: Copy + Ord> Exchange<P> {
                 let is_alike = digest == table.digest()[..];
                 link.offered = Some((if is_alike { table.generation() } else { 0 }, false));
             }
+            Kind::Follow(_) => link.offered = link.offered.map(|(up_to, _)| (up_to, false)),
             Kind::Have(Have { offers, is_all }) if link.source.is_some() => {
                 for (slot, id) in
                     offers.chunks_exact(OFFER_BYTES).take(PER_HAVE).filter_map(read_offer)

@@ -21,8 +21,11 @@ use self::saving::Saving;
 use super::Credentials;
 use crate::context::{Cx, Event};
 
-/// How long after its start a replica may keep hosts waiting, while it hears what it has missed.
-const CATCH_UP_WITHIN: Duration = Duration::from_secs(2);
+/// How long after its start a replica may keep hosts waiting, while it hears what it has missed: as long as
+/// a revocation may take. Its neighbours may all be down, or on release 0.3.
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(5);
+/// A command that hangs loses its turn after this long. Its entry is then dated before the next one's, and gives way.
+const LONGEST_TURN: Duration = Duration::from_secs(20);
 
 pub struct Names {
     table: Table,
@@ -31,8 +34,10 @@ pub struct Names {
     saving: Saving,
     /// Whether it follows every replica that it is connected to.
     has_begun: bool,
-    /// Until it has caught up: when that is at the latest, and the hosts that wait to follow it.
+    /// Until it has caught up: when that is at the latest, and the hosts and siblings that wait to follow it.
     starting: Option<(Mono, BTreeMap<Peer, Kind>)>,
+    /// The command that may change names, and until when.
+    turn: Option<(Peer, Mono)>,
 }
 
 impl Names {
@@ -43,6 +48,7 @@ impl Names {
             own: Own::new(folder, None),
             saving: Saving::default(),
             has_begun: false,
+            turn: None,
             starting: Some((cx.now.mono + CATCH_UP_WITHIN, BTreeMap::new())),
         }
     }
@@ -71,7 +77,14 @@ impl Names {
             (Kind::Save(sent), _) if is_host => {
                 self.saving.on_save(cx, from, &sent, &mut self.table)
             }
-            (follow @ Kind::Follow(_), Some((_, waiting))) if is_host => {
+            (Kind::Turn(_), _) if is_host => {
+                self.turn.take_if(|(_, until)| *until <= cx.now.mono);
+                let (holder, _) = *self.turn.get_or_insert((from, cx.now.mono + LONGEST_TURN));
+                send(cx, from, Kind::Turn(holder == from));
+            }
+            (follow @ Kind::Follow(_), Some((_, waiting)))
+                if is_host || matches!(from, Peer::Sibling(_)) =>
+            {
                 _ = waiting.insert(from, follow)
             }
             (kind, _) => {
@@ -86,6 +99,7 @@ impl Names {
             Event::Connected(sender) if self.has_begun => self.follow(cx, sender.peer),
             Event::Gone(peer) => {
                 self.exchange.on_gone(peer);
+                self.turn.take_if(|(holder, _)| *holder == peer);
                 self.starting.iter_mut().for_each(|(_, waiting)| _ = waiting.remove(&peer));
             }
             _ => {}
@@ -104,17 +118,21 @@ impl Names {
             .for_each(|it| send(cx, peer, it));
     }
 
-    /// `has_news` says whether a neighbour has been heard since the start.
-    pub fn poll(&mut self, cx: &mut Cx, has_news: bool) -> Mono {
+    pub fn poll(&mut self, cx: &mut Cx) -> Mono {
         let mut due = self.own.poll(cx, &mut self.table);
-        if !self.has_begun && self.table.generation() > 0 {
+        let is_awaited = self.starting.as_ref().is_some_and(|it| !it.1.is_empty());
+        if !self.has_begun && (is_awaited || self.table.generation() > 0) {
             self.has_begun = true;
             Vec::from_iter(cx.connected()).iter().for_each(|it| self.follow(cx, it.peer));
         }
         due = due.min(self.exchange(cx));
-        let has_caught_up =
-            cx.is_informed() && (has_news || self.has_begun) && !self.exchange.is_fetching();
-        if let Some((_, waiting)) = self.starting.take_if(|it| has_caught_up || it.0 <= cx.now.mono)
+        let has_caught_up = || {
+            cx.is_informed()
+                && !self.exchange.is_fetching()
+                && cx.connected().any(|it| self.exchange.has_heard(it.peer))
+        };
+        if let Some((_, waiting)) =
+            self.starting.take_if(|it| has_caught_up() || it.0 <= cx.now.mono)
         {
             for (host, follow) in waiting {
                 self.exchange.on_message(host, follow, &mut self.table, &cx.trust, cx.now);

@@ -191,17 +191,21 @@ struct Known<'a> {
     table: Table,
     saved: Vec<Entry>,
     now: Wall,
-    _turn: std::fs::File,
+    _lock: std::fs::File,
+    _turn: Vec<tessa_rpc::HostLink>,
 }
 
 impl Known<'_> {
     fn open(net: &Net) -> Result<Known<'_>> {
-        let _turn = lock(&net.dir, false).with_context(|| net.dir.display().to_string())?;
+        let _lock = lock(&net.dir, false).with_context(|| net.dir.display().to_string())?;
+        let turn = replicas::take_turn(net).context("nothing was changed")?;
         let (me, now) =
             (tessa_config::Member::load(&net.dir)?.topology.isd_as, Clock::system().now().wall);
         let trust = net.current(now)?;
         let table = replicas::learn(net, &trust)?.by_majority().context("nothing was changed")?;
-        Ok(Known { net, me, trust, table, saved: net.folder().names()?, now, _turn })
+        let _turn =
+            turn.context("nothing was changed: no majority of the replicas answered in time")?;
+        Ok(Known { net, me, trust, table, saved: net.folder().names()?, now, _lock, _turn })
     }
 
     fn last(&self, slot: Slot) -> Option<&Entry> {

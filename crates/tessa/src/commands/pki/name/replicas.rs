@@ -18,8 +18,10 @@ use tessa_trust::{TrustStore, feed};
 use super::super::Net;
 use super::super::replicas::{SAVE_TIMEOUT, TIMEOUT, ask_all};
 
-/// A replica that has just started answers within 2 s.
-const START_TIMEOUT: Duration = Duration::from_secs(3);
+/// A replica that has just started answers within 5 s.
+const START_TIMEOUT: Duration = Duration::from_secs(6);
+/// Longer than another command can keep its turn.
+const TURN_TIMEOUT: Duration = Duration::from_secs(30);
 /// So many entries of BICs fit the largest message that a host may send.
 const PER_SAVE: usize = 512;
 
@@ -39,6 +41,31 @@ impl Heard {
             "no majority of the replicas has told its names: {failures}"
         );
         Ok(self.table)
+    }
+}
+
+/// Waits until a majority lets no other command change names, which lasts while the links are kept. A member's
+/// services are one entry, so of two changes that start from the same, one would be lost. `None` if too few answer.
+pub fn take_turn(net: &Net) -> Result<Option<Vec<HostLink>>> {
+    let ask = |replica| {
+        let mut link = HostLink::connect(replica).ok()?;
+        link.send(body(Kind::Turn(true)));
+        let is_given = next(&mut link, TIMEOUT).ok()? == body(Kind::Turn(true));
+        Some(is_given.then_some(link))
+    };
+    let began = Instant::now();
+    loop {
+        let answers = ask_all(net, |replica, _| ask(replica))?;
+        let (replicas, answered) = (answers.len(), answers.iter().flatten().count());
+        let given = Vec::from_iter(answers.into_iter().flatten().flatten());
+        if 2 * given.len() > replicas {
+            return Ok(Some(given));
+        } else if 2 * answered <= replicas {
+            return Ok(None);
+        }
+        ensure!(began.elapsed() < TURN_TIMEOUT, "other commands keep changing the names");
+        drop(given);
+        thread::sleep(Duration::from_millis(fastrand::u64(10..100)));
     }
 }
 
