@@ -83,13 +83,53 @@ The unknown ones among many workers are the slow payments themselves. What faile
 - Serving offers in the order of their tries, so that one which comes again keeps its place, gave overloaded applications only payments with little time left: 4 × 1 s fell to 155 in time.
 - Taking any overtaken request's age for its service time gave 10 × 1 s all again, since jitter reorders a queue's answers.
 
+## What a request takes by itself
+
+Counting overtakers has a cliff: with three needed for each open request, an application whose third is slow looked like a queue that the others skip. Two would only move the cliff.
+What tells them apart is that slow payments take as long with nothing ahead of them. A request has a worker once none is ahead of it, or once a later one has had one, so the order of
+answers gives the longest that any has taken by itself. Only longer times show a queue. That one figure replaced the count of overtakers, the ceiling after lateness, and the separate rule for a late application.
+
+These figures are from `slots.rs` alone before simulated workers, as the mean of 40 seeds. One seed had hidden much: the old rule left 90 unknown in the sixth row, where its test saw none.
+
+| Workers × time, and load | Before | Now |
+| --- | --- | --- |
+| Many workers, a third takes 3 s, 100/s with timeouts of 1 s | 537 / 0 / 2,200 / 263 | 2,010 / 0 / 0 / 990 |
+| A third takes 2 to 8 s | 836 / 67 / 1,748 / 350 | 2,010 / 163 / 1 / 828 |
+| Half take 3 s | 209 / 0 / 2,585 / 207 | 1,498 / 0 / 0 / 1,502 |
+| Two thirds do | 133 / 0 / 2,605 / 263 | 892 / 0 / 302 / 1,806 |
+| 4 × 2 s, a batch of 250 | 7 / 4 / 0 / 239 | 7 / 4 / 231 / 8 |
+| 4 × 0.5 to 1.5 s, the same | 17 / 5 / 139 / 90 | 15 / 1 / 234 / 0 |
+| 30 × 1 s, the same | 126 / 55 / 38 / 32 | 113 / 2 / 135 / 0 |
+| 30 × 1 s, 60/s | 810 / 119 / 872 / 0 | 977 / 0 / 823 / 0 |
+| 1 × 3 s, 2/s | 81 / 11 / 500 / 8 | 99 / 1 / 500 / 0 |
+| 4 × 100 ms, which half of 130/s skip | 2,302 / 405 / 1,158 / 36 | 2,674 / 0 / 1,226 / 0 |
+| 1 × 100 ms, which four fifths of 100/s skip | 2,408 / 41 / 115 / 437 | 1,673 / 0 / 1,327 / 0 |
+| Many × 500 ms, 800/s | 5,857 / 0 / 2,143 / 0 | 5,954 / 0 / 2,046 / 0 |
+| Many × 1 to 3 s, 50/s from cold | 986 / 4 / 11 / 0 | 999 / 1 / 0 / 0 |
+| No better: 4 × 1.5 to 2.5 s, a batch of 250 | 7 / 4 / 0 / 239 | 7 / 4 / 0 / 239 |
+| No better: 16 × 2 s, the same | 25 / 16 / 0 / 209 | 25 / 16 / 0 / 209 |
+| No better: 4 × 2 s, the same from cold | 8 / 4 / 0 / 238 | 8 / 4 / 0 / 238 |
+| **Worse:** 8 × 0.3 to 4 s, 30/s | 465 / 34 / 1,282 / 20 | 381 / 46 / 1,294 / 79 |
+| **Worse:** 8 workers, a tenth takes 3 s, 100/s with timeouts of 1 s | 368 / 265 / 2,079 / 289 | 262 / 194 / 2,144 / 400 |
+| **Worse:** 8 × 100 ms, one in 100 takes 6 s, 100/s | 3,167 / 32 / 2,767 / 35 | 3,116 / 64 / 2,777 / 44 |
+
+The last three are overloaded applications whose times vary widely: there a queue hides behind the longest answer for a while. That is the price of the first rows.
+
+| Step | By itself |
+| --- | --- |
+| Only the time at the head of the order counts as a request's own | A third at 3 s: no refusal. At 2 to 8 s, still 1,189 |
+| A later answer that was no trifle vouches for all before it | 240 there. Taking the difference of two answers' times instead fed on itself: 166 unknown at 1 × 100 ms |
+| It vouches for at least the quickest time | Many × 2.7 to 3.3 s: 34 refused, then none. Made together with refusing at once what has less time than that |
+| While there is a queue, each answer counts by its time | Four fifths skip: 386 unknown, then none |
+| Times across a silence say nothing of the workers | After a stall, 2 s with many workers: 252 refused, then none. Made together with leaving them out of the share that is late |
+| The spare time is reckoned from the quickest answer since one was alone | With the quickest of late, a queue raised its own allowance again: 732 late in the last row, then 74 |
+| One slow answer shows no queue; the mean must too | A batch for many × 0.5 to 3 s: 13 refused, then none |
+
 ## What it costs
 
 - The first batch to a slow application with many workers takes up to four of its answers' times, where it took one.
-- One that has shown no queue by a batch's last chance is still given a member's whole share once: it takes two fifths of the timeout or more, hangs from its start, or has passed each trial so far. Those payments are unknown until it answers.
+- One that has shown no queue by a batch's last chance is still given a member's whole share once: its slowest answers take half of the timeout, or its first ones three tenths, it hangs from its start, or has passed each trial so far. Those payments are unknown until it answers.
   Refusing them would refuse an application with many workers, which looks the same until then.
-- If over a quarter of the payments take several timeouts, that looks like a queue which the others skip.
-- A single slow worker is given too much once in about ten payments, since only trying shows whether it has gained workers.
 - A burst to an application that has never answered waits up to a quarter of its time for its first answers.
 - An offer that is declined for lack of time comes again, so overload costs the network each message about four times.
 

@@ -4,5 +4,8 @@
 - **Showed as** 88 of a batch of 100 unknown, at 2 workers of 1 s (GW-97), and as up to 77% refused where a tenth of the payments took three timeouts (GW-98).
 - **Cause.** Only answers were evidence, and every open request counted as a queue.
 - **Fix.** [The order of answers](../handing-over-in-time.md#what-is-in-the-queue-and-when-to-trust) says which requests stand in one, and a slow application is tried before it is trusted.
-- **Left.** An application that takes two fifths of the timeout shows its workers too late. `known_issue_nor_one_that_takes_two_fifths_of_the_timeout` is expected to fail.
-- **Test.** `repro/run GW-97 GW-98`, `nor_does_a_first_batch_swamp_a_slow_one` and `a_tenth_that_takes_several_timeouts_has_no_other_refused`, which failed before.
+- **Second fix.** With a third slow, 87% were still refused. [What a request takes by itself](../handing-over-in-time.md#what-a-request-takes-by-itself) replaced the count of overtakers, and also shows the queue of an application that takes two fifths of the timeout.
+- **Left.** One whose slowest answers take half of the timeout, or that passes each trial there was time for, looks like one with many workers until the batch can wait no longer.
+  `known_issue_nor_one_that_takes_over_half_of_the_timeout` is expected to fail.
+- **Test.** `repro/run GW-97 GW-98`, `nor_does_a_first_batch_swamp_a_slow_one`, `a_tenth_that_takes_several_timeouts_has_no_other_refused`, `nor_has_a_third_that_takes_several_timeouts` and
+  `nor_one_that_takes_two_fifths_of_the_timeout`, which failed before.

@@ -118,7 +118,7 @@ impl<C: Caller> Receiver<C> {
             }
             // A void has overtaken it.
             _ => {
-                self.slots[0].release(request.holder(), ticket, None);
+                self.slots[0].release(request.holder(), ticket, None, now.mono);
                 let Job { caller, parked, .. } = self.remove(id);
                 if let Some((caller, _)) = self.look_up(&request, caller) {
                     self.refuse(&request, caller, Why::NoRoom, "the log could not be read".into());
@@ -161,7 +161,7 @@ impl<C: Caller> Receiver<C> {
             Phase::Asking { ticket, .. } | Phase::Recording { ticket, .. } => (ticket, None),
             Phase::Waiting => unreachable!("only a job with a slot is finished"),
         };
-        self.slots[usize::from(is_void)].release(request.holder(), ticket, sample);
+        self.slots[usize::from(is_void)].release(request.holder(), ticket, sample, now.mono);
         if !is_void {
             let (from, outcome, took) = (request.from, state.outcome(), now.mono - came);
             self.actions.push(Action::Count { from, outcome, took, why: answer.reason() });

@@ -1,9 +1,10 @@
 //! Whether the application would answer one more request in time, going by its answers so far.
 //!
 //! A server with W workers that each take S answers the Nth request at once in `max(S, N * S / W)`. An
-//! answer that took T, with N open at its start, shows that S / W is at most T / N. That bound is safe, and
-//! a quick application soon improves it. A slow one would need many rounds, so it is trusted with more than it
-//! has shown while there is no sign of a queue. `journal/handing-over-in-time.md` has the figures.
+//! answer that took T, with N open at its start, shows that S / W is at most T / N. That bound is safe, but takes
+//! all slowness for a queue. So there is one rule beside it: **only requests that take longer than they do by
+//! themselves show a queue,** and while none shows, refusing a message would help no other.
+//! `journal/handing-over-in-time.md` has the figures.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,9 +12,9 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_endpoint::DEFAULT_TIMEOUT;
 
-use super::queue::Ages;
+use super::queue::{Queue, Ticket};
 
-/// Enough for a median that ignores a few odd answers, and few enough to forget a stall at once.
+/// Enough that a few odd answers do not decide, and few enough to forget a stall at once.
 const SAMPLES: usize = 9;
 /// What is handed over at once before any answer, to messages with the usual timeout: TCP's initial window
 /// (RFC 6928).
@@ -23,13 +24,20 @@ const FIRST_WINDOW: u32 = 10;
 const MOST_QUEUE: Duration = Duration::from_millis(DEFAULT_TIMEOUT.as_millis() as u64 / 2);
 /// An application that is quicker than this raises the safe bound over fourfold with each answer's time, and
 /// so reaches a member's whole share within the second that a message waits.
-pub(super) const SLOW: Duration = Duration::from_millis(500);
-/// Each timely answer raises the ceiling by this, so a single worker is given too much once in eight times.
-const GROWTH: f64 = 1.1;
-
+const SLOW: Duration = Duration::from_millis(500);
+/// Time alone can give a message its turn, so those that wait are looked at this often.
+pub(super) const GLANCE: Duration = Duration::from_millis(SLOW.as_millis() as u64 / 10);
 /// A slow application is tried with at least so many times the workers that it has shown. From the first window, that
 /// reaches a member's whole share in four rounds, and if it has no more, the last is answered within three.
 const TRIAL: u32 = 3;
+/// A request may take longer than any before it by so much, by chance. A message's last chance has twice that in hand.
+const CHANCE: f64 = 0.1;
+/// An answer that takes under this part of a slow one may have needed no worker, as if refused at the door.
+const TRIFLE: u32 = 3;
+/// What a request takes by itself is forgotten once all open requests have been replaced so often without it.
+const MEMORY: f64 = 10.0;
+/// An application that answers a smaller share in time gets only what is safe.
+const HOPE: f64 = 0.1;
 
 /// One answer.
 #[derive(Clone, Copy)]
@@ -42,138 +50,167 @@ pub(super) struct Sample {
     pub open: usize,
 }
 
+#[derive(Default)]
 pub(super) struct Pace {
-    /// Those that came last. After a lull they are the slow ones.
-    answers: VecDeque<Sample>,
-    /// Those whose requests began last. Under load they are the quick ones.
+    queue: Queue,
+    /// The answers whose requests began last. Under load they are the quick ones.
     begun: VecDeque<Sample>,
     quickest: Duration,
-    /// The median of the last answers' times.
-    usual: Duration,
-    /// What each open request adds to an answer's time: by Little's law, the ratio of the sums of the two.
-    each: Duration,
-    /// In seconds, and in requests. They fade over as many answers as are open, so that a run of requests which
-    /// need no worker cannot speak for a whole queue.
-    sums: (f64, f64),
-    /// The times of the last two requests that had the application to themselves, newest first.
-    alone: [Duration; 2],
-    /// What a request takes with no queue.
-    unqueued: Duration,
-    /// The most that it has worked on at once.
-    workers: usize,
-    /// The most that were open at the start of a request that took longer, as if it had waited for one.
-    crowd: usize,
-    /// How many a slow application is trusted with.
-    ceiling: f64,
+    /// The least that this has been since a request was alone. A queue holds up even the quickest.
+    floor: Duration,
+    answered_at: Mono,
+    /// When the last silence ended that no message could have outlasted.
+    stalled_until: Mono,
+    /// Of the answers' seconds, open requests and number. They fade over as many answers as are open. In the
+    /// second, each counts by its time, so those that skip a queue do not speak for those in it.
+    sums: [[f64; 3]; 2],
+    /// The share of them that were late, stalls aside.
+    late: f64,
+    workers: Workers,
+}
+
+/// What the answers have shown of the application's.
+#[derive(Default)]
+struct Workers {
+    /// The longest that a request has had one.
+    own_time: Duration,
+    /// The longest answer of late, and for how much of the [`MEMORY`] that has been noted.
+    longest: (Duration, f64),
+    /// It has at least so many, or about so many if it has shown a queue.
+    count: f64,
+    /// How long the open requests took when they last showed one.
+    queued: Option<Duration>,
 }
 
 impl Sample {
     /// Whether this answer alone vouches for a request behind `open` others.
     pub fn has_time(&self, open: usize, left: Duration) -> bool {
-        self.took.max(self.took / self.open as u32 * (open as u32 + 1)) <= left / 2
+        self.took.max(self.each() * (open as u32 + 1)) <= left / 2
+    }
+
+    fn each(&self) -> Duration {
+        self.took / self.open as u32
     }
 }
 
 impl Pace {
-    pub fn new() -> Pace {
-        let (answers, begun, sums, quickest, usual, alone) = Default::default();
-        let (each, unqueued, ceiling) = (MOST_QUEUE / FIRST_WINDOW, Duration::MAX, f64::INFINITY);
-        Pace {
-            answers,
-            begun,
-            sums,
-            quickest,
-            usual,
-            each,
-            alone,
-            unqueued,
-            workers: 0,
-            crowd: 0,
-            ceiling,
-        }
+    pub fn open(&self) -> usize {
+        self.queue.len()
     }
 
-    pub fn observe(&mut self, sample: Sample) {
-        let Sample { began, took, had, open } = sample;
-        self.answers.push_back(sample);
+    pub fn begin(&mut self, now: Mono) -> Ticket {
+        self.queue.begin(now)
+    }
+
+    /// There is a `sample` if the application has worked on it.
+    pub fn end(&mut self, ticket: Ticket, sample: Option<Sample>, now: Mono) {
+        let served = self.queue.end(ticket, sample.is_some(), now);
+        let Some(sample @ Sample { began, took, had, open }) = sample else { return };
         self.begun.insert(self.begun.partition_point(|it| it.began <= began), sample);
-        if self.answers.len() > SAMPLES {
-            self.answers.pop_front();
+        if self.begun.len() > SAMPLES {
             self.begun.pop_front();
         }
         self.quickest = self.begun.iter().map(|it| it.took).fold(Duration::MAX, Duration::min);
-        self.usual = self.median();
-        let kept = 1.0 - 1.0 / open.max(SAMPLES) as f64;
-        self.sums = (self.sums.0 * kept + took.as_secs_f64(), self.sums.1 * kept + open as f64);
-        self.each = Duration::from_secs_f64(self.sums.0 / self.sums.1);
-        if open == 1 {
-            (self.alone, self.unqueued) = ([took, self.alone[0]], took);
-        } else {
-            self.unqueued = self.unqueued.min(self.usual);
+        let is_fresh = open == 1 || self.begun.len() == 1;
+        self.floor = if is_fresh { self.quickest } else { self.floor.min(took) };
+        let weight = 1.0 / open.max(SAMPLES) as f64;
+        let terms = [took.as_secs_f64(), open as f64, 1.0];
+        for (sums, by) in self.sums.iter_mut().zip([1.0, terms[0]]) {
+            sums.iter_mut().zip(terms).for_each(|(sum, term)| *sum += term * by - *sum * weight);
         }
-        if took > self.unqueued * 3 / 2 {
-            self.crowd = self.crowd.max(open);
-        } else if took >= SLOW {
-            self.workers = self.workers.max(open);
+        if now - std::mem::replace(&mut self.answered_at, now).max(began) > had.max(MOST_QUEUE) {
+            self.stalled_until = now;
         }
-        if took > had && open > 1 {
-            self.ceiling =
-                self.ceiling.min(open as f64 * had.div_duration_f64(took)).floor().max(1.0);
-        } else if took <= had && 2.0 * open as f64 > self.ceiling {
-            self.ceiling *= GROWTH;
+        if began >= self.stalled_until {
+            self.late += (f64::from(took > had) - self.late) * weight;
+            let served = served.min(now - self.stalled_until);
+            if let Some(least) = self.workers.observe(sample, served, self.open_time(), weight) {
+                self.queue.note_served(ticket, now - least.max(self.least()));
+            }
         }
     }
 
-    /// When so many requests should all have been answered.
-    pub fn drained_in(&self, open: usize) -> Duration {
-        if open == 0 { Duration::ZERO } else { self.usual.max(self.each * open as u32) }
+    /// When the open requests should all have been answered.
+    pub fn drained_in(&self) -> Duration {
+        let usual = Duration::from_secs_f64(self.sums[0][0] / self.sums[0][2].max(1.0));
+        if self.open() == 0 { Duration::ZERO } else { usual.max(self.each() * self.open() as u32) }
     }
 
     /// What even a request that is alone takes. One slow answer may be chance, so it goes by two.
     pub fn least(&self) -> Duration {
-        self.alone[0].min(self.alone[1]).min(self.quickest)
+        if self.begun.len() < 2 { Duration::ZERO } else { self.floor }
     }
 
-    /// Whether a request behind `open` others would be answered within `left`, even by a single worker. Half
-    /// of the time is kept for what the estimate misses.
-    pub fn is_safe(&self, open: usize, left: Duration) -> bool {
-        self.each * (open as u32 + 1) <= (left / 2).min(MOST_QUEUE) && self.quickest <= left
-    }
-
-    /// Whether a slow application is trusted with it. Until it has been
-    /// late or shows a queue, it is tried with ever more, and gets all that cannot wait for what comes of that.
-    /// Once it has been late it gets half as much again as its answers vouch for.
-    pub fn is_trusted(&self, open: usize, left: Duration, ages: Ages) -> bool {
-        // Before the first answer, silence shows that it is slow. Its wait is then as likely past half way as not.
-        let (least, unqueued) = match self.answers.is_empty() {
-            true => (ages.standing, 2 * ages.standing),
-            false => (self.unqueued, self.unqueued),
-        };
-        if least < SLOW || self.quickest > left {
+    /// Whether a message with so much time `left` is handed over now. Those behind it have `least_left`.
+    pub fn admits(&self, left: Duration, least_left: impl Fn() -> Duration, now: Mono) -> bool {
+        let (open, floor) = (self.open() as u32, self.floor);
+        // Half of the time to spare is kept for what the estimate misses.
+        let budget = ((left + floor) / 2).min(MOST_QUEUE.max(2 * floor));
+        if self.each() * (open + 1) <= budget && self.quickest <= left {
+            return true;
+        } else if left < floor || self.shows_queue(now) {
             return false;
         }
-        if self.ceiling.is_infinite() {
-            // What a much quicker request has overtaken is slow by itself. So may the next be.
-            let is_by_itself =
-                self.begun.back().is_some_and(|it| ages.overtaken > it.took + SLOW / 2);
-            let longest = if is_by_itself { unqueued.max(ages.overtaken) } else { unqueued };
-            let shows_queue = ages.standing > longest * 3 / 2
-                || self.crowd >= 2 * self.workers.max(1)
-                || self.usual > left.min(2 * unqueued);
-            let at_worst = left.min(MOST_QUEUE.max(TRIAL * unqueued));
-            let rounds = (at_worst.as_nanos() / unqueued.as_nanos()) as usize;
-            let is_last_chance = left <= longest.max(self.usual) * 7 / 5;
-            return open < rounds * self.workers
-                || !shows_queue && (open < FIRST_WINDOW as usize || is_last_chance);
-        }
-        let may_wait = left.min(self.unqueued * 3 / 2);
-        (open + 1) as f64 <= self.ceiling && self.each * open as u32 <= may_wait
+        // Before the first answer, the wait for it is as likely past half way as not.
+        let longest = self.workers.own_time.max(self.queue.longest_served(now));
+        let (own, spread) = match self.begun.is_empty() {
+            true => (2 * longest, Duration::ZERO),
+            false => (longest, longest.saturating_sub(floor)),
+        };
+        // Messages wait for what a trial shows, while they can. The more that answers differ, the sooner they cannot.
+        let rounds =
+            left.saturating_sub(own).min(MOST_QUEUE.max(TRIAL * own)).div_duration_f64(own);
+        own >= SLOW && (open < FIRST_WINDOW || f64::from(open) < rounds * self.workers.count)
+            || least_left() <= own.mul_f64(1.0 + 2.0 * CHANCE) + spread + GLANCE
     }
 
-    fn median(&self) -> Duration {
-        let mut all = [Duration::MAX; SAMPLES];
-        all.iter_mut().zip(&self.answers).for_each(|(place, sample)| *place = sample.took);
-        all.sort_unstable();
-        all[(self.answers.len() - 1) / 2]
+    fn shows_queue(&self, now: Mono) -> bool {
+        self.workers.queued.is_some()
+            || !self.begun.is_empty() && self.queue.standing(now) > self.workers.unqueued()
+            || self.quickest > 2 * self.floor + SLOW / 2
+            || self.late > 1.0 - HOPE
+    }
+
+    /// The mean time of the requests that are open at any moment, among which the slow ones are.
+    fn open_time(&self) -> Duration {
+        Duration::try_from_secs_f64(self.sums[1][0] / self.sums[1][2]).unwrap_or_default()
+    }
+
+    /// What each open request adds to an answer's time at most, by Little's law.
+    fn each(&self) -> Duration {
+        let [seconds, open, _] = self.sums[usize::from(self.open_time() > self.workers.unqueued())];
+        Duration::try_from_secs_f64(seconds / open).unwrap_or(MOST_QUEUE / FIRST_WINDOW)
+    }
+}
+
+impl Workers {
+    /// The longest that an answer takes with no queue.
+    fn unqueued(&self) -> Duration {
+        self.own_time.mul_f64(1.0 + CHANCE)
+    }
+
+    /// Some request has been `served` for so long. Returns for how long this one was at least, if it needed a worker.
+    fn observe(
+        &mut self,
+        sample: Sample,
+        served: Duration,
+        open_time: Duration,
+        weight: f64,
+    ) -> Option<Duration> {
+        self.longest = (self.longest.0.max(sample.took).max(served), self.longest.1 + weight);
+        if self.longest.1 >= MEMORY {
+            self.own_time = self.own_time.min(std::mem::take(&mut self.longest).0);
+        }
+        self.own_time = self.own_time.max(served);
+        let (open, unqueued) = (sample.open as f64, self.unqueued());
+        self.queued.take_if(|it| *it <= unqueued);
+        let least = Some(self.own_time.max(SLOW) / TRIFLE).filter(|&least| least <= sample.took)?;
+        if sample.took.min(open_time) > unqueued {
+            self.count = open * self.own_time.div_duration_f64(sample.took);
+            self.queued = Some(open_time);
+        } else if sample.took <= unqueued && (self.queued.is_none() || open >= 2.0 * self.count) {
+            (self.count, self.queued) = (self.count.max(open), None);
+        }
+        Some(least)
     }
 }

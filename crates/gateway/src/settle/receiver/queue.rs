@@ -1,45 +1,34 @@
-//! Which of the open requests may be standing in the application's queue.
+//! The requests that are open at the application, in the order in which it got them.
 //!
-//! A queue holds up whatever comes after it. So a request that most later ones have overtaken is in none: it
-//! is slow by itself.
+//! Its workers take them in that order. So one has a worker once none is ahead of it, or once a later one has had one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::Mono;
 
-/// So many later requests must have been answered for each one that is open. Fewer may only have skipped the
-/// queue, as those do that an application refuses at its door.
-const OVERTAKERS: usize = 3;
-
 #[derive(Default)]
 pub(super) struct Queue {
     /// By their numbers, which count from 1.
     requests: BTreeMap<u64, Request>,
-    /// The sum of their `followers`.
-    overtakers: usize,
     last_begun: u64,
     last_answered: u64,
+    /// The last that is known to have had a worker.
+    last_served: u64,
 }
 
 struct Request {
     began: Mono,
-    /// How many were answered of those between it and the next that is open.
-    followers: usize,
+    /// Since when it has had a worker at the latest.
+    served: Option<Mono>,
 }
 
 /// A request's place.
 #[derive(Clone, Copy)]
 pub(super) struct Ticket {
     number: u64,
-    /// The queue's length at its start, itself included.
+    /// How many were open at its start, itself included.
     pub open: usize,
-}
-
-/// Of the oldest request that a later one has overtaken, and of the oldest that none has.
-pub(super) struct Ages {
-    pub overtaken: Duration,
-    pub standing: Duration,
 }
 
 impl Queue {
@@ -47,36 +36,38 @@ impl Queue {
         self.requests.len()
     }
 
-    pub fn ages(&self, now: Mono) -> Ages {
-        let age = |oldest: Option<(_, &Request)>| now - oldest.map_or(now, |(_, it)| it.began);
-        Ages {
-            overtaken: age(self.requests.range(..self.last_answered).next()),
-            standing: age(self.requests.range(self.last_answered..).next()),
-        }
+    /// The age of the oldest request that no later one has overtaken.
+    pub fn standing(&self, now: Mono) -> Duration {
+        now - self.requests.range(self.last_answered..).next().map_or(now, |(_, it)| it.began)
+    }
+
+    /// For how long the oldest has had a worker.
+    pub fn longest_served(&self, now: Mono) -> Duration {
+        now - self.requests.values().next().and_then(|it| it.served).unwrap_or(now)
     }
 
     pub fn begin(&mut self, now: Mono) -> Ticket {
         self.last_begun += 1;
-        self.requests.insert(self.last_begun, Request { began: now, followers: 0 });
+        let served = self.requests.is_empty().then_some(now);
+        self.requests.insert(self.last_begun, Request { began: now, served });
         Ticket { number: self.last_begun, open: self.len() }
     }
 
-    /// Returns whether it was still in the queue.
-    pub fn end(&mut self, Ticket { number, .. }: Ticket, is_answered: bool) -> bool {
-        let Some(Request { followers, .. }) = self.requests.remove(&number) else { return false };
-        self.overtakers -= followers;
-        if let Some((_, before)) = self.requests.range_mut(..number).next_back() {
-            before.followers += followers + usize::from(is_answered);
-            self.overtakers += followers + usize::from(is_answered);
-        }
+    /// Returns for how long it has had a worker, or the oldest has if that is longer.
+    pub fn end(&mut self, Ticket { number, .. }: Ticket, is_answered: bool, now: Mono) -> Duration {
+        let own = self.requests.remove(&number).expect("a request ends once").served;
+        let oldest = self.requests.values_mut().next().map(|it| *it.served.get_or_insert(now));
         if is_answered {
             self.last_answered = self.last_answered.max(number);
         }
-        while self.overtakers >= OVERTAKERS * self.len()
-            && let Some((_, oldest)) = self.requests.pop_first()
-        {
-            self.overtakers -= oldest.followers;
+        now - own.into_iter().chain(oldest).min().unwrap_or(now)
+    }
+
+    /// It has had a worker `since` then, and so have all before it.
+    pub fn note_served(&mut self, Ticket { number, .. }: Ticket, since: Mono) {
+        for (_, it) in self.requests.range_mut(self.last_served.min(number)..number) {
+            it.served = Some(since.max(it.began).min(it.served.unwrap_or(Mono::NEVER)));
         }
-        true
+        self.last_served = self.last_served.max(number);
     }
 }

@@ -4,24 +4,18 @@
 //! other, so none starves.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_endpoint::IsdAs;
 
 use super::JobId;
-use super::pace::{Pace, SLOW, Sample};
-use super::queue::{Queue, Ticket};
-
-/// Time alone can give a job its turn, so those that wait are looked at this often.
-const GLANCE: Duration = Duration::from_millis(SLOW.as_millis() as u64 / 10);
+use super::pace::{GLANCE, Pace, Sample};
+use super::queue::Ticket;
 
 pub(super) struct Slots {
     /// One member gets a quarter.
     most: usize,
-    held: usize,
     last_taken: Mono,
-    queue: Queue,
     pace: Pace,
     /// One for each proven member that has sent.
     last_answers: BTreeMap<IsdAs, Sample>,
@@ -51,8 +45,8 @@ pub(super) enum Turn {
 
 impl Slots {
     pub fn new(most: usize) -> Slots {
-        let (last_taken, queue, last_answers, shares, turns) = Default::default();
-        Slots { most, held: 0, last_taken, queue, pace: Pace::new(), last_answers, shares, turns }
+        let (last_taken, pace, last_answers, shares, turns) = Default::default();
+        Slots { most, last_taken, pace, last_answers, shares, turns }
     }
 
     pub fn join(&mut self, holder: Holder, job: JobId, answer_by: Mono) {
@@ -66,28 +60,31 @@ impl Slots {
     /// The member that holds least goes first, and nobody passes it.
     pub fn next(&mut self, now: Mono) -> Option<Turn> {
         let &(yields, own, job, holder @ (member, is_bulk)) = self.turns.first()?;
-        let left = self.shares[&member][usize::from(is_bulk)].waiting[&job] - now;
+        let waiting = &self.shares[&member][usize::from(is_bulk)].waiting;
+        let left = waiting[&job] - now;
         let (pace, quiet) = (&self.pace, now - self.last_taken);
         // Only an answer can correct an estimate, so now and then a request goes whatever that says.
         if left < pace.least() && quiet < 2 * pace.least() {
             self.leave(holder, job);
             return Some(Turn::TooLate(job));
         }
-        let open = self.queue.len();
-        let is_idle = quiet >= 2 * pace.drained_in(open);
+        // One that comes again is behind later ones.
+        let least_left =
+            || waiting.values().take(self.most / 4).fold(left, |it, &by| it.min(by - now));
+        let open = pace.open();
+        let is_idle = quiet >= 2 * pace.drained_in();
         // The application may hang on some members' messages only, which must not shut the others out.
         let last = self.last_answers.get(&member).filter(|_| own == 0);
         let has_time = is_idle
-            || pace.is_safe(open, left)
-            || pace.is_trusted(open, left, self.queue.ages(now))
+            || pace.admits(left, least_left, now)
             || last.is_some_and(|it| it.has_time(open, left));
-        (has_time && self.held < if yields { self.most / 2 } else { self.most }).then(|| {
-            (self.held, self.last_taken) = (self.held + 1, now);
+        (has_time && open < if yields { self.most / 2 } else { self.most }).then(|| {
+            self.last_taken = now;
             self.change(holder, |share| {
                 share.waiting.remove(&job);
                 share.held += 1;
             });
-            Turn::Go(job, self.queue.begin(now))
+            Turn::Go(job, self.pace.begin(now))
         })
     }
 
@@ -102,13 +99,11 @@ impl Slots {
         holder @ (member, _): Holder,
         ticket: Ticket,
         sample: Option<Sample>,
+        now: Mono,
     ) {
-        self.held -= 1;
         self.change(holder, |share| share.held -= 1);
-        // One that was late with no queue would have been so at any pace.
-        let was_queued = self.queue.end(ticket, sample.is_some());
-        if let Some(sample) = sample.filter(|it| was_queued || it.took <= it.had) {
-            self.pace.observe(sample);
+        self.pace.end(ticket, sample, now);
+        if let Some(sample) = sample {
             let last = self.last_answers.entry(member).or_insert(sample);
             *last = std::cmp::max_by_key(*last, sample, |it| it.began);
         }
@@ -148,7 +143,9 @@ mod tests {
         let (mut slots, [usual, bulk]) = (Slots::new(16), [false, true].map(|it| (IsdAs(1), it)));
         let mut tickets = BTreeMap::new();
         let mut next_after = |slots: &mut Slots, ended: &[(Holder, JobId)]| {
-            ended.iter().for_each(|&(holder, job)| slots.release(holder, tickets[&job], None));
+            ended
+                .iter()
+                .for_each(|&(holder, job)| slots.release(holder, tickets[&job], None, Mono::START));
             let go = |turn| match turn {
                 Turn::Go(job, ticket) => tickets.insert(job, ticket).map_or(job, |_| 0),
                 Turn::TooLate(_) => 0,

@@ -156,11 +156,17 @@ fn nor_does_a_first_batch_swamp_a_slow_one() {
     }
 }
 
-/// Its first answers come too late to tell it from one with many workers.
+#[test]
+fn nor_one_that_takes_two_fifths_of_the_timeout() {
+    let ends = &run((4, |_, _| 2.0), &[Flow { batch: 250, ..usual(0.3) }], 20.0..20.1, None)[0];
+    assert!(ends.unknown <= 5, "{ends:?}");
+}
+
+/// A batch that waited for its first answers would be late even with a worker for each.
 #[test]
 #[should_panic(expected = "it is handed the whole batch")]
-fn known_issue_nor_one_that_takes_two_fifths_of_the_timeout() {
-    let ends = &run((4, |_, _| 2.0), &[Flow { batch: 250, ..usual(0.3) }], 20.0..20.1, None)[0];
+fn known_issue_nor_one_that_takes_over_half_of_the_timeout() {
+    let ends = &run((4, |_, _| 3.0), &[Flow { batch: 250, ..usual(0.3) }], 20.0..20.1, None)[0];
     assert!(ends.unknown <= 5, "it is handed the whole batch");
 }
 
@@ -172,10 +178,8 @@ fn a_tenth_that_takes_several_timeouts_has_no_other_refused() {
     assert_eq!(ends.not_sent, 0, "{ends:?}");
 }
 
-/// So many look like a queue which the others skip.
 #[test]
-#[should_panic(expected = "some are refused beside idle workers")]
-fn known_issue_nor_has_a_third_that_takes_several_timeouts() {
+fn nor_has_a_third_that_takes_several_timeouts() {
     let screening = |random, _| if random < 0.67 { 0.002 } else { 3.0 };
     let flow = [Flow { lull: 5.0, timeout: 1.0, ..usual(100.0) }];
     let ends = &run((1000, screening), &flow, 0.0..40.0, None)[0];
@@ -217,6 +221,13 @@ fn slow_answers_that_end_last_do_not_speak_for_the_quick_ones() {
 fn nor_do_those_that_skip_the_queue_speak_for_the_others() {
     let checking = |random, _| if random < 0.2 { 0.0 } else { 0.1 };
     let ends = &run((4, checking), &[usual(80.0)], 0.0..30.0, None)[0];
+    assert!(ends.in_time >= 45 * 30 && ends.unknown == 0, "{ends:?}");
+}
+
+#[test]
+fn not_even_if_most_skip_it() {
+    let checking = |random, _| if random < 0.8 { 0.0 } else { 0.1 };
+    let ends = &run((1, checking), &[usual(100.0)], 0.0..30.0, None)[0];
     assert!(ends.in_time >= 45 * 30 && ends.unknown == 0, "{ends:?}");
 }
 

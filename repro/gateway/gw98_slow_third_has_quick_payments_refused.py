@@ -1,4 +1,4 @@
-"""An application with a worker for each payment answers nine in ten at once, and the tenth, first, after 3 s.
+"""An application with a worker for each payment answers two in three at once, and the third, first, after 3 s.
 
 It is offered 100 a second with a timeout of 1 s. A gateway that takes the open requests for a queue refuses payments
 that would have been answered at once.
@@ -14,7 +14,7 @@ RATE, SECONDS, TIMEOUT = 100, 6, 5 if CONTROL else 1
 
 
 def book(delivery):
-    time.sleep(3 if delivery.key.endswith("0") else 0)
+    time.sleep(3 if int(delivery.key.partition("-")[2]) % 3 == 0 else 0)
     return 204
 
 
