@@ -23,7 +23,7 @@ packet, resends and reloads included, with failover and congestion control as th
 
 - **A second endpoint.** A peer's policy binds all that an endpoint sends to an address, so on the first it would have bound payments the other way. `--allow` and a planned stop would have shut answers out too.
 - **The call is held until the answer is through,** and the answer's message carries the reply too. So the caller is done after one round trip, and a failure needs no message
-  of its own: the reply says why. The cost is that an outcome comes up to 3 s late while the shared paths are dead and the payer's own are not.
+  of its own: the reply says why. The cost is that an outcome comes up to 1 s late while the shared paths are dead and the payer's own are not.
 - **One record** has the verdict and the answer, so there is no further sync and no state between them. A missing answer is asked for with a void, which changes nothing after a verdict.
 - **Steering.** The acceptance test wants no packet at all on a network that either side forbids, and a payment must still go where the two share no path. So payments keep to
   the shared paths only while those are known to work. Before the first answer they cannot: a payment and two statements, 17 packets in the test, take their sender's paths.
@@ -38,6 +38,17 @@ packet, resends and reloads included, with failover and congestion control as th
 - The acceptance script counted packets by an offset in the datagram, and saw none on any link, since links carry bundles. It now must see the first exchange before its zero counts.
 - Its first client had a thread and a connection for each payment, on a machine with a load of 130. All 10,000 answers were right, but a median of 14 s late. No payment ran out of its own 5 s, so most of that queue was
   the client's. It now uses the other scripts' asynchronous client, at the same rate and limit.
+
+## Steering moved into the sender
+
+Steering was a peer's policy on the caller's endpoint, and a ping ended it. That switched failover off: an independent model tester, with one shared carrier and round trips of 80 ms, saw a payment take
+0.81 s across a silent cut, 1.59 s at 60% loss, 1.94 s where large packets were dropped and 2.22 s on a line of 0.3 Mbit/s. Small pings passed where payments did not. Only the sender knows how a path does.
+So the shared paths are now a preference within the payer's own route, which the search gives up when it needs to. The pings are gone.
+
+TESTER
+
+In simulation, with both shared paths cut, the worst delay is 337, 450, 326 and 368 ms at round trips of 2, 40, 100 and 220 ms. Giving up at the first timeout would be quicker on short paths,
+but each stall would then send payments over networks that their receiver avoids. Giving up by time alone did that in an ordinary failover at 100 ms.
 
 ## Measured
 
@@ -63,5 +74,6 @@ On those cores, answers of 1,000 bytes reached 8,000 a second. 5,000 a second of
 ## Left
 
 - A payer's reload binds an answer that is already on its way only once the answerer has been told. An answer in a reply can be repeated after its answerer has taken its first policy.
-- If every shared path is cut and one of the payer's own is not, steered payments need 0.75 s to be set free, and then a round trip or two. On long paths that is over a failover's second.
+- While every shared path is silent, the outcome of a lone payment waits 1 s for its answer. In a stream, only those of the first second do.
+- Payments are steered only among the paths of their own route, which may have no shared one.
 - The first answer between two ends with policies takes about six round trips and their lookups. At 300 ms it may be `undelivered`, and come with the repeat. Neither was measured.

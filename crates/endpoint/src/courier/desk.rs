@@ -1,33 +1,28 @@
-//! A courier's task: it takes what comes to the carrier, tells of a new policy, and checks steered paths.
+//! A courier's task: it takes what comes to the carrier, and tells of a new policy.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
 use foldhash::HashSet;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
-use super::calls::{LOOK_GAP, PING_TIME};
 use super::wire::{self, twin};
 use super::{Answered, Shared, lock};
-use crate::policies::{Statement, TELLING};
-use crate::{Address, Deadline, IsdAs, NotSent, Pending, SendError, Terms};
+use crate::policies::Statement;
+use crate::{Address, IsdAs, NotSent, Pending, SendError};
+
+/// From one try to state a new policy to the next.
+const TELL_GAP: Duration = Duration::from_millis(500);
 
 /// Peers go by the addresses that are called, not by their carriers'.
 pub(super) struct Desk {
     shared: Arc<Shared>,
     /// The members that may call. Empty admits all.
     allow: Vec<IsdAs>,
-    /// There is one errand of a kind for a peer at a time.
-    under_way: HashSet<(Address, Errand)>,
-    /// Each ends with whether it got through.
-    errands: JoinSet<(Address, Errand, bool)>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Errand {
-    Tell,
-    Ping,
+    /// Those that are being told this end's policy, each by one errand.
+    under_way: HashSet<Address>,
+    errands: JoinSet<Address>,
 }
 
 impl Desk {
@@ -37,18 +32,15 @@ impl Desk {
 
     pub async fn run(mut self) {
         let shared = Arc::clone(&self.shared);
-        let (mut own, mut news, mut look_at) = (shared.policies.own(), JoinSet::new(), None);
+        let (mut own, mut news) = (shared.policies.own(), JoinSet::new());
         loop {
             tokio::select! {
                 pending = shared.carrier.recv_pending() => match pending {
                     Ok(pending) => self.take(pending),
                     Err(_) => return,
                 },
-                Some(Ok((peer, errand, got_through))) = self.errands.join_next() => {
-                    self.under_way.remove(&(peer, errand));
-                    if errand == Errand::Ping {
-                        self.on_ping(peer, got_through);
-                    }
+                Some(Ok(peer)) = self.errands.join_next() => {
+                    self.under_way.remove(&peer);
                 }
                 Ok(()) = own.changed() => {
                     news.shutdown().await;
@@ -56,9 +48,6 @@ impl Desk {
                         news.spawn(tell_of_new_policy(Arc::clone(&shared), peer));
                     }
                 }
-                () = shared.steered_call.notified(), if look_at.is_none() => look_at = self.look(),
-                () = async { sleep_until(look_at.unwrap_or_else(Instant::now)).await },
-                    if look_at.is_some() => look_at = self.look(),
             }
         }
     }
@@ -67,21 +56,19 @@ impl Desk {
         let (from, body) = (twin(pending.message.from), &pending.message.body);
         if let Some((number, (reply, answer))) = wire::parse_message(body) {
             let answer = Some(answer.by_way_of(pending.message.networks.clone()));
+            let policy = self.shared.policies.of(twin(from));
             let mut calls = lock(&self.shared.calls);
-            let may_steer = calls.is_called(from) && !calls.steered.contains(&from);
+            if policy.is_some() && calls.is_called(from) && calls.steer(from, Instant::now()) {
+                self.shared.endpoint.prefer(from, policy);
+            }
             calls.answer(from, number, Answered { reply, answer });
             drop(calls);
             // Only now, so that the call's own reply cannot overtake it.
             pending.acknowledge();
-            if may_steer && self.shared.policies.of(twin(from)).is_some() {
-                self.ping(from, Deadline::after(TELLING));
-            }
         } else if body.starts_with(&[wire::STATEMENT])
             && let Some(statement) = Statement::parse(body.clone())
         {
             self.hear(&statement, pending);
-        } else if body.starts_with(&[wire::PING]) {
-            pending.acknowledge();
         } else {
             pending.decline();
         }
@@ -98,58 +85,16 @@ impl Desk {
         if !crate::message::admits(&self.allow, carrier.isd_as) && !is_connected(carrier) {
             return pending.decline();
         }
-        shared.policies.hear(carrier, statement, is_connected, |it| _ = shared.unsteer(twin(it)));
+        shared.policies.hear(carrier, statement, is_connected, |it| shared.unsteer(twin(it)));
         if !statement.asks {
             return drop(pending.acknowledge());
         }
         // If it is dropped, its sender asks again.
-        self.start(twin(carrier), Errand::Tell, async move {
-            shared.policies.announce(carrier, false).await.map(|()| pending.acknowledge()).is_ok()
-        });
-    }
-
-    /// Pings the steered peers that are quiet. Returns when to look again.
-    fn look(&mut self) -> Option<Instant> {
-        let (now, mut calls) = (Instant::now(), lock(&self.shared.calls));
-        let mut peers = calls.look(now);
-        let next = (!peers.is_empty()).then(|| now + LOOK_GAP);
-        peers.retain(|&peer| calls.is_quiet(peer, now));
-        drop(calls);
-        peers.into_iter().for_each(|peer| self.ping(peer, Deadline::after(PING_TIME)));
-        next
-    }
-
-    /// Finds out whether a path works that both ends allow.
-    fn ping(&mut self, peer: Address, deadline: Deadline) {
-        let (carrier, body) = (Arc::clone(&self.shared.carrier), Bytes::from_static(&[wire::PING]));
-        self.start(peer, Errand::Ping, async move {
-            carrier.send_by(twin(peer), body, Terms::by(deadline)).await.result.is_ok()
-        });
-    }
-
-    fn on_ping(&self, peer: Address, got_through: bool) {
-        let policy = self.shared.policies.of(twin(peer));
-        let mut calls = lock(&self.shared.calls);
-        if got_through {
-            calls.hear(peer);
-            if policy.is_some() && calls.steered.insert(peer) {
-                self.shared.endpoint.set_peer_policy(peer, policy);
-                self.shared.steered_call.notify_one();
-            }
-        } else if calls.is_quiet(peer, Instant::now()) {
-            drop(calls);
-            self.shared.unsteer(peer);
-        }
-    }
-
-    fn start(
-        &mut self,
-        peer: Address,
-        errand: Errand,
-        work: impl Future<Output = bool> + Send + 'static,
-    ) {
-        if self.under_way.insert((peer, errand)) {
-            self.errands.spawn(async move { (peer, errand, work.await) });
+        if self.under_way.insert(twin(carrier)) {
+            self.errands.spawn(async move {
+                _ = shared.policies.announce(carrier, false).await.map(|()| pending.acknowledge());
+                twin(carrier)
+            });
         }
     }
 }
@@ -157,7 +102,7 @@ impl Desk {
 /// The tickets of the calls under way name the old one.
 async fn tell_of_new_policy(shared: Arc<Shared>, peer: Address) {
     while lock(&shared.calls).is_called(peer) {
-        let pause = sleep(PING_TIME);
+        let pause = sleep(TELL_GAP);
         match shared.policies.announce(twin(peer), false).await {
             Ok(()) | Err(SendError::NotSent(NotSent::Declined(_))) => return,
             Err(_) => pause.await,

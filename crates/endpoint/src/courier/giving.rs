@@ -6,18 +6,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::wire::Ticket;
 use super::{Answer, Missing, Shared, lock};
 use crate::policies::Apart;
-use crate::{Address, Deadline, IsdAs, Priority, SendError, Terms, Unknown};
+use crate::{Address, Deadline, IsdAs, NotSent, Priority, SendError, Terms, Unknown};
 
 /// The most answers under way, in 128 MiB: half of what a host may have unsettled. A member must leave as
 /// many free as it has.
 const MAX_GIVING: usize = 8192;
 /// Before a message is sent again, which its receiver could not take or may have lost in a restart.
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// Replies wait for no way that has been silent for longer than a failover takes.
+const SILENCE: Duration = Duration::from_secs(1);
+/// Even then an answer has this start on its reply, in case the way is back.
+const HEAD_START: Duration = Duration::from_millis(100);
 
 /// The answers that are under way.
 #[derive(Default)]
@@ -26,6 +31,8 @@ pub(super) struct Giving {
     members: HashMap<IsdAs, usize>,
     /// With how many each has.
     peers: HashMap<Address, (usize, Introduced)>,
+    /// Since when answers have been leaving for these, and none has got through.
+    silent: HashMap<Address, Instant>,
 }
 
 /// When the last exchange of policies with a peer began. It is locked during one.
@@ -58,6 +65,7 @@ impl Giving {
         }
         if *count == 0 {
             self.peers.remove(&peer);
+            self.silent.remove(&peer);
         }
     }
 }
@@ -97,10 +105,27 @@ impl Shared {
         }
         let priority = if ticket.yields { Priority::Low } else { Priority::Normal };
         let terms = Terms { protected: ticket.protected, priority, ..Terms::by(deadline) };
+        lock(&self.giving).silent.entry(peer).or_insert_with(Instant::now);
         persist(deadline, || async {
             self.carrier.send_by(peer, message.clone(), terms.clone()).await.result.map(drop)
         })
-        .await
+        .await?;
+        lock(&self.giving).silent.insert(peer, Instant::now());
+        Ok(())
+    }
+
+    /// Ends once the way to the carrier `peer`, for which an answer is under way, has been silent for too long.
+    /// Returns what stands in for the answer.
+    pub(super) async fn silence(&self, peer: Address) -> Answer {
+        let mut until = Instant::now() + HEAD_START;
+        while Instant::now() < until {
+            sleep_until(until).await;
+            until = lock(&self.giving).silent.get(&peer).copied().unwrap_or(until) + SILENCE;
+        }
+        match self.carrier.connect(peer, RETRY_PAUSE).await {
+            Err(why @ NotSent::NoPaths(_)) => missing(SendError::NotSent(why)),
+            _ => undelivered("the paths that both ends allow are silent"),
+        }
     }
 }
 
@@ -114,19 +139,20 @@ async fn persist<Sending: Future<Output = Result<(), SendError>>>(
             Ok(()) => return Ok(()),
             Err(SendError::NotSent(why)) if why.was_seen() => sleep(RETRY_PAUSE).await,
             Err(SendError::Unknown(it)) if it.why != Unknown::TimedOut => sleep(RETRY_PAUSE).await,
-            Err(error) => {
-                return Err(match (Apart::of(&error), error) {
-                    (Some(apart), _) => Answer::Missing(
-                        Missing::NoSharedPath,
-                        format!("the answerer finds that {apart}"),
-                    ),
-                    (None, SendError::NotSent(why)) => undelivered(why),
-                    (None, SendError::Unknown(why)) => undelivered(why),
-                });
-            }
+            Err(error) => return Err(missing(error)),
         }
     }
     Err(undelivered("its time ran out"))
+}
+
+fn missing(error: SendError) -> Answer {
+    match (Apart::of(&error), error) {
+        (Some(apart), _) => {
+            Answer::Missing(Missing::NoSharedPath, format!("the answerer finds that {apart}"))
+        }
+        (None, SendError::NotSent(why)) => undelivered(why),
+        (None, SendError::Unknown(why)) => undelivered(why),
+    }
 }
 
 pub(super) fn undelivered(why: impl std::fmt::Display) -> Answer {

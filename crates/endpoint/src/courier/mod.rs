@@ -21,7 +21,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
@@ -33,8 +33,8 @@ pub(crate) use self::wire::Ticket;
 use self::wire::twin;
 use crate::policies::{Mark, OpenError, Policies};
 use crate::{
-    Address, Deadline, Endpoint, EndpointOptions, Host, HostError, NotSent, Pending, Policy,
-    PolicyError, Priority, Reply, Report, SendError, Terms,
+    Address, Deadline, Endpoint, EndpointOptions, Host, HostError, Pending, Policy, PolicyError,
+    Priority, Reply, Report, SendError, Terms,
 };
 
 /// The longest reply that an answer goes with. The rest of a reply's room is for why that is missing.
@@ -78,8 +78,6 @@ struct Shared {
     policies: Policies,
     calls: Mutex<Calls>,
     giving: Mutex<Giving>,
-    /// Tells the desk that a steered call may be under way.
-    steered_call: Notify,
 }
 
 /// A call's place among those that wait.
@@ -87,7 +85,6 @@ struct Waiting<'a> {
     calls: &'a Mutex<Calls>,
     to: Address,
     number: u64,
-    is_answered: bool,
 }
 
 impl Courier {
@@ -98,7 +95,7 @@ impl Courier {
     }
 
     /// The courier of an `endpoint` that `host` has opened with `options`. It takes two more endpoints: that
-    /// with the number 65,535 less the first's, and any other. It sets the first's peer policies.
+    /// with the number 65,535 less the first's, and any other.
     pub async fn of(
         host: &Host,
         endpoint: Arc<Endpoint>,
@@ -110,8 +107,8 @@ impl Courier {
         let carrier = Arc::new(host.endpoint(options.clone()).await?);
         let policies =
             Policies::open(host, Arc::clone(&carrier), &options, wire::STATEMENT).await?;
-        let (calls, giving, steered_call) = (Calls::new().into(), Mutex::default(), Notify::new());
-        let shared = Arc::new(Shared { endpoint, carrier, policies, calls, giving, steered_call });
+        let (calls, giving) = (Calls::new().into(), Mutex::default());
+        let shared = Arc::new(Shared { endpoint, carrier, policies, calls, giving });
         let desk = tokio::spawn(Desk::new(Arc::clone(&shared), allow).run()).abort_handle();
         Ok(Courier { shared, desk })
     }
@@ -131,41 +128,21 @@ impl Courier {
         mut terms: Terms,
     ) -> Result<Answered, SendError> {
         let (shared, body, (waiter, mut answer)) = (&*self.shared, body.into(), oneshot::channel());
-        let (number, mut was_steered) = {
-            let mut calls = lock(&shared.calls);
-            (calls.begin(to, waiter), calls.steered.contains(&to))
-        };
-        let mut waiting = Waiting { calls: &shared.calls, to, number, is_answered: false };
-        if was_steered {
-            shared.steered_call.notify_one();
-        }
+        let number = lock(&shared.calls).begin(to, waiter);
+        let _waiting = Waiting { calls: &shared.calls, to, number };
         // Only now: a later policy than this is told to all that are being called.
         let marks = shared.policies.marks(twin(to));
         let marks = marks.unwrap_or_else(|| [shared.policies.mark(), Mark::NO_POLICY]);
         let (protected, yields) = (terms.protected, terms.priority != Priority::Normal);
         terms.label = Ticket { number, marks, protected, yields }.after(&terms.label);
-        let calling = async {
-            loop {
-                let report = shared.endpoint.call(to, body.clone(), terms.clone()).await;
-                let Err(SendError::NotSent(why)) = &report.result else { break report };
-                if why.was_seen() || *why == NotSent::Busy {
-                    break report;
-                }
-                let is_freed = shared.unsteer(to) | std::mem::take(&mut was_steered);
-                if !is_freed || terms.leave_by.has_passed() {
-                    break report;
-                }
-            }
-        };
-        let answered = tokio::select! {
+        let is_bulk = terms.priority == Priority::Bulk;
+        let calling = shared.endpoint.call(to, body, terms);
+        tokio::select! {
             biased;
             // Bulk calls are paced by how the earlier ones ended.
-            Ok(answered) = &mut answer, if terms.priority != Priority::Bulk => answered,
-            report = calling => answer.try_recv().or_else(|_| Answered::by(report))?,
-        };
-        waiting.is_answered = true;
-        drop(waiting);
-        Ok(answered)
+            Ok(answered) = &mut answer, if !is_bulk => Ok(answered),
+            report = calling => answer.try_recv().or_else(|_| Answered::by(report)),
+        }
     }
 
     /// Like [`Endpoint::recv_pending`]. What needs no answer is acknowledged or declined as usual.
@@ -180,7 +157,7 @@ impl Courier {
     /// Acknowledges a call with a `reply` and an `answer`. A sender with no courier gets no answer.
     ///
     /// The answer has two thirds of the call's remaining time, and 3 s at most. If it does not get
-    /// through, the reply still does, and says why. Run each as a task of its own: it takes a round trip,
+    /// through, or none to its caller has for a second, the reply still does, and says why. Run each as a task of its own: it takes a round trip,
     /// and if it is dropped the call may end unknown.
     ///
     /// # Panics
@@ -199,13 +176,18 @@ impl Courier {
         let (peer, message) =
             (twin(pending.message.from), wire::message(ticket.number, &reply, answer));
         let mut giving = pin!(self.shared.give(peer, ticket, message, Deadline::after(time)));
-        let given = timeout(time + 2 * RETRY_PAUSE, &mut giving).await;
+        let given = tokio::select! {
+            biased;
+            given = timeout(time + 2 * RETRY_PAUSE, &mut giving) => {
+                given.map_err(|_| undelivered("the two ends have not exchanged their policies yet"))
+            }
+            missing = self.shared.silence(peer) => Err(missing),
+        };
         let is_unfinished = given.is_err();
         let missing = match given {
             // The caller has taken the answer, and so no longer waits for this.
             Ok(Ok(())) => undelivered("no call waited for it"),
-            Ok(Err(missing)) => missing,
-            Err(_) => undelivered("the two ends have not exchanged their policies yet"),
+            Ok(Err(missing)) | Err(missing) => missing,
         };
         pending.reply(wire::enclose(&reply, &missing).expect("there is room for any reason"));
         if is_unfinished {
@@ -218,8 +200,6 @@ impl Courier {
     /// answers to later calls, and those to calls under way once their answerers have been told.
     pub fn set_policy(&self, policy: Policy) -> Result<(), PolicyError> {
         self.shared.policies.replace(&policy)?;
-        let steered = lock(&self.shared.calls).steered.clone();
-        steered.into_iter().for_each(|peer| _ = self.shared.unsteer(peer));
         self.shared.endpoint.set_policy(policy);
         Ok(())
     }
@@ -243,24 +223,17 @@ impl Answered {
 }
 
 impl Shared {
-    /// Lets the calls to `peer` take every path that this end allows. Returns whether they could not.
-    fn unsteer(&self, peer: Address) -> bool {
-        let mut calls = lock(&self.calls);
-        let was_steered = calls.steered.remove(&peer);
-        if was_steered {
-            self.endpoint.set_peer_policy(peer, None);
+    /// Lets the calls to `peer` take every path that this end allows.
+    fn unsteer(&self, peer: Address) {
+        if lock(&self.calls).steered.remove(&peer).is_some() {
+            self.endpoint.prefer(peer, None);
         }
-        was_steered
     }
 }
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        let mut calls = lock(self.calls);
-        if self.is_answered {
-            calls.hear(self.to);
-        }
-        calls.end(self.to, self.number);
+        lock(self.calls).end(self.to, self.number);
     }
 }
 

@@ -9,7 +9,6 @@ use crate::{Address, Reply};
 /// The first byte of each message to a carrier.
 pub(super) const STATEMENT: u8 = 1;
 pub(super) const ANSWER: u8 = 2;
-pub(super) const PING: u8 = 3;
 
 /// Ends a label that has a ticket, and a reply that has an answer. No text has its first byte.
 const SEAL: &[u8; 7] = b"\xffanswer";

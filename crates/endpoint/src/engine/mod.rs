@@ -203,6 +203,18 @@ impl Engine {
         self.sender.reroute(number);
     }
 
+    /// See [`Endpoint::prefer`](crate::Endpoint::prefer).
+    pub fn prefer(
+        &mut self,
+        number: EndpointId,
+        peer: Address,
+        policy: Option<PeerPolicy>,
+        now: Now,
+    ) {
+        self.sender.cx.now = now;
+        self.sender.prefer(number, peer, policy);
+    }
+
     /// Whether the host may send its own questions over `path`: it has endpoints, and each one's policy allows that.
     pub(crate) fn allows(&self, path: &Path) -> bool {
         let endpoints = &self.sender.cx.endpoints;

@@ -396,6 +396,12 @@ impl Endpoint {
         self.crew.tell_all(|| Command::SetPeerPolicy(number, life.clone(), peer, policy.clone()));
     }
 
+    /// Has what goes to the host of `peer`, with which this endpoint has a session, keep to those of its paths that
+    /// `policy` allows. That binds nothing, and ends as soon as a failover needs another path.
+    pub fn prefer(&self, peer: Address, policy: Option<PeerPolicy>) {
+        self.crew.tell_all(|| Command::Prefer(self.address.endpoint, peer, policy.clone()));
+    }
+
     /// Takes no more messages, and gives back those that no `recv` has taken. Their senders wait
     /// for a successor at this address, or learn "not sent". A [`Pending`] can still be answered,
     /// and the endpoint can still send.

@@ -38,6 +38,7 @@ pub(super) enum Command {
     /// It holds only during that life of the endpoint. The last is dropped once the policy binds.
     SetPolicy(EndpointId, watch::Receiver<()>, Policy, std::sync::mpsc::Sender<()>),
     SetPeerPolicy(EndpointId, watch::Receiver<()>, Address, Option<PeerPolicy>),
+    Prefer(EndpointId, Address, Option<PeerPolicy>),
     Connect(EndpointId, Address, Duration, Connecting),
     /// With its deadline, which the wait in this queue must not move.
     Send(Submission, Deadline, Option<Arc<dyn Witness>>, Waiter),
@@ -251,6 +252,9 @@ impl<L: Lane> Worker<L> {
                 if life.has_changed().is_ok() {
                     self.change(|engine, now| engine.set_peer_policy(number, peer, policy, now));
                 }
+            }
+            Command::Prefer(number, peer, policy) => {
+                self.change(|engine, now| engine.prefer(number, peer, policy, now));
             }
             Command::Connect(from, to, timeout, reply) => {
                 let until = self.lane.clock().mono() + timeout;

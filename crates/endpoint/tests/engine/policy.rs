@@ -178,3 +178,30 @@ fn no_probe_crosses_a_network_once_it_is_forbidden() {
         assert!(!world.link(1).sessions.contains(&own), "round {round}");
     }
 }
+
+/// Three ways of about `rtt`, of which Bob prefers the two slower. Returns the worst delay once those are `cut`, and
+/// whether the first way has carried anything meanwhile.
+fn preferring(rtt: u64, cut: &[u16]) -> (Duration, bool) {
+    let way =
+        |isd: u16| [(ALICE, IsdAs::new(isd, 1), isd.into()), (IsdAs::new(isd, 1), BOB, rtt / 2)];
+    let mut world = warmed(&(2..5).flat_map(way).collect::<Vec<_>>());
+    let (now, before) = (world.now, world.link(1).packets);
+    world.host(ALICE).prefer(0, World::address(BOB), stated(&without(NEAR)), now);
+    stream(&mut world, 2425, ms(20), SECOND);
+    cut.iter().for_each(|&link| world.link(link).faults = [Fault::CUT; 2]);
+    stream(&mut world, 2425, ms(20), 2 * SECOND);
+    world.run(SECOND);
+    assert_all_delivered(&world, SECOND);
+    let delays = world.messages[1..].iter().filter_map(|it| it.delay());
+    (delays.max().unwrap(), world.link(1).packets > before)
+}
+
+#[test]
+fn preferred_paths_are_kept_to_through_a_failover_and_left_in_time_if_all_are_cut() {
+    for rtt in [2, 40, 100, 220] {
+        let (delay, _) = preferring(rtt, &[4, 6]);
+        println!("{rtt} ms: {delay:?}, and {:?} with one cut", preferring(rtt, &[4]));
+        assert!(delay < ms(400 + 3 * rtt / 2) && !preferring(rtt, &[]).1);
+    }
+    assert!([2, 40, 100].iter().all(|&rtt| !preferring(rtt, &[4]).1));
+}

@@ -176,7 +176,9 @@ impl Peer {
                 ..it
             })
         };
-        keys.into_iter().enumerate().filter_map(judge).collect()
+        let mut paths = keys.into_iter().enumerate().filter_map(judge).collect();
+        self.keep_preferred(&mut paths, cx);
+        paths
     }
 
     fn judge_parts(&self, place: usize, node_delay: Duration, cx: &Context) -> Option<Judged> {

@@ -28,6 +28,7 @@ mod lobby;
 mod message;
 mod numbered;
 mod peer;
+mod preference;
 mod receipts;
 mod record;
 mod recovery;

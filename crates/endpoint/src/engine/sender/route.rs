@@ -295,6 +295,10 @@ impl Routes {
 }
 
 impl Route {
+    pub fn path(&self, place: usize) -> &Path {
+        &self.paths[self.candidates[place].index as usize]
+    }
+
     /// A candidate's first router and its links.
     pub fn links(&self, place: usize) -> &[PartId] {
         &self.parts(place)[..self.candidates[place].links.into()]

@@ -111,7 +111,7 @@ impl Peer {
     }
 
     /// The longest RTO of the paths that messages take.
-    fn rto(&self, cx: &Context) -> Duration {
+    pub fn rto(&self, cx: &Context) -> Duration {
         let paths = self.current().into_iter().chain(self.steering.spares.iter().copied().take(2));
         paths.map(|key| cx.paths[key].rtt.rto(&cx.rtt, cx.now.mono)).max().unwrap_or(RETRY)
             + self.lasting_strain(cx).min(PROMISE)

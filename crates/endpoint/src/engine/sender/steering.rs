@@ -15,6 +15,7 @@ use super::estimate::Estimate;
 use super::flight::{Cargo, Sent};
 use super::knock::FULL_KNOCKS;
 use super::peer::Peer;
+use super::preference::Preference;
 use super::route::{PathKey, SAFE_MTU};
 use super::search::Search;
 use super::suspects::Suspects;
@@ -81,6 +82,7 @@ pub(super) struct Steering {
     /// The rung that its sessions' hellos have reached since it last answered, and when the next is due.
     pub greeted: (u8, Mono),
     pub known: Vec<PathKey>,
+    pub preference: Preference,
     pub suspects: Suspects,
     pub search: Search,
     pub trials: Trials,
@@ -404,6 +406,7 @@ impl Peer {
         self.take_news(cx);
         if self.is_searching() && self.steering.search.next_at <= cx.now.mono {
             self.climb(cx);
+            self.probe_unpreferred(cx);
         }
         if self.steering.trials.due() <= cx.now.mono {
             self.go_on_trial(cx);

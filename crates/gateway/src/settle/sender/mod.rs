@@ -296,7 +296,8 @@ impl<W> Sender<W> {
         let waiting = payment.next.as_ref().and_then(|next| next.0.deadline);
         let latest = payment.record.deadline.max(payment.record.voided);
         if order.deadline > waiting.max(Some(latest)) && !payment.record.state.is_verdict() {
-            if payment.is_open() && order.wishes.stored.is_some() {
+            // One whose name did not resolve has no member to be stored for.
+            if payment.is_open() && order.wishes.stored.is_some() && !payment.record.to.is_empty() {
                 shared.prolong(payment, &order, now);
                 return Ok(());
             }

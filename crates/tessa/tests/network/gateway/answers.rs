@@ -241,5 +241,8 @@ fn with_no_shared_path_the_outcome_is_true_and_the_answer_comes_once_there_is_on
     for key in ["cut", "still-cut"] {
         let (status, reply) = alice.pay(key, &format!("{to}&timeout=3"));
         assert!(status == 200 && reply["answer"]["missing"].is_string(), "{reply}");
+        // It has not waited for the answer's time to run out.
+        let why = reply["answer"]["reason"].as_str().unwrap();
+        assert!(!why.contains("in time") && !why.contains("does not answer"), "{reply}");
     }
 }
