@@ -61,6 +61,8 @@ struct Files {
     messages: Shares,
     /// Why the last body was refused, and for whom.
     refusal: Option<(IsdAs, String)>,
+    /// The last file in which a body was damaged, which stays until a restart.
+    damaged: Option<u64>,
 }
 
 #[derive(Default)]
@@ -165,6 +167,10 @@ impl Bodies {
         Ok(bytes.unwrap_or_default().into())
     }
 
+    pub fn note_damage(&self, place: Place) {
+        self.files().damaged = Some(place.file);
+    }
+
     /// Gives a body up, since record `seq` no longer names it.
     pub fn free(&self, place: Place, seq: Seq) {
         let Files { all, messages, .. } = &mut *self.files();
@@ -198,6 +204,10 @@ impl Bodies {
         let files = self.files();
         snapshot.gauge("tessa_gateway_outbox_messages", &[], files.messages.total as f64);
         snapshot.gauge("tessa_gateway_outbox_bytes", &[], files.bytes.total as f64);
+        if let Some(name) = files.damaged.map(name) {
+            snapshot
+                .alarm(format!("stored messages are not sent, since {name} is damaged or gone"));
+        }
         if let Some((_, why)) = &files.refusal {
             snapshot.alarm(format!("messages to be stored are refused, since {why}"));
         }

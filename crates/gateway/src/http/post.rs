@@ -150,8 +150,9 @@ async fn judge(refusal: Refusal, call: &Call<'_>, key: &Key) -> Result<Reply, Re
         return Err(NoOutcome::Conflict.into());
     }
     let is_covered = only("deadline").is_ok_and(|it| it.deadline <= Some(record.covers()));
-    // "Unknown" would pass for the promise to keep it until then.
-    let is_unkept = refusal.status.is_server_error() && record.state == State::Bound;
+    // "Unknown" would pass for the promise to store it.
+    let is_unkept =
+        refusal.status.is_server_error() && record.state == State::Bound && record.kept().is_none();
     if (record.state.outcome() == Outcome::NotSent || is_unkept) && !is_covered {
         return Err(refusal);
     }

@@ -228,6 +228,11 @@ impl Attempt {
     pub fn failures(&self, record: &Record) -> String {
         match record.bound.filter(|_| self.is_in_doubt || self.offering.is_some()) {
             Some((to, _)) if self.instances.has_failed(to) => self.instances.failures(&[to]),
+            Some((to, Arbiter::Nobody)) if !self.is_offering() => {
+                format!(
+                    "{to}: it settles no keys, or this log was restored; the operator must ask it"
+                )
+            }
             Some((to, _)) => format!("{to}: it has not answered yet"),
             None if record.name.is_some() => {
                 let of_each = || self.instances.failures(&Vec::from_iter(self.addresses()));

@@ -52,7 +52,11 @@ impl Outbox {
         let (kept, content) = record.kept().zip(record.content).ok_or(Unread::Damaged)?;
         let failed = |error| Unread::ForNow(format!("the outbox cannot be read: {error}"));
         let body = self.bodies.read(kept.place, content.bytes).map_err(failed)?;
-        (Content::of(&kept.kind, &body) == content).then_some(body).ok_or(Unread::Damaged)
+        if Content::of(&kept.kind, &body) != content {
+            self.bodies.note_damage(kept.place);
+            return Err(Unread::Damaged);
+        }
+        Ok(body)
     }
 
     /// Stored messages begin no further round.
