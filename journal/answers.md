@@ -45,7 +45,8 @@ Steering was a peer's policy on the caller's endpoint, and a ping ended it. That
 0.81 s across a silent cut, 1.59 s at 60% loss, 1.94 s where large packets were dropped and 2.22 s on a line of 0.3 Mbit/s. Small pings passed where payments did not. Only the sender knows how a path does.
 So the shared paths are now a preference within the payer's own route, which the search gives up when it needs to. The pings are gone.
 
-TESTER
+The same four faults now cost 0.34, 0.36, 0.30 and 0.32 s (one run each, on a busy machine). A protected payment fell from 0.89 to 0.09 s, and a cut at round trips of 300 ms from 1.14 to 0.44 s.
+`repro/run GW-88` has the third.
 
 In simulation, with both shared paths cut, the worst delay is 337, 450, 326 and 368 ms at round trips of 2, 40, 100 and 220 ms. Giving up at the first timeout would be quicker on short paths,
 but each stall would then send payments over networks that their receiver avoids. Giving up by time alone did that in an ordinary failover at 100 ms.
@@ -74,6 +75,6 @@ On those cores, answers of 1,000 bytes reached 8,000 a second. 5,000 a second of
 ## Left
 
 - A payer's reload binds an answer that is already on its way only once the answerer has been told. An answer in a reply can be repeated after its answerer has taken its first policy.
-- While every shared path is silent, the outcome of a lone payment waits 1 s for its answer. In a stream, only those of the first second do.
+- While every shared path is silent, the outcome of a lone payment waits 1 s for its answer. In a stream, only those of the first second do. On a way that is only lossy or narrow, outcomes still wait up to 3 s.
 - Payments are steered only among the paths of their own route, which may have no shared one.
 - The first answer between two ends with policies takes about six round trips and their lookups. At 300 ms it may be `undelivered`, and come with the repeat. Neither was measured.
