@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually};
+use crate::harness::{ALICE, BOB, Lab, PAIR, Run, SMALL, eventually, tessa};
 use crate::trust::{FIRST_CA, start_replicas};
 
 pub const NAME: &str = "pay@BANKDEFF";
@@ -96,4 +96,18 @@ fn names_outlast_a_restored_folder_new_keys_and_a_restart_of_every_replica() {
     lab.fault("{do: kill, nodes: [\"1-*/control-*\", \"2-*0/control-*\"]}");
     [ALICE, FIRST_CA, BOBS_ROOT, BOB].iter().for_each(|member| start_replicas(&lab, member));
     await_shown(&lab, ALICE, BIC, &all);
+}
+
+#[test]
+fn a_new_grant_does_not_undo_a_hosts_pin() {
+    let lab = Lab::up(PAIR);
+    let (folder, key) = (lab.scratch("host"), lab.scratch("host.pub"));
+    tessa(&["pki", "host", "key", "--net"]).arg(&folder).arg("--out").arg(&key).succeeds();
+    let mut grant = lab.at("1-2", &["pki", "host", "grant", "--ip", "127.0.0.1"]);
+    grant.arg(&key).arg("--out").arg(&folder);
+    lab.edit("1-2", "tessa.json", |it| it["pinned_bics"] = serde_json::json!({BIC: 1}));
+    grant.succeeds();
+    grant.succeeds();
+    lab.edit("1-2", "tessa.json", |it| it["pinned_bics"] = serde_json::json!({}));
+    assert!(grant.fails(2).contains("pins BANKDEFF"));
 }

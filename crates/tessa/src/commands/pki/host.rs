@@ -83,6 +83,14 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
         "{} is revoked; have the host make a new key in an empty folder",
         args.key.display()
     );
+    let pinned = Member::load(&args.out).map(|it| it.settings.pinned_bics).unwrap_or_default();
+    for bic in pinned.keys() {
+        ensure!(
+            member.settings.pinned_bics.contains_key(bic),
+            "{} pins {bic}, which this would undo; pin it in the member's tessa.json, or take it out of the host's",
+            args.out.display()
+        );
+    }
     let time = Validity { from: now, until: now + args.lifetime };
     let (folder, grants) = (host_folder(&args.out)?, own.grant(&key, args.ip, time)?);
 
