@@ -51,8 +51,12 @@ impl Bulk {
         send: impl Future<Output = Report<T>>,
     ) -> Report<T> {
         let (clock, began, woken) = (&self.clock, Deadline::now(), Arc::new(Notify::new()));
-        let seat =
-            self.lines.lock().expect("nothing panics while it holds them").seat(to, true, false);
+        let seat = self.lines.lock().expect("nothing panics while it holds them").seat(
+            to,
+            true,
+            false,
+            Default::default(),
+        );
         let mut turn = Turn { seat: None, fate: Fate::Withdrawn, clock };
         let seat = turn.seat.insert(seat);
         wake(seat.join(Arc::clone(&woken), bytes, clock.mono()));

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Mono, Wall};
 
 use self::window::{MAX_WINDOW, Window};
 use crate::MAX_MESSAGE;
@@ -43,7 +43,8 @@ struct Line<T> {
     not_before: Mono,
 }
 
-type Ticket = (bool, u64);
+/// Whether it has had a turn, since when it waits, and a number of its own.
+type Ticket = (bool, Wall, u64);
 
 /// A message's place, from joining the line until what it sent is settled. It must [`leave`](Self::leave).
 pub struct Seat<T> {
@@ -72,15 +73,16 @@ impl<R, T> Default for Lines<R, T> {
 }
 
 impl<R: Ord, T> Lines<R, T> {
-    /// One that has yet to [`join`](Seat::join). It `is_again` if its message has had a turn in vain.
-    pub fn seat(&mut self, to: R, is_bulk: bool, is_again: bool) -> Seat<T> {
+    /// One that has yet to [`join`](Seat::join). It goes after those that have waited `since` earlier, or
+    /// as long. It `is_again` if its message has had a turn in vain.
+    pub fn seat(&mut self, to: R, is_bulk: bool, is_again: bool, since: Wall) -> Seat<T> {
         if self.all.len() >= 2 * self.in_use + MAX_EMPTY {
             self.all.retain(|_, line| Arc::strong_count(line) > 1);
             self.in_use = self.all.len();
         }
         let new = || Arc::new(Mutex::new(Line::new(is_bulk)));
         let line = Arc::clone(self.all.entry((to, is_bulk)).or_insert_with(new));
-        Seat { line, ticket: (is_again, 0), epoch: 0, since: None }
+        Seat { line, ticket: (is_again, since, 0), epoch: 0, since: None }
     }
 }
 
@@ -89,7 +91,7 @@ impl<T> Seat<T> {
     pub fn join(&mut self, who: T, bytes: usize, now: Mono) -> Vec<T> {
         let mut line = lock(&self.line);
         (line.seats, line.last_number) = (line.seats + 1, line.last_number + 1);
-        self.ticket.1 = line.last_number;
+        self.ticket.2 = line.last_number;
         line.waiting.insert(self.ticket, (who, bytes.min(MAX_MESSAGE)));
         line.fill(now)
     }
@@ -209,7 +211,7 @@ impl<T> Line<T> {
     /// The oldest. But an application may turn down some messages only, so after a failure one that is untried.
     fn next(&mut self) -> Option<(Ticket, (T, usize))> {
         let first = *self.waiting.keys().next()?;
-        let tried = self.waiting.range((true, 0)..).next().map(|(&ticket, _)| ticket);
+        let tried = self.waiting.range((true, Wall(0), 0)..).next().map(|(&ticket, _)| ticket);
         let older = tried.filter(|tried| tried.1 < first.1 && self.failure.is_none());
         let next = older.unwrap_or(first);
         // That is half of a session's room.
@@ -220,4 +222,20 @@ impl<T> Line<T> {
 
 fn lock<T>(line: &Mutex<Line<T>>) -> MutexGuard<'_, Line<T>> {
     line.lock().expect("nothing panics while it holds a line")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_oldest_goes_next_in_whatever_order_they_joined() {
+        let mut lines = Lines::default();
+        let [first, _, _, _] = [5, 9, 2, 7].map(|since| {
+            let mut seat = lines.seat((), false, false, Wall(since));
+            seat.join(since, 0, Mono::START);
+            seat
+        });
+        assert_eq!(first.leave(Fate::Withdrawn, Mono::START), [2]);
+    }
 }

@@ -110,8 +110,10 @@ impl<W> Shared<W> {
                 (None, Some(attempt)) if attempt.is_bulk() => true,
                 (None, _) => return Some(now.mono),
             };
+            // One that is turned down again and again must not hold the others up.
+            let since = if payment.has_failed { now.wall } else { record.time };
             let to = record.to.iter().copied().collect();
-            let mut seat = self.outbox.lines().seat(to, is_bulk, payment.has_failed);
+            let mut seat = self.outbox.lines().seat(to, is_bulk, payment.has_failed, since);
             let bytes = record.content.map_or(0, |content| content.bytes as usize);
             let keys = seat.join(record.key.clone(), bytes, now.mono);
             self.wake(keys.into_iter().filter(|key| *key != record.key));
