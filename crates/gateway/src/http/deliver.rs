@@ -10,6 +10,7 @@ use hyper::{HeaderMap, Method, StatusCode};
 use tessa_endpoint::{Address, Deadline, HostError, IsdAs, Message, Pending, Permit, Reply};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
+use tokio::task::coop::consume_budget;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::application::{Failure, KEEP_IDLE, Times};
@@ -85,12 +86,13 @@ pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
         };
         while tasks.try_join_next().is_some() {}
         match pending {
-            Ok(pending) => tasks.spawn(take(Arc::clone(&gateway), pending)),
+            Ok(pending) => take(&gateway, pending, &mut tasks),
             Err(end) => break end,
-        };
+        }
+        consume_budget().await;
     };
     while tasks.join_next().await.is_some() {}
-    while gateway.receiver.look(Receiver::has_jobs) || gateway.receiver.has_tasks() {
+    while gateway.receiver.look(Receiver::has_jobs) || !gateway.requests.are_over() {
         sleep(STOP_POLL).await;
     }
     let patience = Deadline::after(SETTLE_WAIT);
@@ -110,16 +112,23 @@ pub(super) async fn settle(gateway: &Arc<Gateway>, key: &Key, state: State) -> T
     Ok(Arc::new(record))
 }
 
-async fn take(gateway: Arc<Gateway>, pending: Pending) {
-    match read(&gateway, &pending) {
-        Ok(Some(request)) => {
-            gateway.book.warm(&request.key).await;
-            let call = |receiver: &mut Receiver, now| receiver.call(request, pending, now);
-            act(&gateway, gateway.receiver.feed(call).1);
+/// Only a call whose record must be read from the disk gets one of the `tasks`.
+fn take(gateway: &Arc<Gateway>, pending: Pending, tasks: &mut JoinSet<()>) {
+    let call = |gateway: &Arc<Gateway>, request, pending| {
+        act(gateway, gateway.receiver.feed(|it, now| it.call(request, pending, now)).1);
+    };
+    match read(gateway, &pending) {
+        Ok(Some(request)) if gateway.book.needs_disk(&request.key) => {
+            let gateway = Arc::clone(gateway);
+            tasks.spawn(async move {
+                gateway.book.warm(&request.key).await;
+                call(&gateway, request, pending);
+            });
         }
+        Ok(Some(request)) => call(gateway, request, pending),
         Ok(None) => reply(pending, gateway.receiver.look(Receiver::describe), &[]),
         Err(why) => {
-            count(&gateway, pending.message.from, Outcome::NotSent, Duration::ZERO, Some(why));
+            count(gateway, pending.message.from, Outcome::NotSent, Duration::ZERO, Some(why));
             reply(pending, Word::Declined(Why::Unreadable), &[]);
         }
     }
@@ -186,8 +195,14 @@ fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Pending>>) {
     for action in actions {
         match action {
             Action::Ask(job, request, permit) => {
-                let (thread, runtime) = gateway.threads.pick_sparing_first(gateway.receiver.turn());
-                runtime.spawn(ask(Arc::clone(gateway), thread, job, request, permit));
+                let (its, thread) =
+                    (Arc::clone(gateway), gateway.requests.begin(gateway.threads.count()));
+                gateway.threads.run_on(thread, move || {
+                    tokio::spawn(async move {
+                        ask(&its, thread, job, request, permit).await;
+                        its.requests.end(thread);
+                    });
+                });
             }
             Action::Reply(pending, word, Enclosed { networks, answer: None }) => {
                 reply(pending, word, &networks);
@@ -227,14 +242,7 @@ fn count(gateway: &Gateway, from: Address, outcome: Outcome, took: Duration, why
     }
 }
 
-async fn ask(
-    gateway: Arc<Gateway>,
-    thread: usize,
-    job: JobId,
-    request: Arc<Request>,
-    permit: Permit,
-) {
-    let _task = gateway.receiver.task();
+async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>, permit: Permit) {
     let application = gateway.options.application.as_ref().expect("jobs need an application");
     let has_ledger = match request.arbiter {
         Arbiter::Nobody => gateway.options.ledger.is_some(),

@@ -4,8 +4,6 @@
 //! costs no change of thread, and only timers and syncs need a task.
 
 use std::future::pending;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
 
 use tessa_clock::{Clock, Mono, Now};
@@ -20,8 +18,6 @@ pub(super) struct Driver<M> {
     held: Mutex<Held<M>>,
     /// Tells [`run`](Self::run) that the machine wants to be polled sooner.
     sooner: Notify,
-    tasks: AtomicU64,
-    turn: AtomicU64,
 }
 
 struct Held<M> {
@@ -30,13 +26,10 @@ struct Held<M> {
     awaited: (Option<Mono>, Option<Seq>),
 }
 
-/// Counts a task as running.
-pub(super) struct Task<'a>(&'a AtomicU64);
-
 impl<M: Machine> Driver<M> {
     pub fn new(machine: M, clock: Clock) -> Driver<M> {
         let held = Mutex::new(Held { machine, awaited: (None, None) });
-        Driver { clock, held, sooner: Notify::new(), tasks: 0.into(), turn: 0.into() }
+        Driver { clock, held, sooner: Notify::new() }
     }
 
     /// Returns the event's result, and what is to be done.
@@ -74,29 +67,9 @@ impl<M: Machine> Driver<M> {
         }
     }
 
-    /// Whose turn it is among the threads. A task that is alone stays on the first, which is awake.
-    pub fn turn(&self) -> u64 {
-        if self.tasks.load(Relaxed) == 0 { 0 } else { self.turn.fetch_add(1, Relaxed) }
-    }
-
-    pub fn task(&self) -> Task<'_> {
-        self.tasks.fetch_add(1, Relaxed);
-        Task(&self.tasks)
-    }
-
-    pub fn has_tasks(&self) -> bool {
-        self.tasks.load(Relaxed) > 0
-    }
-
     fn lock(&self) -> MutexGuard<'_, Held<M>> {
         // A machine that has found an invariant broken must give no further answer. The log has what counts.
         self.held.lock().unwrap_or_else(|_| std::process::abort())
-    }
-}
-
-impl Drop for Task<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
     }
 }
 

@@ -52,7 +52,7 @@ use self::driver::Driver;
 pub use self::guard::Token;
 pub use self::operator::settle_key;
 pub use self::site::{BadSite, Site};
-use self::threads::Threads;
+use self::threads::{Requests, Threads};
 pub use self::tls::{Identity, ServerTls, TlsError};
 use crate::Station;
 use crate::audit::AuditFile;
@@ -114,6 +114,7 @@ pub struct Gateway {
     senders: send::Senders,
     store: store::Store,
     receiver: Driver<deliver::Receiver>,
+    requests: Requests,
     answers: deliver::Answers,
     received: Meter,
     /// The second in which a failed delivery was last logged.
@@ -143,6 +144,7 @@ impl Gateway {
             station,
             courier,
             options,
+            requests: Requests::default(),
             answers: deliver::Answers::default(),
             received: Meter::default(),
             warned_in: AtomicU64::new(0),

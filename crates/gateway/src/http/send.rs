@@ -2,13 +2,11 @@
 
 use std::collections::VecDeque;
 use std::future::pending;
-use std::hash::BuildHasher;
 use std::iter::from_fn;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::quality::RandomState;
 use tessa_clock::{Clock, Mono, Now, Wall};
 use tessa_endpoint::courier::Answered;
 use tessa_endpoint::{
@@ -23,18 +21,20 @@ use tokio::time::sleep;
 use super::Gateway;
 use super::driver::Driver;
 use super::label::Label;
+use super::threads::Threads;
 use crate::settle::foreign::{self, Inquiry};
-use crate::settle::sender::{self, Action, Call, Heard, Outbox, Roll, Sent};
+use crate::settle::sender::{self, Action, Call, Claim, Claims, Heard, Outbox, Roll, Sent};
 use crate::settle::wire::{Enclosed, Question, Word};
 use crate::settle::{Arbiter, Book, Census, Key, NoOutcome, Order, Record, State, Told};
 
 /// The most keys that a thread wakes for each sync, so that very many which follow one key hold no payment up.
 const MAX_WAKES: usize = 64;
 
-type Waiter = oneshot::Sender<Told>;
+/// With the thread that it waits on.
+type Waiter = (oneshot::Sender<Told>, usize);
 type Sender = sender::Sender<Waiter>;
 
-/// A sending side for each thread, with a share of the keys. One for all would be a lock that every
+/// A sending side for each thread, with the keys that it has claimed. One for all would be a lock that every
 /// payment takes three times, around state that the last holder has in its cache.
 pub(super) struct Senders {
     each: Vec<Driver<Sender>>,
@@ -43,7 +43,7 @@ pub(super) struct Senders {
     woken: Vec<Woken>,
     pub outbox: Outbox,
     pub clock: Clock,
-    hasher: RandomState,
+    claims: Vec<Claims>,
 }
 
 #[derive(Default)]
@@ -66,18 +66,18 @@ impl Senders {
         resolver: Resolver,
         threads: usize,
     ) -> Result<Senders, String> {
-        let hasher = RandomState::default();
+        let claims = Claims::for_sides(threads);
         let roll = Roll::new(move |name| resolver.resolve_now(name), fastrand::u32(..));
         let outbox = Outbox::open(book, Default::default())?;
         let mut each = Vec::<Driver<Sender>>::new();
-        for thread in 0..threads {
-            let owns = |key: &Key| hasher.hash_one(key) as usize % threads == thread;
-            let mut sender = Sender::new(book.clone(), here, outbox.clone(), clock.now(), owns)?;
+        for side in &claims {
+            let mut sender =
+                Sender::new(book.clone(), here, outbox.clone(), clock.now(), side.clone())?;
             sender.learn_with(&roll);
             each.push(Driver::new(sender, clock.clone()));
         }
         let woken = each.iter().map(|_| Woken::default()).collect();
-        Ok(Senders { each, roll, woken, outbox, clock: clock.clone(), hasher })
+        Ok(Senders { each, roll, woken, outbox, clock: clock.clone(), claims })
     }
 
     pub fn count(&self) -> usize {
@@ -104,10 +104,6 @@ impl Senders {
         }
         snapshot.status("instances_out", Vec::from_iter(out.iter().map(Address::to_string)));
     }
-
-    fn thread_of(&self, key: &Key) -> usize {
-        self.hasher.hash_one(key) as usize % self.each.len()
-    }
 }
 
 impl Gateway {
@@ -122,7 +118,10 @@ impl Gateway {
         if let Some(Some(first)) = &order.wishes.after {
             Box::pin(self.book.warm(first)).await;
         }
-        self.request(&key, |sender, who, now| {
+        // A client that does not wait can leave any number of keys in use.
+        let stays = wait == Some(Duration::ZERO);
+        let claim = if stays { Claims::claim_for_any } else { Claims::claim };
+        self.request_with(&key, claim, |sender, who, now| {
             let until = wait.map_or(ends.max(now.mono) + MAX_LATENESS, |wait| now.mono + wait);
             sender.offer(who, order, ends, until, now);
         })
@@ -225,9 +224,21 @@ impl Gateway {
         key: &Key,
         event: impl FnOnce(&mut Sender, Waiter, Now),
     ) -> Told {
+        self.request_with(key, Claims::claim_for_any, event).await
+    }
+
+    /// The `claim` decides which side gets a key that is not in use.
+    async fn request_with(
+        self: &Arc<Self>,
+        key: &Key,
+        claim: fn(&Claims, &Key) -> Claim,
+        event: impl FnOnce(&mut Sender, Waiter, Now),
+    ) -> Told {
         self.book.warm(key).await;
-        let (who, told) = oneshot::channel();
-        feed(self, self.senders.thread_of(key), |sender, now| event(sender, who, now));
+        let ((who, told), here) = (oneshot::channel(), Threads::current().unwrap_or(0));
+        let claim = claim(&self.senders.claims[here], key);
+        feed(self, claim.side, |sender, now| event(sender, (who, here), now));
+        drop(claim);
         told.await.unwrap_or_else(|_| Err(NoOutcome::NoRoom("the gateway is stopping".to_owned())))
     }
 
@@ -284,8 +295,8 @@ fn act(gateway: &Arc<Gateway>, thread: usize, actions: Vec<Action<Waiter>>) {
     for action in actions {
         match action {
             Action::Call(call) => {
-                let (_, runtime) = gateway.threads.pick(thread as u64);
-                runtime.spawn(make(Arc::clone(gateway), thread, call));
+                let its = Arc::clone(gateway);
+                gateway.threads.run_on(thread, move || drop(tokio::spawn(make(its, thread, call))));
             }
             Action::Load(record) => {
                 let (its, (_, runtime)) =
@@ -296,11 +307,14 @@ fn act(gateway: &Arc<Gateway>, thread: usize, actions: Vec<Action<Waiter>>) {
                 });
             }
             Action::Wake(key) => {
-                let woken = &gateway.senders.woken[gateway.senders.thread_of(&key)];
+                let woken =
+                    &gateway.senders.woken[gateway.senders.claims[thread].claim_for_any(&key).side];
                 woken.keys().push_back(key);
                 woken.added.notify_one();
             }
-            Action::Tell(who, told) => drop(who.send(told)),
+            Action::Tell((who, thread), told) => {
+                gateway.threads.run_on(thread, move || drop(who.send(told)))
+            }
             Action::Count(member, outcome, took) => {
                 gateway.station.sent.record_payment(member, outcome, took)
             }

@@ -216,6 +216,11 @@ impl Log {
         }
     }
 
+    /// Whether [`get`](Self::get) would read the disk.
+    pub fn needs_disk(&self, key: &Key) -> bool {
+        matches!(self.look_up(key), Known::At { .. })
+    }
+
     fn look_up(&self, key: &Key) -> Known {
         let id = KeyId::of(key, &self.0.secret);
         self.0.table().look_up(id)

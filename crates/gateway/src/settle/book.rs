@@ -29,6 +29,11 @@ impl Book {
         found.map(|(entry, seq)| Ok((read(key.clone(), &entry)?, seq))).transpose()
     }
 
+    /// Whether [`get`](Self::get) would read the disk.
+    pub fn needs_disk(&self, key: &Key) -> bool {
+        self.0.needs_disk(&stored(key))
+    }
+
     /// Has the key's record read on another thread, so that [`get`](Self::get) need not wait for the disk.
     pub async fn warm(&self, key: &Key) {
         let _ = self.0.fetch(&stored(key)).await;

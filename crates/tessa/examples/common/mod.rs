@@ -10,6 +10,11 @@ use anyhow::{Context, Result, ensure};
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::{Pid, SysconfVar, sysconf};
 use tempfile::TempDir;
+use tessa_ops::Heap;
+use tokio::runtime::{Builder, Handle};
+
+#[global_allocator]
+static HEAP: Heap = Heap;
 
 const THIS_THREAD: Pid = Pid::from_raw(0);
 
@@ -70,6 +75,17 @@ impl Drop for Network {
     fn drop(&mut self) {
         let _ = self.lab.wait();
     }
+}
+
+/// So many threads, each with a runtime of its own.
+pub fn workers(name: &str, count: usize) -> Result<Vec<Handle>> {
+    let start = |_| {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (handle, thread) = (runtime.handle().clone(), std::thread::Builder::new());
+        thread.name(name.into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+        Ok(handle)
+    };
+    (0..count).map(start).collect()
 }
 
 pub fn tessa() -> Result<Command> {

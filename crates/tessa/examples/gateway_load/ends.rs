@@ -16,14 +16,13 @@ use hyper::service::service_fn;
 use hyper::{Request, Response, Uri};
 use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::setup::PAYER;
 
 /// The size of a pacs.008.
 const BYTES: usize = 2425;
-/// Past so many connections, payments wait for one, and that counts as their delay.
-const MAX_CONNECTIONS: usize = 8192;
 
 /// Random bytes that follow from a payment's number.
 pub fn body(number: u64) -> Vec<u8> {
@@ -48,14 +47,14 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(gateway: SocketAddr, to: &str, answer_bytes: usize) -> Client {
+    pub fn new(gateway: SocketAddr, to: &str, answer_bytes: usize, connections: usize) -> Client {
         let target = format!("/v1/messages?to={to}").parse().unwrap();
         Client {
             answer_bytes,
             gateway,
             target,
             idle: Mutex::default(),
-            turns: Semaphore::new(MAX_CONNECTIONS),
+            turns: Semaphore::new(connections),
         }
     }
 
@@ -113,7 +112,7 @@ pub struct Ledger {
 
 impl Ledger {
     /// Starts the application, and returns its URL too.
-    pub async fn serve(answer_bytes: usize) -> Result<(Arc<Ledger>, String)> {
+    pub async fn serve(answer_bytes: usize, threads: Vec<Handle>) -> Result<(Arc<Ledger>, String)> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let (ledger, url) = (
             Arc::new(Ledger { answer_bytes, ..Ledger::default() }),
@@ -121,11 +120,17 @@ impl Ledger {
         );
         let shared = Arc::clone(&ledger);
         tokio::spawn(async move {
-            while let Ok((socket, _)) = listener.accept().await {
+            for thread in threads.iter().cycle() {
+                let Ok(socket) = listener.accept().await.and_then(|it| it.0.into_std()) else {
+                    break;
+                };
                 let ledger = Arc::clone(&shared);
-                tokio::spawn(async move {
+                thread.spawn(async move {
+                    let socket = TcpStream::from_std(socket)?;
                     let service = service_fn(|request| ledger.book(request));
-                    Builder::new().serve_connection(TokioIo::new(socket), service).await
+                    anyhow::Ok(
+                        Builder::new().serve_connection(TokioIo::new(socket), service).await?,
+                    )
                 });
             }
         });

@@ -16,9 +16,12 @@ mod batch;
 #[path = "../common/mod.rs"]
 mod common;
 mod ends;
+mod load;
 mod setup;
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -26,14 +29,13 @@ use clap::Parser;
 use tessa_endpoint::Host;
 use tokio::task::JoinSet;
 
-use crate::common::{Network, ms, summary};
+use crate::common::{Network, ms, summary, workers};
 use crate::ends::{Client, Ledger};
+use crate::load::{Load, RAMP_S};
 use crate::setup::{PAYEE, PAYER};
 
 /// How many single payments are timed, and the pause between them, in which everything goes idle.
 const SINGLES: (u64, Duration) = (300, Duration::from_millis(10));
-/// The load rises evenly for so long before it is measured.
-const RAMP_S: f64 = 2.0;
 
 #[derive(Parser)]
 struct Args {
@@ -42,6 +44,9 @@ struct Args {
     rate: f64,
     #[arg(long, default_value_t = 10.0)]
     seconds: f64,
+    /// Past so many connections, payments wait for one, and that counts as their delay.
+    #[arg(long, default_value = "8192")]
+    connections: NonZeroUsize,
     /// Cores for each gateway.
     #[arg(long, default_value_t = 4)]
     cores: usize,
@@ -64,14 +69,27 @@ struct Args {
 
 fn main() -> Result<()> {
     let args = Args::parse();
+    tessa_ops::Heap::suit_messages();
     tessa_ops::raise_file_limit()?;
     let network = setup::network(args.cores, args.latency_ms)?;
+    // Clients that have fallen behind must not hold up the application, so each has threads of its own.
+    let spare = std::thread::available_parallelism()?.get();
+    let clients = workers("client", (spare / 2).clamp(1, 6))?;
+    let application = workers("application", (spare / 4).clamp(1, 3))?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(6).enable_all().build()?.block_on(async {
-        let (ledger, url) = Ledger::serve(args.answer_bytes).await?;
+        let (ledger, url) = Ledger::serve(args.answer_bytes, application).await?;
         let payee = network.gateway(1, PAYEE, args.audit, &["--deliver-to", &url])?;
         let payer = network.gateway(0, PAYER, args.audit, &[])?;
-        let client = Arc::new(Client::new(payer.listen, &payee.address, args.answer_bytes));
+        let new_client = |of| {
+            Arc::new(Client::new(
+                payer.listen,
+                &payee.address,
+                args.answer_bytes,
+                args.connections.get().div_ceil(of),
+            ))
+        };
+        let client = new_client(1);
 
         let direct = singly_without_gateways(&network).await?;
         let through = singly(async |number| client.pay(number).await).await?;
@@ -82,36 +100,20 @@ fn main() -> Result<()> {
         if let Some(count) = args.batch {
             return batch::run(&client, &ledger, count, &args.ways).await;
         }
-        let cpu_s = || Ok::<_, anyhow::Error>([payer.cpu_s()?, payee.cpu_s()?]);
-        let (began, mut cpu_before) = (Instant::now(), None);
-        let (mut payments, mut time_s, mut number) = (JoinSet::new(), 0.0f64, SINGLES.0);
-        let (mut delays, mut failed) = (Vec::new(), 0);
-        let mut note = |(is_measured, result): (bool, Result<Duration>)| match result {
-            Ok(delay) => delays.extend(is_measured.then_some(delay)),
-            Err(error) => {
-                failed += 1;
-                (failed <= 3).then(|| eprintln!("{error:#}"));
-            }
-        };
-        loop {
-            time_s -=
-                (1.0 - fastrand::f64()).ln() / (args.rate * (time_s / RAMP_S).clamp(0.01, 1.0));
-            if time_s >= RAMP_S + args.seconds {
-                break;
-            }
-            let (due, client) = (began + Duration::from_secs_f64(time_s), Arc::clone(&client));
-            std::thread::sleep(due.saturating_duration_since(Instant::now()));
-            if time_s >= RAMP_S && cpu_before.is_none() {
-                cpu_before = Some(cpu_s()?);
-            }
-            payments.spawn(async move {
-                (time_s >= RAMP_S, client.pay(number).await.map(|()| due.elapsed()))
-            });
-            number += 1;
-            std::iter::from_fn(|| payments.try_join_next()).flatten().for_each(&mut note);
+        let (began, rate) = (Instant::now(), args.rate / clients.len() as f64);
+        let load =
+            Arc::new(Load { began, rate, seconds: args.seconds, next_number: SINGLES.0.into() });
+        let mut offers = JoinSet::new();
+        for thread in &clients {
+            offers.spawn_on(Arc::clone(&load).offer(new_client(clients.len())), thread);
         }
-        let (before, after) = (cpu_before.unwrap_or_default(), cpu_s()?);
-        payments.join_all().await.into_iter().for_each(note);
+        let cpu_at = async |time_s| {
+            tokio::time::sleep_until((began + Duration::from_secs_f64(time_s)).into()).await;
+            Ok::<_, anyhow::Error>([payer.cpu_s()?, payee.cpu_s()?])
+        };
+        let (before, after) = (cpu_at(RAMP_S).await?, cpu_at(RAMP_S + args.seconds).await?);
+        let (delays, failed): (Vec<_>, Vec<_>) = offers.join_all().await.into_iter().unzip();
+        let (mut delays, failed) = (delays.concat(), failed.iter().sum::<usize>());
         // A backlog that is worked off after the load has ended counts against the rate.
         let took_s = began.elapsed().as_secs_f64() - RAMP_S;
         delays.sort();
@@ -119,7 +121,7 @@ fn main() -> Result<()> {
         println!("under load: {}", summary(&delays));
         println!("cores: {:.2} sending, {:.2} receiving; {failed} failed", cores[0], cores[1]);
         println!("{:.0} payments/s acknowledged", delays.len() as f64 / took_s);
-        ledger.check(number)?;
+        ledger.check(load.next_number.load(Relaxed))?;
         ensure!(failed == 0, "not every payment was acknowledged");
         Ok(())
     })

@@ -28,16 +28,13 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use tessa_endpoint::{Address, Driver, Endpoint, Host, HostOptions};
 use tessa_ops::Heap;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Builder;
 use tokio::task::JoinSet;
 
 use crate::book::Book;
-use crate::common::{Network, cpu_s, summary};
+use crate::common::{Network, cpu_s, summary, workers};
 use crate::peers::{Peer, Run};
 use crate::source::{RAMP_S, Score, Source};
-
-#[global_allocator]
-static HEAP: Heap = Heap;
 
 const HUB: &str = "1-1";
 const APPLICATION: &str = "application";
@@ -91,7 +88,7 @@ fn main() -> Result<()> {
     member.save()?;
     let runtime = Builder::new_current_thread().build()?;
     let (workers, host) = network.on_cores(0, || {
-        let workers = (0..args.cores.div_ceil(2)).map(|_| worker()).collect::<Result<Vec<_>>>()?;
+        let workers = workers(APPLICATION, args.cores.div_ceil(2))?;
         let options = HostOptions { threads: args.threads, ..Default::default() };
         Ok((workers, Host::open_with(network.folder(HUB), options)?))
     })?;
@@ -187,16 +184,6 @@ fn topology(args: &Args) -> String {
         links.push(format!("{{a: {end}, b: 1-{asn}#1, linkAtoB: CHILD, latency_ms: 0}}"));
     }
     format!("ASes: {{{members}}}\nlinks: [{}]", links.join(", "))
-}
-
-/// A thread of the application, with a runtime of its own.
-fn worker() -> Result<Handle> {
-    let runtime = Builder::new_current_thread().enable_time().build()?;
-    let (handle, thread) = (runtime.handle().clone(), std::thread::Builder::new());
-    thread
-        .name(APPLICATION.into())
-        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-    Ok(handle)
 }
 
 /// Sends one thread's messages. Each of the `members` has its peers, and the share of all up to it.

@@ -8,6 +8,7 @@
 //! | A verdict | Nothing, since the arbiter would repeat it. Without an arbiter, the answer |
 
 mod attempt;
+mod claims;
 mod instances;
 mod missing;
 mod outbox;
@@ -16,16 +17,17 @@ mod roll;
 mod turn;
 mod waiting;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::pacing::Fate;
 use tessa_endpoint::{Address, IsdAs, MAX_LATENESS};
 
 use self::attempt::Attempt;
+pub(crate) use self::claims::{Claim, Claims};
 pub(crate) use self::outbox::{Outbox, Unread};
 use self::payment::Payment;
 pub(crate) use self::roll::Roll;
@@ -44,6 +46,7 @@ pub(crate) type Told = Result<Arc<Record>, NoOutcome>;
 /// `W` names a request that waits.
 pub(crate) struct Sender<W> {
     payments: HashMap<Key, Payment<W>>,
+    claims: Claims,
     shared: Shared<W>,
 }
 
@@ -114,17 +117,22 @@ pub(crate) enum Heard {
 }
 
 impl<W> Sender<W> {
-    /// Takes up the tries that the log has open, of the keys that it `owns`. Fails if it cannot read one.
+    /// Takes up the tries that the log has open, of its share of the keys. Fails if it cannot read one.
+    /// Whoever brings a request must hold a claim to its key for this side.
     pub fn new(
         book: Book,
         address: Address,
         outbox: Outbox,
         now: Now,
-        owns: impl Fn(&Key) -> bool,
+        claims: Claims,
     ) -> Result<Sender<W>, String> {
-        let open = book.open(false)?.into_iter().filter(|(record, _)| owns(&record.key));
-        let mut sender =
-            Sender { payments: HashMap::new(), shared: Shared::new(book, address, outbox) };
+        let mut open = book.open(false)?;
+        open.retain(|(record, _)| claims.claim_for_any(&record.key).is_own());
+        let mut sender = Sender {
+            payments: HashMap::default(),
+            claims,
+            shared: Shared::new(book, address, outbox),
+        };
         for (mut record, mut seq) in open {
             // The log that this one was copied from may have gone on to another arbiter. Only a ledger is
             // the same at every instance.
@@ -144,7 +152,7 @@ impl<W> Sender<W> {
                 place.inspect(|&place| sender.shared.outbox.bodies.free(place, seq));
             }
             let (key, is_stored) = (record.key.clone(), record.kept().is_some());
-            let mut payment = Payment::new(record, seq, now.mono);
+            let mut payment = Payment::new(record, seq, &sender.claims, now.mono);
             if !is_stored || payment.record.bound.is_some() {
                 payment.attempt = Some(Box::new(Attempt::resume(&payment.record)));
             }
@@ -272,7 +280,7 @@ impl<W> Sender<W> {
             && let Some((record, seq)) = self.shared.book.get(key).map_err(NoOutcome::NoRoom)?
         {
             assert_ne!(record.state, State::Bound, "an open try stays in memory");
-            self.payments.insert(key.clone(), Payment::new(record, seq, now.mono));
+            self.payments.insert(key.clone(), Payment::new(record, seq, &self.claims, now.mono));
         }
         Ok(self.payments.get_mut(key))
     }
@@ -284,7 +292,7 @@ impl<W> Sender<W> {
             let has_passed = |deadline: &Wall| *deadline <= now.wall;
             shared.check_horizon(&key, order.deadline.filter(has_passed))?;
             let (record, seq, attempt) = shared.open(order, None, ends, now)?;
-            let mut payment = Payment::new(record, seq, now.mono);
+            let mut payment = Payment::new(record, seq, &self.claims, now.mono);
             payment.begin(attempt, now.mono);
             self.payments.insert(key, payment);
             return Ok(());
@@ -315,7 +323,7 @@ impl<W> Sender<W> {
             shared.book.admit(shared.address.isd_as).map_err(NoOutcome::NoRoom)?;
             let record = Record::deleted(key.clone(), shared.address, now.wall);
             let seq = shared.book.put(&record, Stage::Ended);
-            self.payments.insert(key.clone(), Payment::new(record, seq, now.mono));
+            self.payments.insert(key.clone(), Payment::new(record, seq, &self.claims, now.mono));
             return Ok(());
         };
         payment.next = None;

@@ -8,8 +8,8 @@ use tessa_clock::{Mono, Wall};
 use tessa_endpoint::MAX_LATENESS;
 use tessa_endpoint::pacing::Seat;
 
-use super::Told;
 use super::attempt::Attempt;
+use super::{Claim, Claims, Told};
 use crate::log::Seq;
 use crate::settle::census::Mark;
 use crate::settle::{Key, NoOutcome, Order, Record, State};
@@ -20,6 +20,7 @@ const SYNC_PATIENCE: Duration = Duration::from_secs(2);
 pub(super) struct Payment<W> {
     pub record: Arc<Record>,
     pub seq: Seq,
+    _claim: Claim,
     /// Whether the record may be told before it is durable, since its arbiter would repeat it.
     pub is_repeatable: bool,
     /// There is one while an open try is offered, or is in doubt.
@@ -54,8 +55,11 @@ struct Waiter<W> {
 }
 
 impl<W> Payment<W> {
-    pub fn new(record: Record, seq: Seq, now: Mono) -> Payment<W> {
+    pub fn new(record: Record, seq: Seq, claims: &Claims, now: Mono) -> Payment<W> {
+        let _claim = claims.claim(&record.key);
+        assert!(_claim.is_own(), "only one side has a key at a time");
         Payment {
+            _claim,
             mark: Mark::of(&record),
             record: Arc::new(record),
             seq,

@@ -152,7 +152,13 @@ impl World {
             ..2 => self.senders[at].start(seed, now, |book, address, now| {
                 let limits = bodies::Limits { file_bytes: 500, ..Default::default() };
                 let outbox = self.outboxes[at].insert(Outbox::open(&book, limits)?).clone();
-                Sender::new(book, address, outbox, now, |_| true)
+                Sender::new(
+                    book,
+                    address,
+                    outbox,
+                    now,
+                    crate::settle::sender::Claims::for_sides(1).remove(0),
+                )
             })?,
             _ => self.receivers[at - 2]
                 .start(seed, now, |book, here, _| Receiver::new(book, here, true, ledger))?,

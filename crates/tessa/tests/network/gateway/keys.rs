@@ -263,3 +263,21 @@ fn a_key_whose_arbiter_has_gone_stays_unknown_until_its_senders_operator_settles
     alice.process.signal(Signal::SIGTERM);
     assert!(alice.process.finish().0.success());
 }
+
+#[test]
+fn a_key_that_reaches_every_thread_at_once_is_paid_once() {
+    let (lab, application) = (Lab::up(SMALL), Application::willing());
+    let (_bob, to) = bob(&lab, &application, &[]);
+    let (alice, together) = (Gateway::start(&lab, ALICE, &[]), std::sync::Barrier::new(8));
+    let pay = |key: u32| {
+        together.wait();
+        alice.pay(&key.to_string(), &format!("{to}&timeout=30")).0
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| assert_eq!(Vec::from_iter((0..100).map(pay)), [200; 100]));
+        }
+    });
+    assert_eq!(application.requests().len(), 100);
+    assert_eq!(alice.metric("tessa_messages_sent_total{outcome=\"acknowledged\"}"), 100.0);
+}
