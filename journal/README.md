@@ -25,6 +25,8 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [A lone replica answers](lone-replicas.md)
 - [The door: busy always gets out](the-door.md)
 - [One link on several cores](lanes.md)
+- [A host on several cores](host-lanes.md)
+- [A payment stays on its thread](gateway-speed.md)
 - [What wakes an idle router](idle-routers.md)
 - [Flattening a message's path](flat-hosts.md)
 - [Evidence on links, for the whole host](shared-evidence.md)

@@ -76,7 +76,7 @@ My guesses were the disk, and the 256 POSTs that one member may have at once. Bo
 The split sides first each learnt arbiters alone, so a payment to a paused receiver was `not_sent` or `unknown` by its key's hash. They now share that table.
 
 A quarter of the sender's time was in the C library, mostly in `malloc` and `free`, which locks the arena of the thread that made a block. mimalloc was [turned down](cold-caches.md) for all processes,
-for its memory. So [a patch](patches/gateway-mimalloc.patch) has `tessa gateway` switch to it. That costs every other process 43 more page faults at its start. In turn, on a machine that others used too, 3 s each:
+for its memory. So a patch had `tessa gateway` switch to it. That costs every other process 43 more page faults at its start. In turn, on a machine that others used too, 3 s each:
 
 | | 20,000 offered: median delay, ms | Sender's cores when it kept up | 31,000 offered: a second (p99, ms) | Added to one, ms |
 | --- | --- | --- | --- | --- |
@@ -84,7 +84,7 @@ for its memory. So [a patch](patches/gateway-mimalloc.patch) has `tessa gateway`
 | The C library's heap | 135; 9.6; 1,518 | 2.46 | 23,987 (933); 26,368 (685) | 2.7; 2.4 |
 | mimalloc | 5.0; 4.8; 4.2 | 1.79 to 1.93 | 30,897 (17); 21,653 (1,293) | 2.7; 2.9 |
 
-**The patch is not applied.** Replicas have since got such a heap, into which it must be merged. With all blocks in mimalloc, `large_messages_leave_no_memory_in_the_threads_heaps` had not ended after three and a half minutes. It passes since blocks of 10 KiB or more stay with the C library and the trimmer
+It has [since been merged](gateway-speed.md) with the replicas' heap. With all blocks in mimalloc, `large_messages_leave_no_memory_in_the_threads_heaps` had not ended after three and a half minutes. It passes since blocks of 10 KiB or more stay with the C library and the trimmer
 calls `mi_collect`; the two were made together. mimalloc's memory over a long run was not measured. A gateway that falls behind gets slower, since its clients open thousands of cold connections.
 Three syncs of 0.55 ms are most of what one payment gains in delay.
 
@@ -92,7 +92,7 @@ On a quiet machine, 0da8b45a, which has the C library's heap, acknowledged 24,24
 
 ### Where a payment waits
 
-**31,000 a second is still missed.** Past capacity the backlog is in the receiver's inbox, all 256 slots are held, and every core is a third idle or more. A payment crosses six threads there, and on these virtual
+31,000 a second was still missed; [a later entry](gateway-speed.md) has why. Past capacity the backlog is in the receiver's inbox, all 256 slots are held, and every core is a third idle or more. A payment crosses six threads there, and on these virtual
 machines a sixth of the receiver's time goes to waking and switching. One run of 3 s each, first on a quiet machine with older cores (no AVX-512):
 
 | Variant, each with mimalloc and [the patch](patches/gateway-claims.patch) | Offered | A second | Kept |
@@ -116,4 +116,4 @@ The queue is kept, and was timed only together with mimalloc. In turn with f5a2d
 | With both | 20,695; 22,390; 19,521 | 2.28 to 2.48 | 1.74 to 1.92 | 3.3 to 5.4 |
 
 That includes all else that changed between the two, such as the record of paths that slow payments no longer need.
-Next: merge the heap's patch. Then take the body's digest, the look-up and a task for each call off the receiver's first thread, and split the log's table, whose lock each payment takes five times or more.
+The plan was to take the body's digest, the look-up and a task for each call off the receiver's first thread, and split the log's table, whose lock each payment takes five times or more.
