@@ -8,11 +8,11 @@ use tessa_clock::Wall;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{Batch, TrustMessage};
 
-use crate::{Material, MaterialId, TrustError, TrustStore};
+use crate::{Material, Notice, TrustError, TrustStore};
 
 /// The first message on a connection to a replica.
 pub fn subscribe(store: &TrustStore) -> TrustMessage {
-    let held = MaterialId::join(store.since(0).map(|(id, _)| id));
+    let held = store.since(0).flat_map(|(id, _)| id.0).chain([Notice::MARK]).collect();
     TrustMessage { kind: Some(Kind::Subscribe(held)) }
 }
 

@@ -182,6 +182,7 @@ impl Flood {
     }
 
     pub fn on_gone(&mut self, cx: &mut Cx, peer: Peer) {
+        self.turns.hasty_hosts.remove(&peer);
         if self.neighbours.remove(&peer).is_some() {
             self.asked.retain(|_, asked| asked.peer != peer);
             self.ask_around(cx);
@@ -357,6 +358,7 @@ impl Flood {
 
     pub fn poll(&mut self, cx: &mut Cx, gathering: Option<Isd>) -> Mono {
         let now = cx.now.mono;
+        self.heed_hosts(cx);
         if self.offers_due(cx, gathering) <= now {
             self.next_offer = now + OFFER_GAP;
             match gathering {

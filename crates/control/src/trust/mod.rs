@@ -206,7 +206,7 @@ impl Trust {
             return;
         }
         if let (Some(Kind::Have(_)), Peer::Sibling(_)) = (&message.kind, from.peer) {
-            return self.flood.on_sibling_hurried(cx);
+            return self.flood.hurry(cx);
         }
         let from_host = matches!(from.peer, Peer::Host(_));
         // Anybody can claim to be a member, so only a link or our own call stands in for a proof.
@@ -255,6 +255,7 @@ impl Trust {
     fn subscribe(&mut self, cx: &mut Cx, host: Peer, held: &[u8]) {
         self.pass_on(cx);
         self.confirm(cx);
+        self.flood.on_host(host, held);
         self.hosts.subscribe(cx, host, held, &mut self.flood);
     }
 

@@ -59,7 +59,9 @@ impl Feed {
 fn subscribe(replica: SocketAddr) -> io::Result<HostLink> {
     let mut link = HostLink::connect(replica)?;
     link.send(Body::Trust(TrustMessage {
-        kind: Some(trust_message::Kind::Subscribe(Bytes::new())),
+        kind: Some(trust_message::Kind::Subscribe(Bytes::from_static(&[
+            tessa_trust::Notice::MARK,
+        ]))),
     }));
     Ok(link)
 }

@@ -10,7 +10,7 @@ use tessa_clock::{MAX_SKEW, Wall};
 use tessa_wire::{Isd, IsdAs};
 
 use super::{CHANGEOVER, Grace, TrustStore};
-use crate::{BACKDATE, Chain, Hash};
+use crate::{BACKDATE, Chain, Hash, MaterialId};
 
 /// A member's processes spend about 0.1 s on a large domain's rollover. At this pace, a network that shares
 /// one machine needs three cores for it.
@@ -31,6 +31,14 @@ pub struct Notice {
 }
 
 impl Notice {
+    /// Ends a list of ids whose sender keeps to the turns. Release 0.3 does not, and skips this byte.
+    pub const MARK: u8 = 1;
+
+    /// Whether a list of ids ends with that.
+    pub fn is_marked(list: &[u8]) -> bool {
+        !list.len().is_multiple_of(size_of::<MaterialId>())
+    }
+
     /// When it is this member's turn to hear of it.
     pub fn told_at(self, member: IsdAs, is_core: bool) -> Wall {
         let (first, last) = if is_core { (0.0, CORES_SHARE) } else { (CORES_SHARE, 1.0) };

@@ -11,8 +11,6 @@ use super::*;
 use crate::trust::MAX_WAIT;
 use crate::trust::gathering::belongs_to;
 
-const CAN_WAIT: u8 = 1;
-
 #[derive(Default)]
 pub(super) struct Turns {
     /// The pieces that are offered in turns, and when the last turn is.
@@ -20,13 +18,15 @@ pub(super) struct Turns {
     until: Mono,
     /// Until then nothing is offered in turns, since somebody cannot wait.
     hurried_until: Mono,
+    /// The hosts that take up a new chain at once.
+    pub hasty_hosts: BTreeSet<Peer>,
 }
 
 impl Turns {
     /// The list for a `have` or a `want`.
     pub fn list(&self, cx: &Cx, ids: impl IntoIterator<Item = MaterialId>) -> Bytes {
         let mark =
-            (cx.trust.gives_notice() && self.hurried_until <= cx.now.mono).then_some(CAN_WAIT);
+            (cx.trust.gives_notice() && self.hurried_until <= cx.now.mono).then_some(Notice::MARK);
         ids.into_iter().flat_map(|id| id.0).chain(mark).collect()
     }
 }
@@ -70,7 +70,7 @@ impl Flood {
 
     /// A neighbour has sent this list in a `have` or a `want`.
     pub(super) fn on_list(&mut self, cx: &mut Cx, list: &[u8]) {
-        if !list.len().is_multiple_of(size_of::<MaterialId>()) {
+        if Notice::is_marked(list) {
             return;
         }
         for id in MaterialId::split(list) {
@@ -81,8 +81,23 @@ impl Flood {
         }
     }
 
-    /// A sibling has ended its turns. The pieces may still be on their way through the store.
-    pub fn on_sibling_hurried(&mut self, cx: &mut Cx) {
+    /// A host has subscribed with this list.
+    pub fn on_host(&mut self, host: Peer, list: &[u8]) {
+        self.turns.hasty_hosts.extend((!Notice::is_marked(list)).then_some(host));
+    }
+
+    /// Ends the turns of the own domain's rollover if a host would not wait for them.
+    pub(super) fn heed_hosts(&mut self, cx: &mut Cx) {
+        let (now, hosts) = (cx.now.wall, &self.turns.hasty_hosts);
+        if !hosts.is_empty()
+            && cx.trust.notice(cx.me.isd(), now).is_some_and(|it| now < it.all_told_at())
+        {
+            self.hurry(cx);
+        }
+    }
+
+    /// Ends the turns, also of pieces that a sibling has yet to pass on through the store.
+    pub fn hurry(&mut self, cx: &mut Cx) {
         self.turns.until = self.turns.until.max(cx.now.mono + MAX_WAIT);
         self.end_turns(cx);
     }
