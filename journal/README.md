@@ -24,6 +24,8 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Neighbours keep what a member has given up](deposits.md)
 - [A lone replica answers](lone-replicas.md)
 - [The door: busy always gets out](the-door.md)
+- [What the door costs](cost-of-the-door.md)
+- [What grows with the square of the members](capping-ways.md)
 - [One link on several cores](lanes.md)
 - [A host on several cores](host-lanes.md)
 - [A payment stays on its thread](gateway-speed.md)

@@ -73,3 +73,8 @@ replicas' heartbeats alone take about 2 cores on either topology. We changed nei
 ## Wrong guesses
 
 - **"Signatures are being checked twice."** They were not. The count is what the answers hold.
+
+## The limit on segments a second
+
+A segment of a catch-up has two signatures that are new, and each is checked once. Six cores at 41.5 µs a check allow 72,000 segments a second, with no time for anything else.
+So 80,000 needs a faster library. A second search of crates' documentation found none for P-256.

@@ -75,3 +75,12 @@ By the counts, first paths take about 800,000 checks and the TRC 120,000. At the
 | Peers send their own up segments with a session's renewal | It would spare replicas all down sets, and is the next thing to try. But no replica would have vouched for those links |
 | Refill first the origins that short routes need | By estimate 35,000 segments between the 10th and the 18th second, while first paths are still owed |
 | Siblings believe each other's TRCs | It saves two thirds of the replicas' checks of them, and lets one machine's thief speak for the roots |
+
+## With the new sender
+
+One run of d47ef7cc, on a slow machine that other tenants took time from: 906,447 refused and 13,101 unknown, and one reply 5 ms late. Even the first rollover, which keeps the keys, tipped it for 9 s.
+That is the flood alone, about 50 processor seconds against 6 spare cores, and with no grace it cannot go [in turns](planned-rollover.md#in-turns).
+So sending up segments with a renewal was not built: it would halve the checks that follow, and leave the flood.
+
+`transit-peak.yaml` at 500,000 a second, on the same machine, refused 3,756,373 of 15 million and left 80 unknown. Until the cut it took 28 cores, and its worst second had fallen to 440 ms.
+It tipped at the cut itself, before any link state, and hosts then took 11 cores. Replicas went from 4 cores to 7 two seconds later, and to 10, and it never recovered. No profile shows why they stay there.

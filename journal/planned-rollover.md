@@ -63,4 +63,33 @@ Replacing every affected entry takes at least 120,830. What is left with six hou
 One run of `transit-planned-rollover.yaml` made no signature in the 5 s after the event. It still refused 503,079 messages and left 51,077 unknown.
 That machine was slow (ready after 98 s) and was being profiled. Its mean delay was 2 s before the event, so it says little about the rollover.
 But it showed the chains spreading in fragments for 10 s, since the CAs took longer than the 2 s for which they were gathered.
-With a grace they are now gathered for as long as they keep coming. [Other causes](emergency-rollover.md) were mended too. It has not been run at full size since.
+With a grace they are now gathered for as long as they keep coming. [Other causes](emergency-rollover.md) were mended too.
+
+## In turns
+
+With nothing signed, a full-size run still refused 112,464 messages. `transit.topo` with no rollover refuses none: at 100,000 a second its longest delay was 590 ms, on 26 of 32 slow cores.
+A profile showed about 50 processor seconds for the TRC and its chains, within 5 s. That is 34 ms a replica, and flat: a sixth was P-256. A thousand workers of low rank together
+outweigh an idle host, so delays reached 5 s in the first second, and the sender never recovered.
+
+| Option | Verdict |
+| --- | --- |
+| Make it cheaper | No part is over a quarter |
+| Leave it to the rounds (not built) | A network of ten would wait 25 s too |
+| Start the TRC in the future (not built) | It is the operator's choice, and all would still change keys in one moment |
+| **Offer it to each member at a time that all compute, and sign under it only afterwards** | [Chosen](../docs/protocol/new-keys.md#in-a-large-network) |
+
+| `transit-planned-rollover.yaml`, slow machines, the new sender, one run each | Longest delay at the rollover; at the cut, ms | Refused | Unknown | Promises |
+| --- | --- | --- | --- | --- |
+| New keys taken up over 6 s, which began with the cut | 674; 5,475 | 21,642 | 725 | Two broke |
+| **Over 25 s** (d47ef7cc), played for 54 s so as to cover them | 681; 605 | **0** | **0** | **All held** |
+
+The sender and the hosts also improved between the two, and no run had the new sender without turns. So what the turns gain by themselves is not known.
+Replicas take about 2 cores more while the news spreads, and as much while keys change.
+
+**Beside release 0.3,** which signs under a new chain at once. In a lab of 40, all had the TRC after 3.5 s; with one core's replicas on 0.3, after 1.5 s.
+
+Wrong guesses:
+
+- **A flag on the connection for "cannot wait".** Every replica had sent such a list at its start, before it knew the network's size.
+- **That the speaker would see it.** A call may land on any replica, so siblings pass it on.
+- **That only replicas matter.** An independent model tester found hosts on 0.3, behind new replicas, waiting up to 5.8 s for a first payment. A host's subscription now carries the mark too.

@@ -7,17 +7,17 @@
 - **First fix.** A member got ways to its core's first four members, the hubs, and each hub to other cores' hubs. A member whose own cores are silent dials all its
   far ends, and compares with each at once. News still stopped below a core if its hubs and four other cores had no replica either: any short list can be all dead.
   Two cores that ran could miss each other too, since each kept to the few that it had picked.
-- **Fix.** Every member holds a way to every other, and dials along them until a core of its domain answers. A core dials all cores of a domain while one of its picks there is silent.
+- **Fix.** Every member holds a way to every other, or to [a draw of 96](../capping-ways.md), and dials along them until a core of its domain answers. A core dials all cores of a domain while one of its picks there is silent.
   The ways between hubs are gone.
 - **Not chosen.** Ways to those members alone that the hosts have looked up: a member whose hosts only receive has none, and a busy one has most.
 - **Then.** Two cases were left, and both cures looked too dear. Each is cheap if only those pay who need it.
   - A member dials about 15 a second, so a revocation was late behind ninety dead members. If all dialled faster, dead cores would cost 420 × 420 handshakes. But only the decision's *author*
     has something to tell. It now dials all at once, which is one handshake for each of the others. That alone was still late, since a dead core takes seconds to notice; the author also skips the second wait of 1 s.
   - A further way had no spare. A core has spares only for its own segments, to its members and to other cores, so giving those adds about one domain's share of the ways, and does not double them.
-- **Left.** The further ways come 32 every 10 s, so at full size a new member has all after two minutes. A way to a member below another core has no spare for its last part, and nobody
+- **Left.** The further ways come 32 every 10 s, so a new member has its draw within a minute. In a larger network, one whose ways all lead to and from dead members is cut off. A way to a member below another core has no spare for its last part, and nobody
   can make one while the cores are dead. News then stops if those parts are cut both ways, and no third member is reached. If the author dies too, others pass its news on at 15 dials a second.
   On a starved machine, where silence proves little, cores are dialled after 10 s, hubs after 20 and the others not at all.
-- **Cost.** One stored segment for each member of the network, in every replica: by estimate 0.7 MB of memory at 420 members, and as many checks in a segment's life
+- **Cost.** One stored segment for each member drawn, in every replica, and as many checks in a segment's life
   and after new keys. Not measured at full size. One new message, which 0.2 skips.
 - **Test.** `a_revocation_reaches_the_only_other_member_that_runs`, `a_revocation_reaches_every_member_while_no_core_has_a_replica`,
   `a_revocation_passes_three_dead_members_beside_the_only_core`, `a_revocation_reaches_every_member_in_time_if_the_cores_die_at_that_moment`,
