@@ -105,3 +105,23 @@ fn a_message_that_waits_for_its_host_ends_by_its_deadline_or_with_its_endpoint()
     world.run(ms(20));
     assert_eq!(outcome(&world, patient), Outcome::NotSent(NotSent::Closed));
 }
+
+/// As under a quota of processor time. On so long a way, the answers to what a host holds back all come during its stops.
+#[test]
+fn a_host_that_stutters_but_has_time_to_spare_has_nothing_refused() {
+    for (host, latency, stopped, period) in
+        [(ALICE, 60, 150, 250), (ALICE, 80, 150, 250), (ALICE, 80, 400, 700), (BOB, 80, 400, 700)]
+    {
+        let mut world = warmed(&[(ALICE, BOB, latency)]);
+        stream(&mut world, 2425, ms(1) / 2, SECOND);
+        for _ in 0..7000 / period {
+            world.stall(host, ms(stopped));
+            stream(&mut world, 2425, ms(1) / 2, ms(period));
+        }
+        world.run(2 * SECOND);
+        let (count, worst) = delivered(&world, 0..world.messages.len());
+        let refused = world.messages.len() - count;
+        println!("{host}, {latency} ms, {stopped} of {period}: {refused} refused, {worst:?}");
+        assert!(refused == 0 && worst < SECOND);
+    }
+}

@@ -121,7 +121,9 @@ impl Peer {
     #[inline]
     pub fn lasting_strain(&self, cx: &Context) -> Duration {
         let wait = self.lag.lasting(cx.now.mono) + cx.lag.lasting(cx.now.mono);
-        2 * wait.saturating_sub(STRAINED) + self.deep_queue(cx)
+        // The receivers of a crowded host may share its machine, and a sparse one says so late.
+        let least = if cx.lobby.is_crowded(cx.now.mono) { RETRY } else { Duration::ZERO };
+        (2 * wait.saturating_sub(STRAINED)).max(least) + self.deep_queue(cx)
     }
 
     /// Whether either host keeps being short of its processor. It then also holds packets where it cannot

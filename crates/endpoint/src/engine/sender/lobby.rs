@@ -24,6 +24,8 @@ pub(super) struct Lobby {
     served_at: Mono,
     /// The messages that the host had received by then.
     received: u64,
+    /// Of the packets that have been read since the lag was last looked at.
+    pub longest_wait: Duration,
 }
 
 #[derive(Default)]
@@ -53,7 +55,7 @@ impl Line {
     /// As under any limit, a batch is not cut short unless more keeps coming.
     fn refuses(&mut self, now: Mono) -> bool {
         let refuses =
-            self.waited(now) > if now < self.refusing_until { HOLD.0 / 2 } else { HOLD.1 };
+            self.waited(now) > if now < self.refusing_until { HOLD.0 / 2 } else { 2 * HOLD.0 };
         if refuses {
             self.refusing_until = now + PROMISE;
         }
@@ -77,14 +79,15 @@ impl Lobby {
 }
 
 impl Context {
-    /// A receipt has been read.
+    /// A receipt has been read, or a turn has ended. On a long way all receipts may come during stalls.
     #[inline]
     pub(super) fn observe_lag(&mut self) {
-        let (now, latest) = (self.now.mono, self.waits.unread);
+        let now = self.now.mono;
+        let latest = std::mem::take(&mut self.lobby.longest_wait).max(self.waits.unread);
         self.lag.observe(latest, now);
         let is_holding = self.lobby.held > 0 || self.lobby.is_crowded(now);
         self.credit.observe(
-            [self.lag.lasting(now), latest],
+            [self.lag.lasting(now), latest, self.congestion.batching],
             (self.messages.len(), is_holding),
             now,
         );

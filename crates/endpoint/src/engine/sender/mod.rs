@@ -195,6 +195,7 @@ impl Sender {
     #[inline]
     pub fn set_backlog(&mut self, load: Load) {
         self.cx.waits.unread = load.wait;
+        self.cx.lobby.longest_wait = self.cx.lobby.longest_wait.max(load.wait);
     }
 
     fn let_in(&mut self, submission: Submission, deadline: Mono) {
@@ -343,6 +344,7 @@ impl Sender {
 
     /// Acts on the deadlines that have passed.
     pub fn advance(&mut self) {
+        self.cx.observe_lag();
         self.act_on_reports();
         self.cx.congestion.age(self.cx.now.mono);
         self.cx.links.age(self.cx.now.mono);

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessa_clock::Mono;
+use tessa_wire::notice::Share;
 
 use super::fate::End;
 use super::flight::Cargo;
 use super::peer::Peer;
 use super::session::{GRAIN, Stage};
-use super::tuning::{BULK, RETRY};
+use super::tuning::{BULK, RETRY, STRAINED};
 use super::{Context, MessageKey, Sender, SessionKey};
 use crate::Reply;
 use crate::packet::{Answer, Note, Prefix, Verdict};
@@ -34,13 +35,16 @@ impl Sender {
                 returned.push(message);
             }
         }
-        let mut held = receipt.held;
+        let (mut held, mut is_stall) = (receipt.held, false);
         if let Some(socket) = receipt.notes().find(|it| it.verdict == Verdict::SocketWait) {
             peer.socket_wait.note(socket.load(), now);
             held += socket.load().wait;
+            is_stall = socket.load().wait > STRAINED && socket.load().share > Share::DRAINS;
         }
-        peer.lag.observe(held - receipt.held, now);
         cx.observe_lag();
+        if !is_stall {
+            peer.lag.observe(held - receipt.held, now);
+        }
         for note in receipt.notes() {
             let end = match note.verdict {
                 Verdict::Arrived | Verdict::Marked | Verdict::NoRoom => {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::super::PROMISE;
-use super::super::tuning::{AIMED_LAG, BESIDE_OTHER_WORK, REPORT_LASTS, ROUND, SAMPLE};
+use super::super::tuning::{AIMED_LAG, BESIDE_OTHER_WORK, NOISE, REPORT_LASTS, ROUND, SAMPLE};
 
 #[derive(Default)]
 pub struct Credit {
@@ -22,6 +22,10 @@ pub struct Credit {
     counted_at: Mono,
     lag: Duration,
     binds_until: Mono,
+    /// No packet has waited for a few turns. A host that is only stopped now and then has such times, and
+    /// starting less would not shorten its waits.
+    is_idle: bool,
+    waited_at: Mono,
 }
 
 impl Credit {
@@ -30,20 +34,23 @@ impl Credit {
         now < self.binds_until
     }
 
-    /// Takes the host's `lasting` lag, and the `latest` wait in its socket. It has so many messages
-    /// `under_way`, and others may be `held` back.
+    /// Takes the host's `lasting` lag, the `latest` wait in its socket, and how much longer than usual it is
+    /// `batching`. It has so many messages `under_way`, and others may be `held` back.
     #[inline]
     pub fn observe(
         &mut self,
-        [lasting, latest]: [Duration; 2],
+        [lasting, latest, batching]: [Duration; 3],
         (under_way, held): (usize, bool),
         now: Mono,
     ) {
+        if latest > NOISE {
+            self.waited_at = now;
+        }
+        self.is_idle = now - self.waited_at > (AIMED_LAG / 2).max(2 * batching);
+        self.earned = self.earned.max(-(under_way as f32));
         let is_wanted = held && self.binds(now);
         if lasting > AIMED_LAG && !self.binds(now) {
-            // A host that only just keeps up should not wait for each gap in its answers.
-            (self.earned, self.spared, self.counted_at) =
-                (SAMPLE + under_way as f32 / 4.0, 0.0, now);
+            (self.earned, self.spared, self.counted_at) = (SAMPLE, 0.0, now);
         }
         if lasting > AIMED_LAG || is_wanted && latest > AIMED_LAG / 2 {
             self.binds_until = now + PROMISE;
@@ -54,10 +61,11 @@ impl Credit {
     }
 
     /// A payment has arrived. Of its `round_trip`, so much was spent in the host's `own` socket and in the
-    /// `receivers`. One slow receiver takes no more than a prompt one makes up for.
+    /// `receivers`. Once the host keeps to its aim, a slow receiver takes no more than a prompt one makes up for.
     #[inline]
     pub fn on_arrival(&mut self, round_trip: Duration, [own, receivers]: [Duration; 2]) {
-        let excess = (own + receivers.min(2 * AIMED_LAG)).as_secs_f32() - AIMED_LAG.as_secs_f32();
+        let excess = (own + receivers.min(2 * AIMED_LAG.max(self.lag))).as_secs_f32()
+            - AIMED_LAG.as_secs_f32();
         self.earned += (1.0 - excess / round_trip.max(REPORT_LASTS).as_secs_f32()).max(0.0);
     }
 
@@ -83,6 +91,6 @@ impl Credit {
         }
         let time = now - std::mem::replace(&mut self.counted_at, now);
         self.earned += SAMPLE / 2.0 * time.div_duration_f32(self.lag.max(ROUND));
-        self.earned.max(self.spared) >= (about_to + 1) as f32
+        self.is_idle || self.earned.max(self.spared) >= (about_to + 1) as f32
     }
 }
