@@ -95,7 +95,7 @@ fn what_yields_is_what_a_host_that_is_behind_refuses() {
 #[test]
 fn a_message_that_waits_for_its_host_ends_by_its_deadline_or_with_its_endpoint() {
     let mut world = slow_alice();
-    pay(&mut world, 6000, ms(900), |_, _| ());
+    pay(&mut world, 6000, ms(600), |_, _| ());
     let hurried = world.send_as(ALICE, BOB, 256, |it| it.timeout = ms(150));
     let patient = world.send(ALICE, BOB, 256);
     world.run(ms(150));

@@ -185,7 +185,10 @@ impl Guess {
     fn back_off(&mut self, least: f32, last: Sample, now: Mono) {
         let (wait, mut rate, loss) = (self.wait(), self.arrived.rate(now), self.arrived.loss());
         // Payments that fill a good part of a leased line are bulk to others.
-        let is_their_own = !last.has_bulk && (loss > STORM || 4.0 * rate > FIRST_RATE);
+        // Many losses with no queue may be an outage that is over, which a busy flow's next round will tell.
+        let may_be_over = self.limit.is_none() && wait <= NOISE && self.arrived.lost > 8.0 * SAMPLE;
+        let is_their_own =
+            !last.has_bulk && (loss > STORM && !may_be_over || 4.0 * rate > FIRST_RATE);
         self.is_severe = self.is_severe && self.limit.is_some() || is_their_own || wait > TOLERATED;
         if self.limit.is_none() {
             self.first = Seen { rate, wait, loss };
