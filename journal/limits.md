@@ -76,15 +76,43 @@ One run each, on six cores of a busy machine.
 | `thin-line`, p99; longest | 47; 1,669 ms | 39; 1,870 and 1,814 ms |
 | A tunnel over 150 ms and back | 73 Mbit/s | 800, from its third second. Its own credit had been the bound: the old sender reaches 840 with the new credit |
 
+## Loss that payments can bear
+
+A guess from loss held payments back although sending less changed nothing. It now holds only bulk, until a host that sends none goes on losing over half, or sends over 25 Mbit/s.
+Without that last case two heavy flows missed their test of a shared line. With real processes, 2,425 bytes a payment; "before" is from a busy machine, and most of "now" from quiet cores:
+
+| Payments refused | Before | Now |
+| --- | --- | --- |
+| Half of the receipts are lost | 7,537 of 15,951; 4,811 once acknowledged packets do not count as lost | 0, also on the busy machine |
+| 20% loss, beside messages of 2 MB | 224 of 1,597 | 0, likewise |
+| 40% of the receipts are lost, beside the same | 342 of 1,598 | 0 |
+| A line turns narrow, and its router finds out in a third of a second | In 6 runs of 14, while a first limit could hold payments | In none of 28 |
+
+Not kept: lowering the tolerated delay only for bulk, or a higher floor for payments. Beside a tunnel on 0.3, neither changed anything.
+
+## Two spares
+
+`Spares`, seeds 1 to 3. Its slowest messages are lost twice in the first 400 ms, while both spares overflow, and no rule of the sender's that I tried prevents that.
+
+| | Median; worst, ms |
+| --- | --- |
+| As it is | 508; 528 |
+| Reported waits add to a path's toll | 510; 588 |
+| Timers do not count a wait that the RTO has seen | 558; 564 |
+| A mild report stops a limit's growth | 508; 537 |
+| Limits grow half as fast | 823; 974 |
+| A report is mild by the wait that it foretells; or none is mild | 492; 508, and 473; 490 |
+
+The next thing to try is a notice for each packet that a full line drops, which saves the 250 to 360 ms of its timeout.
+
 ## Open
 
-- **Overload at full size,** above. Profile it before changing any rule.
-- `a_message_stops_waiting_for_its_knock…` fails, with 1,010 ms for 1,000: a busy flow is held back on a growing line. The guess's factors were tuned until its other tests passed, so those prove little until they hold on fresh seeds.
-- **Beside a bulk sender on 0.3, behind its routers,** 4 of 1,000 payments were refused and the slowest took 4.9 s, against none and 0.5 s.
-- **Behind stock routers** `OverloadCut` takes 4.7 s and fills 68% of the lines, and `LongLine` takes 634 ms.
-- Since payments ignore short queues, `OverloadCut` is normal again after 4.4 s and not 0.6. It fills 85 to 88% of the lines.
-- In the worst of three seeds, `SlowRouters` reaches 73% with 26 unknown, `Stampede` takes 1,185 ms, `Spares` 528 and `PeakCut` 333.
-- The sender has 7,487 lines and 73 named constants, against 7,294 and 82, and the guess has unnamed factors besides. The aim was half the lines and 40.
+- **Overload at full size** has [its own entry](overloaded-hosts.md).
+- `spares` took 486 ms and `overload-cut` 1,240, in one run each. `OverloadCut` fills 87 to 89% of the lines, and is normal again after 0.4 to 4 s, by chance.
+- The guess's factors were tuned until its tests passed, so those prove little until they hold on fresh seeds. Behind a queue of seconds, small changes decide whether it settles. It has not been simplified.
+- **Behind stock routers** `OverloadCut` took 4.7 s and filled 68% of the lines, and `LongLine` took 634 ms. In the worst of three seeds, `SlowRouters` reached 73% with 26 unknown. None of these has been measured again.
+- A message of 3 MB on a clean round trip of 40 ms takes 180 ms, against 53 on 0.3, since a peer's pace forgets within a second.
+- The sender is no shorter than the one that it replaced. The aim was half the lines, and 40 constants.
 
 Routers' queues are still not [bounded in time](busy-notices.md#queues-bounded-in-time). The turnstile stays: it orders one session's tries at a full inbox, which no limit here does.
 

@@ -38,7 +38,7 @@ In the same run a leap to 600,000 had none refused, and one to 780,000 had 3. Th
 
 - **The aim is 50 ms.** A short queue costs nothing, since other hosts use the time that one leaves.
 - **All delay** does as well, but a full line would then hold back flows that avoid it. For the same reason a receiver's wait counts only up to twice the aim, and only while the host itself is behind.
-- **Longer timers** gain nothing once the queues are short, and would slow failover. Not kept.
+- **Longer timers** gain nothing once the queues are short, and would slow failover. They are kept only while the lobby is full, for the onset.
 
 ## What else it took
 
@@ -47,6 +47,23 @@ In the same run a leap to 600,000 had none refused, and one to 780,000 had 3. Th
 | Each message received earns half a payment | A flooded host delivered 253 of its own 2,000 | Over 1,800 |
 | The rest of a message of up to 64 KiB needs no room in flight | The slowest messages were statements that got a packet a round trip, for 5 s | |
 | Four of a flow leave together, and the debt is bounded (not measured apart) | Twelve slow hosts, whose cost is by the packet, still took 524 ms a second after the load fell | 15 ms |
+| A start counts against both kinds of credit, when it is admitted and not when it leaves | The two added up, and what waited at a peer was free. A quarter of the network on 6 busy cores delivered 26,000 to 114,000 a second, with 56,106 unknown in twelve leaps | 144,000 to 193,000; none in nine |
+| Everything goes while the host has time to spare, as seen at each turn and not by receipts alone. A receiver's stall that drains by itself is no lag | A host that was stopped for 150 ms of each 250, or 400 of 700, refused up to two thirds on round trips of 120 to 160 ms. All answers came during its stops | None |
+
+## As it stands
+
+The draft's figures were not reached again. One run each at full size, on a slow machine whose processors waited 74 s for their host. That build had all but the last row above, and
+refused only after 1 s:
+
+| In this order, each with a cut | Delivered a second | Unknown | Off the link, ms | Normal again |
+| --- | --- | --- | --- | --- |
+| 300,000 leaps to 1.2 million | 229,000 | 6,952 | 3,553 | Not in 6 s |
+| 1 million from the start | 770,000 | 6,134 | 1,166 | |
+| 300,000 leaps to 2.1 million | 381,000 | 32 | 3,645 | 2 s |
+
+**So the target is missed on a cold machine.** In the first run the onset still brought 77,000 timeouts a second, and replicas went from 4 cores to 11 before the cut, and stayed there. What they do then is not traced;
+a profile of the collapse has a third in signatures. Since then the lobby refuses after 500 ms and lengthens timers by 250, as the draft did. **That has run only on a quarter:** 60,000 leaping to 300,000 delivered
+144,000 a second (54,000 with no lobby), left none unknown (6,801), was off the link in 359 ms (2,022), and was normal within 1 s (3).
 
 ## Wrong guesses
 

@@ -43,13 +43,18 @@ fn three_routers_that_fall_silent_at_once_keep_the_promises() {
     assert!((10..18).all(|seed| trial_of(Trouble::Routers, seed).unwrap().resent > 0));
 }
 
-/// A known fault, of under one seed in 2,000: a message is late, or a flow returns to a hostile link.
+/// A known fault, of under one seed in 2,000: a few packets do not always show which link of a path is hostile.
 #[test]
-#[should_panic(expected = "among three hostile links")]
+#[should_panic(expected = "used link")]
+fn no_flow_returns_to_one_of_several_hostile_links() {
+    trial_of(Trouble::Tangle, 4_007_522).unwrap();
+}
+
+#[test]
 fn the_hardest_tangles_keep_the_promises() {
-    let broken = [4_003_011, 4_004_025, 4_005_286, 4_007_522]
-        .map(|seed| trial_of(Trouble::Tangle, seed).err());
-    assert!(broken.iter().all(Option::is_none), "among three hostile links: {broken:?}");
+    for seed in [4_003_011, 4_004_025, 4_005_286] {
+        trial_of(Trouble::Tangle, seed).unwrap();
+    }
 }
 
 /// Each try on a lossy path costs another timeout.
