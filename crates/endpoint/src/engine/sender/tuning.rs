@@ -31,6 +31,8 @@ pub(super) const OVERFLOW: f32 = 0.15;
 /// Up to this loss payments fare better with resends than with a limit. If they overfill a queue, their resends
 /// soon take it past that.
 pub(super) const STORM: f32 = 0.5;
+/// More loss than this, with no queue, is an outage. A line that passes only small packets shows 91% or more.
+pub(super) const OUTAGE: f32 = 0.85;
 /// No loss without a queue holds a sender below this, in bytes a second.
 pub(super) const LOSSY_RATE: f32 = 100e3;
 /// A peer starts at 100 Mbit/s, the slowest line that members lease, in bytes a second.

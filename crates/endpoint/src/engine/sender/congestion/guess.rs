@@ -16,8 +16,8 @@ use tessa_clock::Mono;
 
 use super::super::PROMISE;
 use super::super::tuning::{
-    FIRST_RATE, GROWS_IN, KEPT, LOSSY_RATE, NOISE, OVERFLOW, PACKET, RETRY, ROUND, SAMPLE, SIGNS,
-    STORM, TOLERATED,
+    FIRST_RATE, GROWS_IN, KEPT, LOSSY_RATE, NOISE, OUTAGE, OVERFLOW, PACKET, RETRY, ROUND, SAMPLE,
+    SIGNS, STORM, TOLERATED,
 };
 use super::limit::{Limit, Meter, seconds};
 
@@ -185,8 +185,8 @@ impl Guess {
     fn back_off(&mut self, least: f32, last: Sample, now: Mono) {
         let (wait, mut rate, loss) = (self.wait(), self.arrived.rate(now), self.arrived.loss());
         // Payments that fill a good part of a leased line are bulk to others.
-        // Many losses with no queue may be an outage that is over, which a busy flow's next round will tell.
-        let may_be_over = self.limit.is_none() && wait <= NOISE && self.arrived.lost > 8.0 * SAMPLE;
+        // An outage may be over by now, which the next round will tell.
+        let may_be_over = self.limit.is_none() && wait <= NOISE && loss > OUTAGE;
         let is_their_own =
             !last.has_bulk && (loss > STORM && !may_be_over || 4.0 * rate > FIRST_RATE);
         self.is_severe = self.is_severe && self.limit.is_some() || is_their_own || wait > TOLERATED;

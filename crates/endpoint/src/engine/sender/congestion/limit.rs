@@ -94,7 +94,7 @@ impl Bucket {
 pub struct Meter {
     bytes: f32,
     packets: f32,
-    pub lost: f32,
+    lost: f32,
     pub since: Mono,
 }
 
