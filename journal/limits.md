@@ -86,9 +86,9 @@ Without that last case two heavy flows missed their test of a shared line. With 
 | Half of the receipts are lost | 7,537 of 15,951; 4,811 once acknowledged packets do not count as lost | 0, also on the busy machine |
 | 20% loss, beside messages of 2 MB | 224 of 1,597 | 0, likewise |
 | 40% of the receipts are lost, beside the same | 342 of 1,598 | 0 |
-| A line turns narrow, and its router finds out in a third of a second | In 6 runs of 14 | In none, since a first loss of over 85% with no queue must recur |
+| A line turns narrow, and its router finds out in a third of a second | In 6 runs of 14 | In 1 of 50, if a first 128 losses with no queue must recur; in none of 78, if any first loss must |
 
-That 85% was picked among rules that all mend the narrow line. Each of these failed one or two tests of full lines, and never the same: no first limit holds payments; none from over 128 losses; a
+The rule as it stands has a first loss of over 85% recur. It has not been run on the narrow line, whose traced losses were 91 to 94%. Each of these failed one or two tests of full lines, and never the same: no first limit holds payments; none from over 128 losses; a
 threshold of 80%; a hold that lapses after a round with no loss. So those tests are close to their limits.
 
 Beside a tunnel behind routers of 0.3, all of 1,000 payments now pass in six runs of six, within 0.48 s. Not kept: lowering the tolerated delay only for bulk, or a higher floor for payments. Beside a tunnel on 0.3, neither changed anything.
