@@ -42,7 +42,7 @@ const LEAST_CONTROL_MTU: u16 = 1232;
 pub struct Forwarder {
     table: Arc<Table>,
     /// By link, as is the next: its condition, and whether it is busy.
-    conditions: Vec<(Condition, bool)>,
+    conditions: Vec<Condition>,
     activity: Vec<Activity>,
     control_shares: Vec<Budget>,
     /// Since the watch was last told, by link and reason.
@@ -86,7 +86,7 @@ impl Forwarder {
             has_news: false,
             for_endpoints: 0,
             table,
-            conditions: vec![(Condition::Up, false); links],
+            conditions: vec![Condition::Up; links],
             activity: vec![Activity::default(); links],
             control_shares: vec![CONTROL_SHARE; links],
             link_drops: BTreeMap::new(),
@@ -171,7 +171,7 @@ impl Forwarder {
         for (link, found) in watch.conditions().enumerate() {
             let known = std::mem::replace(&mut self.conditions[link], found);
             self.has_news |= known != found;
-            if known.0 == Condition::Up && found.0 != Condition::Up {
+            if known == Condition::Up && found != Condition::Up {
                 self.warn(now.mono, link, out);
             }
         }
@@ -187,7 +187,7 @@ impl Forwarder {
         out: &mut Outbox,
     ) {
         for link in self.lanes.tend(now, watch, ports, out) {
-            if self.conditions[link].0 == Condition::Up {
+            if self.conditions[link] == Condition::Up {
                 self.warn(now.mono, link, out);
             }
         }
@@ -319,7 +319,7 @@ impl Forwarder {
         let (table, link) = (&*self.table, &self.table.links[onward.link]);
         let len = original.packet.as_bytes().len();
         let least_mtu = if is_control { LEAST_CONTROL_MTU } else { 0 };
-        let (condition, is_busy) = self.conditions[onward.link];
+        let condition = self.conditions[onward.link];
         let refusal = match link.interface().map(|interface| interface.mtu) {
             Some(mtu) if len > mtu.max(least_mtu).into() => {
                 Some((DropReason::TooBig, ScmpError::PacketTooBig { mtu }))
@@ -341,10 +341,9 @@ impl Forwarder {
         self.counters.forwarded += 1;
         if !is_control {
             activity.sent_for_endpoints += 1;
-            // An idle link is missed too late for a warning to help.
-            if is_busy && condition == Condition::Up {
+            if condition == Condition::Up {
                 self.recent.note(now.mono, original, onward);
-            } else if is_busy && self.recent.note_if_new(now.mono, original, onward) {
+            } else if self.recent.note_if_new(now.mono, original, onward) {
                 self.replier.error(
                     table,
                     now.mono,

@@ -27,7 +27,7 @@ const MAX_NOTES: usize = 4096;
 /// Enough of the payload for a sender to recognise its packet.
 const QUOTED: usize = 8 + 32;
 
-/// The recent senders on one thread's busy links.
+/// The recent senders on one thread's links.
 #[derive(Debug, Default)]
 pub struct Recent {
     newest: Slice,

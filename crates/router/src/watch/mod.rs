@@ -1,5 +1,6 @@
 //! Which links work, and telling the replicas.
 
+mod challenge;
 mod keepalive;
 mod lanes;
 mod polling;
@@ -247,9 +248,9 @@ impl Watch {
         self.table.links.iter().zip(&self.links)
     }
 
-    /// Each link's condition, and whether it is busy.
-    pub(crate) fn conditions(&self) -> impl Iterator<Item = (Condition, bool)> {
-        self.links.iter().map(|link| (link.condition, link.session.is_busy()))
+    /// Each link's condition.
+    pub(crate) fn conditions(&self) -> impl Iterator<Item = Condition> {
+        self.links.iter().map(|link| link.condition)
     }
 
     /// Counts packets that were dropped on their way from or to `link`.

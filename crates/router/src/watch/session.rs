@@ -12,7 +12,8 @@
 //! Hearing the far end proves only its direction. Ours is proven for as long as it does not say that
 //! it has missed a keepalive, so that a cut one way is noticed in time even if it falls silent next.
 //!
-//! Our own detection time bounds all this, whatever the far end's: see [`Polling`].
+//! Our own detection time bounds all this, whatever the far end's: see [`Polling`]. An idle link
+//! that swallows packets is in doubt sooner than its intervals would have it: see [`Challenge`].
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use tessa_config::Bfd;
 use tessa_wire::bfd::{Control, State};
 use tessa_wire::status::LAG;
 
+use super::challenge::Challenge;
 use super::polling::Polling;
 
 /// The longest silence of a busy link.
@@ -102,6 +104,7 @@ pub struct Session {
     owes_final: bool,
     /// While the far end's settings would have either end notice a cut later than ours allow.
     polling: Option<Polling>,
+    challenge: Challenge,
     busy: bool,
     busy_packets: u64,
     window_ends: Mono,
@@ -135,6 +138,7 @@ impl Session {
             last_keepalive: None,
             owes_final: false,
             polling: None,
+            challenge: Challenge::default(),
             busy: false,
             busy_packets: *BUSY_PACKETS.start(),
             window_ends: now,
@@ -198,6 +202,7 @@ impl Session {
         }
         *present = (now - self.last_heard).max(*present);
         (self.last_heard, self.silent) = (self.last_heard.max(now), false);
+        self.challenge.unanswered = 0;
         let (stalled_at, backlog_ends) = self.backlog;
         self.proven_at = self.proven_at.max(if now < backlog_ends { stalled_at } else { now });
         if !self.far_end_says([MISSED, PATH_DOWN, STALLED, EXPIRED]) {
@@ -236,6 +241,9 @@ impl Session {
             self.alias = far.your_discriminator;
         }
         self.far = Some(far);
+        if far.is_final {
+            self.challenge.answered(now, self.silent);
+        }
         self.heard(now);
         self.owes_final |= far.poll;
         (self.state, self.diagnostic) = match (self.state, far.state) {
@@ -288,8 +296,13 @@ impl Session {
         let control = self.keepalive();
         let is_news = self.last_keepalive.is_none_or(|(_, last)| last != control);
         if !is_news && !self.owes_final && now < self.keepalive_at() {
-            let detection = self.own_detection();
-            let poll = self.polling.as_mut()?.take(now, detection);
+            let (detection, is_idle) =
+                (self.own_detection(), self.is_up() && self.is_far_end_idle());
+            let has_spoken = self.last_keepalive.is_some_and(|(at, _)| at == now);
+            let poll = match &mut self.polling {
+                Some(polling) => polling.take(now, detection),
+                None => is_idle && !self.silent && self.challenge.take(now, has_spoken),
+            };
             return poll.then_some(Control { poll, ..control });
         }
         (self.last_sent, self.last_keepalive) = (now, Some((now, control)));
@@ -315,6 +328,7 @@ impl Session {
         let raised = BUSY_PACKETS.start() + extra.as_millis() as u64 * BUSY_PACKETS_PER_MS;
         self.busy_packets = raised.min(*BUSY_PACKETS.end());
         self.turn_window(now);
+        self.challenge.unanswered += if self.last_heard < now { sent } else { 0 };
         self.window_packets[0] += sent;
         self.window_packets[1] += received;
         self.busy |= self.window_packets.iter().any(|count| *count >= self.busy_packets);
@@ -332,10 +346,13 @@ impl Session {
         let far = self.far?;
         let interval = self.far_interval(far);
         let down_at = self.last_heard + self.far_detection(far) + self.grace;
-        let mut patience = interval * DOUBT_TENTHS / 10 + (self.grace / 4).min(MAX_DOUBT_GRACE);
+        let allowed = |it: Duration| it * DOUBT_TENTHS / 10 + (self.grace / 4).min(MAX_DOUBT_GRACE);
+        let mut patience = allowed(interval);
         if interval <= QUICK {
             let [before, present] = self.silences.0;
             patience = patience.min((before.max(present) * 2).max(SOONEST_DOUBT));
+        } else if let Some(expected_at) = self.challenge.expected_at() {
+            patience = patience.min(expected_at - self.last_heard + allowed(QUICK));
         }
         let patience = patience.max(self.false_alarm.0 * 3 / 2);
         Some(((self.last_heard + patience).min(down_at), down_at))
@@ -375,6 +392,10 @@ impl Session {
 
     fn far_interval(&self, far: Control) -> Duration {
         micros(far.desired_min_tx_us).max(self.required_rx())
+    }
+
+    fn is_far_end_idle(&self) -> bool {
+        self.far.is_some_and(|far| self.far_interval(far) > QUICK)
     }
 
     fn slower_interval(&self, far: Control) -> Duration {

@@ -162,3 +162,20 @@ fn one_lost_keepalive_makes_no_router_lag() {
         }
     }
 }
+
+/// As a spare that has failed together with its trunk.
+#[test]
+fn the_first_users_of_an_idle_link_are_warned_within_120_ms_if_it_is_dead() {
+    for cut in [vec![], vec![(1, 2)], vec![(2, 1)], vec![(1, 2), (2, 1)]] {
+        let mut net = Net::new(Routers::One);
+        net.wait(2000);
+        net.cut.extend(&cut);
+        for _ in 0..12 {
+            net.send_over(5, 7, &long_path());
+            net.wait(2);
+        }
+        net.wait(96);
+        let is_warned = net.received.drain(..).any(|(_, packet)| error_in(&packet).is_some());
+        assert_eq!(is_warned, !cut.is_empty(), "{cut:?}");
+    }
+}
