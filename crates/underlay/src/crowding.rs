@@ -18,6 +18,9 @@ const LONGEST_WAIT: Duration = Duration::from_millis(32);
 /// the wait grows by a constant factor for each percent, up to the longest.
 const ROOMY: f64 = 0.36;
 const FULL: f64 = 0.03;
+/// A core router's wait goes that part of the way raised to this power, so it grows last. Such routers are few, and the
+/// slowest messages pass several (journal/the-tail.md).
+const CORE_POWER: i32 = 4;
 /// The time constant with which the wait follows that, and the same on a full and a roomy machine.
 const SETTLES_IN: Duration = Duration::from_millis(700);
 const HURRIES_IN: Duration = Duration::from_millis(150);
@@ -48,6 +51,7 @@ const STARVED_RISE: f64 = 1.1;
 /// The longest wait that is in order at present.
 pub(crate) struct Crowding {
     usual: Duration,
+    pub is_core: bool,
     wait: Duration,
     gauge: Option<Gauge>,
     /// The last look, and what the gauge said.
@@ -66,6 +70,7 @@ impl Crowding {
         let (looked, look_at) = ((Mono(0), None), Mono(0));
         Crowding {
             usual,
+            is_core: false,
             wait: usual,
             gauge,
             looked,
@@ -120,6 +125,7 @@ impl Crowding {
         let idle = reading.zip(before).filter(|_| now < self.queued_until);
         let idle = idle.map_or(1.0, |(to, from)| to.saturating_sub(from).div_duration_f64(span));
         let crowding = ((ROOMY - idle) / (ROOMY - FULL)).clamp(0.0, 1.0);
+        let crowding = if self.is_core { crowding.powi(CORE_POWER) } else { crowding };
         let wanted = self.usual.mul_f64(LONGEST_WAIT.div_duration_f64(self.usual).powf(crowding));
         let is_full = idle < FULL;
         self.is_roomy = idle >= ROOMY;
@@ -200,6 +206,19 @@ mod tests {
         assert!((0.08..ROOMY).contains(&node.run(4000, 0.65, 0.8, LATE)));
         node.run(7000, 0.2, 0.3, LATE);
         assert_eq!(node.crowding.wait(), USUAL);
+    }
+
+    #[test]
+    fn a_core_router_keeps_a_short_wait_until_the_machine_is_nearly_full() {
+        let waits = |work| {
+            [false, true].map(|is_core| {
+                let mut node = Node::new();
+                node.crowding.is_core = is_core;
+                node.run(9000, work, 0.0, LATE);
+                node.crowding.wait().div_duration_f64(USUAL).round()
+            })
+        };
+        assert_eq!([waits(0.86), waits(1.0)], [[4.0, 2.0], [8.0; 2]]);
     }
 
     #[test]

@@ -73,6 +73,12 @@ impl Pacer {
         }
     }
 
+    /// The wait of a core member's router is the last to grow.
+    pub fn in_core(mut self, is_core: bool) -> Pacer {
+        self.crowding.is_core = is_core;
+        self
+    }
+
     /// Notes the round that began at `began`. Returns when to begin the next, or `None` to begin
     /// it as soon as anything arrives.
     pub fn next_round(&mut self, began: Mono, batch: Batch) -> Option<Mono> {

@@ -26,6 +26,7 @@ pub struct Setup {
     pub limits: Vec<(SocketAddr, u16)>,
     pub batch_wait: Duration,
     pub batch_wait_grows: bool,
+    pub is_core: bool,
     pub threads: usize,
     pub lane_ports: Option<PortRange>,
     name: String,
@@ -120,6 +121,7 @@ impl Setup {
         Ok(Setup {
             limits: table.links.iter().filter_map(|link| link.interface()).map(limit).collect(),
             batch_wait_grows: settings.batch_wait_grows,
+            is_core: topology.core,
             table: Arc::new(table.with_lines(settings)),
             batch_wait: settings.batch_wait(),
             bundling: Bundling { enabled: settings.bundles, mtu: settings.underlay_mtu },

@@ -88,7 +88,7 @@ impl<'a> Worker<'a> {
             ports,
             underlay,
             forwarder,
-            pacer: Pacer::new(setup.batch_wait, setup.batch_wait_grows),
+            pacer: Pacer::new(setup.batch_wait, setup.batch_wait_grows).in_core(setup.is_core),
             chorus: Chorus::new(setup.batch_wait, setup.batch_wait_grows),
             waits: Waits::new(since),
             unresolved: Unresolved::default(),
