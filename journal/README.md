@@ -36,6 +36,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Trials that fail as the lab does](trials.md)
 - [Where the peak's worst delay goes, and keeping leases](keeping-leases.md)
 - [The work that follows a link state, and what is left of the peak's delay](link-news.md)
+- [The slowest messages across a cut](the-tail.md)
 - [Measuring waits](measuring-waits.md)
 - [Busy notices](busy-notices.md)
 - [Timers that count in reported waits](reported-waits.md)

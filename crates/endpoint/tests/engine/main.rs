@@ -21,6 +21,7 @@ mod routers;
 mod search;
 mod seeded;
 mod silence;
+mod tail;
 mod waits;
 mod workloads;
 

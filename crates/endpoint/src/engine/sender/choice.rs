@@ -100,7 +100,7 @@ pub(super) fn best(paths: &[Judged], rung: u8) -> Option<Judged> {
         _ if it.has_answered => (false, order(it.cost())),
         _ => (rung > 2 || rung == 2 && !it.is_awaited, order(it.cost() + SETBACK)),
     };
-    paths.iter().copied().min_by_key(key)
+    paths.iter().min_by_key(|it| key(it)).copied()
 }
 
 /// At least `width` paths that have little in common with `base` and each other. They go on until
@@ -112,11 +112,12 @@ pub(super) fn cover<'a>(
     parts: impl Fn(usize) -> &'a [PartId],
 ) -> Paths {
     let mut common = SmallVec::<[_; 16]>::from_slice(parts(base));
-    let (mut cover, mut used) = (Paths::new(), SmallVec::<[_; 64]>::from_slice(&common));
+    let (mut cover, mut used) = (Paths::new(), PartSet::default());
+    used.extend(&common);
     common.retain(|id| parts(lost).contains(id));
-    loop {
+    while !common.is_empty() || cover.len() < width {
         let key = |it: &Judged| {
-            let shared = parts(it.place).iter().filter(|id| used.contains(id)).count() as f32;
+            let shared = parts(it.place).iter().filter(|&&id| used.has(id)).count() as f32;
             let is_idle = common.iter().all(|id| parts(it.place).contains(id));
             (is_idle, order(it.cost() + SETBACK * shared / parts(base).len().max(1) as f32))
         };
@@ -126,11 +127,30 @@ pub(super) fn cover<'a>(
         match paths.iter().filter(is_new).map(|it| (key(it), it)).min_by_key(|it| it.0) {
             Some(((is_idle, _), next)) if !is_idle || cover.len() < width => {
                 common.retain(|id| parts(next.place).contains(id));
-                used.extend_from_slice(parts(next.place));
+                used.extend(parts(next.place));
                 cover.push(*next);
             }
-            _ => return cover,
+            _ => break,
         }
+    }
+    cover
+}
+
+/// A bit for each part.
+#[derive(Default)]
+struct PartSet(SmallVec<[u64; 64]>);
+
+impl PartSet {
+    fn extend(&mut self, ids: &[PartId]) {
+        for &id in ids {
+            let word = (id / u64::BITS) as usize;
+            self.0.resize(self.0.len().max(word + 1), 0);
+            self.0[word] |= 1 << (id % u64::BITS);
+        }
+    }
+
+    fn has(&self, id: PartId) -> bool {
+        self.0.get((id / u64::BITS) as usize).is_some_and(|word| word >> (id % u64::BITS) & 1 == 1)
     }
 }
 
@@ -185,11 +205,9 @@ impl Peer {
         let (route, estimate) = (&cx.routes.all[self.route], &cx.health.estimate);
         let candidate = Some(&route.candidates[place]).filter(|it| cx.now.wall < it.expiry)?;
         let (mut it, mut hash) = (Judged { place, ..Judged::default() }, self.steering.salt);
-        for &id in route.links(place).iter().filter(|_| cx.links.has_reports()) {
-            if cx.links[id].down {
-                return None;
-            }
-            it.is_noticed |= cx.links[id].is_reported();
+        it.is_noticed = cx.links.is_any_reported(route.links(place));
+        if it.is_noticed && route.links(place).iter().any(|&id| cx.links[id].down) {
+            return None;
         }
         for &id in route.parts(place) {
             hash = (hash ^ id).wrapping_mul(0x9e37_79b1);
@@ -212,13 +230,15 @@ impl Peer {
     }
 
     /// When its paths were cut, while that speaks against others too. Links fail together, and only the
-    /// first of their link states tells that the rest are coming.
+    /// first of their link states tells that the rest are coming. A link that works again says nothing.
     pub fn cuts<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = Mono> {
         let now = cx.now.mono;
-        let is_settled =
-            move |&id: &_| cx.links[id].down && now - cx.links[id].down_at >= AFTERMATH;
         self.known().iter().map(|&key| &cx.paths[key]).filter_map(move |state| {
             let cut_at = state.record.cut_at.filter(|&at| now - at < UNCONFIRMED)?;
+            let is_settled = |&id: &_| match &cx.links[id] {
+                link if link.down => now - link.down_at >= AFTERMATH,
+                link => link.mended_at > cut_at,
+            };
             (!state.links.iter().any(is_settled)).then_some(cut_at)
         })
     }

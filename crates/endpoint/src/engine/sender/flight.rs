@@ -78,11 +78,6 @@ impl Flight {
         self.floor + self.awaited.len() as u64
     }
 
-    /// How many packets have left since the oldest that is awaited, with that one.
-    pub fn len(&self) -> usize {
-        self.awaited.len()
-    }
-
     /// Lets `count` numbers go by, as packets that were answered would.
     #[cfg(test)]
     pub fn skip(&mut self, count: u64) {

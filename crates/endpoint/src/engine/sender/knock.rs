@@ -13,10 +13,9 @@ use tessa_clock::{Budget, Mono};
 
 use super::backlog::Piece;
 use super::flight::Cargo;
-use super::message::Message;
 use super::peer::Peer;
 use super::route::PathKey;
-use super::session::{GRAIN, Session};
+use super::session::Session;
 use super::{Context, PROMISE, SessionKey};
 
 /// A full knock is as large as its message, and its cover is probed with it, so that a failure delays the
@@ -28,6 +27,11 @@ fn leaves_a_failover([rtt, rto]: [Duration; 2]) -> bool {
     // The RTO forgets a stall, which the smoothed round trip does only with new samples.
     let rtt = rtt.min(rto);
     rtt + 3 * rto + rtt / 2 <= PROMISE
+}
+
+/// Whether the first rung does. On a longer path no message waits for a knock of its own.
+pub(super) fn leaves_a_resend(rto: Duration) -> bool {
+    2 * rto + rto / 2 <= PROMISE
 }
 
 impl Peer {
@@ -70,7 +74,6 @@ impl Peer {
         let is_pressed = !leaves_a_failover([rtt, rto]) && message.has_reserve();
         let is_full =
             !self.is_overloaded(cx) && (is_pressed || cx.health.full_knocks.take(cx.now.mono));
-        cx.wake_by(cx.messages[piece.message].session, cx.now.mono + rtt.max(GRAIN));
         Some(Piece { is_knock: true, len: if is_full { piece.len.max(1) } else { 0 }, ..piece })
     }
 
@@ -78,7 +81,7 @@ impl Peer {
         // If its way has failed, a goodbye is more likely lost than the new way is to fail twice over.
         // And on any path, a peer that has missed a knock has more likely gone.
         leaves_a_failover(times)
-            || self.was_cut_off && 2 * rto + rto / 2 <= PROMISE
+            || self.was_cut_off && leaves_a_resend(rto)
             || self.early_knock.is_some_and(|overdue| now >= overdue)
     }
 
@@ -97,24 +100,6 @@ impl Peer {
                 self.early_knock = Some(now + rto);
             }
         }
-    }
-
-    /// Gives up a session's knock if all paths have since become too slow for one, while its message can
-    /// still arrive in time. Returns when to look again.
-    pub(super) fn review_knock(&self, key: SessionKey, cx: &mut Context) -> Mono {
-        let now = cx.now.mono;
-        let is_pressing = |it: &&Message| !it.has_reserve() && now - it.submitted < PROMISE;
-        if cx.sessions[key].knock.map(|it| &cx.messages[it]).filter(is_pressing).is_none() {
-            return Mono::NEVER;
-        }
-        let times = |&path: &PathKey| {
-            let rtt = &cx.paths[path].rtt;
-            [rtt.smoothed(&cx.rtt), rtt.rto(&cx.rtt, now)]
-        };
-        if !self.known().iter().map(times).any(|it| self.affords_knock(it, now)) {
-            cx.sessions[key].knock = None;
-        }
-        now + GRAIN
     }
 
     /// Probes the cover of a full knock that has just taken `path`. If that has failed, the message can then

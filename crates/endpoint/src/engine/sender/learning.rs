@@ -101,6 +101,11 @@ impl Peer {
     pub fn note_loss(&mut self, sent: &Sent, is_excused: bool, cx: &mut Context) {
         self.log("a packet is overdue", Some(sent.path), cx);
         let fits = self.mtu(sent.path, cx).is_some_and(|mtu| sent.size <= mtu);
+        // A loss on a link that the peer has left for its report changes no choice.
+        let is_reported = |path| cx.links.is_any_reported(&cx.paths[path].links);
+        let is_expected = is_reported(sent.path)
+            && self.current().is_some_and(|it| !is_reported(it))
+            && !self.steering.trials.has(sent.path);
         let (steering, estimate) = (&mut self.steering, &mut cx.health.estimate);
         let (state, is_message) = (&mut cx.paths[sent.path], steering.is_message(sent));
         let was_failing = state.record.is_failing();
@@ -113,9 +118,11 @@ impl Peer {
             steering.search.next_at = cx.now.mono;
         }
         steering.trials.fail(sent.path, cx.now.mono);
-        steering.note_news(
-            has_failed || steering.search.rung == 2 && steering.current == Some(sent.path),
-        );
+        if !is_expected {
+            steering.note_news(
+                has_failed || steering.search.rung == 2 && steering.current == Some(sent.path),
+            );
+        }
         // Nor does a peer that is away.
         if is_excused || steering.search.rung > 2 {
             return;

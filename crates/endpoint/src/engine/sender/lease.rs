@@ -8,10 +8,10 @@ use std::cmp::Reverse;
 
 use tessa_clock::Mono;
 
-use super::tuning::{
-    DEAR_KNOCK, EXPECTED_FOR, MESSAGES_PER_RENEWAL, RENEW_AT, RENEW_EVERY, RENEW_TRIES,
-};
+use super::knock::leaves_a_resend;
+use super::tuning::{DEAR_KNOCK, MESSAGES_PER_RENEWAL, RENEW_AT, RENEW_EVERY, RENEW_TRIES};
 use super::{Sender, SessionKey};
+use crate::engine::SENDER_IDLE;
 
 /// What a host may spend on renewals.
 #[derive(Default)]
@@ -22,8 +22,8 @@ pub(super) struct Renewals {
 }
 
 impl Renewals {
-    /// Takes new `messages`. Returns how many probes may leave now. Nothing is saved up, so neither a
-    /// trickle of messages nor a burst after a pause pays for any.
+    /// Takes new `messages`. Returns how many may pay for probes now. The first of a period does not count and
+    /// nothing is saved up, so neither a trickle of messages nor a burst after a pause pays for any.
     #[inline]
     fn earn(&mut self, messages: usize, now: Mono) -> usize {
         self.messages += messages;
@@ -32,7 +32,7 @@ impl Renewals {
             return 0;
         }
         let messages = std::mem::replace(self, Renewals { messages: 0, looked_at: now }).messages;
-        if lasted < 2 * RENEW_EVERY { messages / MESSAGES_PER_RENEWAL } else { 0 }
+        if lasted < 2 * RENEW_EVERY { messages.saturating_sub(1) } else { 0 }
     }
 }
 
@@ -45,10 +45,11 @@ pub(super) struct Upkeep {
 }
 
 impl Upkeep {
-    /// The peer has been given a message, or a session has been opened ahead of one.
+    /// The peer has been given a message, or a session has been opened ahead of one. Another is expected
+    /// for as long as a quiet session is kept.
     #[inline]
     pub fn want(&mut self, now: Mono) {
-        self.wanted_until = now + EXPECTED_FOR;
+        self.wanted_until = now + SENDER_IDLE;
     }
 
     fn tries(&self, answered: Mono) -> u8 {
@@ -81,9 +82,17 @@ impl Sender {
                 let session = &cx.sessions[*key];
                 !session.is_disowned && session.channel().is_some_and(|it| !it.is_worn(now))
             };
-            let is_idle = peer.held == 0 && peer.flight.len() == 0 && !peer.is_searching();
-            let rtt = peer.current().map(|path| cx.paths[path].rtt.smoothed(&cx.rtt));
-            if is_idle && rtt > Some(DEAR_KNOCK) && !peer.is_overloaded(cx) {
+            // An answer that is to come renews the lease, and none comes over a link that is down.
+            let is_awaited = |&it: &_| {
+                cx.paths[it].awaited > 0 && !cx.links.is_any_reported(&cx.paths[it].links)
+            };
+            let is_idle =
+                peer.held == 0 && !peer.known().iter().any(is_awaited) && !peer.is_searching();
+            let rtt = peer.current().map(|path| &cx.paths[path].rtt);
+            let rtt = rtt
+                .filter(|it| leaves_a_resend(it.rto(&cx.rtt, now)))
+                .map(|it| it.smoothed(&cx.rtt));
+            if is_idle && rtt > Some(DEAR_KNOCK.0) && !peer.is_overloaded(cx) {
                 due.extend(
                     peer.sessions
                         .iter()
@@ -94,7 +103,9 @@ impl Sender {
             }
         }
         due.sort_unstable();
-        for (_, key, session) in due.into_iter().take(left) {
+        let far = due.partition_point(|it| it.0.0 > Some(DEAR_KNOCK.1));
+        due.truncate(far.clamp(left / MESSAGES_PER_RENEWAL, left));
+        for (_, key, session) in due {
             let peer = &mut self.peers[key];
             peer.upkeep.note_try(peer.answered.at, now);
             peer.probe_in(session, cx);
@@ -115,9 +126,9 @@ mod tests {
     fn only_a_steady_stream_of_messages_pays_for_renewals() {
         let mut renewals = Renewals::default();
         assert_eq!(renewals.earn(1000, START), 0, "a burst after a pause");
-        assert_eq!(renewals.earn(40, START + RENEW_EVERY / 2), 0, "it is not time yet");
-        assert_eq!(renewals.earn(10, START + RENEW_EVERY), 3);
-        assert!((2..100).all(|step| renewals.earn(15, START + RENEW_EVERY * step) == 0));
+        assert_eq!(renewals.earn(3, START + RENEW_EVERY / 2), 0, "it is not time yet");
+        assert_eq!(renewals.earn(1, START + RENEW_EVERY), 3);
+        assert!((2..100).all(|step| renewals.earn(1, START + RENEW_EVERY * step) == 0));
     }
 
     #[test]
@@ -133,6 +144,6 @@ mod tests {
         let later = due + 10 * RENEW_AT;
         assert!(!upkeep.is_due(START, later));
         assert!(upkeep.is_due(due + RENEW_AT, later));
-        assert!(!upkeep.is_due(due + RENEW_AT, START + EXPECTED_FOR));
+        assert!(!upkeep.is_due(due + RENEW_AT, START + SENDER_IDLE));
     }
 }

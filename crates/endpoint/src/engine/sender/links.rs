@@ -12,13 +12,32 @@ use tessa_clock::Mono;
 use tessa_wire::{IfId, IsdAs};
 
 use super::PROMISE;
-use super::tuning::UNCONFIRMED;
+use super::tuning::{RETRY, UNCONFIRMED};
 
 /// One end of a link.
 pub(super) type End = (IsdAs, IfId);
 
 /// A place in [`Links`].
 pub(super) type PartId = u32;
+
+/// Some parts in a few bits, which rule most others out with no look at memory.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sketch(u128);
+
+impl Sketch {
+    pub fn add(&mut self, id: PartId) {
+        self.0 |= 1 << (id % u128::BITS);
+    }
+
+    #[inline]
+    fn may_have(self, id: PartId) -> bool {
+        self.0 >> (id % u128::BITS) & 1 == 1
+    }
+
+    pub fn may_meet(self, other: Sketch) -> bool {
+        self.0 & other.0 != 0
+    }
+}
 
 /// Something that several paths may have in common, and so lose together.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -42,8 +61,12 @@ pub(super) struct Part {
     pub noticed_at: Option<Mono>,
     /// Since when it has been down or noticed without a break.
     pub reported_since: Mono,
+    /// When it was last signed up, or a packet left that ended a notice.
+    pub mended_at: Mono,
     /// When a notice last proved false.
     refuted_at: Option<Mono>,
+    /// When some peer last set out to refute one.
+    tried_at: Mono,
 }
 
 impl Part {
@@ -76,6 +99,8 @@ pub(super) struct Links {
     by_end: HashMap<End, SmallVec<[PartId; 1]>>,
     down: BTreeSet<End>,
     noticed: Vec<PartId>,
+    /// All that have been reported since none was.
+    pub reported: Sketch,
 }
 
 impl Links {
@@ -86,13 +111,18 @@ impl Links {
                 ends.into_iter().for_each(|end| self.by_end.entry(end).or_default().push(id));
                 down = ends.iter().any(|end| self.down.contains(end));
             }
+            if down {
+                self.reported.add(id);
+            }
             self.parts.push(Part {
                 name,
                 down,
                 down_at: now,
                 noticed_at: None,
                 reported_since: now,
+                mended_at: Mono(0),
                 refuted_at: None,
+                tried_at: Mono(0),
             });
             id
         })
@@ -112,7 +142,8 @@ impl Links {
     /// Whether one of these is.
     #[inline]
     pub fn is_any_reported(&self, ids: &[PartId]) -> bool {
-        self.has_reports() && ids.iter().any(|&id| self[id].is_reported())
+        self.has_reports()
+            && ids.iter().any(|&id| self.reported.may_have(id) && self[id].is_reported())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Part> {
@@ -134,9 +165,10 @@ impl Links {
             return false;
         }
         part.avoid(now);
+        self.reported.add(id);
         (part.down, part.down_at) = (is_down, now);
         if !is_down {
-            part.noticed_at = None;
+            (part.noticed_at, part.mended_at) = (None, now);
         }
         true
     }
@@ -146,10 +178,19 @@ impl Links {
         let part = &mut self.parts[id as usize];
         let is_news = !part.is_reported();
         part.avoid(now);
+        self.reported.add(id);
         if part.noticed_at.replace(now).is_none() && !self.noticed.contains(&id) {
             self.noticed.push(id);
         }
         is_news
+    }
+
+    /// Whether it is a peer's turn to probe the noticed ones among these parts. One answer clears them for all.
+    pub fn may_try(&mut self, ids: &[PartId], now: Mono) -> bool {
+        let is_due = |it: &Part| it.noticed_at.is_none() || now - it.tried_at >= RETRY / 4;
+        let may = ids.iter().all(|&id| is_due(&self[id]));
+        ids.iter().filter(|_| may).for_each(|&id| self.parts[id as usize].tried_at = now);
+        may
     }
 
     /// Ends the notices that a link state would long have followed.
@@ -159,6 +200,9 @@ impl Links {
             noticed_at.take_if(|at| now - *at > UNCONFIRMED);
             noticed_at.is_some()
         });
+        if !self.has_reports() {
+            self.reported = Sketch::default();
+        }
     }
 
     /// A packet that left at `sent` has crossed these parts, which refutes earlier notices.
@@ -169,10 +213,11 @@ impl Links {
         }
         for &id in ids {
             let part = &mut self.parts[id as usize];
-            if part.noticed_at.take_if(|at| *at <= sent).is_some()
-                && sent - part.reported_since < PROMISE
-            {
-                part.refuted_at = Some(sent);
+            if part.noticed_at.take_if(|at| *at <= sent).is_some() {
+                part.mended_at = sent;
+                if sent - part.reported_since < PROMISE {
+                    part.refuted_at = Some(sent);
+                }
             }
         }
     }

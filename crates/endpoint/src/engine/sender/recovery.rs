@@ -28,7 +28,10 @@ impl Peer {
                 let guessed = if guessed.is_zero() {
                     guessed
                 } else {
-                    state.rtt.unqueued(&cx.rtt) + guessed + LEAST_MARGIN
+                    // The first allows for the most that batching may add.
+                    let (unqueued, usual) =
+                        (state.rtt.unqueued(&cx.rtt), state.rtt.smoothed(&cx.rtt));
+                    unqueued.min(usual + LEAST_MARGIN) + guessed + LEAST_MARGIN
                 };
                 last = (sent.path, [state.rtt.rto(&cx.rtt, now), reported, guessed]);
             }
@@ -71,7 +74,8 @@ impl Peer {
         if is_excused && cx.paths[sent.path].answered > sent.at {
             // Its path is full and goes on delivering, so its limit decides how much goes elsewhere.
             return false;
-        } else if !is_excused && !self.is_starved(cx) {
+        } else if !is_excused && self.held > 0 && !self.is_starved(cx) {
+            // A peer with no messages fills no queue, and would begin a count of its rate that leaves the others out.
             self.count_lost(sent, cx);
         }
         self.note_loss(sent, is_excused, cx);
@@ -99,10 +103,5 @@ impl Peer {
         };
         let pieces = self.flight.recall(|sent| is_lost(sent) && !has_twin(sent)).into_iter();
         pieces.map(|piece| u64::from(self.send_again(piece, cx))).sum()
-    }
-
-    /// Sends again what is in flight on paths that have `failed`.
-    pub fn rescue(&mut self, failed: &[PathKey], cx: &mut Context) {
-        cx.out.stats.rescued += self.recall(|sent| failed.contains(&sent.path), cx);
     }
 }

@@ -9,7 +9,7 @@ use tessa_clock::Mono;
 use tessa_path::{Link, Path};
 use tessa_wire::{IfId, IsdAs};
 
-use super::{Context, Sender};
+use super::{Context, PROMISE, Sender};
 
 use super::links::{Name, PartId};
 use super::route::{PathKey, RouteKey};
@@ -76,8 +76,13 @@ impl Sender {
             for key in self.sessions_where(|session| !session.is_open()) {
                 self.cx.wake_by(key, now);
             }
-            for peer in self.peers.values_mut().filter(|peer| !peer.backlog.is_empty()) {
-                peer.list(&mut self.cx);
+            for peer in self.peers.values_mut() {
+                // Those that miss the link look at it again, and not all at once.
+                let at = now + PROMISE.mul_f32(self.random.f32());
+                peer.steering.plan_at = peer.steering.plan_at.min(at);
+                if !peer.backlog.is_empty() {
+                    peer.list(&mut self.cx);
+                }
             }
         }
     }

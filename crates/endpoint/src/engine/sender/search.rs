@@ -118,7 +118,8 @@ impl Peer {
     }
 
     fn begin(&mut self, search: Search, now: Mono) {
-        let (widened, due_by, copies) = (self.steering.search.widened, now + PROMISE, COPIED.0);
+        let (widened, due_by, copies) =
+            (self.steering.search.widened, now + PROMISE, COPIED.0 + search.copies);
         self.steering.search =
             Search { rung: 1, changed_at: now, due_by, copies, widened, ..search };
     }
@@ -131,12 +132,16 @@ impl Peer {
         self.steering.search.next_at =
             cx.now.mono + cx.paths[current].rtt.rto(&cx.rtt, cx.now.mono);
         // Messages may not take a barred path, so a probe stands in for their copy.
+        let is_shunned = |it: &Judged| {
+            (it.is_current || !it.is_noticed) && (it.is_barred() || it.is_convicted())
+        };
         if let Some(base) = cx.paths[current].place
             && self.is_searching()
+            && paths.iter().any(is_shunned)
         {
             let mut cover = self.cover(&paths, base, 0, cx);
             cover.insert_many(0, paths.iter().copied().filter(|it| it.place == base));
-            cover.retain(|it| it.is_barred() || it.is_convicted());
+            cover.retain(|it| is_shunned(it));
             self.look_at(&cover, true, cx);
         }
     }
@@ -241,8 +246,7 @@ impl Peer {
     /// a path that has fallen silent.
     pub fn end_search(&mut self, cx: &mut Context) {
         let (now, current) = (cx.now.mono, self.current());
-        let Search { rung, since, changed_at: began, is_late, was_deserted, .. } =
-            self.steering.search;
+        let Search { rung, since, changed_at: began, was_deserted, .. } = self.steering.search;
         let search = &mut self.steering.search;
         (search.rung, search.size, search.changed_at) = (0, 0, now);
         self.log("a path is chosen", current, cx);
@@ -261,7 +265,7 @@ impl Peer {
                         && !route.unavoidable.contains(&id)
                 })
             };
-            let is_pressed = rung > 1 && (sent.losses() > u8::from(!is_late) || is_convicted());
+            let is_pressed = rung > 1 && (sent.losses() > 0 || is_convicted());
             state.heard < began && began < now && (state.record.is_failing() || is_pressed)
         };
         self.recall(|sent| Some(sent.path) != current && is_at_risk(sent), cx);
@@ -273,6 +277,9 @@ impl Peer {
     /// Some link has been reported down. What is in flight over it goes again at once, if there is a
     /// better path.
     pub fn on_report(&mut self, cx: &mut Context) {
+        if !self.steering.links.may_meet(cx.links.reported) {
+            return;
+        }
         let (now, mut failed) = (cx.now.mono, Vec::new());
         for &key in &self.steering.known {
             let (state, is_reported) = (&mut cx.paths[key], |id| cx.links[id].is_reported());
@@ -306,12 +313,16 @@ impl Peer {
             return self.ask_for_more(cx);
         }
         failed.retain(|&key| cx.paths[key].links.iter().any(|&id| cx.links[id].has_failed()));
-        self.rescue(&failed, cx);
-        if let Some(lost_on) =
-            self.current().filter(|it| !self.is_searching() && failed.contains(it))
-        {
-            // The culprit is known, but links fail together, and only those in use are reported.
-            self.begin(Search { lost_on, since: now, ..Search::default() }, now);
+        let rescued = self.recall(|sent| failed.contains(&sent.path), cx);
+        cx.out.stats.rescued += rescued;
+        if let Some(lost_on) = self.current().filter(|it| !self.is_lost() && failed.contains(it)) {
+            // The culprit is known, but links fail together, and only those in use are reported. So what a
+            // sparse flow has lost goes with copies too.
+            let copies = rescued.min((2 * COPIED.0).into()) as u8;
+            let due_by =
+                if self.is_searching() { self.steering.search.due_by } else { now + PROMISE };
+            self.begin(Search { lost_on, since: now, copies, ..Search::default() }, now);
+            self.steering.search.due_by = due_by;
             self.try_cover(cx);
         }
     }

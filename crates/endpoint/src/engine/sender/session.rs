@@ -275,7 +275,6 @@ impl Sender {
         }
         let mut next = self.ask_the_time(key);
         let cx = &mut self.cx;
-        next = next.min(self.peers[cx.sessions[key].peer].review_knock(key, cx));
         let session = &mut cx.sessions[key];
         let is_over = session.is_retired || session.channel().is_some_and(|it| it.is_old(now));
         if is_over && session.messages.is_empty() && session.predecessors.is_empty() {

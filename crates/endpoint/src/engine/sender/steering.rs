@@ -14,14 +14,16 @@ use super::choice::{self, Judged, Paths, order};
 use super::estimate::Estimate;
 use super::flight::{Cargo, Sent};
 use super::knock::FULL_KNOCKS;
+use super::links::Sketch;
 use super::peer::Peer;
 use super::preference::Preference;
 use super::route::{PathKey, SAFE_MTU};
 use super::search::Search;
 use super::suspects::Suspects;
 use super::trial::Trials;
-use super::tuning::SETBACK;
-use super::tuning::{CALLS, FEW, FORGOTTEN, GRACE, HEAVY, RETRY, SEARCHES, TRIALS, UNCONFIRMED};
+use super::tuning::{
+    CALLS, FEW, FORGOTTEN, GRACE, HEAVY, RETRY, SEARCHES, SETBACK, TRIALS, UNCONFIRMED,
+};
 
 /// What all of a host's peers share to find their paths.
 pub(super) struct Health {
@@ -83,6 +85,8 @@ pub(super) struct Steering {
     pub greeted: (u8, Mono),
     pub known: Vec<PathKey>,
     pub preference: Preference,
+    /// The links of those.
+    pub links: Sketch,
     pub suspects: Suspects,
     pub search: Search,
     pub trials: Trials,
@@ -249,6 +253,7 @@ impl Peer {
         known.unwrap_or_else(|| {
             let mut state = cx.routes.state(self.route, place, cx.now.mono);
             self.known().iter().take(1).for_each(|&other| state.rtt.compare(&cx.paths[other].rtt));
+            state.links.iter().for_each(|&id| self.steering.links.add(id));
             let key = cx.paths.insert(state);
             self.steering.known.push(key);
             key
@@ -291,10 +296,11 @@ impl Peer {
         if self.is_searching() && best.has_answered {
             self.end_search(cx);
         }
-        // Messages wait for a barred path's answer, for as long as they can afford.
+        // Messages wait for a barred path's answer, for as long as they can afford, unless a notice has driven them there.
         let (search, rto) = (&mut self.steering.search, cx.paths[path].rtt.rto(&cx.rtt, now));
+        let is_left = |it: &Judged| it.is_current || it.key == Some(search.lost_on);
         let is_forced =
-            best.owed_by_suspects == 0 && paths.iter().any(|it| it.is_current && it.is_noticed);
+            best.owed_by_suspects == 0 && paths.iter().any(|it| it.is_noticed && is_left(it));
         let waits = search.rung > 0 && best.is_barred() && !is_forced;
         self.steering.wait_until = if waits { search.due_by - rto } else { Mono(0) };
         if let Some(it) = paths.iter().find(|it| search.rung == 2 && it.has_answered) {
@@ -348,6 +354,7 @@ impl Peer {
     /// Forgets the paths that have long had no use.
     fn prune(&mut self, cx: &mut Context) {
         let mut known = std::mem::take(&mut self.steering.known);
+        self.steering.links = Sketch::default();
         known.retain(|&key| {
             let state = &cx.paths[key];
             let kept_for = if state.record.lost > 0 { FORGOTTEN } else { UNCONFIRMED };
@@ -355,6 +362,7 @@ impl Peer {
                 || state.awaited > 0
                 || self.steering.is_in_use(key)
                 || self.steering.trials.has(key);
+            state.links.iter().filter(|_| is_needed).for_each(|&id| self.steering.links.add(id));
             is_needed || cx.paths.remove(key).is_none()
         });
         self.steering.known = known;

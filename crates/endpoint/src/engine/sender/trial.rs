@@ -97,8 +97,7 @@ impl Peer {
                 && (it.delay < present || is_detour(it) || is_spare(it) || is_telling)
         };
         let wanted = Paths::from_iter(paths.iter().filter(is_wanted).copied());
-        let is_content =
-            wanted.is_empty() && own.owed == 0 && paths.len() == route.candidates.len();
+        let is_content = wanted.is_empty() && own.owed == 0;
         if self.held == 0 && now - self.sent_at > AFTERMATH {
             // An idle peer is sent nothing. Its next message brings a new plan.
             self.steering.trials.paths.clear();
@@ -107,10 +106,6 @@ impl Peer {
         let is_noisy = cx.health.estimate.is_noisy();
         let has_rivals = !self.is_overloaded(cx) && (!is_noisy || own.is_convicted());
         let mut picked = urgent(own, paths, has_rivals);
-        // Messages wait for a detour, so one that lacks only an answer is not held down.
-        let is_near =
-            |it: &&Judged| it.owed == 0 && it.lost == 0 && !it.is_noticed && is_detour(it);
-        picked.extend(wanted.iter().filter(is_near).take(FEW).copied());
         let is_leisurely = picked.is_empty();
         // Where losses are common, messages supply most of the answers before their grace ends.
         let can_wait = is_noisy && picked.len() == 1 && own.exposure == 0.0 && own.has_answered;
@@ -141,6 +136,8 @@ impl Peer {
         }
         let held_until = trials.failed_at + trials.held_for.min(longest);
         if picked.is_empty() && now >= held_until && self.steering.search.rung == 0 {
+            let next =
+                next.filter(|it| !it.is_noticed || cx.links.may_try(route.links(it.place), now));
             picked.extend(next);
             trials.failed_at = if next.is_some() { now } else { trials.failed_at };
         }
