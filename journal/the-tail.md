@@ -13,7 +13,7 @@ All full-size figures are single runs on 32 cores without AVX-512. Such a machin
 | Waited 400 to 520 ms for a timeout, at a duct | A spare that fails with its trunk is idle, so its router doubted it after 1.3 s and warned nobody | A router polls an idle link that swallows 8 packets |
 | The same, with an RTO of 300 ms | A guessed queue was added to a round trip that allowed for batching twice | The measured round trip bounds that |
 | Left 250 to 400 ms after their notice | A second cut within 10 s barred every unheard path. The exception for notices held for one comparison only | It holds for the search, and a link that works again bars nothing |
-| Knocked, in calm seconds too | One probe for 16 messages is too few for a small host. And a peer was expected for a minute only | One for each message on round trips over 125 ms, for as long as a quiet session is kept |
+| Knocked, in calm seconds too | One probe for 16 messages is too few for a small host. And a peer was expected for a minute only | It is expected for as long as a quiet session is kept. **The price is unchanged,** see below |
 | Spent 130 to 200 ms on the last way there | Batching, at up to ten nodes | A core router's wait grows last |
 
 First timeouts were no part of the peak's tail: nearly every slow message there had its notice, 100 to 190 ms after it left.
@@ -47,7 +47,8 @@ The other changes were not measured apart.
 
 **Keeping all leases** fails the test of a growing line, with 1,162 ms for 925. Quiet peers no longer knock, so their whole messages time out falsely and take the busy flow's tokens.
 Two changes brought that to 964: an unproven limit is not set afresh in each round, and a quiet peer's timer counts a guess that has a limit. But the second left 57 outcomes unknown
-on a full line with a short queue, against 8. So only far peers get the dearer probes. That test's peers are nearer; with far ones a growing line probably holds a busy flow that much longer.
+on a full line with a short queue, against 8. `patches/leases-of-far-peers.patch` spends more only on round trips over 125 ms, which that test does not have.
+With it `Tangle` seed 3,000,208 takes 1,088 ms, while the hardest tangles pass. That looks like chance, but I did not trace it, so the patch is not taken.
 
 ## Taking mechanisms out
 
@@ -66,3 +67,29 @@ Each was switched off by itself: on 200 seeds of four troubles, in the tests, or
 | Probes of a barred cover; the budget for silent peers; a report explains earlier suspects; the time limit on rung 2 | Nothing measurable, but the first two keep stated bounds, and the others are five lines each | Kept |
 
 So halving the sender is not a matter of taking rules out one by one. Most of them serve promise 4's second half on hostile links: that a flow never uses such a link a second after its first loss.
+
+## Where it stands
+
+**The target of 300 ms is still missed.** The later builds have cheaper hosts too. All have the tracing, and **all but those marked "before" keep more leases than the code does.**
+Without that, knocks took up to 407 ms near the cut.
+
+| | Across the fault, ms | Of messages due within a second of it | Longest of the run | Refused |
+| --- | --- | --- | --- | --- |
+| `peak-cut` before, 400,000/s | 591 | 591 | 591 | 0 |
+| `peak-cut`, 500,000/s, seeds 1 and 3 | 329; 378 | 329; 304 | 595; 499, in the first second | 0 |
+| `stampede`, on a draft | 515 | 515 | 515 | 0 |
+| `carrier-outage` before, 300,000/s | 627 at the kill; 890 at the duct | The same | 890 | 0 |
+| `carrier-outage`, 500,000/s | 1,114 at the kill | 431 | 4,966 | **1.6 million**, and 92 unknown |
+| `bad-day` before, on a machine with 98 s stolen | Under 1,000 until all replicas restart | | 4,994 | 737 |
+
+| Of the 329 ms | ms |
+| --- | --- |
+| To the link, its router's doubt, and the notice's way back | 108 |
+| Between the host's choice of a path and its send, which I take for preemption. Most take under 10 | 117 |
+| The other path, of which 40 are its links | 104 |
+
+What is left is mostly want of a processor. Seed 3's worst came with the link states. `carrier-outage` tips when the carrier returns, and again after the duct. In `bad-day` 1,260 starting replicas starve the hosts.
+Replicas also tick together, on 9 to 11 cores for 100 ms. In the first second every lease has ended, and every first message knocks.
+A few messages a run, 5 to 24 packets, are told "no room" two or three times and take up to 440 ms. My guess is that the receiver has forgotten their path's networks, of which it keeps eight.
+
+**Next:** profile the carrier's return, and pace a starting replica.

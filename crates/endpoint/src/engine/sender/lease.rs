@@ -71,7 +71,7 @@ impl Sender {
     /// The farthest come first, since their knocks would take longest.
     pub(super) fn renew_leases(&mut self, messages: usize) {
         let (now, cx) = (self.cx.now.mono, &mut self.cx);
-        let left = self.renewals.earn(messages, now);
+        let left = self.renewals.earn(messages, now) / MESSAGES_PER_RENEWAL;
         if left == 0 {
             return;
         }
@@ -92,7 +92,7 @@ impl Sender {
             let rtt = rtt
                 .filter(|it| leaves_a_resend(it.rto(&cx.rtt, now)))
                 .map(|it| it.smoothed(&cx.rtt));
-            if is_idle && rtt > Some(DEAR_KNOCK.0) && !peer.is_overloaded(cx) {
+            if is_idle && rtt > Some(DEAR_KNOCK) && !peer.is_overloaded(cx) {
                 due.extend(
                     peer.sessions
                         .iter()
@@ -103,9 +103,7 @@ impl Sender {
             }
         }
         due.sort_unstable();
-        let far = due.partition_point(|it| it.0.0 > Some(DEAR_KNOCK.1));
-        due.truncate(far.clamp(left / MESSAGES_PER_RENEWAL, left));
-        for (_, key, session) in due {
+        for (_, key, session) in due.into_iter().take(left) {
             let peer = &mut self.peers[key];
             peer.upkeep.note_try(peer.answered.at, now);
             peer.probe_in(session, cx);

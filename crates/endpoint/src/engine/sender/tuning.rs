@@ -68,10 +68,8 @@ pub(super) const RENEW_EVERY: Duration = Duration::from_millis(200);
 pub(super) const RENEW_TRIES: u8 = 2;
 /// So many messages pay for one such probe. The peak needs about one in sixty (journal/keeping-leases.md).
 pub(super) const MESSAGES_PER_RENEWAL: usize = 16;
-/// A knock on a round trip below the first costs less than it takes to notice a cut, so it is not worth a probe.
-/// Past the second it costs as much as a failover, and one message pays for that (journal/the-tail.md).
-pub(super) const DEAR_KNOCK: (Duration, Duration) =
-    (Duration::from_millis(50), Duration::from_millis(125));
+/// A knock on a shorter round trip costs less than it takes to notice a cut, so it is not worth a probe.
+pub(super) const DEAR_KNOCK: Duration = Duration::from_millis(50);
 
 /// The most that routers' reports add to a timer, which is all that a liar can gain.
 pub(super) const MOST_FOR_ROUTERS: Duration = Duration::from_millis(200);
