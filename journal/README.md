@@ -17,6 +17,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [An independent test of the gateway's keys](testing-keys.md)
 - [A map of links, and ways that are signed on request](ways-on-request.md)
 - [Answers: sent back, not fetched](answers.md)
+- [Outbox, order and priority](outbox.md)
 - [Both ends' policies bind both directions](both-ends-policies.md)
 - [A host's revocation lasts as long as its grant](lasting-revocations.md)
 - [Administrative acts form a chain](chained-acts.md)

@@ -135,3 +135,4 @@ The last three are overloaded applications whose times vary widely: there a queu
 
 On real processes, 800 a second to a 500 ms application for 60 s gave 505 booked a second and none unknown while a slow application was trusted at once,
 and 494 with trials of three times (475 on an overloaded machine, which misses 480). Trials may now also fill 2.5 s, which is a round fewer at 500 ms. A member's 256 slots allow 512.
+With the present rule it was 496, against 494 just before it (one run each). The last half second is never booked within the 60, so 507 is the most that the test can show.
