@@ -312,6 +312,11 @@ impl<W> Sender<W> {
             payment.next = Some(Box::new((order, ends)));
             return shared.open_next(payment, now);
         }
+        if let Some(later) =
+            order.deadline.filter(|&it| it > latest && order.wishes.stored.is_some())
+        {
+            shared.remember(payment, later);
+        }
         Ok(())
     }
 

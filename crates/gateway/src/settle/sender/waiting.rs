@@ -4,7 +4,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now};
+use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::MAX_LATENESS;
 use tessa_endpoint::pacing::{Fate, Seat};
 
@@ -195,6 +195,17 @@ impl<W> Shared<W> {
         self.open_tries.remove(payment.mark);
         payment.begin(None, now.mono);
         self.open_tries.add(payment.mark);
+    }
+
+    /// Keeps a verdict until the later `deadline` of a repeat, which its client may send again until then.
+    pub fn remember(&mut self, payment: &mut Payment<W>, deadline: Wall) {
+        if payment.record.state.is_verdict() && self.book.admit(payment.mark.member).is_ok() {
+            payment.is_repeatable |= payment.seq <= self.book.durable();
+            self.put(payment, Stage::Noted, |record| {
+                record.plan_mut().round = Some(record.round());
+                record.deadline = deadline;
+            });
+        }
     }
 
     pub fn wake(&mut self, keys: impl IntoIterator<Item = Key>) {

@@ -151,6 +151,16 @@ fn what_either_log_forgets_in_a_long_outage_is_neither_booked_again_nor_waited_f
 }
 
 #[test]
+fn a_paid_key_is_remembered_until_the_later_deadline_of_a_repeat() {
+    let mut world = World::calm(10, |_, _| 0.01);
+    for (lasts, pause) in [(100 * SECOND, 2 * SECOND), (24 * HOUR, HOUR), (23 * HOUR, 5 * SECOND)] {
+        world.store(0..1, lasts, false);
+        world.run_for(pause);
+        assert_eq!(world.count(0..1, State::Acknowledged), 1);
+    }
+}
+
+#[test]
 fn a_message_is_stored_for_seven_days_at_most_and_a_later_deadline_prolongs_it() {
     let mut world = World::calm(10, |_, _| 0.01);
     world.receivers[0].crash(world.now, None, true);
