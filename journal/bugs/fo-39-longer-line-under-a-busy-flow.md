@@ -20,3 +20,4 @@
 - **Seen on the way.** `very_many_sparse_flows_through_a_deep_queue_are_told_not_sent` misses its limits on 4 of 8 seeds, with and without this change: 8,700 to 11,600 are paid where it asks for 10,000.
 - **Tests.** Those of `crates/endpoint/tests/engine/longer.rs`. They replace a script that held in about half of its runs.
 - **Since mended** by [limits](../limits.md): a delay that holds steady becomes the way's own. The tests that were expected to fail now pass.
+- **Since closed** by [one limit for each queue](../limits.md), which replaced the windows. The tests that were expected to fail now pass.

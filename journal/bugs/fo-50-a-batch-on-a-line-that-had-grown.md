@@ -9,3 +9,4 @@
 - **Left.** A batch within that time still starts slowly. [FO-54](fo-54-a-pause-ended-the-doubt.md) made it 64 s.
 - **Test.** `a_batch_leaves_at_once_on_an_empty_line_that_has_grown`.
 - **Since mended** by [limits](../limits.md): no step is doubted for past congestion. The tests that were expected to fail now pass.
+- **Since closed** by [one limit for each queue](../limits.md), which replaced the windows. The tests that were expected to fail now pass.

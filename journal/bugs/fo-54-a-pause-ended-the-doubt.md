@@ -21,3 +21,4 @@
 - **Test.** `a_pause_between_batches_lets_none_loose_on_a_queue`, in which 5,193 were unknown. Expected to fail:
   `a_pause_of_over_a_minute_lets_no_batch_loose_on_a_queue` (4,233 unknown) and `a_batch_leaves_at_once_on_a_line_that_has_grown_since_it_was_full` (4 s).
 - **Since mended** by [limits](../limits.md): a growing delay is never taken for a step. The tests that were expected to fail now pass.
+- **Since closed** by [one limit for each queue](../limits.md), which replaced the windows. The tests that were expected to fail now pass.

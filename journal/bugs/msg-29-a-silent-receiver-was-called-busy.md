@@ -10,3 +10,4 @@
 - **Changed test.** `a_message_that_has_waited_does_not_leave_when_no_answer_can_come_in_time` expected "busy" after a wait for a welcome, and now expects this reason.
   An independent reader found that weaker, since a handshake that never ends gives it too. So the outcome must now come before the deadline.
 - **Since mended** by [limits](../limits.md): a wait that the receiver reports is taken off a late round trip. The tests that were expected to fail now pass.
+- **Since closed** by [one limit for each queue](../limits.md), which replaced the windows. The tests that were expected to fail now pass.
