@@ -70,3 +70,5 @@ The largest gap is that a command fetches and parses every list to use one. Pars
   only once one replica has told it all, and a host's book lapses unless its thread keeps finding itself in touch. The price: a host that reaches no replica of any member cannot pay by name.
 - **Of two commands at once, a confirmed one was lost** in 2 of 52 (`repro/run PAY-14`), since each rewrites the member's whole list. A compare-and-set at each replica looked enough, but is not:
   the loser's entry can reach a minority, and spreads from there with its later date. So a command first takes a turn at a majority. The turn is in memory only, so a replica that restarts during one could give a second.
+- **The same after the whole member was cut off** (`repro/run NM-1`), for 0.9 s: its replicas had run throughout, so they vouched. They now lapse while all its links are declared down, when nothing can be paid
+  outside anyway. Lapsing whenever no other member's replica is heard was not taken, since it would stop payments by name while only replicas are down.

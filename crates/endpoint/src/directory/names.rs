@@ -6,6 +6,7 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::names::NamesMessage;
+use tessa_proto::tessa::names::names_message::Kind;
 use tessa_trust::TrustStore;
 use tessa_trust::names::{Bic, Book, Entry, Exchange, Source, Table};
 use tessa_wire::Isd;
@@ -75,6 +76,10 @@ impl Directory {
 
     pub(super) fn on_names(&mut self, replica: usize, message: NamesMessage, now: Now) {
         if let (Some(names), Some(kind)) = (&mut self.names, message.kind) {
+            if matches!(kind, Kind::Lapsed(_)) {
+                names.exchange.doubt(replica);
+                names.holds_until = names.holds_until.min(Some(now.mono));
+            }
             names.exchange.on_message(replica, kind, &mut names.table, &self.host.trust, now);
         }
     }

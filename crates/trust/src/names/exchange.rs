@@ -57,6 +57,8 @@ struct Link {
     offers: BTreeMap<Slot, MaterialId>,
     /// Those that it has sent, and that the table would not take. They are fetched again once it would.
     refused: BTreeMap<Slot, Head>,
+    /// It is to be followed again. Its offers still count meanwhile, since it would not repeat them.
+    is_doubted: bool,
     has_offered_all: bool,
     /// Whether all of those have once been fetched.
     has_told_all: bool,
@@ -88,15 +90,21 @@ impl<P> Default for Exchange<P> {
 impl<P: Copy + Ord> Exchange<P> {
     /// The message with which to follow `peer`, unless it has been sent on this connection.
     pub fn follow(&mut self, peer: P, source: Source, table: &Table) -> Option<Kind> {
-        let is_new = self.link(peer).source.replace(source).is_none();
+        let link = self.link(peer);
+        let is_new = link.source.replace(source).is_none() | std::mem::take(&mut link.is_doubted);
         is_new.then(|| Kind::Follow(table.digest().to_vec().into()))
     }
 
     /// Counts `peer` as unheard until it has answered the next [`follow`](Self::follow).
     pub fn doubt(&mut self, peer: P) {
         if let Some(link) = self.links.get_mut(&peer) {
-            (link.source, link.has_offered_all, link.has_told_all) = (None, false, false);
+            (link.is_doubted, link.has_offered_all, link.has_told_all) = (true, false, false);
         }
+    }
+
+    /// All that it follows, or that follow it.
+    pub fn peers(&self) -> Vec<P> {
+        self.links.keys().copied().collect()
     }
 
     /// The connection has ended.
@@ -257,6 +265,7 @@ impl<P: Copy + Ord> Exchange<P> {
             source: None,
             offers: BTreeMap::new(),
             refused: BTreeMap::new(),
+            is_doubted: false,
             has_offered_all: false,
             has_told_all: false,
             asked: Vec::new(),
