@@ -43,6 +43,7 @@ fn only_a_bics_owner_is_found_under_it_and_two_owners_need_a_pin() {
     assert!(name(&lab, BOB, &["give", BIC, BOB]).fails(2).contains("no CA"));
     name(&lab, FIRST_CA, &["give", BIC, BOB]).fails(2);
     name(&lab, BOBS_ROOT, &["give", BIC, BOB]).succeeds();
+    await_shown(&lab, BOB, BIC, BOB);
     assert!(
         name(&lab, FIRST_CA, &["publish", NAME, &rival.address]).fails(2).contains("not given")
     );
