@@ -93,3 +93,5 @@ Replicas also tick together, on 9 to 11 cores for 100 ms. In the first second ev
 A few messages a run, 5 to 24 packets, are told "no room" two or three times and take up to 440 ms. My guess is that the receiver has forgotten their path's networks, of which it keeps eight.
 
 **Next:** profile the carrier's return, and pace a starting replica.
+
+On six cores, `spares` took 386 ms in one run. `hostile-border` took 465 to 694 ms in four, against 465 to 480 in three of 0.3, and once a flow used a hostile link 1,012 ms after its loss.

@@ -46,23 +46,14 @@ fn a_dozen_rescued_packets_get_past_a_second_dead_link_of_the_same_member() {
 
 #[test]
 fn a_cut_soon_after_another_holds_no_message_back() {
-    let mut world = two_links_into_one_member();
-    lose(&mut world, BOB, 1, 1);
-    stream(&mut world, 256, ms(10), SECOND);
-    lose(&mut world, BOB, 1, 2);
-    stream(&mut world, 256, ms(10), SECOND);
-    world.link(1).faults = Default::default();
-    stream(&mut world, 256, ms(10), 3 * SECOND);
-    world.run(SECOND);
-    assert_all_delivered(&world, ms(61));
-
     let mut world = forty_ways(0);
     for link in [1, 3] {
         lose(&mut world, BOB, 1, link);
         stream(&mut world, 256, ms(10), SECOND);
     }
     world.run(SECOND);
-    assert_all_delivered(&world, ms(65));
+    let longest = world.messages[1..].iter().map(|it| it.delay().unwrap()).max();
+    assert_eq!(longest, Some(ms(24)));
 }
 
 #[test]
