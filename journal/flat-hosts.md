@@ -70,6 +70,18 @@ Release 0.3 refused 273,855 messages there, a few minutes earlier.
 The gauge was wrong for such a lab, though: it read the idle time of the whole machine. Now it reads that of the cores which the node may run on.
 Outside crowded labs the wait is still none, and nothing is read.
 
+## Full size
+
+**A million a second is not held, and no gain in capacity is shown.** These are single runs of `peak-cut` for 20 s, in this order, on 32 cores without AVX-512. None ran on the faster kind.
+
+| Build; rate; seed | Refused; unknown | Across the cut, ms | Median; wait, ms | Cores of routers; hosts; replicas | Taken by other tenants, s |
+| --- | --- | --- | --- | --- | --- |
+| 6ca63e09; 650,000; 1 | **4.9 million; 272** | Tipped at the start | 299; 35 | 12.1; 13.0; 4.5 | 83 |
+| 6ca63e09; 500,000; 2 | 0; 0. Every promise held | 556 | 71; 18.8 | 13.0; 10.5; 3.8 | 36 |
+| Release 0.3; 650,000; 1 | **3.3 million; 965** | Tipped at the start | 299; not reported | 13.1; 13.5; 3.3 | 38 |
+
+In the first, the machine took 433,000 page faults a second in the first 0.3 s, and never had more than a core spare. That start is the next thing to profile.
+
 ## What binds
 
 **Hosts** run about 30,000 instructions a message (callgrind, without AVX-512), over a quarter of them in AES-GCM. None of our functions has 5% of them.
