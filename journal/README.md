@@ -120,6 +120,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 Both are in `patches/next-sender.patch`.
 
 - [One limit for each queue, in place of windows](limits.md)
+- [A host that is past its capacity](overloaded-hosts.md)
 - [One loss estimate, with the blame shared out in hindsight](link-health.md)
 
 ## Designs that were replaced
