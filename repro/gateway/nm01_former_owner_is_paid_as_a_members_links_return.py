@@ -3,37 +3,7 @@
 No payment that is made after the move may reach the former owner. Control: the links are not cut.
 """
 
-import time
+from harness import main
+from moving import check
 
-from harness import CONTROL, MEMBERS, Application, Gateway, Later, cut, heal, main, need
-from named import NAME, publish
-
-from rig.commands import tessa
-
-ALICES_LINKS, OUTAGE_S = (2, 3), 6
-
-
-def check():
-    applications = {it: Application() for it in ("bob", "carol")}
-    alice, receivers = Gateway("alice"), {member: Gateway(member, it) for member, it in applications.items()}
-    publish([receivers["bob"]], alice)
-    tessa(f"name publish {NAME.address} {receivers['carol'].address} --ahead --net carol")
-    for turn, (former, new) in enumerate([("bob", "carol"), ("carol", "bob"), ("bob", "carol")]):
-        alice.pay(NAME, f"before-{turn}")
-        applications[former].deliveries.clear()
-        for link in () if CONTROL else ALICES_LINKS:
-            cut(link)
-        tessa(f"name give BANKDEFF {MEMBERS[new]} --move --net core1")
-        time.sleep(OUTAGE_S)
-        heal()
-        returned, posts = time.time(), []
-        for number in range(60):
-            posts.append(Later(alice.post, NAME, f"after-{turn}-{number}"))
-            time.sleep(0.05)
-        need([it for it in posts if it.result().status == 200], "nothing was paid")
-        if wrong := applications[former].deliveries:
-            return True, f"the former owner got {len(wrong)} payments, for {wrong[-1].at - returned:.1f} s"
-    return False, "no former owner got a payment"
-
-
-main(check)
+main(lambda: check(2, 3))
