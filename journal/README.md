@@ -8,6 +8,9 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 - [Keys that settle](keys-that-settle.md)
 - [Names and instances](names.md)
+- [One limit for each queue, in place of windows](limits.md)
+- [A host that is past its capacity](overloaded-hosts.md)
+- [One loss estimate, with the blame shared out in hindsight](link-health.md)
 - [TLS towards applications](tls.md)
 - [Metrics by member, alerts and a dashboard](monitoring.md)
 - [The gateway's log, and its front](gateway-log.md)
@@ -114,14 +117,6 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 | [The simulator](simulator.md) | Its seeds play differently now |
 | [The fastest path for all, or spreading](spreading.md) | The rule is kept; its sender is gone |
 | [A million messages a second from a standing start](sudden-peak.md) | Only crowded labs wait |
-
-## Designs that are built, but not taken yet
-
-Both are in `patches/next-sender.patch`.
-
-- [One limit for each queue, in place of windows](limits.md)
-- [A host that is past its capacity](overloaded-hosts.md)
-- [One loss estimate, with the blame shared out in hindsight](link-health.md)
 
 ## Designs that were replaced
 
