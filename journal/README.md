@@ -2,16 +2,23 @@
 
 One file for each design decision: the problem, what was tried, the numbers, and the wrong guesses.
 Figures are those of the commits that an entry names. Current ones are in [performance.md](../docs/performance.md).
+[Every run of release 0.4](release-0.4-figures.md) and [the figures from before it](earlier-figures.md) are here.
 [bugs/](bugs/) has one file for each bug: who found it, its cause, its fix, its test and what is left.
 
 ## Entries that describe the product
 
+- [The last check of 0.4](the-last-check.md)
+- [The peak on many machines, with the new sender](the-peak-on-many-machines.md)
+- [Circles of imports, and what stays hand-written](the-tree.md)
 - [Keys that settle](keys-that-settle.md)
 - [Names and instances](names.md)
+- [Names across partitions](names-across-partitions.md)
 - [One limit for each queue, in place of windows](limits.md)
+- [Where the limits were worse than windows](loss-without-delay.md)
 - [A host that is past its capacity](overloaded-hosts.md)
 - [One loss estimate, with the blame shared out in hindsight](link-health.md)
 - [TLS towards applications](tls.md)
+- [Signed receipts](receipts.md)
 - [Metrics by member, alerts and a dashboard](monitoring.md)
 - [The gateway's log, and its front](gateway-log.md)
 - [Handing over only what can be answered in time](handing-over-in-time.md)
@@ -20,6 +27,8 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [An independent test of the gateway's keys](testing-keys.md)
 - [A map of links, and ways that are signed on request](ways-on-request.md)
 - [Answers: sent back, not fetched](answers.md)
+- [Hosts behind NAT: an alias, not STUN](nat.md)
+- [Keeping to shared paths through stalls](keeping-to-shared-paths.md)
 - [Outbox, order and priority](outbox.md)
 - [Both ends' policies bind both directions](both-ends-policies.md)
 - [A host's revocation lasts as long as its grant](lasting-revocations.md)
@@ -29,6 +38,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [A lone replica answers](lone-replicas.md)
 - [The door: busy always gets out](the-door.md)
 - [What the door costs](cost-of-the-door.md)
+- [A thousand replicas that yield](yielding.md)
 - [What grows with the square of the members](capping-ways.md)
 - [One link on several cores](lanes.md)
 - [A host on several cores](host-lanes.md)
@@ -41,6 +51,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Where the peak's worst delay goes, and keeping leases](keeping-leases.md)
 - [The work that follows a link state, and what is left of the peak's delay](link-news.md)
 - [The slowest messages across a cut](the-tail.md)
+- [Full batches grow with the wait](growing-batches.md)
 - [Measuring waits](measuring-waits.md)
 - [Busy notices](busy-notices.md)
 - [Timers that count in reported waits](reported-waits.md)
@@ -59,6 +70,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Every chain everywhere, or only those that a member needs](chains-on-need.md)
 - [A checker that can fail](checker.md)
 - [What CI costs, and what the fuzzers ran](ci-and-fuzzing.md)
+- [One harness for the system tests, and a shorter CI](system-tests.md)
 - [Control traffic: one-way messages on QUIC over SCION](control-transport.md)
 - [Cores ask one delegate in each domain for reports](delegates.md)
 - [Rates, queues and noise on emulated links](emulated-lines.md)

@@ -1,11 +1,11 @@
 # Judging the gateway's keys from outside
 
 **The problem.** The gateway's own trials share its idea of what happened. So each promise is also played on real processes, and judged only by
-what clients were told and what an application booked (`repro/gateway/bank.py`). The ledger there runs the SQL in the manual, so that is tested too.
+what clients were told and what an application booked (`tests/system/harness/bank.py`). The ledger there runs the SQL in the manual, so that is tested too.
 
 ## Results
 
-`repro/run --full`, on loopback, on 32 cores with a load of 40 to 60 from other work. In no run was an outcome false or a key booked twice.
+The system tests with `--full`, on loopback, on 32 cores with a load of 40 to 60 from other work. In no run was an outcome false or a key booked twice.
 
 | Script | Load and faults | Result, and those of earlier runs |
 | --- | --- | --- |

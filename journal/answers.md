@@ -46,16 +46,17 @@ Steering was a peer's policy on the caller's endpoint, and a ping ended it. That
 So the shared paths are now a preference within the payer's own route, which the search gives up when it needs to. The pings are gone.
 
 The same four faults now cost 0.34, 0.36, 0.30 and 0.32 s (one run each, on a busy machine). A protected payment fell from 0.89 to 0.09 s, and a cut at round trips of 300 ms from 1.14 to 0.44 s.
-`repro/run GW-88` has the third.
+`tests/system/policy/test_payments_leave_a_failed_path_that_both_ends_allow.py` has the third.
 
 In simulation, with both shared paths cut, the worst delay is 337, 450, 326 and 368 ms at round trips of 2, 40, 100 and 220 ms. Giving up at the first timeout would be quicker on short paths,
 but each stall would then send payments over networks that their receiver avoids. Giving up by time alone did that in an ordinary failover at 100 ms.
+That rule still gave up on stalls, and [has been replaced](keeping-to-shared-paths.md).
 
 ## Measured
 
 Release builds on a shared 32-core machine whose other cores were overloaded throughout, so all times are several times those of a quiet one. Links have no delay.
 
-`repro/run --full PAY-9` on 6 cores, once: 10,000 answers of 16 KiB at 500 a second, across a silent cut. None was missing. The median took 8 ms and the slowest 50 ms, and no packet crossed a forbidden carrier
+`pytest tests/system/policy/test_answers_obey_both_ends_across_a_cut.py --full` on 6 cores, once: 10,000 answers of 16 KiB at 500 a second, across a silent cut. None was missing. The median took 8 ms and the slowest 50 ms, and no packet crossed a forbidden carrier
 after the first exchange.
 
 `gateway_load --cores 2 --seconds 4`, before and after alternately:

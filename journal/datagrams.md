@@ -48,7 +48,7 @@ members at 40,000 messages a second each, at the same time, at `01d28ae`:
 | Bundles within 60,000 bytes | 1.4 | 0.7 | 2.81 | 76 ms |
 
 Bundles pay more as the load grows;
-[performance.md](../docs/performance.md) has the highest rates at full size.
+[earlier-figures.md](earlier-figures.md) has the highest rates at full size.
 
 ## The choice
 

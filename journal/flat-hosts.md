@@ -46,7 +46,7 @@ These were separate builds, and some hold several changes.
 | The C library keeps what a lab router's links free | Not alone. Routers have half the page faults of release 0.3's | Yes |
 | The log of recent senders is prefetched; no prefetch loops by its address; the lab's notes are inlined, and their queue is touched before time 0 | Together, at 60,000 a second: routers 13.83 µs against 14.41, hosts 14.29 against 14.55 | Yes |
 | Direct calls. The compiler sends 135,000 through a table that each process has its own copy of; I patched the program | Five runs: routers 0 to 4%, hosts 0 to 2%, replicas 1 to 5% | No: it takes a compiler flag that a `RUSTFLAGS` would drop |
-| `lto = "fat"` with one code unit | Two runs: routers 5 and 7%, hosts 4 and 3%, replicas 14 and 11% | No: the build took 35 minutes with four jobs, where the usual one took 13 with ten. It is worth it for a program that is built once |
+| `lto = "fat"` with one code unit | Two runs: routers 5 and 7%, hosts 4 and 3%, replicas 14 and 11% | Yes, but not for the system tests: the build took 35 minutes with four jobs, where the usual one took 13 with ten |
 | No address randomisation | Routers 4%, hosts 3% | No, [as before](cold-caches.md) |
 | Routers' heaps in huge pages, and a larger cache of free blocks | None | No |
 

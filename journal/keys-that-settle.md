@@ -6,7 +6,7 @@ The gateway of 0.3 forgot every key, and inferred outcomes from time: "not sent"
 would have. So a silent repeat paid twice, or was told "not sent" for a delivered payment ([GW-90](bugs/gw-90-repeat-told-not-sent.md)), and nothing ever settled an
 "unknown". Some 30 fixes had each made the dating of a request better, by asking the kernel more, and each left a way to hold a request up unseen.
 
-**An outcome is now a record in one place.** [The protocol](../docs/protocol/payments.md) has the rules. They were first explored as a model of one key with no clocks, in every
+**An outcome is now a record in one place.** [The protocol](../docs/reference/protocol/payments.md) has the rules. They were first explored as a model of one key with no clocks, in every
 order of events. This entry is about what building them added.
 
 ## Choices

@@ -114,9 +114,7 @@ The next thing to try is a notice for each packet that a full line drops, which 
 - `spares` took 486 ms and `overload-cut` 1,240, in one run each. `OverloadCut` fills 87 to 89% of the lines, and is normal again after 0.4 to 4 s, by chance.
 - The guess's factors were tuned until its tests passed, so those prove little until they hold on fresh seeds. Behind a queue of seconds, small changes decide whether it settles. It has not been simplified.
 - **Behind stock routers** `OverloadCut` took 4.7 s and filled 68% of the lines, and `LongLine` took 634 ms. In the worst of three seeds, `SlowRouters` reached 73% with 26 unknown. None of these has been measured again.
-- **Behind a policer** (5 Mbit/s and 5 ms, offered 13 times that), 11,300 of 48,000 outcomes are unknown, against 560 to 2,400 on 0.3. That is not traced.
-- A link that blinks for 40 ms of each 150 has 2,500 to 11,400 of 32,000 payments refused, about as on 0.3. It had none before payments bore mild loss.
-- A message of 3 MB on a clean round trip of 40 ms takes 180 ms, against 53 on 0.3, since a peer's pace forgets within a second.
+- Policers, links that blink, large messages and thin reported lines have [their own entry](loss-without-delay.md).
 - The sender is no shorter than the one that it replaced. The aim was half the lines, and 40 constants.
 
 Routers' queues are still not [bounded in time](busy-notices.md#queues-bounded-in-time). The turnstile stays: it orders one session's tries at a full inbox, which no limit here does.

@@ -39,7 +39,7 @@ At 100,000 messages a second the worst of a calm second was 320 ms, with a mean 
 One probe for 16 messages is too few for a small host. In `patches/a-probe-for-each-message.patch`, for 1023bf9a, each message that is acknowledged within a second pays for one.
 
 By itself, on a noisy quarter, it took the knocks from 2,393 to 733. But the old sender then failed `very_many_sparse_flows_through_a_deep_queue_are_told_not_sent`, and the new one
-took 1,035 ms in `a_message_stops_waiting_for_its_knock_when_the_network_slows_down`. I found the cause of neither.
+took 1,035 ms in `quiet_flows_deliver_within_a_second_while_the_network_slows_down`. I found the cause of neither.
 
 ## The lab's own notes
 
@@ -75,7 +75,7 @@ But my log had each host create a file at time 0, and hosts submitted their firs
 
 ## A second look at full size
 
-Clean builds, in turn with 0.3, on slow machines at 300,000 a second; [performance.md](../docs/performance.md) has the runs. They hold the door and the routers' changes too.
+Clean builds, in turn with 0.3, on slow machines at 300,000 a second; [earlier-figures.md](earlier-figures.md) has the runs. They hold the door and the routers' changes too.
 
 The first pair of `carrier-outage` looked like a bad regression: 1.8 million refused against 4,031. In that run the processors waited 15 s for their host, against 3.5, and the idle network
 took 5.7 cores. Three more pairs, with waits of 2 s at most, did not repeat it: 404, 0 and 0 refused, against 110,828, 1,131 and 0. `failover_1s` broke 9,540, 198 and 27 times, against 3,915, 6,021 and 27.

@@ -3,7 +3,7 @@
 ## The problem
 
 With two of a member's three replicas dead, as after the loss of one of two data centres, a restarted host could not pay:
-"not sent: the path servers are busy" after 5 s (`repro/store/sto90`). Reading a shelf demanded a round with a majority. Only saving needs one.
+"not sent: the path servers are busy" after 5 s (`tests/system/replicas/test_one_of_three_is_enough_to_pay.py`). Reading a shelf demanded a round with a majority. Only saving needs one.
 Segments prove themselves, and expiry, trust and links are judged at each answer. All that a lone replica cannot know is that nothing is missing.
 
 ## What each step gains

@@ -72,7 +72,7 @@ Each total includes a receive buffer of 2,560 KiB. A sample stands for 32 KiB, o
 | What | Why | Bound, or fix |
 | --- | --- | --- |
 | Segments and cached sets | Detours and wider sets are fetched as faults come | Level from minute 30. A replica's cache holds 128 MiB at most |
-| Trust material | The audit revokes a host about every 40 s: some 160 in all, at about 2 KB each | Fixed counts, in [trust.md](../docs/protocol/trust.md) |
+| Trust material | The audit revokes a host about every 40 s: some 160 in all, at about 2 KB each | Fixed counts, in [trust.md](../docs/reference/protocol/trust.md) |
 | Buffers that keep the size of their largest burst | Hosts never freed their send queues. Each of a router's 14 slices of recent senders met the largest burst in turn | Hosts now free theirs once a minute, and a slice that was mostly unused is halved |
 
 With that, the routers' log holds 62 KiB at minute 5 of the same seed, against 790. That run went no further.

@@ -14,7 +14,7 @@ What payments learn of an instance is now shared (`settle/sender/roll.rs`). It o
 
 Each waiting payment used to send describes of its own. Those are deleted.
 
-`repro/run PAY-10`: four gateways with one ledger, one killed and started again. Release build, on a shared machine with a load of 130 to 240 on 32 cores.
+`tests/system/names/test_instances_share_the_load_and_outlast_a_kill.py`: four gateways with one ledger, one killed and started again. Release build, on a shared machine with a load of 130 to 240 on 32 cores.
 
 | Payments a second | Shares before, and after its return | Worst delay | Worst from 2 s after the kill |
 | --- | --- | --- | --- |
@@ -65,10 +65,9 @@ The largest gap is that a command fetches and parses every list to use one. Pars
 
 ## What an independent test found
 
-- **A payer that came back paid the BIC's old owner** (`repro/run PAY-13`). After a site's outage, replicas counted as caught up once they had *begun* to follow others, and the outbox sent within that 0.4 s.
+- **A payer that came back paid the BIC's old owner** (`tests/system/names/test_former_owner_is_not_paid_by_a_payer_that_was_away.py`). After a site's outage, replicas counted as caught up once they had *begun* to follow others, and the outbox sent within that 0.4 s.
   A paused gateway used its old book in the same way. "Stale lists are safe, since keys bind to arbiters" is true of instances, and false of owners. Now a starting replica answers hosts and siblings
   only once one replica has told it all, and a host's book lapses unless its thread keeps finding itself in touch. The price: a host that reaches no replica of any member cannot pay by name.
-- **Of two commands at once, a confirmed one was lost** in 2 of 52 (`repro/run PAY-14`), since each rewrites the member's whole list. A compare-and-set at each replica looked enough, but is not:
+- **Of two commands at once, a confirmed one was lost** in 2 of 52 (`tests/system/names/test_publications_at_once_all_hold.py`), since each rewrites the member's whole list. A compare-and-set at each replica looked enough, but is not:
   the loser's entry can reach a minority, and spreads from there with its later date. So a command first takes a turn at a majority. The turn is in memory only, so a replica that restarts during one could give a second.
-- **The same after the whole member was cut off** (`repro/run NM-1`), for 0.9 s: its replicas had run throughout, so they vouched. They now lapse while all its links are declared down, when nothing can be paid
-  outside anyway. Lapsing whenever no other member's replica is heard was not taken, since it would stop payments by name while only replicas are down.
+- **The same after the whole member was cut off** (`tests/system/names/test_former_owner_is_not_paid_as_links_return.py`), for 0.9 s: its replicas had run throughout, so they vouched. [Names across partitions](names-across-partitions.md) has the rule for that.

@@ -68,7 +68,7 @@ Seeds 0 to 20,000 pass. Each row below is one edit of the source, and the seeds 
 
 Release builds on a shared 32-core machine with a busy disk, one run each unless stated.
 
-`repro/run --full PAY-11` ran twice, on cores that were overloaded. Both times all 101,000 messages were booked once and the chain in order, the sender had about 200 MiB, and the first arrived 1.0 s after the outage.
+`pytest tests/system/outcomes/test_outbox_outlasts_an_outage.py --full` ran twice, on cores that were overloaded. Both times all 101,000 messages were booked once and the chain in order, the sender had about 200 MiB, and the first arrived 1.0 s after the outage.
 **The first run failed:** urgent p99 went from 98 to 360 ms. I suspect the other load, and did not prove it. With 40,000 on cores of its own it went from 75 to 105 ms, and in the second full run, a later build with the same window, from 95 to 143.
 
 `gateway_load --batch 50000`, on 12 cores. Each cell has messages a second, and the p99 of single payments beside them.

@@ -76,7 +76,7 @@ outweigh an idle host, so delays reached 5 s in the first second, and the sender
 | Make it cheaper | No part is over a quarter |
 | Leave it to the rounds (not built) | A network of ten would wait 25 s too |
 | Start the TRC in the future (not built) | It is the operator's choice, and all would still change keys in one moment |
-| **Offer it to each member at a time that all compute, and sign under it only afterwards** | [Chosen](../docs/protocol/new-keys.md#in-a-large-network) |
+| **Offer it to each member at a time that all compute, and sign under it only afterwards** | [Chosen](../docs/reference/protocol/new-keys.md#in-a-large-network) |
 
 | `transit-planned-rollover.yaml`, slow machines, the new sender, one run each | Longest delay at the rollover; at the cut, ms | Refused | Unknown | Promises |
 | --- | --- | --- | --- | --- |

@@ -55,7 +55,7 @@ Only the last three kept every promise. In the last two, the cut 12 s later caus
 its slowest message took 280 and 290 ms. The rows without a commit were states of a working copy.
 The last run misses the 5 s. The machine was slower in it (ready after 39 s), and members below
 the cores checked a third core segment that they then left out. de53dc7 ends that; its figure is in
-[performance](../docs/performance.md).
+[earlier-figures.md](earlier-figures.md).
 
 ## Failures soon afterwards
 

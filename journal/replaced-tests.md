@@ -10,7 +10,7 @@ A key of its own for each payment, and renamed functions, are not listed. Verdic
 | --- | --- | --- |
 | `a_message_that_waits_for_its_turn_is_not_posted_once_its_sender_is_revoked` | An offer waits only 1 s, so none outlasted the revocation. **It passed with TR-5's fix taken out** | It sends through the library, whose messages still wait, and fails without that fix (300 POSTs for 256). The form with offers stays beside it |
 | `audit_files_are_whole` | Of the audit file it only counted final lines. It compared no networks after an unknown reply | Each line has one copy, a final one the same in all recorded fields, and no copy lacks a line. The line has the reply's networks |
-| `repro/record/check.py` | It no longer read the audit files that its load rotates | The same rule for copies |
+| `tests/system/soak/check.py` | It no longer read the audit files that its load rotates | The same rule for copies |
 | `python_pays_java…` and its twin | The receiving example was no longer killed | It is, with a payment in doubt, besides each gateway |
 | `each_try_has_one_line_at_each_end…` | The sender's two paths, and the receiver's file, after the crash | Both are back. See below for the first 20 ms |
 | `an_instance_is_tried_again_unless_its_failure_is_final` | Its successor is told which failures are final | `only_a_final_failure_rules_an_instance_out` has the six cases |
@@ -88,12 +88,12 @@ No test is ignored. The lab's ranks of niceness are those of 93bb1d1.
 | `a_false_alarm_resends_only…` | It cut a link under a flow that had been quiet for 3 s, and asked for delivery in 65 ms. Both successors keep the flow awake | The first workload is back, as `after_false_alarms_and_a_silence…`, with 185 ms. **The old limit is not met:** a quiet flow knocks first |
 | `a_link_signed_down_is_not_used…` | 10 ms became exactly 30 | The same cost of the knock, which keeps a message to a dead receiver from ending as unknown |
 | `new_keys_cost_one_packet_a_host…` | The first payments may take a round trip more. The old limit applies to the next | The same |
-| `repro/record/check.py` | It took null networks in any audit line, and status 143 from any program | Tightened: only in the line of a sender that crashed, and only from `recv` |
+| `tests/system/soak/check.py` | It took null networks in any audit line, and status 143 from any program | Tightened: only in the line of a sender that crashed, and only from `recv` |
 | `neither_a_dead_link_nor_a_new_speaker…` | It left out the peering link, from 9c69f82 to 27c70c5 | As in 93bb1d1 |
 | `a_dead_peering_link_leaves_the_segments…` | Deleted with the fix that it tested | The script of STO-13a shows the bug |
 | `ways_past_the_cores_outlast_a_restart_of_each…` | Its successor restarts all replicas at once, but 20 s later | Restored beside it |
 | `only_a_later_decision_changes_one…` | Two more subjects gave its seeds other stories | It plays both sets |
-| `repro/record/check.py` | It no longer judges a failover while a changed policy is in force | Kept: that policy may forbid the only way round. It skips also where it does not |
+| `tests/system/soak/check.py` | It no longer judges a failover while a changed policy is in force | Kept: that policy may forbid the only way round. It skips also where it does not |
 | `a_quiet_flow_on_a_long_path_knocks_once…` | Its round trip went from 480 to 280 ms, in 69af4e1 | The first is back as `…on_a_very_long_path…`. **It fails,** with an unknown outcome, and is marked as expected to |
 | The script of GW-24 | It gave an absolute deadline | The first script is back, as GW-24a |
 | 135 scripts of 107 fixed bugs | Deleted from `repro/`, so CI no longer plays them on real processes | Each bug's file names a Rust test, and each of those exists. They are in the history, at 798ac5c |
@@ -242,5 +242,5 @@ An independent model reader, who wrote none of it, read the changed and deleted 
 | --- | --- | --- |
 | GW-98 | `known_issue_nor_has_a_third_that_takes_several_timeouts` | 2,622 of 3,000 refused, with 1,000 workers |
 | TR-29 | `known_issue_a_revocation_takes_second_links_below_two_dead_cores` | News stops for one of four pairs of cuts |
-| OP-49 | `repro/run OP-49b` | The ban is lost. There is an alarm, but no refusal names the step |
-| OP-94 | `repro/run OP-94b` | The router runs on the replaced key, also once its replica is back |
+| OP-49 | `tests/system/restores/test_total_loss_undoes_no_trust_reset_while_neighbours_restart.py` | The ban is lost. There is an alarm, but no refusal names the step |
+| OP-94 | `tests/system/restores/test_restored_router_stops_once_a_replica_is_back.py` | The router runs on the replaced key, also once its replica is back |

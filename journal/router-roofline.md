@@ -53,7 +53,7 @@ the kernel would get a part for each packet. All of `memmove` is under 5%.
 ## Against the stock router
 
 Our earlier lead of 2 to 4 times was unfair: the load overflowed the stock router's queue of 256, so it paid for packets that it then
-dropped. It now gets `batch_size = 1024`. [performance.md](../docs/performance.md) has the figures.
+dropped. It now gets `batch_size = 1024`. [earlier-figures.md](earlier-figures.md) has the figures.
 
 The lead comes from GSO; without it, an earlier comparison gave 1.1 to 1.3 times. A run of equal packets goes through the sending half of the IP stack once, where the stock router goes
 through it for each packet. In one flow of mixed sizes the runs are about two packets long, and 92% of our time is the kernel's. A

@@ -26,7 +26,7 @@ the losers have no commit.
 | 8. The lab touches memory and frees it just before time 0 (`7f7fa25`) | See below | Yes |
 | 9. The wait starts to grow at 46% idle, not 36% (`30dc355`) | 500,000 a second: 263 ms on 24.5 cores, against 315 on 25.6 (a noisier run). With a rollover, alternated three times, it and the replicas' lower rank gave a median of 45 to 48 ms against 35 to 37, and late replies in two runs | No (`022150e`) |
 
-Most rows rest on one or two runs. [performance.md](../docs/performance.md) has the result of all together.
+Most rows rest on one or two runs. [earlier-figures.md](earlier-figures.md) has the result of all together.
 
 **Why hosts go last.** A message that waits at its sender has no timer running and takes no room in a router.
 One that waits in a router makes links look silent and senders resend. Giving hosts more of the machine only

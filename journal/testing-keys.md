@@ -1,7 +1,7 @@
 # Testing keys that settle, from outside
 
 A model that wrote none of the gateway tried it on real processes, with a client, an application, a ledger and a checker of its own.
-It went first by the contract and [the manual](../docs/gateway.md), and then read the code for cases that load does not reach.
+It went first by the contract and [the manual](../docs/reference/gateway.md), and then read the code for cases that load does not reach.
 The ledger was the manual's SQL, unchanged, on SQLite. The machine was busy with other work, so nothing here is a timing.
 
 **Faults under load gave no wrong answer. Every wrong answer came from something that an operator does once:** adding a ledger,
@@ -77,4 +77,4 @@ Each mended wrong answer was tried again with the script that had shown it.
 
 More than 200 keys a second under faults; the limits on remembered and open keys; real round trips or packet loss; several machines;
 file systems other than ext4 and tmpfs; a rolled-back snapshot; a member that lies; proxies; and a change of keys or roots in a mixed network.
-The test's own programs are not kept. PAY-1 to PAY-7 in [repro/](../repro/README.md) judge against books in the same way.
+The test's own programs are not kept. PAY-1 to PAY-7 in [tests/system/](../tests/system/README.md) judge against books in the same way.

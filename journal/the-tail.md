@@ -13,7 +13,7 @@ All full-size figures are single runs on 32 cores without AVX-512. Such a machin
 | Waited 400 to 520 ms for a timeout, at a duct | A spare that fails with its trunk is idle, so its router doubted it after 1.3 s and warned nobody | A router polls an idle link that swallows 8 packets |
 | The same, with an RTO of 300 ms | A guessed queue was added to a round trip that allowed for batching twice | The measured round trip bounds that |
 | Left 250 to 400 ms after their notice | A second cut within 10 s barred every unheard path. The exception for notices held for one comparison only | It holds for the search, and a link that works again bars nothing |
-| Knocked, in calm seconds too | One probe for 16 messages is too few for a small host. And a peer was expected for a minute only | It is expected for as long as a quiet session is kept. **The price is unchanged,** see below |
+| Knocked, in calm seconds too | One probe for 16 messages is too few for a small host. And a peer was expected for a minute only | It is expected for as long as a quiet session is kept. One message pays for a far peer's probe, see below |
 | Spent 130 to 200 ms on the last way there | Batching, at up to ten nodes | A core router's wait grows last |
 
 First timeouts were no part of the peak's tail: nearly every slow message there had its notice, 100 to 190 ms after it left.
@@ -47,8 +47,20 @@ The other changes were not measured apart.
 
 **Keeping all leases** fails the test of a growing line, with 1,162 ms for 925. Quiet peers no longer knock, so their whole messages time out falsely and take the busy flow's tokens.
 Two changes brought that to 964: an unproven limit is not set afresh in each round, and a quiet peer's timer counts a guess that has a limit. But the second left 57 outcomes unknown
-on a full line with a short queue, against 8. `patches/leases-of-far-peers.patch` spends more only on round trips over 125 ms, which that test does not have.
-With it `Tangle` seed 3,000,208 takes 1,088 ms, while the hardest tangles pass. That looks like chance, but I did not trace it, so the patch is not taken.
+on a full line with a short queue, against 8. The rule that is kept spends more only on round trips over 125 ms, which that test does not have.
+At full size it leaves 4 to 23 knocks a second, from the sixth second on.
+
+With it `Tangle` seed 3,000,208 took 1,088 ms, for a cause that has nothing to do with leases. A third link failed under a message's resends. Its peer moved to a sound path at 726 ms,
+but the last try waited for its timeout at 954, since its own path had not been seen to fail. With `patches/last-try-follows.patch` it follows its peer to any path that is not failing, and that seed took 601 ms.
+
+| 3,000 fresh `Tangle` seeds | Broken | p99 of their worst delays, ms | Probes in 100 messages |
+| --- | --- | --- | --- |
+| Before | 3 | 581 | 25.5 |
+| Far peers' leases | 2 | 580 | 25.6 |
+| And the last try follows | 3 | 562 | 25.5 |
+
+That patch is not taken. It breaks no fewer fresh seeds, and on a later build seeds 121 and 4,004,025 broke with it: in each a large message left piece by piece for over a second, probably under a guessed limit.
+On that build 3,000,208 passes without it. **Neither cause is mended;** which seeds meet them shifts with every change.
 
 ## Taking mechanisms out
 
@@ -70,7 +82,7 @@ So halving the sender is not a matter of taking rules out one by one. Most of th
 
 ## Where it stands
 
-**The target of 300 ms is still missed.** The later builds have cheaper hosts too. All have the tracing, and **all but those marked "before" keep more leases than the code does.**
+**The target of 300 ms is still missed.** The later builds have cheaper hosts too. All have the tracing, and all but those marked "before" spend more on leases.
 Without that, knocks took up to 407 ms near the cut.
 
 | | Across the fault, ms | Of messages due within a second of it | Longest of the run | Refused |

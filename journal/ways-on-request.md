@@ -4,7 +4,7 @@
 
 On `transit.topo` with half the carriers denied, 28 of 100 pairs that had an allowed way got no path, and with 70% denied, 74
 ([STO-79](bugs/sto-79-way-that-no-core-keeps.md)). The median member has 1,290 ways up and keeps 32. Keeping 64 left 10 and 61.
-No choice made without the policy can cure that. [The design](../docs/protocol/map.md) lets the host choose.
+No choice made without the policy can cure that. [The design](../docs/reference/protocol/map.md) lets the host choose.
 
 ## Options
 

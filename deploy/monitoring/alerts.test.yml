@@ -33,6 +33,18 @@ tests:
             exp_annotations: {summary: "Payments to 1-ff00:0:111 are still unknown after their deadlines. Ask that member."}
   - interval: 1m
     input_series:
+      - {series: 'tessa_gateway_oldest_open_key_seconds{instance="well", member="1-ff00:0:111", direction="sent"}', values: "600x70"}
+      - {series: 'tessa_gateway_oldest_open_key_seconds{instance="ill", member="1-ff00:0:111", direction="sent"}', values: "0+60x70"}
+      - {series: 'tessa_gateway_outbox_messages{instance="well"}', values: "5000x70"}
+      - {series: 'tessa_gateway_outbox_messages{instance="ill"}', values: "1x70"}
+    alert_rule_test:
+      - alertname: TessaStoredMessagesStuck
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {instance: "ill", member: "1-ff00:0:111", direction: "sent", severity: "warning"}
+            exp_annotations: {summary: "A message to 1-ff00:0:111 has had no outcome for an hour. Its key's reason says why."}
+  - interval: 1m
+    input_series:
       - {series: 'tessa_gateway_oldest_open_key_seconds{instance="well", member="1-ff00:0:111", direction="received"}', values: "60x10"}
       - {series: 'tessa_gateway_oldest_open_key_seconds{instance="ill", member="1-ff00:0:111", direction="received"}', values: "0+60x10"}
     alert_rule_test:

@@ -20,6 +20,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Payments to {{ $labels.member }} are still unknown after their deadlines. Ask that member."
+      - alert: TessaStoredMessagesStuck
+        expr: |
+          tessa_gateway_oldest_open_key_seconds{direction="sent"} > 3600
+          and on (instance) tessa_gateway_outbox_messages > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A message to {{ $labels.member }} has had no outcome for an hour. Its key's reason says why."
       - alert: TessaReceivedKeysUnsettled
         expr: tessa_gateway_oldest_open_key_seconds{direction="received"} > 300
         for: 1m

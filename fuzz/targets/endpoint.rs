@@ -1,9 +1,12 @@
 //! Packets to an endpoint, handshakes included, and the frames that sessions and tunnels carry.
 #![no_main]
 
-#[allow(dead_code)]
+#[allow(dead_code, unused_imports)]
 #[path = "../../crates/endpoint/src/packet.rs"]
 mod packet;
+#[allow(dead_code)]
+#[path = "../../crates/endpoint/src/protocol.rs"]
+mod protocol;
 #[allow(dead_code)]
 #[path = "../../crates/gateway/src/tunnel/frame.rs"]
 mod tunnel;

@@ -8,5 +8,5 @@
   not the table, so that what a wrong clock or a missing TRC keeps out of the table stays on the disk. A new data folder's
   name is synced too.
 - **Cost.** One copy of the log at each start. Without room for it, the replica acknowledges nothing and alarms.
-- **Tests.** `what_a_start_has_read_is_written_again_before_anything_counts_as_saved`, and `repro/store/as04`, with a thin volume.
+- **Tests.** `what_a_start_has_read_is_written_again_before_anything_counts_as_saved`, and `tests/system/replicas/test_restart_after_a_failed_sync_serves_only_what_is_saved.py`, with a thin volume.
   That script first held on the old code: running routers kept the volume mounted in their namespaces, and its cache with it.

@@ -8,4 +8,4 @@
 - **Wrong at first.** "No such endpoint" ended it too, but that is also what a far end leaves behind at a planned stop. A
   second independent model tester pointed to it.
 - **Cost.** A client of a tunnel whose far end is down, or whose policy leaves no path, waits 40 s for its reset.
-- **Test.** `repro/tools/cli11_new_connection_is_reset_in_a_short_outage.py`, and `cli11b` beside it.
+- **Test.** `tests/system/tunnel/test_new_connection_outlasts_a_short_outage.py`, and `cli11b` beside it.

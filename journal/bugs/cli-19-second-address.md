@@ -4,4 +4,4 @@
 - **Showed as** a reset after 4 s.
 - **Cause.** One timeout covered a loop that tried one address after the other.
 - **Fix.** The next address is tried beside the others after 250 ms, or as soon as one fails.
-- **Test.** `repro/tools/cli19_second_address_of_the_server_is_never_tried.py`.
+- **Test.** `tests/system/tunnel/test_second_address_of_the_server_is_tried.py`.

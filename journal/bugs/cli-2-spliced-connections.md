@@ -9,4 +9,4 @@
   gets a new one. No byte is read from or written to the client before an open is acknowledged, so nothing is lost. The
   frames are unchanged, and only the connecting end needs the fix.
 - **Cost.** The server may see an extra connection, which is reset before its first byte.
-- **Test.** `repro/tools/cli02_tunnel_splices_two_server_connections.py`.
+- **Test.** `tests/system/tunnel/test_restart_never_splices_two_connections.py`.

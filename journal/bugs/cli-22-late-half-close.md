@@ -7,4 +7,4 @@
   Any error of a socket counted as a break.
 - **Fix.** An error counts only until both ends have been said. The error's number cannot tell: after our own end, the
   kernel reports the same as for a real break.
-- **Test.** `repro/tools/cli22_late_half_close_resets_a_whole_answer.py`.
+- **Test.** `tests/system/tunnel/test_late_half_close_keeps_a_whole_answer.py`.

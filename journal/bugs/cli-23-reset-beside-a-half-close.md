@@ -7,4 +7,4 @@
   relied on the shutdown to fail then. Tokio's shutdown hides that failure. The error was then taken and ignored, and
   the socket read as ended in order.
 - **Fix.** The shutdown is the system's own, and an error is taken only to break the connection.
-- **Test.** `repro/tools/cli23_reset_that_meets_a_half_close_ends_in_order.py`.
+- **Test.** `tests/system/tunnel/test_reset_that_meets_a_half_close_stays_a_reset.py`.

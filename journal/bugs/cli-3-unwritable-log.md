@@ -7,4 +7,4 @@
   aborts. `recv` stopped on its failed line before it acknowledged, and then aborted while printing that error.
 - **Fix.** The log writer of [RT-2](rt-2-unwritable-log.md). `recv --out` acknowledges a saved file whatever becomes of
   its line.
-- **Test.** `repro/tools/cli03a*` and `cli03b*`.
+- **Test.** `tests/system/tunnel/test_carries_on_with_an_unwritable_log.py` and `cli03b*`.

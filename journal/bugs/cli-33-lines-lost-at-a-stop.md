@@ -9,4 +9,4 @@
   writes them. And Rust's `Stdout` kept the rest of a line that a full disk cut, and called it written (CLI-37); the lines now go to the descriptor.
 - **Cost.** If the reader goes on in those 3 s, a line is in both places. If neither output is read, there is nowhere to put it.
 - **Tests.** `a_receiver_that_is_stopped_while_its_lines_are_not_read_puts_them_on_standard_error`,
-  `a_receiver_whose_output_is_closed_puts_its_lines_on_standard_error`, and `repro/run CLI-36 CLI-37`.
+  `a_receiver_whose_output_is_closed_puts_its_lines_on_standard_error`, and `tests/system/files/test_recv_moves_waiting_lines_to_standard_error.py` and `tests/system/files/test_recv_keeps_the_line_that_a_full_disk_cuts.py`.

@@ -4,4 +4,4 @@
 - **Showed as** a server that saw no connection and none of ten records, when the first SYN to it was lost.
 - **Cause.** Any reset ended the attempt to connect, also one with acknowledged data before it.
 - **Fix.** Such a reset waits for the connection, and then takes its place behind the data.
-- **Test.** `repro/run CLI-35`.
+- **Test.** `tests/system/tunnel/test_data_before_an_early_reset_reaches_the_server.py`.

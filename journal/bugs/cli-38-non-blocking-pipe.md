@@ -4,4 +4,4 @@
 - **Showed as** lines for only 730 of the 1,500 files that `recv --out` had saved, under a parent that left the pipe non-blocking, as Node does.
 - **Cause.** Every writer took EAGAIN for a failure.
 - **Fix.** The commands and the logs write through one pair of functions, which wait for room.
-- **Test.** `repro/tools/cli38_*`.
+- **Test.** `tests/system/files/test_recv_waits_for_a_non_blocking_pipe.py`.

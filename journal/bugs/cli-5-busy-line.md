@@ -11,5 +11,5 @@
   the line's own, and the backlog reached 1.2 s. It starts at one frame.
 - **Cost.** None seen: one download over a lab's unlimited links ran at 1,462 to 1,656 Mbit/s, against 1,504 to 1,582
   (three each, on a busy machine).
-- **Test.** `repro/tools/cli05_busy_line_resets_connections.py`, and
+- **Test.** `tests/system/tunnel/test_busy_line_resets_nothing.py`, and
   `a_line_is_filled_and_the_backlog_stays_under_a_second` for the pacing.

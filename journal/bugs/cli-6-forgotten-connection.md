@@ -8,4 +8,4 @@
 - **Fix.** A frame is acknowledged only if a connection takes it. Otherwise it is declined, which returns on its own
   path and resets the connection.
 - **Cost.** An end of 0.2.0 does not take a refusal for a reset, and finds out by its pings within 40 s.
-- **Test.** `repro/tools/cli06_client_hangs_after_the_far_end_has_given_up.py`.
+- **Test.** `tests/system/tunnel/test_client_is_reset_once_the_far_end_gives_up.py`.

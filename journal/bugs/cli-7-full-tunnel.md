@@ -6,4 +6,4 @@
   an open with a reset.
 - **Fix.** It declines the open, and the connecting end asks again while its client waits. A refusal is no sign of life,
   so an address that declines everything, such as a gateway's, still ends in a reset after 40 s.
-- **Test.** `repro/tools/cli07_connections_past_1024_are_reset.py`.
+- **Test.** `tests/system/tunnel/test_connections_past_the_limit_wait.py`.

@@ -6,4 +6,4 @@
   which began up to 5 s later.
 - **Fix.** No frame is given up. Each is sent until it is acknowledged or its connection ends, and there is one judge of
   that (CLI-5).
-- **Test.** `repro/tools/cli09_lost_credit_stalls_a_connection_for_ever.py`.
+- **Test.** `tests/system/tunnel/test_lost_credit_stalls_no_connection.py`.

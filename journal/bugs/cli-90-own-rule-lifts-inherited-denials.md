@@ -15,5 +15,5 @@
   extended policies before: that refuses every narrowing, such as `1+ 2+` over `0*`.
 - **Cost.** A file that lifts a denial on purpose must drop its `extends`. Each key is judged alone, so an `acl` cannot make up for a wider `sequence`.
 - **Test.** `a_policys_own_rule_lifts_no_inherited_denial`, `a_merged_rule_is_not_replaced`, two properties that compare with brute force
-  (`an_acl_is_refused_exactly_if_it_lifts_a_denial`, `a_sequence_is_refused_exactly_if_it_allows_more`) and `repro/run CLI-90`. All failed before.
+  (`an_acl_is_refused_exactly_if_it_lifts_a_denial`, `a_sequence_is_refused_exactly_if_it_allows_more`) and `tests/system/policy/test_own_acl_never_lifts_an_inherited_denial.py`. All failed before.
   `a_named_policy_takes_what_it_lacks_from_the_last_that_it_extends` asserted the bug, and now repeats the inherited denial.

@@ -4,5 +4,5 @@
 - **Showed as** 20 of 20 answers coming through the core that `tunnel connect --policy` denied.
 - **Cause.** Each end's policy bound only what that end sent.
 - **Fix.** [Both ends' policies bind both directions](../both-ends-policies.md).
-- **Test.** `repro/run CLI-91`, whose two scripts fail on 0.3; the second has reloads of either end, policies that share no path, and a restart.
+- **Test.** `tests/system/policy/test_download_obeys_its_fetcher.py`, `tests/system/policy/test_reloads_and_restarts_bind_both_directions.py` and `tests/system/policy/test_stream_is_reset_if_its_far_end_cannot_be_told.py`, whose two scripts fail on 0.3; the second has reloads of either end, policies that share no path, and a restart.
   CLI-2's script kept its two directions apart by two such policies, and now drops receipts by their kind.

@@ -7,4 +7,4 @@
   on other paths, as each was reported down, and the message followed only its answer.
 - **Fix.** The same rule is asked again while the knock is out. Silence alone changes no round trip, so a receiver that has stopped is still found out.
 - **Cost.** If a network slows down within a second of a knock to a receiver that has gone, the message ends unknown, as it would have a moment later.
-- **Test.** `a_message_stops_waiting_for_its_knock_when_the_network_slows_down`.
+- **Test.** `quiet_flows_deliver_within_a_second_while_the_network_slows_down`.

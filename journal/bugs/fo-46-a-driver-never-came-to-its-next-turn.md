@@ -4,7 +4,7 @@
 - **Showed as** three faults in the documented loop, on a sound network:
   - FO-46: a payer that submitted "busy" messages again, with 20 ms of work a round, never left its events. None of five files arrived. Before FO-40's fix that took 32 refusals.
   - FO-47: FO-40's own run still left 18 to 125 of 400 unknown.
-  - MSG-30: acknowledgements left between two turns. An application that saves its deliveries just before each turn, as `repro/clients/recorder.rs` does, could lose acknowledged ones in a crash. 0.2 could not.
+  - MSG-30: acknowledgements left between two turns. An application that saves its deliveries just before each turn, as the test's client did, could lose acknowledged ones in a crash. 0.2 could not.
 - **Cause.** `next_event` flushed. That sent answers and started submissions, whose refusals refilled the events. But only a turn reads the socket, so no room came back, and resent messages lay there past their deadline.
 - **Fix.** `next_event` sends nothing. After 20 ms over events it gives `None` once, which ends the loop. The time counts from the first event, so that other work
   between a turn and its events cannot starve them. A host with no endpoint gives all its events, so that a last reading misses no outcome.

@@ -18,4 +18,4 @@
   `audit/tests/orders.rs` run the files on a simulated disk that fails as Linux's do: every order of five of 14 events, each
   of six faults at each system call of every order of four, and 50,000 long histories.
   `known_issue_a_kill_on_a_full_disk_loses_no_refusal` is expected to fail.
-- **Since 0.3.** Closed. A refusal is no outcome, and is only counted, so no line is owed. The tests are `a_full_disk_takes_no_new_key_and_the_end_of_each_open_one` and `repro/run PAY-7`.
+- **Since 0.3.** Closed. A refusal is no outcome, and is only counted, so no line is owed. The tests are `a_full_disk_takes_no_new_key_and_the_end_of_each_open_one` and `tests/system/gateway_log/test_full_disk_refuses_new_keys_and_answers_old_ones.py`.

@@ -5,4 +5,4 @@
 - **Cause.** Each line was written, with a blocking call, by the thread that logged it. Here that thread also ran the
   deliveries.
 - **Fix.** The log writer of [RT-2](rt-2-unwritable-log.md).
-- **Test.** `repro/gateway/gw20*`.
+- **Test.** `tests/system/gateway_log/test_stalled_reader_of_standard_error_stops_no_delivery.py`.

@@ -7,4 +7,4 @@
 - **Fix.** Each system call is timed. A message waits out a stall of up to half its time, and must see it twice, 0.1 s
   apart.
 - **Test.** `a_disk_that_is_only_slow_refuses_no_message_that_has_the_time`.
-- **Since 0.3.** The log has taken the audit file's place. The test is `repro/run GW-15`, on real processes.
+- **Since 0.3.** The log has taken the audit file's place. The test is `tests/system/gateway_log/test_slow_or_hung_disk_holds_nobody_up.py`, on real processes.

@@ -6,4 +6,4 @@
 - **Fix.** If the cut is refused, only the rest of the batch is added. A start completes a torn line in the same way.
 - **What is left.** After a failed sync such a file cannot be mended, so its last batch is added again, with the same ids.
 - **Test.** `so_do_kills_and_a_full_disk_with_a_file_that_cannot_be_cut`.
-- **Since 0.3.** The record is the log, and the file a copy. The test is `repro/run GW-26`, on a real file system.
+- **Since 0.3.** The record is the log, and the file a copy. The test is `tests/system/gateway_log/test_append_only_audit_file_outlasts_a_full_disk.py`, on a real file system.

@@ -7,5 +7,5 @@
 - **A wrong step.** That alone dates as fresh what has waited behind a shut window. The first version guarded only against a stalled gateway, and
   caused [GW-38](gw-38-batch-paid-late.md).
 - **What is left.** A client that keeps more than a quarter of the socket's buffer unread is refused as before. The gateway cannot tell it from one whose requests are old.
-- **Test.** `repro/gateway/gw34_*`, and `a_pipeline_is_dated_by_its_depth_until_its_window_may_have_shut`.
-- **Since 0.3.** Requests are no longer dated, so none can be taken for old. The unit tests are gone; `repro/run GW-34` remains.
+- **Test.** `tests/system/gateway_load/test_steady_pipeline_is_not_timed_out.py`, and `a_pipeline_is_dated_by_its_depth_until_its_window_may_have_shut`.
+- **Since 0.3.** Requests are no longer dated, so none can be taken for old. The unit tests are gone; `tests/system/gateway_load/test_steady_pipeline_is_not_timed_out.py` remains.

@@ -6,4 +6,4 @@
 - **Fix.** However a connection ends, the gateway shuts down its half and discards input, until the client's end comes, or that has acknowledged everything
   and is quiet (see also [GW-39](gw-39-lost-client-holds-up-a-stop.md)). It gives up after 30 s, and does none of this for a client that was never admitted.
 - **Cost.** A stop takes 250 ms longer if a connection is idle.
-- **Test.** `a_client_with_unread_requests_gets_all_of_its_replies_however_late_it_reads`, `repro/gateway/gw36_*`.
+- **Test.** `a_client_with_unread_requests_gets_all_of_its_replies_however_late_it_reads`, `tests/system/outcomes/test_planned_stop_gives_a_pipeline_every_reply.py`.

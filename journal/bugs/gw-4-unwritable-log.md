@@ -5,4 +5,4 @@
 - **Cause.** tracing-subscriber reports a failed write with `eprintln!`, which panics on the same stream, and a panic
   aborts.
 - **Fix.** The log writer of [RT-2](rt-2-unwritable-log.md).
-- **Test.** `repro/gateway/gw04*`.
+- **Test.** `tests/system/gateway_log/test_gateway_outlives_its_standard_error.py`.

@@ -8,4 +8,4 @@
 - **Cost.** None measured. Behind a link that is slower than the gateway, a request is dated by when it came, as it is if the socket was never crowded.
 - **Test.** `a_stream_without_pauses_is_dated_again_unless_it_keeps_crowding_its_socket`.
   `a_pipeline_is_dated_by_its_depth_until_its_window_may_have_shut` demanded this bug: 3 s of doubt after one crowded look. Its socket is now crowded every 0.6 s, and it expects the same dates.
-- **Since 0.3.** Requests are no longer dated, so none can be taken for old. The unit tests are gone; `repro/run GW-34` remains.
+- **Since 0.3.** Requests are no longer dated, so none can be taken for old. The unit tests are gone; `tests/system/gateway_load/test_steady_pipeline_is_not_timed_out.py` remains.

@@ -11,5 +11,5 @@
 - **Left.** A run that lacks the earlier one's record, as under another account. No wait for a second answer is long enough.
 - **Cost.** A payment that stays pending is sent again every 5 s, and ends with exit 1 after 60 s. A payer that cannot write its record sends nothing.
   A reference is used up even if its payment never left, and the folder only grows.
-- **Test.** `…_takes_only_what_it_books_or_waits_for`, whose new steps failed without the fixes. `repro/run GW-48` removes the record, and is expected to fail.
-- **Since 0.3.** Closed. The gateway refuses another payment under a key that it knows, whoever runs the payer, so `.payments-sent` is gone. `repro/run GW-48` holds.
+- **Test.** `…_takes_only_what_it_books_or_waits_for`, whose new steps failed without the fixes. `tests/system/examples/test_payer_reports_its_own_answer.py` removes the record, and is expected to fail.
+- **Since 0.3.** Closed. The gateway refuses another payment under a key that it knows, whoever runs the payer, so `.payments-sent` is gone. `tests/system/examples/test_payer_reports_its_own_answer.py` holds.

@@ -7,5 +7,5 @@
 - **Not taken.** Letting the doubt outlast an empty socket for some time: pacing has no bound, and a client that posts large bodies one by one would be dated by its first.
 - **Cost.** A netlink query for each look while a socket is no longer crowded and still in doubt.
 - **What is left.** A client on another machine or in another network namespace cannot be asked. What its kernel holds back is held up on its way ([GW-24](gw-24-request-held-up.md)).
-- **Test.** `what_a_local_kernel_held_back_stays_old_however_slowly_it_comes`. `repro/run GW-50` shows what is left, and is expected to fail.
+- **Test.** `what_a_local_kernel_held_back_stays_old_however_slowly_it_comes`. `tests/system/outcomes/test_voids_stop_the_tail_of_a_distant_batch.py` shows what is left, and is expected to fail.
 - **Since 0.3.** Closed by voids, as [GW-24](gw-24-request-held-up.md) is; that fix and its unit test are gone. The scripts of GW-38, GW-50 and GW-59 hold.

@@ -17,5 +17,5 @@
 - **Fix.** Every reply to a `User-Agent` of curl or Go has `Connection: close`. Closing for all would take keep-alive and pipelining from clients that are safe.
 - **Cost.** A handshake for each of their payments. 16 Go senders made about 2,200 a second, against 3,900, in one run on a busy machine.
 - **Left.** Those libraries under another name or none, `HttpURLConnection`, and proxies. See also [GW-61](gw-61-go-repeats-on-a-spare-connection.md).
-- **Test.** `no_connection_is_kept_on_which_its_client_would_post_again_in_silence`. `repro/run GW-53` is expected to fail; its control is curl under its own name, which 0.2 paid twice.
-- **Since 0.3.** Closed for every client, since a repeat joins its key: see [GW-90](gw-90-repeat-told-not-sent.md). The rules on `User-Agent` and their tests are gone. `repro/run GW-53` holds.
+- **Test.** `no_connection_is_kept_on_which_its_client_would_post_again_in_silence`. `tests/system/outcomes/test_silent_repeat_pays_once.py` is expected to fail; its control is curl under its own name, which 0.2 paid twice.
+- **Since 0.3.** Closed for every client, since a repeat joins its key: see [GW-90](gw-90-repeat-told-not-sent.md). The rules on `User-Agent` and their tests are gone. `tests/system/outcomes/test_silent_repeat_pays_once.py` holds.

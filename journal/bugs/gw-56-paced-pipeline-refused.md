@@ -5,4 +5,4 @@
 - **Cause.** No look counted while the client's kernel had any byte unsent, however new.
 - **Fix.** The look notes how many bytes that kernel has been given. Those past them are no older than the look.
 - **Test.** `what_a_local_client_writes_behind_its_backlog_is_not_as_old`.
-- **Since 0.3.** Requests are no longer dated, so none can be taken for old. The unit tests are gone; `repro/run GW-34` remains.
+- **Since 0.3.** Requests are no longer dated, so none can be taken for old. The unit tests are gone; `tests/system/gateway_load/test_steady_pipeline_is_not_timed_out.py` remains.

@@ -7,5 +7,5 @@
 - **Cost.** A netlink query for each request in doubt behind a shut window.
 - **What is left.** From another machine, the packets are those of a half-close, and no byte fits that could draw a reset. Waiting until the client reads would
   time out the batch of one that half-closes and reads later. So it is served, like a connection that stays open ([GW-24](gw-24-request-held-up.md)).
-- **Test.** `behind_a_full_window_a_local_shutdown_is_told_from_a_half_close`. `repro/run GW-59` shows what is left, and is expected to fail.
+- **Test.** `behind_a_full_window_a_local_shutdown_is_told_from_a_half_close`. `tests/system/outcomes/test_void_stops_a_request_behind_a_full_window.py` shows what is left, and is expected to fail.
 - **Since 0.3.** Closed by voids, as [GW-24](gw-24-request-held-up.md) is; that fix and its unit test are gone. The scripts of GW-38, GW-50 and GW-59 hold.

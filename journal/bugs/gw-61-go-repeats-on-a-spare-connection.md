@@ -7,4 +7,4 @@
 - **Cost.** One more packet for each of their payments.
 - **What is left,** by reading: that byte can be lost with the connection. Waiting for its acknowledgement would cost each payment a delayed one, 40 ms.
 - **Test.** `a_client_that_would_post_again_has_a_byte_of_its_reply_while_the_message_is_under_way`.
-- **Since 0.3.** Closed for every client, since a repeat joins its key: see [GW-90](gw-90-repeat-told-not-sent.md). The rules on `User-Agent` and their tests are gone. `repro/run GW-53` holds.
+- **Since 0.3.** Closed for every client, since a repeat joins its key: see [GW-90](gw-90-repeat-told-not-sent.md). The rules on `User-Agent` and their tests are gone. `tests/system/outcomes/test_silent_repeat_pays_once.py` holds.

@@ -9,4 +9,4 @@
 - **Left.** A link that the sender's own member has listed stays out, since nobody is there to sign it up.
 - **Cost.** Up to 16 packets a second from such a host cross links that are signed down. Two new kinds of packet, which
   0.2 drops.
-- **Test.** `repro/run KN-14`.
+- **Test.** `tests/system/failover/test_repaired_link_is_used_without_replicas.py`.

@@ -21,7 +21,7 @@
   gets those that its receiver recorded. A path that was taken just before the crash, and brought nothing, can still be missing. The test is `each_try_has_one_line_at_each_end_even_after_a_crash`.
 - **That was weaker than 0.3,** since every payment that a kill caught in its first 20 ms had no paths, and a list that was short did not say so. The record that precedes an offer now has
   the paths of the last message to that instance, at no further sync. Any other path is recorded at once. A line that rests on those says `estimated`. This also spares every payment over a round trip of
-  20 ms its third record. `repro/run KN-18` kills as the payment arrives: none of 5 had its path before, and all do now.
+  20 ms its third record. `tests/system/gateway_log/test_kill_keeps_the_paths_of_the_last_payments.py` kills as the payment arrives: none of 5 had its path before, and all do now.
 - **Not chosen.** Only memory that outlives the process and never waits for a disk is exact after a kill, which is the file in `/dev/shm` again: a second store, which a cleaner or a container's restart removes.
   A mapped file beside the log waits for the disk whenever its page has been written back, and would stop a failover.
 - **Left.** A path that is new for its receiver, and is taken within one commit of a crash, can be missing from an `estimated` line.

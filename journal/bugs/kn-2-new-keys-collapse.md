@@ -9,7 +9,7 @@
     That aged the reports further, and a link without a fresh report is left out of answers.
   - Hosts and replicas left servers that were only slow, for others with cold caches. Standbys took over from speakers that were only late.
   - The budget never slowed the refill: its least turn, 16 segments in 250 ms, is twice the rate that the refill is meant to have.
-- **Tried.** A process knows its strain, which is how late it has lately been run. Those rules now [go by it](../../docs/protocol/new-keys.md#on-a-starved-machine).
+- **Tried.** A process knows its strain, which is how late it has lately been run. Those rules now [go by it](../../docs/reference/protocol/new-keys.md#on-a-starved-machine).
   In 10 s of overload a core's speaker had dialled 53 times; with the rule for reports, 10 times in 12 s (one run each).
 - **Cost.** On a starved machine a server that is really dead is left up to 4 s later, cores that have lost each other give partial
   answers for longer, and the usual sets return later.
@@ -77,7 +77,7 @@ Every process counted its events by the second, in `transit-rollover.yaml`, seed
 
 | Seconds after the TRC | What happened | Rule at fault | Now |
 | --- | --- | --- | --- |
-| 0 to 10 | Hosts got their chains. Each of 18 CAs flooded its own few, and a member's speaker took about 300 messages | A rollover was many pieces of news, and each had everything judged again | It is [one](../../docs/protocol/trust.md) |
+| 0 to 10 | Hosts got their chains. Each of 18 CAs flooded its own few, and a member's speaker took about 300 messages | A rollover was many pieces of news, and each had everything judged again | It is [one](../../docs/reference/protocol/trust.md) |
 | 1 to 3 | Second CAs issued about a third of the chains again, as later runs counted | A late CA was taken for dead | Its turn grows with the strain |
 | 1 to 8 | A tenth of the hosts' time, in the small form, went into reading their folders again | Three replicas saved one TRC, and a draft or a second saving counted as a change. Each replica parsed every domain's TRCs for that | Neither does |
 | 3 to 10 | 13,000 authorities lapsed. Hellos to hosts without a chain were lost, senders were swamped and refused, and what had left ended **unknown** | A peer had 2 s to renew from when *this* host had the chains | The 2 s run from the domain's last renewal, within the same 6 s |

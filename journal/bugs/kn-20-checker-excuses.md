@@ -24,7 +24,7 @@ A model that did not write that change read it. It eases nothing, and the simula
 | Could read a last acknowledgement without its delivery | All queues are read up to one instant | `no_line_is_read_ahead…` |
 | Took a scenario's `acl: []` for "allow all" | A policy with no rule is refused (M14) | `refusals_give_the_line_and_a_fix` |
 
-`repro/record/check.py` excused a message for 10 s after any fault. It now gives L6's 5 s, and only after faults that can have taken every path.
+`tests/system/soak/check.py` excused a message for 10 s after any fault. It now gives L6's 5 s, and only after faults that can have taken every path.
 
 **Cost.** A line of history a second for each replica that replies. A run waits up to 5 s longer at its end while flows look for more paths.
 

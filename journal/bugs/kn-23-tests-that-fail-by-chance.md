@@ -14,6 +14,6 @@
     With time to spare it takes about 0.2 s or 0.55 s. In the one slow case that was traced, a replica awaited the same core as its first and as its second ([KN-13](kn-13-unsigned-reports.md)), since
     their order changes as connections come up. A core answers two open questions once, so the other waits out its 0.4 s. Counting that answer twice would give up the second opinion, so this stays.
   - `a_member_is_restarted_one_process_at_a_time` had delays of 1.25 to 2.35 s, and once late replies. Beside twelve loops its longest delay was 0.3 to 1.3 s, and 0.2 to 0.4 s with no restart.
-    The slowest message was resent through the stopped router before it took the other, as hosts do [while timeouts prove false](../../docs/failover.md#when-to-resend). That is a known issue.
+    The slowest message was resent through the stopped router before it took the other, as hosts do [while timeouts prove false](../../docs/internals/failover.md#when-to-resend). That is a known issue.
 - **The script sto58** failed once at a load of about 75, with its replica at 98% of a core: one new host of three reached no path server. That was [the product's fault](sto-58-full-pool-keeps-hosts-out.md), and is mended.
 - **Left.** The tests with stock SCION are skipped unless `TESSA_SCION_BIN` names its programs.

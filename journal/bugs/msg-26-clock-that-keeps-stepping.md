@@ -5,4 +5,4 @@
 - **Cause.** That fix hung up on every replica at each step, and each hang-up began the 500 ms before the next call again.
 - **Fix.** The host subscribes afresh for that reason once a second at most.
 - **Tried.** Always waiting 1 s after a step failed MSG-25's test: the first lookup after the clock was right again was not answered.
-- **Test.** `repro/trust/msg26_*`.
+- **Test.** `tests/system/revocation/test_reaches_a_host_whose_clock_keeps_stepping.py`.

@@ -6,4 +6,4 @@
 - **Fix.** They are never joined: each packet takes its part of both. The same script then gave 4 ms (12 at most) and 6%, one run each on a loaded machine.
 - **Not chosen.** Asking for room before copying. A message that was admitted can still end as busy and come again, and the first copy of 16 MiB would stay.
 - **Cost.** 32 bytes more for each unsettled message.
-- **Test.** `a_message_shares_its_body_with_its_sender`, which failed without the fix; `repro/run MSG-90`.
+- **Test.** `a_message_shares_its_body_with_its_sender`, which failed without the fix; `tests/system/gateway_load/test_waiting_files_do_not_slow_other_payments.py`.

@@ -6,4 +6,4 @@
 - **Fix.** It also has to have answered the last round's question about its clock within 5 s.
 - **Found on the way.** Two modules wrote `neighbours` in /status, and the one with the neighbours' clocks always lost. So
   doctor never saw those. They now have a key of their own, and the second copy of what neighbours say of a link is gone.
-- **Test.** `repro/operator/op15_doctor_names_a_silent_neighbour_late.py`.
+- **Test.** `tests/system/health/test_doctor_names_a_silent_neighbour.py`.

@@ -8,4 +8,4 @@
   contents, name and new folders are synced. Drafts have random names, since two containers can share a PID. Only the
   lab asks for no syncs, by name.
 - **Cost.** Two syncs a file.
-- **Test.** `repro/run OP-19` follows the system calls of every `pki` command that writes.
+- **Test.** `tests/system/certificates/test_pki_commands_sync_what_they_write.py` follows the system calls of every `pki` command that writes.

@@ -5,4 +5,4 @@
 - **Cause.** They were read only at a start, as were a replica's `bundles` and `underlay_mtu`.
 - **Fix.** A router moves its pages (RT-17). A replica raises an alarm for each of the four until it is restarted. It
   takes the rest of the reload, since routers read the same file and do take `underlay_mtu`.
-- **Test.** `repro/operator/op21_reload_ignores_some_settings.py`.
+- **Test.** `tests/system/reloads/test_no_setting_is_ignored.py`.

@@ -6,4 +6,4 @@
 - **Fix.** Lookups and reports pass over origins that the TRC does not name. Beaconing withdraws such a segment once it is
   no longer offered, so that it is not registered in vain either.
 - **Cost.** None.
-- **Test.** `repro/run OP-25`.
+- **Test.** `tests/system/reloads/test_children_of_a_former_core_get_paths.py`.

@@ -10,4 +10,4 @@
   lower end now marks its withdrawal as void, and each member names its void segments to its children, also to one that was away.
 - **Not chosen.** Withdrawing all that is no longer offered: a parent that has lost its disk would take good paths away.
 - **Cost.** A new field in withdrawals and a new kind of beacon message. A member of 0.2 skips both, and keeps its segments.
-- **Test.** `repro/run OP-26`, and `segments_over_a_link_that_has_changed_its_type_go_at_every_member_below`.
+- **Test.** `tests/system/reloads/test_changed_link_type_leaves_no_dead_path.py`, and `segments_over_a_link_that_has_changed_its_type_go_at_every_member_below`.

@@ -6,4 +6,4 @@
   Segments likewise carried only the MTU of a link's downstream end.
 - **Fix.** The called end halves by its own interface too, and an entry's MTU is at most that of its egress.
 - **Cost.** Segments over a link that is narrower than its upstream member are signed anew once, at the upgrade.
-- **Test.** `repro/run OP-28`.
+- **Test.** `tests/system/health/test_smaller_mtu_at_the_parent_works_or_is_named.py`.

@@ -4,4 +4,4 @@
 - **Showed as** "No fault found", when a router and the replica had been given one `metrics` address.
 - **Cause.** Doctor took whatever answered at that address for the replica.
 - **Fix.** /status has `node_address`, and doctor takes a page only for the node that it names.
-- **Test.** `repro/operator/op30_doctor_takes_a_router_for_a_dead_replica.py`.
+- **Test.** `tests/system/health/test_doctor_does_not_take_a_router_for_a_replica.py`.

@@ -7,4 +7,4 @@
   took a segment that it could not use for one that did not exist.
 - **Fix.** When `core` changes, it drops its sets and looks every route up again. A segment that leaves by an unknown
   interface keeps a refusal from being final, and is used once the interface is known.
-- **Test.** `repro/run OP-33`, and `an_interface_that_the_host_has_yet_to_be_told_of_makes_no_refusal_final`.
+- **Test.** `tests/system/reloads/test_running_host_of_a_former_core_pays.py`, and `an_interface_that_the_host_has_yet_to_be_told_of_makes_no_refusal_final`.

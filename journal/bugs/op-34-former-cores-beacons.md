@@ -4,4 +4,4 @@
 - **Showed as** children that alarmed for up to 6 hours that their registration kept failing.
 - **Cause.** Any member offered the beacons on its shelf, and only what is no longer offered counts as obsolete.
 - **Fix.** Only a core offers them.
-- **Test.** `repro/run OP-34`.
+- **Test.** `tests/system/reloads/test_former_core_stops_offering_its_beacons.py`.

@@ -8,4 +8,4 @@
 - **Why it stays.** No path is good on both sides of that restart. Every host would have to hold each segment under both keys, where stores and hosts, stock ones too, keep only the newest version. That was not built.
 - **The manual's steps were run.** Beside a Tessa router, draining lost and delayed nothing. But once the link was undrained, hosts held dead paths over it, and a failover took 4.1 s.
   Left drained until the old segments had expired, it took 0.04 s, so operating.md now says that. With only stock routers, running ours in their place meanwhile lost nothing and delayed by 0.76 s at most.
-- **Test.** `repro/run OP-41` is expected to fail.
+- **Test.** `tests/system/router/test_new_forwarding_key_does_not_stall_stock_routers.py` is expected to fail.

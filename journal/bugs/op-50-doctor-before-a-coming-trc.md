@@ -5,4 +5,4 @@
 - **Cause.** That fix changed the time that the alarm goes by, but not the metric that `doctor` reads.
 - **Fix.** The alarm, the metric and `/status` have one time.
 - **Cost.** Until such a TRC starts, the metric does not count down to it.
-- **Test.** `repro/trust/op50`, which failed without the fix.
+- **Test.** `tests/system/health/test_doctor_calls_no_certificate_short_before_a_new_trc.py`, which failed without the fix.

@@ -6,5 +6,5 @@
   member no longer reached. And the call that ends the parent's hold was considered once, before the need arose.
 - **Fix.** Only trusted segments count, a member that is cut off floods its children, and the need is judged again at
   each record and each change of trust.
-- **Test.** `a_held_link_returns_when_the_other_way_is_cut_further_up`, and `repro/operator/op06b` for the ban. A first
+- **Test.** `a_held_link_returns_when_the_other_way_is_cut_further_up`, and `tests/system/failover/test_flapping_link_is_used_after_a_ban.py` for the ban. A first
   version of the test passed without the fix: with two cores, the news came over the held link.

@@ -6,5 +6,5 @@
 - **Fix.** Every replica with the key issues, a standby once its store is ready and its clock confirmed. A standby
   counts as one place further back in the line of CAs, so it does nothing while the speaker does the work. Its chains
   reach the speaker through the store.
-- **Test.** `repro/operator/op08_ca_on_a_standby_renews_nothing.py`, and
+- **Test.** `tests/system/certificates/test_ca_on_a_standby_renews.py`, and
   `a_standby_renews_what_the_speaker_has_not_and_nothing_else` for the turns.

@@ -7,4 +7,4 @@
 - **Fix.** [Acts form a chain](../chained-acts.md). A folder that lacks a machine's last act is refused, and `catch-up` takes it up.
 - **Left.** Off line, with no exported folder at hand, `retire` cannot know. It names the key that is next; the export is then refused, and `catch-up` says that the act came to nothing.
 - **Cost.** One command in a restore.
-- **Test.** `repro/run OP-90 OP-91 OP-92`, which failed before, and the tests in `restores.rs`. OP-92's script as it was found could not tell a refusal from a failure of its set-up. It now takes the step that the refusal names, and judges as before.
+- **Test.** `tests/system/restores/test_stolen_secrets_stay_replaced.py`, `tests/system/restores/test_unenrolment_stays.py` and `tests/system/restores/test_offline_retire_after_a_restore_takes_effect.py`, which failed before, and the tests in `restores.rs`. OP-92's script as it was found could not tell a refusal from a failure of its set-up. It now takes the step that the refusal names, and judges as before.

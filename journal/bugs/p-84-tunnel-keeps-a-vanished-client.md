@@ -9,4 +9,4 @@
   reset 9 of 16 answers that waited for a stalled reader. Probes now stop once a program has sent its end, which the other program is told anyway.
 - **Not chosen.** The system's keepalive times: by default a vanished client would hold one of 1,024 places for over two hours. To pass on the urgent mark: 0.3 would not, and RFC 6093 advises against relying on it.
 - **Cost.** An idle program whose machine sleeps for over 70 s loses its connection.
-- **Test.** `repro/run P-84` and `an_urgent_byte_is_carried_in_its_place`.
+- **Test.** `tests/system/tunnel/test_server_learns_of_a_vanished_client.py` and `an_urgent_byte_is_carried_in_its_place`.

@@ -1,7 +1,9 @@
-# PAY-9: After a cut, packets cross a carrier that the receiver forbids (open)
+# PAY-9: After a cut, packets cross a carrier that the receiver forbids
 
-- **Showed as** 1,600 to 3,700 such packets in 4 runs of 26. In the three that were counted by carrier, none was on the one that the payer forbids. Every answer was whole, in time, and named only allowed networks.
-- **Likely cause.** The shared paths are now only a preference for payments, since as a filter they delayed failover. So the cut can move payments to a path that only their payer allows.
-  The packets were not decoded. Do that first: if any is an answer's, promise 6 is broken.
-- **The script** was also unsure twice in 27 runs, when the first exchange did not touch both carriers. Its taps need a control of their own.
-- **Test.** `repro/run PAY-9`, unchanged, and expected to fail.
+- **Showed as** 1,600 to 3,700 such packets in 4 runs of 26, and 900 to 2,400 in 4 of 18 more.
+- **Decoded,** they were the payer's payments and probes, and their receipts. None was in an answer's session, so promise 6 had held.
+- **Cause.** The sender took a stall of under 100 ms for the failure of every shared path, and then kept to the fastest path of all for 10 s. And a new route could lack the shared paths.
+- **Fix.** [A doubt must outlast a stall, and a trial brings the payments back](../keeping-to-shared-paths.md).
+- **The script** was unsure whenever the first exchange did not happen to touch both carriers. Other gateways now pay through each one first, which its tap must see.
+- **Tests.** `tests/system/policy/test_answers_obey_both_ends_across_a_cut.py`, `a_stall_is_no_reason_to_leave_the_last_preferred_path`, `a_peer_returns_to_a_preferred_path_that_works_again`.
+- **Left.** A stall of over a third of a second still sends payments there, until just after it ends.

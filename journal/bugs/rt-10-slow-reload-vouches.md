@@ -8,4 +8,4 @@
   a stall, as does a round that takes over 100 ms.
 - **Tried.** Dating proof by the kernel's arrival times was rejected on paper: they are on the wall clock, so a step of
   it would make links overdue.
-- **Test.** `repro/router/rt10*`.
+- **Test.** `tests/system/router/test_slow_reload_vouches_for_no_dead_link.py`.

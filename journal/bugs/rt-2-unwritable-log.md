@@ -12,4 +12,4 @@
   waits up to 1 s for them.
 - **Tried.** `lab simulate --seed` keeps a blocking writer, as its log is its result and comes faster than a pager
   reads.
-- **Test.** `repro/router/rt02*`, and `a_disk_that_has_room_again_is_told_what_it_missed_and_the_alarm_ends`.
+- **Test.** `tests/system/router/test_forwards_with_an_unwritable_log.py`, and `a_disk_that_has_room_again_is_told_what_it_missed_and_the_alarm_ends`.

@@ -9,5 +9,5 @@
   second socket has the same question, and another source port.
 - **Cost.** One more system call a round, and the systemd unit allows `AF_NETLINK`. A host that has just come up may
   lose packets while others are dead and flooded.
-- **Test.** `repro/router/rt06_dead_hosts_block_deliveries.py`. Its check that the load reached the router now
+- **Test.** `tests/system/router/test_dead_hosts_block_no_delivery.py`. Its check that the load reached the router now
   counts those drops too.

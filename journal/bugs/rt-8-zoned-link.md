@@ -5,4 +5,4 @@
 - **Cause.** The zone's name became a number once, when the topology was read.
 - **Fix.** A router with such a link looks at the machine's devices every 100 ms. When they change it looks its zones up
   again, in the text that it last loaded, and replaces the sockets as a reload does.
-- **Test.** `repro/router/rt08*`.
+- **Test.** `tests/system/router/test_link_local_link_joins_when_its_device_appears.py`.

@@ -7,4 +7,4 @@
   differ.
 - **Tried.** Leaving the socket unconnected is simpler, but loses the kernel's filter and the refusals by which `doctor`
   names a wrong port.
-- **Test.** `repro/router/rt09*`.
+- **Test.** `tests/system/router/test_wildcard_link_joins_when_its_address_appears.py`.

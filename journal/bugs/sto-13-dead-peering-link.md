@@ -10,7 +10,7 @@
   segments are signed again without it, on demand, by each member from the one that lists it down to the client's own (`beacon/trim.rs`). Stored
   segments and hosts are untouched. After the link's return the client gets a newer signature, since its database keeps the newest.
 - **Failed attempt.** Leaving such links out of all entries caused [STO-25 and STO-26](sto-25-returned-peering-link.md), and was undone.
-- **Test.** `a_peering_link_whose_ends_both_fell_silent_makes_no_new_path`; the simulator's `peering.rs`; `repro/store/sto13a`, which failed without the fix.
+- **Test.** `a_peering_link_whose_ends_both_fell_silent_makes_no_new_path`; the simulator's `peering.rs`; `tests/system/lookups/test_grpc_answers_lack_a_dead_peering_link.py`, which failed without the fix.
 - **Cost.** While such a link is down, one gRPC lookup in 10 s waits some 50 ms for each member above, and each signs its entries again. A member
   with peering links on its up segments makes one more call to its replica for each batch of such lookups.
 - **A link that nobody can sign away** stayed in paths: while a member between had no running replica or ran an earlier release, and the segment was

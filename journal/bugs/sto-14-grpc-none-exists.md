@@ -6,4 +6,4 @@
   was filtered down to nothing without a second look.
 - **Fix.** An empty response is partial in the replica's first minute, and otherwise comes from a set that was read
   anew. A call that names a domain whose TRC has yet to come is told busy in that minute, not that it is wrong.
-- **Test.** `repro/store/sto14`.
+- **Test.** `tests/system/lookups/test_grpc_never_says_none_exists_at_a_cold_start.py`.

@@ -5,4 +5,4 @@
 - **Cause.** Each connection kept up to 64 MiB for as long as it lasted.
 - **Fix.** All connections share one budget, and an idle one gives its answers up after 5 s.
 - **Cost.** A client that asks again after a pause has its answer encoded anew.
-- **Test.** `repro/run STO-18`. The same lookups now leave 90 MiB at first.
+- **Test.** `tests/system/replicas/test_grpc_connections_share_one_cache.py`. The same lookups now leave 90 MiB at first.

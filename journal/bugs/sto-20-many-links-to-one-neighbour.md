@@ -6,4 +6,4 @@
 - **Fix.** The limit counts by member and by the link that a one-hop call came over, which our own router names.
   Whoever exceeds it loses a seat of its own.
 - **Cost.** A neighbour can hold 32 more seats for each link that we have given it.
-- **Test.** `repro/run STO-20`.
+- **Test.** `tests/system/replicas/test_many_links_to_one_neighbour_keep_their_connections.py`.

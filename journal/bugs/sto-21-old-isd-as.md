@@ -5,4 +5,4 @@
 - **Cause.** Its store kept up segments that ended at the old name. They went into every request, which the core refused whole.
 - **Fix.** A store leaves out segments that another member has shelved, from its log and from its siblings.
 - **Cost.** None.
-- **Test.** `repro/run STO-21`.
+- **Test.** `tests/system/reloads/test_member_is_reached_under_a_new_isd_as.py`.

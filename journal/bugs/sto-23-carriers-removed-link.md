@@ -7,4 +7,4 @@
 - **Fix.** Each replica keeps the member's interface numbers in `interfaces.json` beside its store, and lists those that
   a start finds gone. The file begins with this release, so such a link must not be removed by the very restart that
   upgrades.
-- **Test.** `repro/store/sto23`, and `a_removed_interface_is_known_at_every_start_for_a_day` for the file.
+- **Test.** `tests/system/reloads/test_removed_child_link_leaves_answers.py`, and `a_removed_interface_is_known_at_every_start_for_a_day` for the file.

@@ -6,4 +6,4 @@
   that.
 - **Fix.** The speaker alarms while links are up, but no neighbour's clock has been read and no other member is
   connected.
-- **Test.** `repro/store/sto24`.
+- **Test.** `tests/system/health/test_wrong_clock_shared_with_the_router_raises_an_alarm.py`.

@@ -8,6 +8,6 @@
   A second cause was older: a route looked again after a link's return only if one between the hops of its segments
   had been down.
 - **Fix.** That fix was undone, and a peering link between the two ends counts too.
-- **Test.** `a_route_that_was_made_while_a_peering_link_was_down_takes_it_up`, `repro/store/sto25` and `sto26`.
+- **Test.** `a_route_that_was_made_while_a_peering_link_was_down_takes_it_up`, `tests/system/failover/test_flow_returns_to_a_repaired_peering_link.py` and `sto26`.
   `neither_a_dead_link_nor_a_new_speaker_has_anything_signed_again` cuts a
   peering link again.

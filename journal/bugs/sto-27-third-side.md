@@ -5,4 +5,4 @@
 - **Cause.** The fix of [STO-1](sto-1-isolated-core.md) asked the three nearest cores that were lacking, though all were
   on one side.
 - **Fix.** A core of which an asked one has reports is passed over for the next.
-- **Test.** `repro/store/sto27`.
+- **Test.** `tests/system/lookups/test_core_on_a_third_side_is_asked.py`.

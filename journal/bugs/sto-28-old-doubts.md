@@ -5,4 +5,4 @@
 - **Cause.** The fix of [STO-10](sto-10-large-packets-dropped.md) kept a link's whole count of doubts for 10 minutes, so
   the dead link stayed in favour until it had as many.
 - **Fix.** Having been stuck is kept apart, is not counted, and weighs less than any silence.
-- **Test.** `repro/store/sto28`.
+- **Test.** `tests/system/lookups/test_old_doubts_keep_no_lookup_on_a_dead_link.py`.

@@ -7,4 +7,4 @@
 - **Fix.** A question to a core that is silent does not put the view off.
 - **First attempt.** Any part that had come counted. Where two parted cores both answered just after 0.8 s, the first
   answer then lacked the second's segments, though marked partial.
-- **Test.** `repro/run STO-33`.
+- **Test.** `tests/system/lookups/test_two_silent_cores_do_not_hide_the_third.py`.

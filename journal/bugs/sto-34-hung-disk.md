@@ -5,4 +5,4 @@
 - **Cause.** Only a write that had ended could raise an alarm. A reload wrote `interfaces.json` on the main thread.
 - **Fix.** A write that takes 10 s raises one. The reload's write has a thread of its own. A failed write is tried again
   each second also when nobody waits for it, so a full disk's alarm ends sooner.
-- **Test.** `a_disk_that_hangs_raises_an_alarm`, and `repro/run STO-34`. The reload has none.
+- **Test.** `a_disk_that_hangs_raises_an_alarm`, and `tests/system/health/test_hung_disks_raise_an_alarm.py`. The reload has none.

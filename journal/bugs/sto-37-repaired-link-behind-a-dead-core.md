@@ -7,4 +7,4 @@
   none of whose cores answers asks for link states along the ways that it has for trust news. That covers a link in
   the middle, with dead cores on both sides. A core that was reached along such a way no longer counts as one of its own.
 - **Cost.** Up to 16 packets a second cross links that are signed down, from any host with a peer that it cannot reach.
-- **Test.** `repro/run STO-37`, and `a_links_return_reaches_a_member_none_of_whose_cores_has_a_replica`.
+- **Test.** `tests/system/failover/test_repaired_link_is_used_behind_a_dead_core.py`, and `a_links_return_reaches_a_member_none_of_whose_cores_has_a_replica`.

@@ -5,4 +5,4 @@
 - **Cause.** A replica accepted one connection in each round of all the others. Those that it closed refilled the kernel's queue, where nobody is told apart.
 - **Fix.** It accepts 32 a round. New hosts then had their paths in 0.1 s.
 - **Cost.** Up to 32 descriptors beyond the pools, of the 128 that are kept spare.
-- **Test.** `repro/run STO-46`.
+- **Test.** `tests/system/replicas/test_greedy_connections_that_return_keep_no_host_out.py`.

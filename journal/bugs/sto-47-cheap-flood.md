@@ -6,4 +6,4 @@
 - **Fix.** Only an unfinished message at the head counts, and at a host only once it has read all that there is.
 - **Left.** A replica that drips one long message after another cannot be told from a thin line.
 - **Cost.** None.
-- **Test.** `whole_messages_that_wait_are_no_progress_of_a_long_one`, and `repro/run STO-47`.
+- **Test.** `whole_messages_that_wait_are_no_progress_of_a_long_one`, and `tests/system/lookups/test_host_leaves_a_replica_that_babbles.py`.

@@ -5,4 +5,4 @@
 - **Cause.** tracing-subscriber reports a failed write with `eprintln!`, which panics on the same stream, and a panic
   aborts. A failed commit logs, so a full disk always got there.
 - **Fix.** The log writer of [RT-2](rt-2-unwritable-log.md).
-- **Test.** `repro/store/sto05*`. Its verdict quotes /health, which now has two alarms, so it joins them in one line.
+- **Test.** `tests/system/replicas/test_answers_from_memory_on_a_full_disk.py`. Its verdict quotes /health, which now has two alarms, so it joins them in one line.

@@ -10,4 +10,4 @@
   the reports and trust news that only it can carry.
 - **Cost.** A new message, which earlier releases skip, so their replicas stay. Each caller of a lone survivor begins one handshake a second in vain.
 - **Test.** `members_and_cores_leave_a_cores_replica_that_is_cut_off_from_its_siblings`, which failed without the fix;
-  `a_working_connection_moves_to_another_replica_only_if_that_answers`; `repro/run STO-54` on real connections.
+  `a_working_connection_moves_to_another_replica_only_if_that_answers`; `tests/system/replicas/test_members_leave_a_cores_cut_off_speaker.py` on real connections.

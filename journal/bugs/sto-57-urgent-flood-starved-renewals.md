@@ -11,4 +11,4 @@
   new need whether or not its tries have failed.
 - **Cost.** While a window is full, urgent questions get three quarters of it, not all.
 - **Tests.** `a_flood_of_urgent_questions_keeps_no_other_from_being_sent_or_verified`, `a_route_whose_paths_expire_while_it_is_told_busy_asks_as_one_without_a_path`.
-  `repro/store/sto57` stays, since it shows the two together.
+  `tests/system/replicas/test_greedy_host_starves_no_renewal.py` stays, since it shows the two together.

@@ -9,4 +9,4 @@
 - **Fix.** The seats are kept by address, quietest first, and the choice goes through the addresses. It chooses as before. A connection costs 0.1 ms,
   and hosts get in with the replica on a quarter of a core.
 - **Left.** A party with thousands of addresses in the member's own network still costs a pass over them all for each connection.
-- **Tests.** `repro/store/sto58_*`, which also judges the processor time for a connection, and fails with the first fix alone. `the_address_with_most_seats_loses_its_quietest`.
+- **Tests.** `tests/system/replicas/test_connections_past_the_limit_keep_no_host_out.py`, which also judges the processor time for a connection, and fails with the first fix alone. `the_address_with_most_seats_loses_its_quietest`.

@@ -6,5 +6,5 @@
   again.
 - **Fix.** The connection reports each further 512 bytes of an unfinished message, and that counts as being heard.
   Retries meanwhile join the open question. A host had the same fault with its replica, and has the same fix.
-- **Test.** `repro/store/sto06`, and `a_long_message_shows_progress_until_it_is_whole` for the connection.
+- **Test.** `tests/system/lookups/test_large_answer_crosses_a_thin_line.py`, and `a_long_message_shows_progress_until_it_is_whole` for the connection.
   `a_replica_is_waited_for_while_its_answer_keeps_arriving` for the host.

@@ -7,4 +7,4 @@
 - **Fix.** A sample of 2 s or more is a stall: the connection forgets its estimate and its congestion window, and pings (`mesh/connection.rs`). Both ends do so.
 - **Not chosen.** Hanging up after a long wait. On a starved machine that adds handshakes when there is least time for them.
 - **Cost.** Round trips that did take 2 s or more were never learnt. That was [P-88](p-88-late-packet-bans-a-route.md).
-- **Test.** `a_long_pause_with_a_full_socket_does_not_slow_the_connection_afterwards`, which failed without the fix. `repro/run STO-60` took 0.9 to 1.3 s, three times.
+- **Test.** `a_long_pause_with_a_full_socket_does_not_slow_the_connection_afterwards`, which failed without the fix. `tests/system/replicas/test_payments_resume_after_a_cores_long_pause.py` took 0.9 to 1.3 s, three times.

@@ -7,4 +7,4 @@
   stock ones quote it in an SCMP error. The quote must hold a token under the internal key, so nobody off the link can keep it up.
 - **Not chosen.** Traceroute and echo need a valid hop field of the neighbour's, which a parent may never hold, and which ends with a restart, an expiry or a new key.
 - **Cost.** Meanwhile the neighbour's router counts about three expired packets a second for each replica that probes.
-- **Test.** `repro/run STO-61`, which failed without the fix, with stock 0.15.1 and with its stand-in. It also shows that a cut link is still signed down.
+- **Test.** `tests/system/router/test_stock_routers_link_outlasts_the_neighbours_replicas.py`, which failed without the fix, with stock 0.15.1 and with its stand-in. It also shows that a cut link is still signed down.

@@ -5,4 +5,4 @@
 - **Cause.** A cached set that a dead link had reduced was read again only for an asker that named an age. Hosts see the gap and ask again; gRPC has no way to show it.
 - **Fix.** The rule goes by the age that the asker gets, which for all segments is a minute.
 - **Cost.** The first such question after any change of a link waits for a core, if its set is reduced.
-- **Test.** `repro/operator/sto62_*`.
+- **Test.** `tests/system/lookups/test_grpc_answer_has_a_repaired_link.py`.

@@ -9,5 +9,5 @@
 - **Not chosen.** Letting a fresh question take what was read for an earlier one. A server cannot tell a gRPC retry from a new call, and that call may follow a save.
   Such questions keep the narrow margin instead, as do those around suspects, and retries for a whole shelf.
 - **Cost.** While a source gives no answer, a new question for a set that has just said busy is answered in part at once.
-- **Tests.** `a_replica_that_keeps_stalling_still_answers_in_part`, `a_replica_that_keeps_stalling_still_gives_fresh_answers_from_afar`, `repro/store/sto65`, `repro/store/sto67`.
+- **Tests.** `a_replica_that_keeps_stalling_still_answers_in_part`, `a_replica_that_keeps_stalling_still_gives_fresh_answers_from_afar`, `tests/system/lookups/test_fresh_lookup_is_answered_despite_hiccups.py`, `tests/system/lookups/test_partial_answer_comes_despite_short_pauses.py`.
 - **Left.** By reading, a fresh gRPC question stays busy while its replica keeps being run so late that three such waits and the source's round trip exceed 1.2 s.

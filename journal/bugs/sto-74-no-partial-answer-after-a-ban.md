@@ -4,4 +4,4 @@
 - **Showed as** "not sent: the path servers are busy" beside a core without its majority, although a sound core had a path. Release 0.2 did not have it.
 - **Cause.** In those 8 s a replica says busy after 0.6 s. An answer in part is due after 0.7 s, and each retry started at zero.
 - **Fix.** That of [STO-65 and STO-67](sto-65-67-busy-too-soon.md): a source's time counts over all tries.
-- **Tests.** `repro/store/sto74`, `a_replica_that_keeps_stalling_still_answers_in_part`.
+- **Tests.** `tests/system/lookups/test_partial_answer_comes_after_a_ban.py`, `a_replica_that_keeps_stalling_still_answers_in_part`.

@@ -8,4 +8,4 @@
   is ended with a GOAWAY [once its calls are answered](sto-83-goaway-lost-calls.md). Only while that lasts is it behind, and can be closed with the alarm. Both cases now leave 55 MB.
 - **Not chosen.** Fewer calls for each connection: slow lookups would hold up the others. To close at once: sound clients would lose calls.
 - **Cost.** While memory is short, a client that has had over eight calls open has to connect anew, as gRPC libraries do by themselves.
-- **Tests.** `clients_that_made_many_calls_are_asked_to_go_only_when_memory_is_short`, and `repro/store/sto80`, which failed without the fix.
+- **Tests.** `clients_that_made_many_calls_are_asked_to_go_only_when_memory_is_short`, and `tests/system/replicas/test_unread_grpc_replies_stay_within_the_memory_bound.py`, which failed without the fix.

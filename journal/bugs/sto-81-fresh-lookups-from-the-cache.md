@@ -7,7 +7,7 @@
 - **Fix.** Every question that accepts an age under 0.3 s keeps the narrow margin. A source that says it is fetching starts the shared count anew.
 - **Not chosen.** Slack in the retry's age, which would let a fresh lookup take what was read before it.
 - **Cost.** On a starved machine, fresh questions can be replied to late, as before the wider margin.
-- **Test.** `repro/store/sto81`. A test in the simulator passed without the fix, and was dropped.
+- **Test.** `tests/system/lookups/test_fresh_lookup_bypasses_the_cache.py`. A test in the simulator passed without the fix, and was dropped.
 - **Left.** The script fails in 3 runs of 16, on its first lookup, and is listed as expected to. After idling that takes 0.62 s even with no pause: two round trips, by reading one for reports and one for segments.
   One pause of 80 ms then takes it past 0.7 s, and the replica answers in part from its cache. `tessa paths` does not show that mark. Without the fix, 4 to 16 of the 32 lookups fail, most at once.
 

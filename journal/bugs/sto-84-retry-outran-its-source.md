@@ -6,4 +6,4 @@
 - **Fix.** Over several tries a source has its own deadline, 1 s.
 - **Cost.** A replica that keeps saying busy early gives up on a silent source 0.3 s later.
 - **Left.** A first try still waits only 0.7 s. In the simulator a first answer in a parted domain has one side only, with or without this fix, and is marked partial. That was not traced.
-- **Test.** `repro/store/sto84`, which failed 8 runs of 8 without the fix, and held 14 of 14 with it.
+- **Test.** `tests/system/lookups/test_first_answer_has_the_segments_of_both_parted_cores.py`, which failed 8 runs of 8 without the fix, and held 14 of 14 with it.

@@ -6,4 +6,4 @@
   backdated.
 - **Fix.** The notice is a quarter of the TRC's whole validity, and 30 days at most.
 - **Cost.** A backdated base TRC that lasts under 8 h alarms from its start.
-- **Test.** `repro/trust/tr14_trc_expiry_alarm_comes_late.py`.
+- **Test.** `tests/system/health/test_expiring_trc_raises_an_alarm.py`.

@@ -5,4 +5,4 @@
 - **Cause.** Pinning the base dropped the update, which the host had told its replica that it held.
 - **Fix.** A pin keeps the TRCs that verify as updates, and a host subscribes afresh when a domain's first TRC changes. `admit`
   hands over the admission ahead of its TRC.
-- **Test.** `repro/run TR-17`.
+- **Test.** `tests/system/certificates/test_admitting_the_base_after_an_update_keeps_the_domain.py`.

@@ -5,4 +5,4 @@
 - **Cause.** Only the end that dialled made offers, and the neighbour took its connection to the old process for open.
 - **Fix.** A second after any connection opens, the dialler compares digests on it, and the other end does so on its own, which
   shows whether that still stands.
-- **Test.** `repro/run TR-18`.
+- **Test.** `tests/system/revocation/test_restarted_replica_is_told_of_a_ban.py`.

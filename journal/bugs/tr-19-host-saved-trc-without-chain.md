@@ -4,4 +4,4 @@
 - **Showed as** "no certificate is known for this key" of the host's own member.
 - **Cause.** The host saved the TRC that ended its folder's chain, and not the new chain.
 - **Fix.** It saves the chain that it signs under whenever that changes.
-- **Test.** `repro/run TR-19`.
+- **Test.** `tests/system/certificates/test_host_starts_without_replicas_after_a_rollover.py`.

@@ -12,4 +12,4 @@
 - **Cost.** For each member, a small question every 10 minutes (six in its first minute), and a dozen signature checks and four stored segments
   when the answer changes. Two new kinds of trust message, which 0.2 skips.
 - **Test.** `new_roots_reach_a_member_none_of_whose_cores_has_a_replica`,
-  `ways_past_the_cores_outlast_a_restart_of_all_replicas_at_once`, and `repro/run TR-21` for the transport's part.
+  `ways_past_the_cores_outlast_a_restart_of_all_replicas_at_once`, and `tests/system/revocation/test_passes_a_core_without_replicas.py` and `tests/system/revocation/test_passes_the_only_core_without_replicas.py` for the transport's part.

@@ -5,4 +5,4 @@
 - **Cause.** A failed write was only logged.
 - **Fix.** It is tried again each time the host looks at its folder. While the folder lacks a decision that takes trust away,
   the host raises an alarm. A read-only folder that lacks none is no fault.
-- **Test.** `repro/run TR-24`.
+- **Test.** `tests/system/revocation/test_host_saves_it_once_its_folder_is_writable.py`.

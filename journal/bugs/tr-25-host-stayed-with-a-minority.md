@@ -6,4 +6,4 @@
   only when a session was to be opened.
 - **Fix.** Once its primary has lacked a majority for 1 s, a host follows every replica.
 - **Cost.** Those connections then stay open.
-- **Test.** `every_replica_is_followed_while_the_primary_lacks_a_majority`, and `repro/run TR-25`.
+- **Test.** `every_replica_is_followed_while_the_primary_lacks_a_majority`, and `tests/system/revocation/test_hosts_leave_two_cut_off_replicas.py`.

@@ -7,4 +7,4 @@
 - **Fix.** Replicas and hosts keep a withdrawn domain's revocations of hosts. All of its pieces wait alike, and what was
   declined is asked for again at once.
 - **Test.** `a_hosts_revocation_outlasts_its_domains_withdrawal`,
-  `a_withdrawn_domains_chains_do_not_come_back_without_its_revocations`, and `repro/run TR-27`.
+  `a_withdrawn_domains_chains_do_not_come_back_without_its_revocations`, and `tests/system/revocation/test_outlasts_a_readmission.py`.

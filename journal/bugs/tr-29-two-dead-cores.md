@@ -22,4 +22,4 @@
 - **Test.** `a_revocation_reaches_the_only_other_member_that_runs`, `a_revocation_reaches_every_member_while_no_core_has_a_replica`,
   `a_revocation_passes_three_dead_members_beside_the_only_core`, `a_revocation_reaches_every_member_in_time_if_the_cores_die_at_that_moment`,
   `a_revocation_is_in_time_although_ninety_members_die_at_that_moment`, `a_revocation_takes_second_links_past_a_dead_core_and_dead_hubs`,
-  and `repro/run TR-29` for the transport's part.
+  and `tests/system/revocation/test_passes_two_cores_without_replicas.py` for the transport's part.

@@ -6,4 +6,4 @@
 - **Fix.** They are dialled, one every 2 s, and carry [what is urgent](kn-2-new-keys-collapse.md#what-had-become-worse).
 - **Not chosen.** Dialling only while cut off. Two halves of a parted network can each reach a core.
 - **Cost.** Two connections for each peering link.
-- **Test.** `repro/run TR-3`.
+- **Test.** `tests/system/revocation/test_crosses_a_peering_link.py`.

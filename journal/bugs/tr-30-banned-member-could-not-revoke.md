@@ -7,4 +7,4 @@
   The command then tries each of the member's keys. For the others, see [TR-40](tr-40-lift-signed-off-line.md).
 - **Left.** Replicas that hold only revoked keys take nothing; the command says so, and the export that they need anyway brings it.
 - **Cost.** None. A replica of an earlier release drops such a record from its store.
-- **Test.** `a_member_without_a_trusted_chain_revokes_a_host_wherever_its_key_is_known`, and `repro/run TR-30` for the command and the restart.
+- **Test.** `a_member_without_a_trusted_chain_revokes_a_host_wherever_its_key_is_known`, and `tests/system/revocation/test_banned_member_can_revoke_a_host.py` for the command and the restart.

@@ -7,4 +7,4 @@
   them as in [TR-2](tr-2-news-stopped-at-a-dead-parent.md). The foreign ones are the delegates that it asks for reports anyway.
 - **Not chosen.** Relaying unverified pieces, which lets anybody fill every replica with junk.
 - **Cost.** Those connections now stay open while there are no lookups.
-- **Test.** `repro/run TR-4`.
+- **Test.** `tests/system/revocation/test_passes_a_domain_that_has_withdrawn_its_author.py`.

@@ -8,5 +8,5 @@
 - **Left.** Only what 0.2 causes, which is no longer a peer: it relays no such revocation, and has kept no keys of a member that it unenrolled. There only the wait protects.
   The expected failure played such a relay. With the roster that every CA since 0.3 signs, it holds, as `a_revocation_that_was_relayed_during_a_long_ban_holds_after_the_lift`.
 - **Cost.** That member's honest hosts wait those 3 s, as in 0.3.0.
-- **Test.** `no_grant_counts_just_after_a_banned_members_chain_has_come_back`, and `repro/run TR-42` for the commands.
+- **Test.** `no_grant_counts_just_after_a_banned_members_chain_has_come_back`, and `tests/system/revocation/test_outlasts_a_new_enrolment.py` for the commands.
 - **Since.** A revocation carries [the next keys' signatures](../lasting-revocations.md), so a relay that knows any of the member's keys takes it, and one that restarts keeps it. That does not help a relay that knows none.

@@ -5,4 +5,4 @@
 - **Cause.** That attempt took a key for a thief's if another of its member had a chain under both roots. After `retire`, the next key has.
 - **Fix.** The attempt is undone.
 - **Cost.** Paths that a root's thief has signed keep their 6 s, as before.
-- **Test.** `repro/run TR-43`.
+- **Test.** `tests/system/certificates/test_keys_retired_before_a_rollover_keep_their_paths.py`.

@@ -21,5 +21,5 @@
 - **Measured.** Three members on real processes: the bank paid 5 s after the new TRC, and 5 s after the revocation. With 0.3 it had not after 24 s.
 - **Left.** A CA that loses its disk within those 3 s stays on the next key, and so does one behind a parent on 0.3; the alarm and `export` then work as before.
   Where a CA's register is behind, its root is replaced with no grace, and the member is silent, whoever has the member's retired and unrevoked key can have it certified until the member announces.
-- **Test.** `repro/run TR-46 TR-48 TR-48b`, which fail on 0.3, and `a_stolen_root_or_ca_key_moves_no_member_on_to_its_next_key`, which replaces the two expected failures.
+- **Test.** `tests/system/certificates/test_member_recovers_from_a_stolen_root_key.py`, `tests/system/certificates/test_member_recovers_from_a_stolen_ca_key.py`, `tests/system/certificates/test_member_recovers_from_a_stolen_ca_key_while_the_ca_restarts.py` and `tests/system/certificates/test_member_recovers_from_a_stolen_ca_key_while_the_ca_restarts.py`, which fail on 0.3, and `a_stolen_root_or_ca_key_moves_no_member_on_to_its_next_key`, which replaces the two expected failures.
   `a_ca_whose_register_is_behind_revives_no_retired_key` now also has the retired key announce itself.

@@ -8,4 +8,4 @@
   had restarted: that key has no trusted chain, so nobody new can verify its word. By reading, running processes would also keep for good what that key's thief had revoked, which was [TR-20](tr-20-hosts-kept-a-thiefs-revocations.md). It was dropped.
 - **Put off** at first: to sign with the next keys as well, since every store would have to keep and relay what it cannot yet verify. The runbook ended a revocation with a backup instead.
 - **Fix.** [The next keys' signatures travel inside the revocation](../lasting-revocations.md). That step of the runbook is gone.
-- **Test.** `repro/run TR-49`, which failed before.
+- **Test.** `tests/system/restores/test_host_stays_revoked_after_a_change_of_key.py`, which failed before.

@@ -6,4 +6,4 @@
 - **Fix.** A coming root proves a decision. While a TRC is to start within a certificate's trust, the alarm goes by the certificate's own end.
   That alone would have left no warning of a CA that lacks its export for the new root, so that CA now raises one itself.
 - **Cost.** None.
-- **Tests.** `repro/trust/tr50` and `a_ca_that_is_not_ready_for_a_coming_root_says_so_before_its_start`, which failed without the fix.
+- **Tests.** `tests/system/health/test_trc_ahead_of_its_start_raises_no_alarm.py` and `a_ca_that_is_not_ready_for_a_coming_root_says_so_before_its_start`, which failed without the fix.

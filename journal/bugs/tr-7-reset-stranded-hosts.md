@@ -5,4 +5,4 @@
 - **Cause.** A host read its folder again for keys only, and rightly takes no new base from a replica.
 - **Fix.** It installs the folder's TRCs and decisions too, and then subscribes afresh for what it had refused. Until it has
   the new files, it raises an alarm. The manual's reset names `host grant`.
-- **Test.** `repro/run TR-7`.
+- **Test.** `tests/system/certificates/test_running_hosts_outlast_a_trust_reset.py` and `tests/system/certificates/test_running_host_heeds_a_ban_after_a_trust_reset.py`.

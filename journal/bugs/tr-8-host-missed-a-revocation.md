@@ -7,4 +7,4 @@
   sent all it holds, or all have been tried. A replica says so only once it has caught up with its siblings.
 - **Not chosen.** Replacing any connection that is silent after a call. Starved replicas would get a storm of subscriptions.
 - **Cost.** If all replicas hang, the first new session waits about 1.1 s, once. Open sessions never wait.
-- **Tests.** `a_hung_replica_is_passed_over_and_only_a_whole_feed_counts`, `with_every_replica_down_it_waits_once`, and `repro/run TR-8`.
+- **Tests.** `a_hung_replica_is_passed_over_and_only_a_whole_feed_counts`, `with_every_replica_down_it_waits_once`, and `tests/system/revocation/test_reaches_a_host_back_from_an_outage.py` and `tests/system/revocation/test_starting_host_refuses_a_revoked_one.py`.

@@ -5,4 +5,4 @@
 - **Cause.** A path inside the member needs no lookup, so nothing waited for a replica, and a host's folder had no decisions.
 - **Fix.** The wait of [TR-8](tr-8-host-missed-a-revocation.md). `host grant` writes the decisions, and a host saves those that it learns.
 - **Limit.** A host that did not run since a revocation, and starts with no replica up, cannot know of it.
-- **Test.** `a_host_knows_of_a_revocation_at_a_start_with_no_replica_up`, and `repro/run TR-9`.
+- **Test.** `a_host_knows_of_a_revocation_at_a_start_with_no_replica_up`, and `tests/system/revocation/test_new_host_pays_no_revoked_one.py`.

@@ -4,4 +4,4 @@
 - **Showed as** a new session and an acknowledged payment from the revoked host. The gateway's alarm said that revocations are missed.
 - **Cause.** A host heard of trust from its own member's replicas alone.
 - **Fix.** [News from other members](../news-from-other-members.md).
-- **Test.** `repro/run TR-90`, which fails on 0.3, and `sim/tests/elsewhere.rs`.
+- **Test.** `tests/system/revocation/test_reaches_a_host_without_replicas.py`, which fails on 0.3, and `sim/tests/elsewhere.rs`.

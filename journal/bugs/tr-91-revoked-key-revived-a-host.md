@@ -5,4 +5,4 @@
 - **Cause.** The next key had signed the host's grant, but not its revocation.
 - **Fix.** [Every granting key signs the revocation](../lasting-revocations.md).
 - **Cost.** A revocation has twice the bytes.
-- **Test.** `a_revocation_outlasts_each_granting_key_with_no_word_from_the_member`, and `repro/run TR-91`, which failed before.
+- **Test.** `a_revocation_outlasts_each_granting_key_with_no_word_from_the_member`, and `tests/system/revocation/test_outlasts_the_revocation_of_the_members_key.py`, which failed before.

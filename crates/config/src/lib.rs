@@ -17,7 +17,6 @@ mod netdir;
 mod ports;
 mod settings;
 mod topology;
-mod topology_json;
 mod unique;
 mod zone;
 

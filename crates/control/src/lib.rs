@@ -16,6 +16,7 @@ mod daemon;
 mod door;
 mod grpc;
 mod handle;
+mod link_questions;
 mod links;
 mod lookup;
 mod map;

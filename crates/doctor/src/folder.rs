@@ -43,7 +43,7 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> (Vec<Finding>, Opti
         findings.extend(evidence.replicas().next().is_none().then(|| {
             Cause::Note.finding(
                 format!("{} has no certificate, so only routers can run from it", root.display()),
-                "if a replica should, see docs/joining.md",
+                "if a replica should, see docs/operate/joining.md",
             )
         }));
         return (findings, None);
@@ -52,7 +52,7 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> (Vec<Finding>, Opti
         findings.push(Cause::BadFolder.finding(error.to_string(), "restore it from a backup"));
     }
     let credentials = Credentials::of(member).inspect_err(|error| {
-        findings.push(Cause::BadFolder.finding(error.to_string(), "see docs/joining.md"));
+        findings.push(Cause::BadFolder.finding(error.to_string(), "see docs/operate/joining.md"));
     });
     (findings, credentials.ok())
 }

@@ -11,7 +11,7 @@ use crate::{Cause, Evidence, Finding};
 
 const ENROL: &str =
     "bring a link up so that a CA can renew it, or enrol again with `tessa pki request`";
-const REPLACE_KEY: &str = "move to a new key, as docs/runbooks.md says for a stolen one";
+const REPLACE_KEY: &str = "move to a new key, as docs/operate/runbooks.md says for a stolen one";
 /// As long before the end of a grant as its host logs a warning.
 const GRANT_NOTICE: Duration = Duration::from_secs(48 * 3600);
 

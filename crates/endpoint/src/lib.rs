@@ -30,31 +30,36 @@ mod driver;
 mod engine;
 mod host;
 mod message;
+mod named;
 mod names;
 pub mod pacing;
 mod packet;
 pub mod policies;
+mod protocol;
 mod ranges;
 mod session;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod spread;
 mod status;
+mod ticket;
+mod waker;
 
 pub use address::{Address, BadAddress, EndpointId};
 pub use courier::Courier;
-pub use driver::{Answer, Driver, HostOptions, MAX_THREADS, OpenError, Pinger, Waker};
+pub use driver::{Answer, Driver, HostOptions, MAX_THREADS, OpenError, Pinger, Trust};
 pub use engine::{Engine, NumberTaken, Request, RouteKey};
 pub use host::{
-    Acknowledged, DEFAULT_TIMEOUT, Endpoint, Host, HostError, Message, Pending, Permit, Priority,
-    Report, SendError, SendOptions, Terms, Unsettled,
+    Acknowledged, Endpoint, Host, HostError, Message, Pending, Permit, Priority, Report, SendError,
+    SendOptions, Terms, Unsettled,
 };
 pub use message::{
-    Delivery, EndpointOptions, Event, MAX_LABEL, MAX_LATENESS, MAX_MESSAGE, MAX_REPLY, Networks,
-    NotSent, Outcome, Refusal, Reply, ReplyTooLong, Settled, SharedPath, Submission, Token,
-    Unknown, Witness,
+    DEFAULT_TIMEOUT, Delivery, EndpointOptions, Event, MAX_LABEL, MAX_LATENESS, MAX_MESSAGE,
+    MAX_REPLY, Networks, NotSent, Outcome, Refusal, Reply, ReplyTooLong, Settled, SharedPath,
+    Submission, Token, Unknown, Witness,
 };
-pub use names::{Named, Resolver, Service};
+pub use named::Named;
+pub use names::{Resolver, Service};
 pub use packet::{Kind, Prefix};
 pub use spread::spread;
 pub use status::{AvoidedLink, RouteStatus, Stats, Status};
@@ -62,3 +67,4 @@ pub use tessa_clock::Deadline;
 pub use tessa_path::{Path, PeerPolicy, Policy, PolicyError};
 pub use tessa_trust::names::{BadName, Name, Unresolved};
 pub use tessa_wire::IsdAs;
+pub use waker::Waker;

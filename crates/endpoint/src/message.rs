@@ -12,9 +12,11 @@ use tessa_path::{Path, Policy};
 use tessa_wire::IsdAs;
 
 use crate::directory::NoPaths;
-use crate::packet::VERSION;
+use crate::protocol::VERSION;
 use crate::{Address, EndpointId};
 
+/// How long [`Endpoint::send`] keeps trying.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest message: 16 MiB.
 pub const MAX_MESSAGE: usize = 16 << 20;
 /// The longest label: 1 KiB.
@@ -81,7 +83,7 @@ pub struct Submission {
 impl Submission {
     /// A plain message with no label, a tag of 0, the default timeout and no protection.
     pub fn new(from: EndpointId, to: Address, body: impl Into<Bytes>) -> Submission {
-        let (body, label, timeout) = (body.into(), Bytes::new(), crate::DEFAULT_TIMEOUT);
+        let (body, label, timeout) = (body.into(), Bytes::new(), DEFAULT_TIMEOUT);
         Submission {
             from,
             to,
@@ -273,6 +275,9 @@ pub enum NotSent {
     /// The peer's key does not check out.
     #[error("the peer is not who the address names: {0}")]
     Unverified(String),
+    /// The peer is a host behind NAT of the sender's own member. Only routers can reach it.
+    #[error("the peer is behind NAT, so only hosts of other members can reach it")]
+    BehindNat,
     /// Its deadline passed before the host came to it.
     #[error("its deadline passed before it could leave")]
     Late,

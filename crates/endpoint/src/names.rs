@@ -1,95 +1,140 @@
 //! Sending to `SERVICE@BIC`.
 
-use std::collections::HashMap;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
-use bytes::Bytes;
 use tessa_clock::Deadline;
 use tessa_trust::names::{Book, Instance, Name, Resolved, Unresolved};
 use tokio::sync::watch;
 
-use crate::{Address, Endpoint, IsdAs, Report, SendError, Terms, Waker};
+use crate::directory::{Reached, Verdict};
+use crate::{Address, IsdAs, Waker};
 
-/// How long an instance has to take a message while there are others: the bound on a failover.
-const PATIENCE: Duration = Duration::from_secs(1);
-/// One that has failed is tried last for so long. Only a message can show that it is back.
-const PASSED_OVER_FOR: Duration = Duration::from_secs(30);
 /// 2^32 divided by the golden ratio. Any run of its multiples lies evenly in that range (Knuth, TAOCP 6.4).
 const GOLDEN: u32 = 0x9e37_79b9;
 
 /// Says what names resolve to, from the host's verified copy. Cheap to clone.
 #[derive(Clone)]
 pub struct Resolver {
-    book: watch::Receiver<Option<(Book, Deadline)>>,
-    is_wanted: Arc<AtomicBool>,
+    known: watch::Receiver<Known>,
+    wishes: Arc<Wishes>,
     waker: Waker,
 }
 
 /// The driver's end of its [`Resolver`]s.
 #[derive(Default)]
 pub(crate) struct Publisher {
-    book: watch::Sender<Option<(Book, Deadline)>>,
-    is_wanted: Arc<AtomicBool>,
-    was_wanted: bool,
+    known: watch::Sender<Known>,
+    wishes: Arc<Wishes>,
+}
+
+#[derive(Default)]
+struct Known {
+    book: Book,
+    reached: Reached,
+    /// Until when those may be used.
+    until: Option<Deadline>,
+}
+
+/// What resolvers ask of the driver: to follow the names, and to watch these owners.
+#[derive(Default)]
+struct Wishes {
+    are_new: AtomicBool,
+    owners: Mutex<BTreeSet<IsdAs>>,
 }
 
 /// A name's instances, as its member has listed them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Service(Resolved);
 
-/// Sends to one name: by weight, and to another instance after "not sent".
-pub struct Named {
-    name: Name,
-    resolver: Resolver,
-    turn: AtomicU32,
-    passed_over: Mutex<HashMap<Address, Deadline>>,
-}
-
 impl Publisher {
     /// One that has yet to [`start`](Resolver::start).
     pub fn resolver(&self, waker: Waker) -> Resolver {
-        Resolver { book: self.book.subscribe(), is_wanted: Arc::clone(&self.is_wanted), waker }
+        Resolver { known: self.known.subscribe(), wishes: Arc::clone(&self.wishes), waker }
     }
 
-    /// Lets a `new` book, or else the last, be used `until` then.
-    pub fn publish(&self, new: Option<Book>, until: Deadline) {
-        self.book.send_modify(|last| {
-            *last = new.or(last.take().map(|it| it.0)).map(|book| (book, until))
+    /// Lets what is new, or else the last, be used `until` then.
+    pub fn publish(&self, book: Option<Book>, reached: Option<Reached>, until: Deadline) {
+        self.known.send_modify(|known| {
+            book.into_iter().for_each(|book| known.book = book);
+            reached.into_iter().for_each(|reached| known.reached = reached);
+            known.until = Some(until);
         });
     }
 
-    pub fn is_newly_wanted(&mut self) -> bool {
-        self.is_wanted.load(Relaxed) && !std::mem::replace(&mut self.was_wanted, true)
+    /// Further owners to watch, if a resolver has asked for anything.
+    pub fn take_wishes(&self) -> Option<BTreeSet<IsdAs>> {
+        let are_new = &self.wishes.are_new;
+        (are_new.load(Relaxed) && are_new.swap(false, Acquire))
+            .then(|| std::mem::take(&mut *self.wishes.owners()))
+    }
+}
+
+impl Wishes {
+    fn owners(&self) -> MutexGuard<'_, BTreeSet<IsdAs>> {
+        self.owners.lock().expect("nothing panics while it holds them")
     }
 }
 
 impl Resolver {
     /// Has the host fetch the names. One that never uses them pays nothing for them.
     pub(crate) fn start(self) -> Resolver {
-        if !self.is_wanted.swap(true, Relaxed) {
-            self.waker.wake();
-        }
+        self.wish();
         self
     }
 
-    /// Answers at once, and asks nobody.
-    pub fn resolve_now(&self, name: &Name) -> Result<Service, Unresolved> {
-        match &*self.book.borrow() {
-            Some((book, until)) if !until.has_passed() => book.resolve(name).map(Service),
-            _ => Err(Unresolved::NotHeard),
+    fn wish(&self) {
+        if !self.wishes.are_new.swap(true, Release) {
+            self.waker.wake();
         }
+    }
+
+    /// Where a message to `name` may go now. It fails while news of a move may be held up by a partition, and
+    /// for a moment after the host's first question about that owner.
+    pub fn resolve_now(&self, name: &Name) -> Result<Service, Unresolved> {
+        let (service, verdict) = self.look_up(name)?;
+        verdict.unwrap_or(Err(Unresolved::OwnerApart(service.member()))).map(|()| service)
     }
 
     /// The same, but waits until `deadline` while the failure [is transient](Unresolved::is_transient).
     pub async fn resolve(&self, name: &Name, deadline: Deadline) -> Result<Service, Unresolved> {
-        let mut changes = self.book.clone();
+        self.retry(deadline, || self.resolve_now(name), |_| true).await
+    }
+
+    /// The same, but also gives an owner that is out of reach. That is for showing and queueing, not for sending.
+    pub async fn last_known(&self, name: &Name, deadline: Deadline) -> Result<Service, Unresolved> {
+        let found = self.retry(deadline, || self.look_up(name), |it| it.1.is_some()).await;
+        found.map(|(service, _)| service)
+    }
+
+    /// With the verdict on its owner, once there is one.
+    fn look_up(&self, name: &Name) -> Result<(Service, Option<Verdict>), Unresolved> {
+        let known = self.known.borrow();
+        if known.until.is_none_or(|until| until.has_passed()) {
+            return Err(Unresolved::NotHeard);
+        }
+        let service = Service(known.book.resolve(name)?);
+        let verdict = known.reached.get(&service.member()).cloned();
+        if verdict.is_none() {
+            self.wishes.owners().insert(service.member());
+            self.wish();
+        }
+        Ok((service, verdict))
+    }
+
+    async fn retry<T>(
+        &self,
+        deadline: Deadline,
+        find: impl Fn() -> Result<T, Unresolved>,
+        is_final: impl Fn(&T) -> bool,
+    ) -> Result<T, Unresolved> {
+        let mut changes = self.known.clone();
         loop {
             changes.mark_unchanged();
-            let found = self.resolve_now(name);
-            if !found.as_ref().is_err_and(Unresolved::is_transient)
+            let found = find();
+            if found.as_ref().map_or_else(|why| !why.is_transient(), &is_final)
                 || !matches!(
                     tokio::time::timeout(deadline.left(), changes.changed()).await,
                     Ok(Ok(()))
@@ -98,12 +143,6 @@ impl Resolver {
                 return found;
             }
         }
-    }
-
-    /// A sender for `name`. Keep it, since it remembers which instances have failed.
-    pub fn named(&self, name: Name) -> Named {
-        let (resolver, turn) = (self.clone(), fastrand::u32(..).into());
-        Named { name, resolver, turn, passed_over: Mutex::default() }
     }
 }
 
@@ -141,48 +180,6 @@ impl Service {
         all.rotate_left(first.unwrap_or(0));
         all.sort_by_key(|&(_, weight, is_fit)| (weight == 0, !is_fit));
         all.into_iter().map(|(to, ..)| to).collect()
-    }
-}
-
-impl Named {
-    /// Like [`Endpoint::send_by`]. Returns the instance that was tried last, and its report. No other has the
-    /// message, so after "unknown" that is the one to ask. If the name does not resolve, nothing was sent.
-    pub async fn send_by(
-        &self,
-        from: &Endpoint,
-        body: impl Into<Bytes>,
-        terms: Terms,
-    ) -> Result<(Address, Report), Unresolved> {
-        let (service, body) =
-            (self.resolver.resolve(&self.name, terms.leave_by).await?, body.into());
-        let mut rest = self.order(&service).into_iter();
-        loop {
-            let to = rest.next().expect("a name has an instance");
-            let share = terms.leave_by.left() / (1 + rest.len() as u32);
-            let leave_by =
-                if rest.len() == 0 { terms.leave_by } else { Deadline::after(share.min(PATIENCE)) };
-            let report = from.send_by(to, body.clone(), Terms { leave_by, ..terms.clone() }).await;
-            match report.result {
-                Ok(_) => self.passed_over().remove(&to),
-                Err(_) => self.passed_over().insert(to, Deadline::after(PASSED_OVER_FOR)),
-            };
-            if rest.len() == 0 || !matches!(report.result, Err(SendError::NotSent(_))) {
-                return Ok((to, report));
-            }
-        }
-    }
-
-    fn order(&self, service: &Service) -> Vec<Address> {
-        let mut failed = self.passed_over();
-        failed.retain(|_, until| !until.has_passed());
-        let mut order =
-            service.in_turn(self.turn.fetch_add(1, Relaxed), |it| !failed.contains_key(&it));
-        order.sort_by_key(|it| failed.contains_key(it));
-        order
-    }
-
-    fn passed_over(&self) -> MutexGuard<'_, HashMap<Address, Deadline>> {
-        self.passed_over.lock().expect("nothing panics while it holds them")
     }
 }
 

@@ -1,4 +1,4 @@
-//! The bytes of the message protocol, inside UDP over SCION. `docs/protocol/messages.md` has the layout.
+//! The bytes of the message protocol, inside UDP over SCION. `docs/reference/protocol/messages.md` has the layout.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -7,12 +7,7 @@ use bytes::{Buf, BufMut};
 use tessa_wire::notice::Load;
 
 use crate::Reply;
-
-/// The protocol's version, in the upper half of each packet's first byte.
-pub(crate) const VERSION: u8 = 2;
-
-/// Every SCION network carries packets of this size.
-pub(crate) const SAFE_MTU: u16 = 1232;
+pub(crate) use crate::protocol::{SAFE_MTU, VERSION};
 
 /// What a packet is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

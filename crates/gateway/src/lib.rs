@@ -9,6 +9,7 @@ mod http;
 pub mod log;
 mod meter;
 mod reach;
+pub mod receipt;
 mod settle;
 mod station;
 #[allow(unsafe_code)]

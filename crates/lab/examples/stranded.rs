@@ -22,7 +22,7 @@ use anyhow::{Context, Result};
 use tessa_endpoint::directory::RouteId;
 use tessa_lab::scenario::{Action, LinkChoice, NodeChoice};
 use tessa_lab::sim::{Blueprint, Fault, NodeId, World};
-use tessa_lab::{Scenario, load};
+use tessa_lab::{Scenario, traffic};
 use tessa_path::Policy;
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
@@ -85,7 +85,7 @@ fn episode(
     rng: &mut fastrand::Rng,
 ) -> Result<(Vec<u64>, [u64; 3])> {
     let mut world = World::new(blueprint, rng.u64(..));
-    let truth = tessa_check::World::new(&load::setup(scenario))?;
+    let truth = tessa_check::World::new(&traffic::setup(scenario))?;
     let (mut reach, networks) = (truth.reach(&dead), &scenario.topology.networks);
     world.run_for(Duration::from_secs(10));
     let mut senders = Vec::new();

@@ -14,8 +14,8 @@ use tessa_check::history::Setup;
 use tessa_check::{Exit, Reach, World};
 use tessa_endpoint::spread;
 
-use crate::events::Senders;
-use crate::load::Flows;
+use crate::layout::Senders;
+use crate::traffic::Flows;
 use crate::{Layout, parallel};
 
 /// What a link's routers add to its latency: half a lab's batching wait. Senders measure it.
@@ -143,7 +143,7 @@ mod tests {
         network.run_for(Duration::from_secs(70));
         let routes = network.keep_routes(6).paths(&mut network);
 
-        let world = world(&crate::load::setup(&scenario)).unwrap();
+        let world = world(&crate::traffic::setup(&scenario)).unwrap();
         let (mut reach, mut rng) = (world.reach(&[]), Rng::with_seed(0));
         let exits = |path: &Path| {
             let ends = path.hops().iter().map(|hop| End(Name(hop.isd_as.0), hop.egress));

@@ -3,6 +3,8 @@
 pub mod emulate;
 pub mod events;
 mod forecast;
+#[allow(unsafe_code)]
+mod huge_pages;
 mod input;
 pub mod keeper;
 pub mod launch;
@@ -12,13 +14,14 @@ mod measure;
 pub mod node;
 mod parallel;
 pub mod plan;
-mod probe;
 mod provision;
 pub mod report;
 pub mod run;
 pub mod scenario;
 pub mod sim;
+mod time;
 pub mod topology;
+pub mod traffic;
 
 pub use input::InputError;
 pub use layout::{LabDir, Layout};

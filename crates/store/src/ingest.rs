@@ -9,8 +9,8 @@ use tessa_proto::tessa::store::Entry;
 use tessa_trust::LINGER;
 
 use crate::format::{self, Soundness};
-use crate::log::Sealer;
 use crate::record::{Checks, Head, Key, Kind, Record};
+use crate::seal::Sealer;
 use crate::store::Store;
 
 impl Store {

@@ -9,24 +9,27 @@
 //!
 //! [`Store`] touches no socket, disk or clock. [`Disk`] carries out its writes in a daemon.
 
+mod config;
 mod disk;
 mod format;
 mod group;
 mod ingest;
 mod log;
 mod memo;
-mod pull;
 mod record;
+mod refused;
+mod seal;
 mod store;
 mod table;
-mod write;
 
+pub use config::Config;
 pub use disk::{Disk, DiskError};
 pub use format::{Soundness, recover};
 pub use group::State;
 pub use log::DiskWrite;
 pub use memo::Memo;
 pub use record::{Checks, Record, Shelf};
-pub use store::{Config, Counters, Event, Output, Store, Ticket};
+pub use refused::Refused;
+pub use store::write::has_only_link_states;
+pub use store::{Counters, Event, Output, Store, Ticket};
 pub use table::Quotas;
-pub use write::{Refused, has_only_link_states};

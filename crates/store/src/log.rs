@@ -5,12 +5,11 @@
 
 use std::time::Duration;
 
-use aws_lc_rs::{constant_time, hmac};
 use tessa_clock::Mono;
-use tessa_proto::tessa::store::Entry;
 
+use crate::Config;
 use crate::format::encode;
-use crate::store::Config;
+use crate::seal::Sealer;
 use crate::table::Table;
 
 /// The least time between two commits, so that a burst shares few syncs.
@@ -30,39 +29,6 @@ pub enum DiskWrite {
     Append(Vec<u8>),
     /// Replaces the log atomically.
     Replace(Vec<u8>),
-}
-
-/// Marks log entries as verified by this replica, so that a restart need not check every signature
-/// again. An entry without a good seal, as after a change of the secret, is verified in full.
-#[derive(Clone, Debug)]
-pub(crate) struct Sealer(hmac::Key);
-
-impl Sealer {
-    pub fn new(secret: &[u8], replica: u8) -> Sealer {
-        Sealer(derive_key(secret, b"tessa store seal", replica))
-    }
-
-    pub fn has_sealed(&self, entry: &Entry) -> bool {
-        constant_time::verify_slices_are_equal(self.tag(entry).as_ref(), &entry.seal).is_ok()
-    }
-
-    fn seal(&self, entry: Entry) -> Entry {
-        Entry { seal: self.tag(&entry).as_ref().to_vec().into(), ..entry }
-    }
-
-    fn tag(&self, entry: &Entry) -> hmac::Tag {
-        let mut mac = hmac::Context::with_key(&self.0);
-        mac.update(&entry.head);
-        mac.update(&entry.body);
-        mac.sign()
-    }
-}
-
-/// One replica's key for one purpose.
-pub(crate) fn derive_key(secret: &[u8], purpose: &[u8], replica: u8) -> hmac::Key {
-    let label = [purpose, &[replica]].concat();
-    let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), &label);
-    hmac::Key::new(hmac::HMAC_SHA256, derived.as_ref())
 }
 
 /// Group commit. It buffers nothing: what is unwritten is whatever the table changed since.

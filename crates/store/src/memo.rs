@@ -16,7 +16,7 @@ use aws_lc_rs::hmac;
 use tessa_clock::Mono;
 use tessa_path::Verifier;
 
-use crate::log::derive_key;
+use crate::seal::derive_key;
 
 const NAME: &str = "signatures.memo";
 const HEADER: &[u8] = b"tessa-memo\n\x01";

@@ -11,8 +11,8 @@ use tessa_proto::tessa::store::Entry;
 use tessa_trust::{TrustError, TrustStore};
 use tessa_wire::IsdAs;
 
+use crate::Refused;
 use crate::record::{Head, Key, Kind, Record, Shelf};
-use crate::write::Refused;
 
 /// How long a segment that lost its trust is kept. In a root rollover its signer's new certificate
 /// may follow the new TRC by seconds, and makes it good again.

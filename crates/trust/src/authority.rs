@@ -7,16 +7,9 @@ use tessa_clock::Wall;
 use tessa_wire::IsdAs;
 
 use crate::{
-    Certificate, Chain, Decision, FormatError, Identity, Kind, PrivateKey, PublicKey, Register,
-    Subject, Trc, TrcId, Validity,
+    BACKDATE, CannotIssue, Certificate, Chain, Decision, Identity, Kind, PrivateKey, PublicKey,
+    Register, Subject, Trc, Validity,
 };
-
-/// No segment lives longer.
-pub const LONGEST_LIFE: Duration = Duration::from_secs(24 * 3600);
-
-/// Certificates start this long before they are issued: a segment's longest life, and a margin.
-/// A new certificate for the same key thus covers every live segment that the key has signed.
-pub const BACKDATE: Duration = LONGEST_LIFE.saturating_add(Duration::from_secs(600));
 
 /// With the backdating, this stays within the 15 days that SCION recommends.
 const CA_LIFETIME: Duration = Duration::from_secs(13 * 86_400);
@@ -36,23 +29,6 @@ pub struct Authority {
     pub register: Register,
     /// The keys of those whom it has taken out of the register, which may still revoke their hosts.
     pub unenrolled: BTreeMap<IsdAs, Vec<PublicKey>>,
-}
-
-/// Why a CA cannot sign.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum CannotIssue {
-    /// The member has no key in the register.
-    #[error("{0} is not in this CA's register")]
-    NotEnrolled(IsdAs),
-    /// The TRC holds none of this member's roots.
-    #[error("none of this member's root keys is in TRC {0}, nor has it a CA certificate by one")]
-    NoRoot(TrcId),
-    /// The key of this member's root in the TRC is elsewhere.
-    #[error("this folder has no key of a root in TRC {0}; use the one that the root was made in")]
-    NoRootKey(TrcId),
-    /// The result would break a rule.
-    #[error(transparent)]
-    Format(#[from] FormatError),
 }
 
 impl Authority {

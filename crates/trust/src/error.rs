@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use tessa_clock::Wall;
 use tessa_wire::{Isd, IsdAs};
 
-use crate::{CannotIssue, Kind, TrcId, Validity};
+use crate::{Kind, TrcId, Validity};
 
 /// Bytes that are not what they should be, whoever signed them.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -189,4 +189,21 @@ impl From<TrcError> for PlanError {
     fn from(error: TrcError) -> PlanError {
         PlanError::Update(error)
     }
+}
+
+/// Why a CA cannot sign.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum CannotIssue {
+    /// The member has no key in the register.
+    #[error("{0} is not in this CA's register")]
+    NotEnrolled(IsdAs),
+    /// The TRC holds none of this member's roots.
+    #[error("none of this member's root keys is in TRC {0}, nor has it a CA certificate by one")]
+    NoRoot(TrcId),
+    /// The key of this member's root in the TRC is elsewhere.
+    #[error("this folder has no key of a root in TRC {0}; use the one that the root was made in")]
+    NoRootKey(TrcId),
+    /// The result would break a rule.
+    #[error(transparent)]
+    Format(#[from] FormatError),
 }

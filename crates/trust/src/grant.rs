@@ -14,9 +14,7 @@ use tessa_proto::tessa::trust::GrantBody;
 use tessa_wire::IsdAs;
 
 use crate::error::{FormatError, limit};
-use crate::{
-    PrivateKey, PublicKey, Signed, Subject, TrcId, TrustError, TrustStore, Validity, signed,
-};
+use crate::{PrivateKey, PublicKey, Signed, TrcId, TrustError, Validity, signed};
 
 /// Keeps a member's signature on a grant from meaning anything else, and carries the version.
 const CONTEXT: &[u8] = b"tessa host grant 1";
@@ -31,7 +29,7 @@ pub struct Grant {
     pub ip: IpAddr,
     /// When the grant ends.
     pub until: Wall,
-    signed: Box<Signed>,
+    pub(crate) signed: Box<Signed>,
 }
 
 impl Grant {
@@ -74,6 +72,12 @@ impl Grant {
         }
     }
 
+    /// Checks that it is the word of `member`, by this key of its own.
+    pub(crate) fn verify(&self, member: IsdAs, key: &PublicKey) -> Result<(), TrustError> {
+        self.signed.verify(key, &[CONTEXT])?;
+        (self.signed.isd_as == member).then_some(()).ok_or(TrustError::BadSignature(member))
+    }
+
     /// Whether it claims to be signed with this key of the member.
     pub(crate) fn names(&self, member_key: &PublicKey) -> bool {
         self.signed.key_id == member_key.id()
@@ -90,66 +94,4 @@ pub(crate) fn write_ip(ip: IpAddr) -> Bytes {
 pub(crate) fn read_ip(bytes: &[u8]) -> Option<IpAddr> {
     let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
     v4.or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()
-}
-
-impl TrustStore {
-    /// Checks a message on behalf of the host at `ip`. It is signed by a member's key that is
-    /// trusted `now`, or by a key to which that one has granted this address.
-    pub fn verify_for_host(
-        &self,
-        ip: IpAddr,
-        message: &SignedMessage,
-        associated: &[&[u8]],
-        now: Wall,
-    ) -> Result<Signed, TrustError> {
-        let signed = Signed::parse(message)?;
-        let mut key = self.key(signed.isd_as, &signed.key_id, Validity::at(now), now)?.clone();
-        if let Some(grant) = self.grant_in(&signed, ip, now)? {
-            grant.signed.verify(&key, &[CONTEXT])?;
-            if grant.signed.isd_as != signed.isd_as {
-                return Err(TrustError::BadSignature(signed.isd_as));
-            }
-            key = grant.key;
-        }
-        signed.verify(&key, associated)?;
-        Ok(signed)
-    }
-
-    /// Judges again what [`TrustStore::verify_for_host`] returned, and checks no signature. Ask
-    /// again after the time that it returns, and whenever [`TrustStore::losses`] has grown.
-    pub fn host_trusted_until(
-        &self,
-        ip: IpAddr,
-        signed: &Signed,
-        now: Wall,
-    ) -> Result<Wall, TrustError> {
-        let grant = self.grant_in(signed, ip, now)?;
-        self.key(signed.isd_as, &signed.key_id, Validity::at(now), now)?;
-        let chains = self.chains(signed.isd_as).iter().filter(|c| c.key_id() == signed.key_id);
-        let in_force = chains.filter(|chain| self.standing(chain, now).is_ok());
-        let until = in_force.map(|chain| self.trusted_until(chain)).max().unwrap_or(now);
-        Ok(grant.map_or(until, |grant| grant.until.min(until)))
-    }
-
-    /// The grant that a host's message carries, if it does. Its signature is yet to be checked.
-    fn grant_in(
-        &self,
-        signed: &Signed,
-        ip: IpAddr,
-        now: Wall,
-    ) -> Result<Option<Grant>, TrustError> {
-        if signed.metadata.is_empty() {
-            return Ok(None);
-        }
-        let grant = Grant::parse(&signed.metadata)?;
-        grant.covers(ip, now)?;
-        let host = Subject::Host(signed.isd_as, grant.key.clone());
-        if self.decision(signed.isd_as.isd(), &host).is_some() {
-            return Err(TrustError::GrantRevoked(grant.ip));
-        }
-        if self.awaits_revocations(signed.isd_as, now) {
-            return Err(TrustError::Banned(signed.isd_as));
-        }
-        Ok(Some(grant))
-    }
 }

@@ -7,6 +7,7 @@
 //! Only [`folder`] touches the disk, and nothing reads a clock.
 
 mod acts;
+pub mod alias;
 mod announcement;
 mod asn1;
 mod authority;
@@ -20,7 +21,9 @@ pub mod feed;
 pub mod folder;
 mod grant;
 mod key;
+mod kind;
 mod material;
+mod material_id;
 pub mod names;
 pub mod news;
 mod register;
@@ -29,26 +32,32 @@ mod signed;
 mod signer;
 mod store;
 mod trc;
+mod trc_id;
 mod validity;
+mod warrant;
 
 pub use acts::{
     Act, ActId, Acts, BrokenChain, Change, ConfigFile, Deposit, Past, Revived, SecretKind, Topic,
 };
 pub use announcement::Announcement;
-pub use authority::{Authority, BACKDATE, CannotIssue, LONGEST_LIFE};
-pub use cert::{Certificate, Identity, Kind};
+pub use authority::Authority;
+pub use cert::{Certificate, Identity};
 pub use chain::Chain;
 pub use credentials::Credentials;
 pub use decision::{Decision, Subject};
 pub use domain::{Domain, Handover, MemberPlan, NewKey};
-pub use error::{FormatError, PlanError, TrcError, TrustError};
+pub use error::{CannotIssue, FormatError, PlanError, TrcError, TrustError};
 pub use grant::Grant;
 pub use key::{Hash, PrivateKey, PublicKey, remember_signatures};
-pub use material::{Material, MaterialId};
+pub use kind::Kind;
+pub use material::Material;
+pub use material_id::MaterialId;
 pub use register::{Enrolment, Register};
 pub use roster::Roster;
 pub use signed::Signed;
 pub use signer::Signer;
-pub use store::{CHANGEOVER, Grace, Graces, LINGER, Notice, TrustStore};
-pub use trc::{Draft, Payload, Trc, TrcId, Update};
-pub use validity::Validity;
+pub use store::{Grace, Graces, LINGER, Notice, TrustStore};
+pub use trc::{Draft, Payload, Trc, Update};
+pub use trc_id::TrcId;
+pub use validity::{BACKDATE, CHANGEOVER, LONGEST_LIFE, Validity};
+pub use warrant::{Archive, Signatory, Signature, Warrant, WarrantId};

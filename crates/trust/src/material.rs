@@ -5,12 +5,12 @@ use prost::Message;
 use tessa_proto::tessa::trust::{Batch, Issued};
 use tessa_wire::Isd;
 
-use crate::{Certificate, Chain, Decision, FormatError, Hash, Roster, Trc, TrustStore};
+use crate::{Chain, Decision, MaterialId, Roster, Trc};
 
 /// A batch is closed once it passes this size.
 const BATCH_BYTES: usize = 48 * 1024;
 /// Over twice as many as those can hold. It bounds the work of one message.
-const MAX_PIECES: usize = 1024;
+pub(crate) const MAX_PIECES: usize = 1024;
 
 /// A TRC, a chain, a decision or a roster. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,17 +63,6 @@ impl Material {
         batch.encode_to_vec().into()
     }
 
-    /// Reads what [`Material::encode`] wrote.
-    pub fn decode(raw: &[u8]) -> Result<Material, FormatError> {
-        Material::decode_beside(raw, &TrustStore::new())
-    }
-
-    /// The same, without parsing again what `held` has.
-    pub fn decode_beside(raw: &[u8], held: &TrustStore) -> Result<Material, FormatError> {
-        let first = Material::unpack(&Batch::decode(raw)?, held).into_iter().next();
-        first.unwrap_or(Err(FormatError::Rule("the trust record is empty")))
-    }
-
     /// Many pieces by their rank, for sending. A batch holds each CA certificate once.
     pub fn pack<'a>(pieces: impl IntoIterator<Item = &'a Material>) -> Vec<Batch> {
         let (mut batches, mut open, mut bytes) = (Vec::new(), Batch::default(), 0);
@@ -90,35 +79,6 @@ impl Material {
         }
         batches.extend((bytes > 0).then_some(open));
         batches
-    }
-
-    /// The pieces of a batch, up to the first that cannot be read. A process hears of each from
-    /// several others, so the TRCs and certificates that `held` has are not parsed again.
-    pub fn unpack(batch: &Batch, held: &TrustStore) -> Vec<Result<Material, FormatError>> {
-        let trcs = batch.trcs.iter().map(|raw| {
-            held.parsed_trc(raw).cloned().map_or_else(|| Trc::parse(raw), Ok).map(Material::Trc)
-        });
-        let [decisions, revoked_hosts] = [&batch.decisions, &batch.revoked_hosts]
-            .map(|list| list.iter().map(|raw| Decision::parse(raw).map(Material::Decision)));
-        let rosters = batch.rosters.iter().map(|raw| Roster::parse(raw).map(Material::Roster));
-        let chains = batch.issued.iter().flat_map(|Issued { ca, members }| {
-            let ca = held.parsed_ca(ca).cloned().map_or_else(|| Certificate::parse(ca), Ok);
-            members.iter().map(move |raw| {
-                let ca = ca.clone()?;
-                match held.piece(Chain::id_of(raw, &ca)?) {
-                    Some(piece) => Ok(piece.clone()),
-                    None => Chain::new(Certificate::parse(raw)?, ca).map(Material::Chain),
-                }
-            })
-        });
-        let mut is_whole = true;
-        let pieces = trcs
-            .chain(rosters)
-            .chain(decisions)
-            .chain(chains)
-            .chain(revoked_hosts)
-            .take(MAX_PIECES);
-        pieces.take_while(|piece| std::mem::replace(&mut is_whole, piece.is_ok())).collect()
     }
 
     /// Returns the bytes added.
@@ -143,28 +103,5 @@ impl Material {
         added += raw.len();
         list.push(raw);
         added
-    }
-}
-
-/// Names a piece of trust material by a hash of what was signed. Signatures are left out, since
-/// anybody can turn a valid one into another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct MaterialId(pub [u8; 16]);
-
-impl MaterialId {
-    pub(crate) fn of<'a>(signed: impl IntoIterator<Item = &'a [u8]>) -> MaterialId {
-        let mut id = [0; 16];
-        id.copy_from_slice(&Hash::Sha256.of(signed).as_ref()[..16]);
-        MaterialId(id)
-    }
-
-    /// A list of ids as it travels.
-    pub fn join(ids: impl IntoIterator<Item = MaterialId>) -> Bytes {
-        ids.into_iter().flat_map(|id| id.0).collect()
-    }
-
-    /// The ids in a received list.
-    pub fn split(list: &[u8]) -> impl Iterator<Item = MaterialId> {
-        list.as_chunks().0.iter().copied().map(MaterialId)
     }
 }

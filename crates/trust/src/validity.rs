@@ -47,3 +47,13 @@ impl fmt::Display for Validity {
         write!(f, "from {} until {}", self.from, self.until)
     }
 }
+
+/// No segment lives longer.
+pub const LONGEST_LIFE: Duration = Duration::from_secs(24 * 3600);
+/// Certificates start this long before they are issued: a segment's longest life, and a margin.
+/// A new certificate for the same key thus covers every live segment that the key has signed.
+pub const BACKDATE: Duration = LONGEST_LIFE.saturating_add(Duration::from_secs(600));
+/// A replaced TRC stays active this long after its successor starts, even with no grace period.
+/// Start times are whole seconds and clocks differ by two, so a member could otherwise drop the
+/// old roots before the CAs have seen the new TRC start.
+pub const CHANGEOVER: Duration = Duration::from_secs(3);

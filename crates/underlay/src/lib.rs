@@ -23,6 +23,7 @@ mod seam;
 mod socket;
 #[allow(unsafe_code)]
 mod sys;
+mod traffic;
 mod transmit;
 mod underlay;
 
@@ -36,4 +37,5 @@ pub use poller::Poller;
 pub use prefetch::{prefetch, prefetch_at, prefetch_each, prefetch_room};
 pub use seam::{Arrival, Held, Release, Seam};
 pub use socket::{BUFFER_BYTES, Socket};
-pub use underlay::{Batch, Losses, Traffic, Underlay};
+pub use traffic::{Losses, Traffic};
+pub use underlay::{Batch, Underlay};

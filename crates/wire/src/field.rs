@@ -2,7 +2,10 @@
 
 use tessa_clock::Wall;
 
-use crate::{HopMac, IfId};
+use crate::IfId;
+
+/// A hop's authenticator.
+pub type HopMac = [u8; 6];
 
 /// When a hop of a segment that began at `timestamp` expires.
 #[inline]

@@ -6,22 +6,25 @@
 mod addr;
 pub mod bfd;
 mod checksum;
+mod error;
 mod field;
 mod header;
 mod isd_as;
 mod mac;
 pub mod notice;
+mod notice_signer;
 mod packet;
 mod path;
 pub mod scmp;
 pub mod status;
 
 pub use addr::{BadAddr, END_HOST_PORT, Host, ScionAddr};
-pub use field::{HopField, InfoField, hop_expiry};
+pub use error::Malformed;
+pub use field::{HopField, HopMac, InfoField, hop_expiry};
 pub use header::Header;
 pub use isd_as::{BadIsdAs, IfId, Isd, IsdAs, LinkTo};
-pub use mac::{HopKey, HopMac};
-pub use packet::{CONTROL_CLASS, Malformed, Packet, Udp, protocol};
+pub use mac::HopKey;
+pub use packet::{CONTROL_CLASS, Packet, Udp, protocol};
 pub use path::{OneHopPath, PathMeta, PathType, RawPath, ScionPath};
 pub use scmp::Scmp;
 

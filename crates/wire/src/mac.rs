@@ -8,11 +8,8 @@ use aes::Aes128Enc;
 use aes::cipher::{BlockEncrypt, KeyInit};
 use aws_lc_rs::{digest, pbkdf2};
 
-use crate::notice::NoticeSigner;
-use crate::{HopField, IfId, InfoField};
-
-/// A hop's authenticator.
-pub type HopMac = [u8; 6];
+use crate::notice_signer::NoticeSigner;
+use crate::{HopField, HopMac, IfId, InfoField};
 
 /// A network's forwarding key.
 ///

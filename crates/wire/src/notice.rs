@@ -10,13 +10,12 @@
 //! The signature leaves out the quote, so that one serves every sender
 //! (journal/busy-notices.md).
 
-use std::fmt;
 use std::time::Duration;
 
-use aws_lc_rs::hmac;
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use aws_lc_rs::signature::{ED25519, KeyPair, UnparsedPublicKey};
 use tessa_clock::Wall;
 
+pub use crate::notice_signer::NoticeSigner;
 use crate::{IfId, IsdAs, Packet, RawPath, ScionPath, array, protocol};
 
 /// The traffic class of packets whose sender wants notices: ECT(1) of RFC 3168. Others draw none.
@@ -71,9 +70,6 @@ pub enum Part {
     /// What has yet to leave by this interface.
     Link(IfId),
 }
-
-/// Signs a member's reports, with Ed25519. Each [`HopKey`](crate::HopKey) has one.
-pub struct NoticeSigner(Ed25519KeyPair);
 
 /// Checks a member's reports. Its entries in segments carry it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -171,14 +167,6 @@ impl Report {
 }
 
 impl NoticeSigner {
-    pub(crate) fn derive(forwarding_key: &[u8]) -> NoticeSigner {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, forwarding_key);
-        let seed = hmac::sign(&key, b"tessa notice key");
-        NoticeSigner(
-            Ed25519KeyPair::from_seed_unchecked(seed.as_ref()).expect("32 bytes are a seed"),
-        )
-    }
-
     /// What checks its signatures.
     pub fn key(&self) -> NoticeKey {
         NoticeKey(array(self.0.public_key().as_ref(), 0).expect("an Ed25519 key has 32 bytes"))
@@ -188,12 +176,6 @@ impl NoticeSigner {
     pub fn sign(&self, report: Report) -> [u8; 64] {
         let signature = self.0.sign(&report.signed_bytes());
         array(signature.as_ref(), 0).expect("an Ed25519 signature has 64 bytes")
-    }
-}
-
-impl fmt::Debug for NoticeSigner {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("NoticeSigner(secret)")
     }
 }
 

@@ -1,7 +1,7 @@
 //! Reading a packet in place.
 
 use crate::checksum::checksum;
-use crate::{Host, IsdAs, PathType, RawPath, ScionAddr, ScionPath, Scmp, array};
+use crate::{Host, IsdAs, Malformed, PathType, RawPath, ScionAddr, ScionPath, array};
 
 /// The traffic class of control traffic, which routers send first.
 pub const CONTROL_CLASS: u8 = 0xc0;
@@ -24,38 +24,6 @@ pub mod protocol {
     pub const SCMP: u8 = 202;
     /// Keepalives between routers.
     pub const BFD: u8 = 203;
-}
-
-/// Why bytes could not be read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Malformed {
-    /// They end too soon.
-    #[error("the packet is truncated")]
-    Truncated,
-    /// The version is not one that we know.
-    #[error("unknown version")]
-    Version,
-    /// The path is not empty, one-hop or SCION.
-    #[error("unknown path type")]
-    PathType,
-    /// The path's lengths or position are inconsistent.
-    #[error("the path is malformed")]
-    Path,
-    /// A host is not IPv4, IPv6 or a service.
-    #[error("unknown address type")]
-    AddressType,
-    /// A length field disagrees with the bytes that are there.
-    #[error("a length field is wrong")]
-    Length,
-    /// The packet carries another protocol or kind of message.
-    #[error("unexpected protocol")]
-    Protocol,
-    /// A field holds a value that its protocol forbids.
-    #[error("a field is out of range")]
-    Field,
-    /// The authenticator does not match.
-    #[error("the authenticator is wrong")]
-    Authenticator,
 }
 
 /// A view of a SCION packet whose header is all there.
@@ -272,13 +240,8 @@ impl<'a> Packet<&'a [u8]> {
         Ok(Udp { src, dst, payload: &bytes[UDP_LEN..] })
     }
 
-    /// The SCMP message that the packet carries. Its checksum is not checked.
-    pub fn scmp(&self) -> Result<Scmp<'a>, Malformed> {
-        Scmp::parse(self.whole(protocol::SCMP)?)
-    }
-
     #[inline]
-    fn whole(&self, wanted: u8) -> Result<&'a [u8], Malformed> {
+    pub(crate) fn whole(&self, wanted: u8) -> Result<&'a [u8], Malformed> {
         match skip_extensions(self.next_header(), &self.bytes[self.header_len..])? {
             _ if !self.length_is_exact() => Err(Malformed::Length),
             (protocol, bytes) if protocol == wanted => Ok(bytes),

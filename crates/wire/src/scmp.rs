@@ -232,3 +232,10 @@ impl fmt::Display for ScmpError {
         }
     }
 }
+
+impl<'a> Packet<&'a [u8]> {
+    /// The SCMP message that the packet carries. Its checksum is not checked.
+    pub fn scmp(&self) -> Result<Scmp<'a>, Malformed> {
+        Scmp::parse(self.whole(protocol::SCMP)?)
+    }
+}

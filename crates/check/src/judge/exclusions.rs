@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use super::world::World;
-use crate::findings::{EventFindings, Tally};
+use crate::Tally;
+use crate::findings::EventFindings;
 use crate::history::{Harm, Lookup, Nanos, SECOND};
 
 /// Answers that came during a cut. They wait, since the end of a cut from outside is told late.

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use super::traffic::Flow;
 use super::world::{Reach, World};
+use crate::delivery::traffic::Flow;
 use crate::history::{Nanos, SECOND};
 
 /// A flow that had no path, or a stopped end, gets this long after the repair before it is judged.

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::excuses::{Judged, RECOVERY};
-use super::messages::Span;
-use super::traffic::Traffic;
 use super::windows::Seen;
 use super::world::{Fault, World};
-use crate::findings::{EventFindings, FAILOVER, Tally};
+use crate::Tally;
+use crate::delivery::messages::Span;
+use crate::delivery::traffic::Traffic;
+use crate::findings::{EventFindings, FAILOVER};
 use crate::history::{Attempt, Harm, Nanos, SECOND};
 use crate::ranges::Runs;
 

@@ -1,7 +1,7 @@
 //! Promise 5: how replicas answer.
 
 use super::world::{Fault, World};
-use crate::findings::Tally;
+use crate::Tally;
 use crate::history::{Asker, Lookup, Nanos, Outcome, Question, SECOND, network_of};
 
 /// How soon after reading a question a replica must reply: to one for a bounded set, and for a whole.

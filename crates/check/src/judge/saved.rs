@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use super::revocations::{Revocations, Withdrawal};
 use super::world::World;
-use crate::findings::Tally;
+use crate::Tally;
 use crate::graph::{End, Exit, Name};
 use crate::history::{KeyTag, Lookup, Nanos, Rollover, SECOND, Saved, Shelf, Version, network_of};
 

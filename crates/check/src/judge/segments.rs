@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::findings::Tally;
+use crate::Tally;
 use crate::history::{Nanos, SECOND};
 use crate::signed::{Invalid, Segment, Trust};
 

@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use super::excuses::RECOVERY;
 use super::revocations::Revocations;
-use super::traffic::Traffic;
 use super::world::{Fault, World};
-use crate::findings::Tally;
+use crate::Tally;
+use crate::delivery::traffic::Traffic;
 use crate::graph::Link;
 use crate::history::{Harm, Nanos, SECOND};
 

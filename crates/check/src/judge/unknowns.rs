@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::excuses::{Judged, RECOVERY};
-use super::traffic::{Flow, Traffic};
 use super::world::World;
-use crate::findings::Tally;
+use crate::Tally;
+use crate::delivery::traffic::{Flow, Traffic};
 use crate::history::{Harm, Nanos, SECOND};
 
 /// The unknown outcomes that are not yet judged, by second and flow: their number, and the

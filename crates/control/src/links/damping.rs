@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::{Segment, Verified};
 use tessa_store::Shelf;
 use tessa_wire::{IfId, LinkTo};
 
 use crate::context::Cx;
+use crate::lookup::{is_cut_off, is_usable};
 
 const FIRST_HOLD: Duration = Duration::from_millis(500);
 const LONGEST_HOLD: Duration = Duration::from_secs(32);
@@ -59,17 +59,6 @@ pub(crate) fn is_needed(cx: &Cx, id: IfId) -> bool {
         LinkTo::Parent => is_cut_off(cx),
         LinkTo::Child | LinkTo::Peer => false,
     }
-}
-
-/// Whether this member, which is no core, has no way to one.
-pub(crate) fn is_cut_off(cx: &Cx) -> bool {
-    !cx.store.segments(Shelf::Up).any(|it| is_usable(cx, it))
-}
-
-fn is_usable(cx: &Cx, segment: &Verified<Segment>) -> bool {
-    segment.servable(cx.now.wall)
-        && !cx.store.link_states().blocks(segment)
-        && segment.still_trusted(&cx.trust, cx.now.wall).is_ok()
 }
 
 #[cfg(test)]

@@ -13,9 +13,10 @@ use tessa_rpc::Peer;
 use tessa_store::Record;
 use tessa_wire::{IsdAs, LinkTo};
 
-use super::damping::is_cut_off;
 use super::{send, siblings};
 use crate::context::{Cx, Event, Sender};
+use crate::link_questions::{ask_for_news, compare};
+use crate::lookup::is_cut_off;
 
 /// The time between two floods doubles while changes keep coming, so that one cut spreads at once
 /// and a storm shares messages.
@@ -225,21 +226,10 @@ pub(super) fn on_connected(cx: &mut Cx, peer: Peer) {
     }
 }
 
-/// Finds out what `peer` lacks, and sends it that.
-pub(crate) fn compare(cx: &mut Cx, peer: Peer) {
-    send(cx, peer, Kind::Digest(Digest { hash: cx.store.link_states().digest() }));
-}
-
 pub(super) fn on_digest(cx: &mut Cx, from: Sender, theirs: Digest) {
     if theirs.hash != cx.store.link_states().digest() {
         ask_for_news(cx, from.peer);
     }
-}
-
-/// Has `peer` send the link states that we lack.
-pub(crate) fn ask_for_news(cx: &mut Cx, peer: Peer) {
-    let numbers = cx.store.link_states().iter().map(|it| (it.isd_as().0, it.number())).collect();
-    send(cx, peer, Kind::Have(Have { numbers }));
 }
 
 /// Asks for those that we lack too: the other end may be comparing with a sibling that we cannot reach.

@@ -14,6 +14,7 @@ use tessa_wire::IsdAs;
 
 use super::flood;
 use crate::context::Cx;
+use crate::link_questions::compare;
 
 /// The turns are spread over this much time for each follower, up to a limit.
 const SPREAD_PER_FOLLOWER: Duration = Duration::from_millis(100);
@@ -50,7 +51,7 @@ impl Followers {
         let (told, turn) = match earlier {
             Some(it) if it.told < self.last_change && is_behind() => (it.told, it.turn),
             None if is_behind() => {
-                flood::compare(cx, peer);
+                compare(cx, peer);
                 (self.last_change, Mono::NEVER)
             }
             _ => (self.last_change, Mono::NEVER),

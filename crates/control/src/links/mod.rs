@@ -34,7 +34,6 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now, TICK};
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::Heartbeat;
-use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, links_message::Kind};
 use tessa_rpc::Peer;
 use tessa_store::Event::{Changed, Removed};
@@ -43,9 +42,8 @@ use tessa_wire::IfId;
 
 use self::apart::Apart;
 use self::clock::ClockGuard;
-pub(crate) use self::damping::{is_cut_off, is_needed};
+pub(crate) use self::damping::is_needed;
 use self::flood::Flood;
-pub(crate) use self::flood::{ask_for_news, compare};
 use self::followers::Followers;
 use self::gather::Gather;
 use self::limp::Limp;
@@ -54,6 +52,7 @@ pub(crate) use self::own::REMOVED_FOR;
 use self::referrals::Referrals;
 use self::reports::Reports;
 use crate::context::{Cx, Event, Module, Sender};
+use crate::link_questions::send;
 
 pub(crate) struct Links {
     own: OwnLinks,
@@ -225,10 +224,6 @@ impl Module for Links {
             cx.links.fresh_members(cx.now.mono).count() as f64,
         );
     }
-}
-
-fn send(cx: &mut Cx, peer: Peer, kind: Kind) {
-    cx.send(peer, Body::Links(LinksMessage { kind: Some(kind) }));
 }
 
 /// When the wall clock is next `phase` past a tick.

@@ -42,11 +42,10 @@ use self::deadlines::DEADLINE;
 pub(crate) use self::deadlines::last_moment;
 pub(crate) use self::replies::retry_ms;
 use self::replies::{Replies, busy};
-pub(crate) use self::sources::{has_way, live_cores, up_segments};
+pub(crate) use self::sources::{has_way, is_cut_off, is_usable, live_cores, up_segments};
 use self::upstream::Upstreams;
 use crate::context::links::Freshness;
 use crate::context::{Cx, Event, Module, Sender};
-use crate::links::is_cut_off;
 
 /// How often [`deadlines`] and parked questions are looked at. A set that changes many times in this
 /// time is passed on once.

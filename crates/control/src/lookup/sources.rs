@@ -215,3 +215,14 @@ fn domain_of(cx: &Cx, name: SetName) -> Isd {
         SetKind::Up | SetKind::Core(_) | SetKind::Origin(_) => cx.me.isd(),
     }
 }
+
+/// Whether this member, which is no core, has no way to one.
+pub(crate) fn is_cut_off(cx: &Cx) -> bool {
+    !cx.store.segments(Shelf::Up).any(|it| is_usable(cx, it))
+}
+
+pub(crate) fn is_usable(cx: &Cx, segment: &Verified<Segment>) -> bool {
+    segment.servable(cx.now.wall)
+        && !cx.store.link_states().blocks(segment)
+        && segment.still_trusted(&cx.trust, cx.now.wall).is_ok()
+}

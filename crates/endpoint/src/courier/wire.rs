@@ -1,9 +1,10 @@
-//! What couriers add to calls, and say to each other. `docs/protocol/answers.md` has the layouts.
+//! What couriers add to calls, and say to each other. `docs/reference/protocol/answers.md` has the layouts.
 
 use bytes::{Buf, BufMut, Bytes};
 
 use super::Answer;
 use crate::policies::Mark;
+pub(crate) use crate::ticket::Ticket;
 use crate::{Address, Reply};
 
 /// The first byte of each message to a carrier.
@@ -12,17 +13,6 @@ pub(super) const ANSWER: u8 = 2;
 
 /// Ends a label that has a ticket, and a reply that has an answer. No text has its first byte.
 const SEAL: &[u8; 7] = b"\xffanswer";
-
-/// What a call says about the way for its answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Ticket {
-    /// Names the call at its courier.
-    pub number: u64,
-    /// Of the caller's policy, and of the one that it holds for the answerer.
-    pub marks: [Mark; 2],
-    pub protected: bool,
-    pub yields: bool,
-}
 
 /// An endpoint's carrier, or a carrier's endpoint.
 pub(super) fn twin(address: Address) -> Address {

@@ -6,12 +6,12 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::names::NamesMessage;
-use tessa_proto::tessa::names::names_message::Kind;
 use tessa_trust::TrustStore;
 use tessa_trust::names::{Bic, Book, Entry, Exchange, Source, Table};
-use tessa_wire::Isd;
+use tessa_wire::{Isd, IsdAs};
 
 use super::currency::FRESH_FOR;
+use super::reach::{Reach, Reached};
 use super::{Directory, Output};
 
 /// The most entries from other members' replicas that wait for their keys: a domain's, after a rollover. The
@@ -26,6 +26,7 @@ const HOLD_FOR: Duration = Duration::from_secs(3);
 pub(super) struct Names {
     pub table: Table,
     pub exchange: Exchange<usize>,
+    pub reach: Reach,
     waiting: VecDeque<Entry>,
     /// Whether some replica has told all. Until then, a BIC may have a second owner.
     has_heard: bool,
@@ -69,6 +70,26 @@ impl Directory {
         Some(Book::new(&names.table, pins, trust, now.wall))
     }
 
+    /// Judges from now on whether `owner` may be paid by name.
+    pub fn watch_owner(&mut self, owner: IsdAs, now: Now) {
+        self.names.get_or_insert_default().reach.watch(owner, now.mono);
+    }
+
+    /// Those judgements, if they may have changed since the last call.
+    pub fn take_reached(&mut self) -> Option<Reached> {
+        self.names.as_mut()?.reach.take_news()
+    }
+
+    /// A router of `member` has replied to [`Asker::sound`](super::Asker::sound).
+    pub fn on_sounded(&mut self, member: IsdAs, number: u16, now: Now) {
+        self.names.iter_mut().for_each(|it| it.reach.on_sounded(member, number, now.mono));
+    }
+
+    /// The held link state of `member` has changed.
+    pub(super) fn judge_reach(&mut self, member: IsdAs, now: Now) {
+        self.names.iter_mut().for_each(|it| it.reach.on_link_state(member, &self.host, now));
+    }
+
     /// Until when the last book may be used.
     pub fn names_hold_until(&self) -> Option<Mono> {
         self.names.as_ref()?.holds_until
@@ -76,16 +97,18 @@ impl Directory {
 
     pub(super) fn on_names(&mut self, replica: usize, message: NamesMessage, now: Now) {
         if let (Some(names), Some(kind)) = (&mut self.names, message.kind) {
-            if matches!(kind, Kind::Lapsed(_)) {
-                names.exchange.doubt(replica);
-                names.holds_until = names.holds_until.min(Some(now.mono));
-            }
             names.exchange.on_message(replica, kind, &mut names.table, &self.host.trust, now);
         }
     }
 
     pub(super) fn keep_names(&mut self, now: Now) -> Mono {
-        let Some(names) = &mut self.names else { return Mono::NEVER };
+        let Some(mut names) = self.names.take() else { return Mono::NEVER };
+        let due = self.keep_table(&mut names, now).min(self.keep_reach(&mut names.reach, now));
+        self.names = Some(names);
+        due
+    }
+
+    fn keep_table(&mut self, names: &mut Names, now: Now) -> Mono {
         let (replicas, trust) = (&mut self.fetcher.replicas, &self.host.trust);
         if std::mem::replace(&mut names.tried_at, trust.generation()) != trust.generation() {
             std::mem::take(&mut names.waiting)
@@ -117,7 +140,10 @@ impl Directory {
         if names.has_heard
             && (elsewhere.is_some() || replicas.currency.behind_for(now.mono) < FRESH_FOR)
         {
-            names.holds_until = Some(now.mono + HOLD_FOR);
+            let held_until = names.holds_until.replace(now.mono + HOLD_FOR);
+            if held_until.is_none_or(|until| until <= now.mono) {
+                names.reach.on_in_touch(&self.host, now);
+            }
         }
         due.min(now.mono + GLANCE)
     }

@@ -1,6 +1,7 @@
 //! Runs an [`Engine`] over real sockets, on the caller's thread.
 
 mod asker;
+mod claimant;
 mod keeper;
 pub(crate) mod lanes;
 mod mailbox;
@@ -12,21 +13,22 @@ mod turn;
 
 pub use lanes::MAX_THREADS;
 pub(crate) use mailbox::Mailbox;
+pub use membership::Trust;
 pub use pinger::{Answer, Pinger};
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::Path as FilePath;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nix::sys::eventfd::{EfdFlags, EventFd};
 use tessa_clock::{Clock, Mono, Now};
 use tessa_path::{Path, PeerPolicy, Policy};
 use tessa_underlay::{Backlog, Batch, HostSocket, Pacer, Poller};
 use tessa_wire::{IfId, IsdAs};
 
+use self::claimant::Claimant;
 use self::lanes::{Assignment, Relay};
 use self::membership::Membership;
 use self::paths::Users;
@@ -34,6 +36,7 @@ use crate::directory::{self, Client};
 use crate::engine::Recalled;
 use crate::message::SWEEP_GAP;
 use crate::names::{Publisher, Resolver};
+use crate::waker::Waker;
 use crate::{
     Address, EndpointId, EndpointOptions, Engine, Event, NumberTaken, Reply, Stats, Status,
     Submission, Token,
@@ -77,6 +80,9 @@ pub enum OpenError {
     /// The address is not one that routers can deliver to.
     #[error("routers cannot deliver to {0}; name one IP address and a port in {1}")]
     Unreachable(SocketAddr, tessa_config::PortRange),
+    /// `host_ip` is the alias of another key.
+    #[error("{0} is not the alias of this folder's key; see `tessa pki host grant --behind-nat`")]
+    OtherAlias(IpAddr),
     /// More threads were asked for than a host can use.
     #[error("a host has {MAX_THREADS} threads at most, not {0}")]
     Threads(NonZeroUsize),
@@ -94,6 +100,9 @@ pub enum OpenError {
 pub struct Driver {
     engine: Engine,
     socket: HostSocket,
+    /// What peers know it by: the socket's address, or behind NAT its alias.
+    address: SocketAddr,
+    claimant: Option<Claimant>,
     directory: Client,
     membership: Membership,
     pub(crate) names: Publisher,
@@ -119,22 +128,6 @@ pub struct Driver {
     shed_at: Mono,
 }
 
-/// Ends a [`Driver::turn`] from another thread.
-#[derive(Clone)]
-pub struct Waker(Arc<EventFd>);
-
-impl Waker {
-    pub(crate) fn new() -> io::Result<Waker> {
-        Ok(Waker(Arc::new(EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?)))
-    }
-
-    /// Makes the present or the next turn return soon.
-    pub fn wake(&self) {
-        // It fails only if the counter is full, and then the driver is awake anyway.
-        let _ = self.0.write(1);
-    }
-}
-
 impl Driver {
     /// Starts a host in the network whose folder is `netdir`. It needs no replica to be up yet.
     pub fn open(netdir: impl AsRef<FilePath>, options: HostOptions) -> Result<Driver, OpenError> {
@@ -142,21 +135,24 @@ impl Driver {
         let (membership, trust) = Membership::load(netdir.as_ref(), now)?;
         let settings = &membership.member.settings;
         let pacer = Pacer::new(settings.batch_wait(), settings.batch_wait_grows);
-        let socket = socket::bind(&membership.member, options.bind)?;
+        let (socket, address) = socket::open(&membership.member, options.bind)?;
         let signer = membership.signer(&trust, now);
-        let granted = signer.grant().map(|grant| grant.covers(socket.local_addr().ip(), now.wall));
+        let granted = signer.grant().map(|grant| grant.covers(address.ip(), now.wall));
         granted.transpose().map_err(OpenError::Grant)?;
-        let mut engine = Engine::new(socket.local_addr(), signer, fastrand::u64(..));
+        let claimant = socket::claimant(address, &signer)?;
+        let mut engine = Engine::new(address, signer, fastrand::u64(..));
         engine.set_routers(membership.routers());
         if let Ok(machine) = socket::machine(socket.local_addr()) {
             engine.set_machine(machine);
         }
-        if !socket::is_assigned(socket.local_addr().ip()) {
+        if !socket::is_assigned(address.ip()) {
             engine.await_address();
         }
         Ok(Driver {
             engine,
             socket,
+            address,
+            claimant,
             directory: Client::open(&membership.member.topology, trust, Default::default(), now)?,
             relay: Relay::new(Assignment::new(membership.member.topology.isd_as)),
             membership,
@@ -301,11 +297,8 @@ impl Driver {
         let alarms = self
             .directory
             .alarms(now)
-            .chain(self.membership.alarms(
-                self.directory.trust(),
-                self.socket.local_addr().ip(),
-                now,
-            ))
+            .chain(self.membership.alarms(self.directory.trust(), self.address.ip(), now))
+            .chain(self.claimant.as_ref().and_then(Claimant::alarm))
             .collect();
         Status { alarms, ..self.engine.status(now) }
     }

@@ -99,11 +99,15 @@ impl Driver {
         self.directory.on_used(id, users.iter().map(|it| it.1).fold(at, Mono::max), now);
     }
 
+    pub(crate) fn follow_trust(&mut self) -> tokio::sync::watch::Receiver<Arc<super::Trust>> {
+        self.membership.subscribe(self.directory.trust(), self.clock.now())
+    }
+
     pub(super) fn drive_directory(&mut self, now: Now) {
         self.directory_due = self.directory.drive(now);
         if let Some(until) = self.directory.names_hold_until() {
             let book = self.directory.take_book(&self.membership.member.settings.pinned_bics, now);
-            self.names.publish(book, self.clock.deadline(until));
+            self.names.publish(book, self.directory.take_reached(), self.clock.deadline(until));
         }
         while let Some(event) = self.directory.next_event() {
             let is_used = |route| self.users.by_route.contains_key(route);

@@ -42,12 +42,13 @@ impl Driver {
         let mut now = self.clock.now();
         self.round = (now.mono, Batch::default());
         self.engine.follow_trust(self.directory.trust(), now);
-        let (parts, ip) = ((&mut self.directory, &mut self.engine), self.socket.local_addr().ip());
+        let (parts, ip) = ((&mut self.directory, &mut self.engine), self.address.ip());
         if self.membership.follow_folder(parts, ip, now) {
             self.directory_due = now.mono;
         }
-        if self.names.is_newly_wanted() {
+        if let Some(owners) = self.names.take_wishes() {
             self.directory().follow_names();
+            owners.into_iter().for_each(|owner| self.directory().watch_owner(owner, now));
         }
         let is_due = now.mono >= self.directory_due || self.directory.has_clock_been_set(now);
         if directory_is_ready || is_due {
@@ -62,6 +63,10 @@ impl Driver {
             let batch = self.socket.receive_timed(|via, waited, packets| {
                 let now = self.clock.now();
                 engine.set_backlog(self.backlog.take(now.mono, now.mono - waited));
+                let packets = match &mut self.claimant {
+                    Some(claimant) => claimant.sift(via, packets),
+                    None => packets,
+                };
                 let others = match self.directory.asks_elsewhere() {
                     true => asker::sift(packets, &mut answers),
                     false if self.relay.is_on() => packets.iter().map(|it| &**it).collect(),
@@ -79,7 +84,10 @@ impl Driver {
             now = self.clock.now();
         };
         for answer in answers {
-            self.directory.on_answer_from_elsewhere(&answer, now);
+            match answer {
+                asker::Reply::Answer(it) => self.directory.on_answer_from_elsewhere(&it, now),
+                asker::Reply::Sounded(by, number) => self.directory.on_sounded(by, number, now),
+            }
             self.directory_due = now.mono;
         }
         if is_drained {
@@ -104,8 +112,14 @@ impl Driver {
     pub fn flush(&mut self) {
         let now = self.catch_up(self.clock.now());
         let (engine, membership, socket) = (&self.engine, &self.membership, &mut self.socket);
-        let asks = self.directory.ask_elsewhere(&mut HostAsker { engine, membership, socket }, now);
-        self.inquiry_due = self.engine.inquire(now).min(asks);
+        let claims = self.claimant.as_mut().map_or(Mono::NEVER, |claimant| {
+            let send = |router, word: &[u8]| socket.queue(router, |out| out.extend(word));
+            let routers = membership.member.topology.routers.iter().map(|it| it.internal_addr);
+            claimant.poll(routers, now.mono, send)
+        });
+        let mut asker = HostAsker { engine, membership, socket, address: self.address };
+        let asks = self.directory.ask_elsewhere(&mut asker, now);
+        self.inquiry_due = self.engine.inquire(now).min(asks).min(claims);
         self.engine.return_untaken(now);
         let socket = &mut self.socket;
         self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));

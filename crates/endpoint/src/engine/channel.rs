@@ -56,6 +56,10 @@ impl Content {
         self.label.len() + self.body.len()
     }
 
+    pub fn body(&self) -> &[u8] {
+        &self.body
+    }
+
     /// What `range` of the run holds of the label, and of the body.
     fn pieces(&self, range: Range<u32>) -> (&[u8], &[u8]) {
         let (start, end, split) = (range.start as usize, range.end as usize, self.label.len());

@@ -44,6 +44,12 @@ impl Engine {
         }
     }
 
+    /// Ends the sends whose body `is_moot`, as closing the endpoint would. Its last words then need not
+    /// wait behind them.
+    pub fn abandon(&mut self, number: EndpointId, is_moot: fn(&[u8]) -> bool, now: Now) {
+        self.sender(now).give_up_moot(number, is_moot);
+    }
+
     /// Stops receiving, and removes the endpoint once its deliveries are answered and each sender
     /// has heard, or has been quiet for so long that it would knock first. That takes up to half a
     /// second, 4.5 s if a recent sender does not answer, and 5 s at most.

@@ -20,7 +20,7 @@ impl Engine {
         if is_new_key {
             self.certify(now);
             self.authorities.owe_renewals();
-            self.receiver.send_renewals(&mut self.sender.cx.out);
+            self.receiver.send_renewals(&mut self.sender.cx.out, now.mono);
         }
     }
 

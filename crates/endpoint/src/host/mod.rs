@@ -29,13 +29,12 @@ pub use self::outcome::{Acknowledged, Report, SendError, Unsettled};
 pub use self::received::{Message, Pending, Permit};
 use self::worker::{Command, Order};
 use crate::driver::lanes::FIRST;
+use crate::message::DEFAULT_TIMEOUT;
 use crate::{
     Address, Driver, EndpointOptions, Engine, HostOptions, MAX_THREADS, NotSent, NumberTaken,
     OpenError, Outcome, Reply, SharedPath, Stats, Status, Submission, Unknown, Witness,
 };
 
-/// How long [`Endpoint::send`] keeps trying.
-pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a send waits, at first and at most, before it offers a busy host its message again.
 const BUSY_PAUSE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(100));
 
@@ -212,6 +211,14 @@ impl Host {
     /// Says what names resolve to. From the first call on, the host keeps a copy of all of them.
     pub fn resolver(&self) -> crate::Resolver {
         self.resolver.clone().start()
+    }
+
+    /// Its key and all that it trusts, for an application that signs and verifies statements of its own. From the
+    /// first call on, the host makes a copy at each change.
+    pub async fn trust(&self) -> Result<watch::Receiver<Arc<crate::Trust>>, HostError> {
+        let (reply, answer) = oneshot::channel();
+        self.crew.tell(FIRST, Command::Order(Order::Trust(reply)));
+        answer.await.map_err(|_| HostError::Stopped)
     }
 
     /// Counts since the host started.
@@ -410,6 +417,12 @@ impl Endpoint {
             self.crew.tell_all(|| Command::StopReceiving(self.address.endpoint));
         }
         self.give_all_back();
+    }
+
+    /// Ends the sends under way whose body `is_moot`, as closing would: as not sent, or as unknown if they
+    /// have left whole. An endpoint's last words then need not wait behind them.
+    pub fn abandon(&self, is_moot: fn(&[u8]) -> bool) {
+        self.crew.tell_all(|| Command::Abandon(self.address.endpoint, is_moot));
     }
 
     fn give_all_back(&self) {

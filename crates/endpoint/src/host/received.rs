@@ -8,9 +8,9 @@ use tessa_clock::Deadline;
 
 use super::crew::Crew;
 use super::worker::Command;
-use crate::courier::Ticket;
 use crate::driver::lanes::LaneId;
 use crate::engine::Recalled;
+use crate::ticket::Ticket;
 use crate::{Address, Delivery, Engine, Networks, Reply, Token};
 
 /// A received message.

@@ -33,6 +33,7 @@ type Connecting = oneshot::Sender<Result<(), NotSent>>;
 pub(super) enum Command {
     Open(Box<EndpointOptions>, Arc<Arrivals>, watch::Sender<()>, oneshot::Sender<()>),
     StopReceiving(EndpointId),
+    Abandon(EndpointId, fn(&[u8]) -> bool),
     Close(EndpointId),
     Remove(EndpointId),
     /// It holds only during that life of the endpoint. The last is dropped once the policy binds.
@@ -54,6 +55,8 @@ pub(super) enum Order {
     Fork,
     /// Share all members out among them.
     Spread(oneshot::Sender<()>),
+    /// Tell what the first lane trusts, from now on.
+    Trust(oneshot::Sender<watch::Receiver<Arc<crate::Trust>>>),
     Stop,
 }
 
@@ -236,6 +239,9 @@ impl<L: Lane> Worker<L> {
             Command::StopReceiving(number) => {
                 self.inboxes.remove(&number);
                 self.change(|engine, now| engine.stop_receiving(number, now));
+            }
+            Command::Abandon(number, is_moot) => {
+                self.change(|engine, now| engine.abandon(number, is_moot, now));
             }
             Command::Close(number) => _ = self.closing.insert(number),
             Command::Remove(number) => {

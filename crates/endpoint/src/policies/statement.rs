@@ -2,6 +2,8 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
+pub use crate::ticket::Mark;
+
 /// An end's policy, and which of its policies that is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Statement {
@@ -14,10 +16,6 @@ pub struct Statement {
     /// Empty if it forbids nothing.
     pub text: Bytes,
 }
-
-/// Tells an end's policies apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mark(pub(crate) u64);
 
 impl Mark {
     /// Ends that forbid nothing need not state that.

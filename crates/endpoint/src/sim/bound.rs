@@ -1,4 +1,4 @@
-//! The bound on a message's delay that `docs/promises.md` derives, worked out for one run.
+//! The bound on a message's delay that `docs/reference/promises.md` derives, worked out for one run.
 
 use std::time::Duration;
 

@@ -104,10 +104,9 @@ fn a_quiet_flow_on_a_long_path_knocks_after_a_new_policy() {
     assert!(matches!(outcome_after_a_new_policy(70), Outcome::NotSent(_)));
 }
 
-/// A known fault. Nobody watches the old way, and a knock would take the failover's time.
+/// A knock would take the failover's time.
 #[test]
-#[should_panic(expected = "it is in doubt")]
-fn a_quiet_flow_on_a_very_long_path_knocks_after_a_new_policy() {
+fn a_quiet_flow_on_a_very_long_path_gets_its_goodbye_after_a_new_policy() {
     assert!(matches!(outcome_after_a_new_policy(120), Outcome::NotSent(_)), "it is in doubt");
 }
 
@@ -147,7 +146,7 @@ fn many_quiet_flows_cost_one_small_knock_a_host() {
 /// Within a second, round trips grow from 100 to 700 ms. A busy flow shows that to the host, while one
 /// quiet flow after another begins.
 #[test]
-fn a_message_stops_waiting_for_its_knock_when_the_network_slows_down() {
+fn quiet_flows_deliver_within_a_second_while_the_network_slows_down() {
     let peers: Vec<_> = (10..60).map(|asn| IsdAs::new(1, asn)).collect();
     let mut links = vec![(ALICE, NEAR, 40), (NEAR, BOB, 10)];
     links.extend(peers.iter().map(|&peer| (NEAR, peer, 10)));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tessa_endpoint::sim::{Fault, Line, Pace};
+use tessa_endpoint::sim::{Fault, Line, Make, Pace};
 use tessa_endpoint::{EndpointOptions, MAX_MESSAGE, NotSent};
 
 use super::*;
@@ -163,6 +163,79 @@ fn a_line_that_slows_and_a_thin_spare_are_filled_and_shared() {
             assert!(both > 4600 * share / 100 && least > both / one_in);
         }
         assert_none_unknown(&world);
+    }
+}
+
+#[test]
+fn a_large_message_starts_at_the_rate_that_its_path_has_carried_since_its_last_loss() {
+    let mut world = warmed(&[(ALICE, BOB, 20)]);
+    let next = |world: &mut World| {
+        let large = world.send(ALICE, BOB, 3_000_000);
+        stream(world, 2425, ms(10), SECOND);
+        world.messages[large].delay().unwrap()
+    };
+    let [first, second, third] = [(); 3].map(|()| next(&mut world));
+    assert!(second.max(third) < ms(55), "{second:?} and {third:?}");
+    world.link(1).faults[0].loss = 0.1;
+    stream(&mut world, 2425, ms(10), ms(300));
+    world.link(1).faults = Default::default();
+    stream(&mut world, 2425, ms(10), 3 * SECOND);
+    assert!(next(&mut world) > first * 3 / 4);
+}
+
+/// Alice has one or two lines of 1 Mbit/s, whose routers report their queues.
+fn reported_lines(count: usize) -> World {
+    let ways = &[(CAROL, 1), (IsdAs::new(1, 4), 5)][..count];
+    let links = ways.iter().flat_map(|&(via, delay)| [(ALICE, via, delay), (BOB, via, delay)]);
+    let mut world = World::new(&Vec::from_iter(links), 1);
+    for link in [1, 3].into_iter().take(count) {
+        world.link(link).line = Some(Line { mbit: 1, queue: ms(50) });
+    }
+    for network in [ALICE, BOB].into_iter().chain(ways.iter().map(|it| it.0)) {
+        world.start_routers(network, Make::Present);
+    }
+    [ALICE, BOB].into_iter().for_each(|it| world.start(it, Default::default()));
+    world.run(2 * SECOND);
+    stream(&mut world, 17, SECOND, SECOND);
+    world
+}
+
+/// Alice keeps 64 kB under way, as a tunnel does. Her first burst is lost, which puts both paths on trial.
+#[test]
+fn the_probes_of_a_trial_leave_thin_lines_to_messages() {
+    let mut probes = 0;
+    for len in [4000, 8000, 16_000] {
+        let mut world = reported_lines(2);
+        play(&mut world, 10 * SECOND, |world, _| {
+            let open = world.messages.iter().filter(|it| it.settled.is_none()).count();
+            for _ in open..64_000 / len {
+                world.send_as(ALICE, BOB, len, |it| it.timeout = 40 * SECOND);
+            }
+        });
+        probes += world.host(ALICE).stats().probes;
+    }
+    // The two lines could carry 180 in each of the 30 seconds.
+    assert!(probes < 30 * 180 / 4, "{probes} probes");
+}
+
+#[test]
+fn last_words_do_not_wait_behind_abandoned_messages_on_a_full_line() {
+    for busy_for in [100, 700, 1500, 3000].map(ms) {
+        let mut world = reported_lines(1);
+        (0..64).for_each(|_| _ = world.send_as(ALICE, BOB, 8000, |it| it.timeout = 40 * SECOND));
+        world.run(busy_for);
+        let (now, first) = (world.now, world.messages.len());
+        world.host(ALICE).abandon(0, |body| body.len() > 17, now);
+        (0..32).for_each(|_| _ = world.send(ALICE, BOB, 17));
+        world.host(ALICE).abandon(0, |body| body.len() > 17, now);
+        world.run(6 * SECOND);
+        let worst = worst_delay(&world, first..first + 32);
+        assert!(worst < 2 * SECOND, "{worst:?} after {busy_for:?}");
+        let is_unsent = |&it: &usize| matches!(outcome(&world, it), Outcome::NotSent(_));
+        let unsent = Vec::from_iter((0..first).filter(is_unsent));
+        assert!(
+            !unsent.is_empty() && unsent.iter().all(|&it| world.messages[it].delivered.is_empty())
+        );
     }
 }
 

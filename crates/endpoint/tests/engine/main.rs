@@ -14,6 +14,7 @@ mod longer;
 mod notices;
 mod outcomes;
 mod overload;
+mod policers;
 mod policy;
 mod protected;
 mod restraint;

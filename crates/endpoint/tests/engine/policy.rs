@@ -1,7 +1,7 @@
 //! No message, handshake or resend crosses a network that its sender's policy forbids.
 
 use tessa_endpoint::directory::NoPaths;
-use tessa_endpoint::sim::Fault;
+use tessa_endpoint::sim::{Fault, Link};
 use tessa_endpoint::{EndpointOptions, NotSent, PeerPolicy, Policy, Unknown};
 
 use super::*;
@@ -179,21 +179,31 @@ fn no_probe_crosses_a_network_once_it_is_forbidden() {
     }
 }
 
-/// Three ways of about `rtt`, of which Bob prefers the two slower. Returns the worst delay once those are `cut`, and
-/// whether the first way has carried anything meanwhile.
-fn preferring(rtt: u64, cut: &[u16]) -> (Duration, bool) {
+/// Three ways of about `rtt`, of which Bob prefers the two slower, after a second of payments on those.
+fn with_preference(rtt: u64) -> World {
     let way =
         |isd: u16| [(ALICE, IsdAs::new(isd, 1), isd.into()), (IsdAs::new(isd, 1), BOB, rtt / 2)];
     let mut world = warmed(&(2..5).flat_map(way).collect::<Vec<_>>());
-    let (now, before) = (world.now, world.link(1).packets);
+    let now = world.now;
+    world.link(1).packets = 0;
     world.host(ALICE).prefer(0, World::address(BOB), stated(&without(NEAR)), now);
     stream(&mut world, 2425, ms(20), SECOND);
-    cut.iter().for_each(|&link| world.link(link).faults = [Fault::CUT; 2]);
+    world
+}
+
+/// Returns the worst delay once some `links` have a `fault`, and whether the first way has carried anything meanwhile.
+fn preferring_with(rtt: u64, links: &[u16], fault: impl Fn(&mut Link)) -> (Duration, bool) {
+    let mut world = with_preference(rtt);
+    links.iter().for_each(|&link| fault(world.link(link)));
     stream(&mut world, 2425, ms(20), 2 * SECOND);
     world.run(SECOND);
     assert_all_delivered(&world, SECOND);
     let delays = world.messages[1..].iter().filter_map(|it| it.delay());
-    (delays.max().unwrap(), world.link(1).packets > before)
+    (delays.max().unwrap(), world.link(1).packets > 0)
+}
+
+fn preferring(rtt: u64, cut: &[u16]) -> (Duration, bool) {
+    preferring_with(rtt, cut, |link| link.faults = [Fault::CUT; 2])
 }
 
 #[test]
@@ -204,4 +214,71 @@ fn preferred_paths_are_kept_to_through_a_failover_and_left_in_time_if_all_are_cu
         assert!(delay < ms(400 + 3 * rtt / 2) && !preferring(rtt, &[]).1);
     }
     assert!([2, 40, 100].iter().all(|&rtt| !preferring(rtt, &[4]).1));
+}
+
+#[test]
+fn preferred_paths_are_left_in_time_if_all_are_lossy_narrow_or_slow() {
+    let faults: [fn(&mut Link); 5] = [
+        |link| link.faults[0].loss = 0.6,
+        |link| link.faults[0].loss = 0.25,
+        |link| link.faults[0].mtu = Some(400),
+        |link| link.faults[0].delay = ms(400),
+        |link| link.capacity = Some((ms(30), 2 * SECOND)),
+    ];
+    for rtt in [2, 80, 220, 300] {
+        let runs = faults.map(|fault| preferring_with(rtt, &[4, 6], fault));
+        println!("{rtt} ms: {runs:?}");
+        assert!(runs.iter().all(|it| it.1));
+    }
+}
+
+#[test]
+fn a_stall_is_no_reason_to_leave_the_last_preferred_path() {
+    for (rtt, gap) in [(2, 5), (2, 500), (40, 20)] {
+        let mut world = with_preference(rtt);
+        world.link(4).faults = [Fault::CUT; 2];
+        for stall in [60, 120, 180, 250, 250] {
+            stream(&mut world, 2425, ms(gap), SECOND);
+            world.stall(BOB, ms(stall));
+            stream(&mut world, 2425, ms(gap), SECOND);
+            assert_eq!(world.link(1).packets, 0, "{stall} ms at {rtt} ms, with gaps of {gap} ms");
+        }
+    }
+}
+
+#[test]
+fn a_peer_returns_to_a_preferred_path_that_works_again() {
+    for is_stall in [true, false] {
+        let mut world = with_preference(20);
+        match is_stall {
+            true => world.stall(BOB, ms(600)),
+            false => [4, 6].into_iter().for_each(|it| world.link(it).faults = [Fault::CUT; 2]),
+        }
+        stream(&mut world, 2425, ms(20), ms(600));
+        world.link(6).faults = Default::default();
+        stream(&mut world, 2425, ms(20), if is_stall { ms(300) } else { 4 * SECOND });
+        assert!(std::mem::take(&mut world.link(1).packets) > 0);
+        stream(&mut world, 2425, ms(20), 2 * SECOND);
+        assert_eq!(world.link(1).packets, 0, "after a stall: {is_stall}");
+    }
+}
+
+#[test]
+fn a_route_with_no_preferred_path_asks_for_more_and_takes_one_at_once() {
+    let mut world = diamond();
+    let (_, route) = *world.routes.last().unwrap();
+    let give = |world: &mut World, policy| {
+        let (paths, now) = (world.paths(ALICE, BOB, &policy), world.now);
+        world.host(ALICE).set_paths(route, Ok(paths.into()), now);
+    };
+    give(&mut world, without(FAR));
+    let now = world.now;
+    world.host(ALICE).prefer(0, World::address(BOB), stated(&without(NEAR)), now);
+    stream(&mut world, 100, ms(100), SECOND);
+    assert_eq!(world.pleas.len(), 1);
+    give(&mut world, Policy::default());
+    world.link(1).packets = 0;
+    stream(&mut world, 100, ms(200), SECOND);
+    assert_eq!(world.link(1).packets, 0);
+    assert_all_delivered(&world, SECOND);
 }

@@ -7,7 +7,7 @@ use tessa_endpoint::sim::{Fault, Line};
 use super::*;
 
 /// Acknowledged, not sent and unknown.
-fn tally(world: &World, messages: Range<usize>) -> [usize; 3] {
+pub fn tally(world: &World, messages: Range<usize>) -> [usize; 3] {
     let mut counts = [0; 3];
     for message in messages {
         counts[match outcome(world, message) {

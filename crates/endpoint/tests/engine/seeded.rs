@@ -47,7 +47,7 @@ fn three_routers_that_fall_silent_at_once_keep_the_promises() {
 #[test]
 #[should_panic(expected = "used link")]
 fn no_flow_returns_to_one_of_several_hostile_links() {
-    trial_of(Trouble::Tangle, 4_007_522).unwrap();
+    trial_of(Trouble::Tangle, 4_007_965).unwrap();
 }
 
 #[test]

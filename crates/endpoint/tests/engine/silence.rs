@@ -25,7 +25,8 @@ fn pay(world: &mut World, peers: &[IsdAs], seconds: usize) {
 
 #[test]
 fn peers_are_paid_again_over_ways_that_have_grown_by_more_than_a_second() {
-    for (uplinks, peers, outage) in [(1, 1, 3), (2, 16, 0), (2, 40, 3), (30, 16, 3)] {
+    let many = (30..50).map(|peers| (2, peers, 3));
+    for (uplinks, peers, outage) in many.chain([(1, 1, 3), (2, 16, 0), (30, 16, 3)]) {
         let (mut world, peers) = star(uplinks, peers);
         let set = |world: &mut World, fault| {
             (1..=uplinks as u16).for_each(|link| world.link(link).faults = [fault; 2]);
@@ -97,4 +98,33 @@ fn a_receivers_pause_does_not_pass_for_a_path_too_long_to_knock_on() {
         world.run(6 * SECOND);
         assert!(matches!(outcome(&world, message), Outcome::NotSent(_)), "after {pauses:?}");
     }
+}
+
+#[test]
+fn a_hosts_own_outage_leaves_no_link_blamed() {
+    let peers = [2, 3, 4].map(|asn| IsdAs::new(1, asn));
+    let mut links = vec![(ALICE, NEAR, 1), (ALICE, FAR, 2), (NEAR, FAR, 1), (FAR, peers[2], 1)];
+    links.extend(peers[..2].iter().flat_map(|&it| [(NEAR, it, 1), (FAR, it, 1)]));
+    let mut blamed = Vec::new();
+    // Some of the peers may get no payment afterwards.
+    for (outage, paid) in [5, 9, 14, 23, 44, 90].into_iter().flat_map(|it| [(it, 3), (it, 1)]) {
+        let mut world = warmed(&links);
+        peers.into_iter().for_each(|it| world.no_transit(it));
+        peers[1..].iter().for_each(|&it| world.start(it, Default::default()));
+        world.host(ALICE).diagnose(true);
+        let sound = Fault::default();
+        for (fault, payments, paid) in
+            [(sound, 30, 3), (Fault::CUT, 3, 3), (Fault::CUT, outage, paid), (sound, 100, paid)]
+        {
+            [1, 2].into_iter().for_each(|link| world.link(link).faults = [fault; 2]);
+            for &peer in peers[..paid].iter().cycle().take(payments) {
+                world.send(ALICE, peer, 256);
+                world.run(ms(80));
+            }
+        }
+        let now = world.now;
+        let avoided = world.host(ALICE).status(now).avoided;
+        blamed.extend(avoided.iter().map(|it| (outage, paid, it.link.0)));
+    }
+    assert_eq!(blamed, []);
 }

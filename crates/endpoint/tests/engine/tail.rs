@@ -71,7 +71,6 @@ fn a_hosts_peers_take_turns_to_probe_a_link_that_is_reported_down() {
 
 /// As the smallest hosts at the peak: under one message a second for each peer.
 #[test]
-#[should_panic(expected = "delay")]
 fn a_host_with_only_sparse_flows_keeps_all_their_leases() {
     let ((mut world, peers), mut random) = (forty_peers(), fastrand::Rng::with_seed(1));
     let first = world.messages.len();

@@ -94,9 +94,11 @@ impl Bodies {
         limits: Limits,
         kept: impl Iterator<Item = (IsdAs, Place)>,
     ) -> io::Result<Bodies> {
-        let mut files = Files::default();
+        let (mut files, mut last_starts) = (Files::default(), BTreeMap::<u64, u64>::new());
         for (member, place) in kept {
             let file = files.all.entry(place.file).or_insert(File { member, ..File::default() });
+            let last_start = last_starts.entry(place.file).or_default();
+            *last_start = u64::from(place.offset).max(*last_start);
             file.messages += 1;
             files.messages.add(file.member, 1);
         }
@@ -106,9 +108,14 @@ impl Bodies {
                 let file = files.all.entry(number).or_default();
                 file.bytes = log.disk().open(&found, Access::Read)?.size()?;
                 file.needed_until = log.last();
+                if last_starts.get(&number).is_some_and(|&start| start <= file.bytes) {
+                    last_starts.remove(&number);
+                }
                 files.bytes.add(file.member, file.bytes);
             }
         }
+        // Those that are left are gone or cut short. Other damage shows when the body is read.
+        files.damaged = last_starts.into_keys().next_back();
         files.last = files.all.keys().next_back().copied().unwrap_or(0);
         Ok(Bodies { log: log.clone(), limits, files: Arc::new(Mutex::new(files)) })
     }

@@ -76,3 +76,15 @@ fn a_file_stays_until_the_record_that_ends_its_message_is_durable() {
     bodies.tidy();
     assert_eq!(files(&disk), 1);
 }
+
+#[test]
+fn a_file_that_is_gone_or_cut_short_raises_an_alarm_at_the_start() {
+    let disk = SimDisk::new(1);
+    let place = store(&open(&disk, &[]), MEMBERS[0], b"pay").unwrap();
+    let alarms = [place, Place { offset: 4, ..place }, Place { file: 2, ..place }].map(|kept| {
+        let mut snapshot = Snapshot::default();
+        open(&disk, &[kept]).report(&mut snapshot);
+        snapshot.alarms().len()
+    });
+    assert_eq!(alarms, [0, 1, 1]);
+}

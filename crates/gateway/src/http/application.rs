@@ -227,16 +227,14 @@ impl Application {
         }
     }
 
-    /// Why nothing can be handed to it. It is tried again here, so that the alarm ends without a message.
-    pub(super) async fn trouble(&self) -> Option<String> {
-        if let Err(error) = cutoff::prepare() {
-            return Some(error.to_string());
+    /// What keeps messages from it, or soon will. It is tried again here, so that the alarm ends without a message.
+    pub(super) async fn trouble(&self) -> Vec<String> {
+        let mut all = Vec::from_iter(cutoff::prepare().err().map(|error| error.to_string()));
+        all.extend(self.site.tls.iter().flat_map(|tls| tls.trouble()));
+        if lock(&self.failure).is_some() {
+            all.extend(self.connect(CHECK_TIMEOUT).await.err());
         }
-        if let Some(refused) = self.site.tls.as_ref().and_then(|tls| tls.trouble()) {
-            return Some(refused);
-        }
-        lock(&self.failure).as_ref()?;
-        self.connect(CHECK_TIMEOUT).await.err()
+        all
     }
 
     async fn connect(&self, patience: Duration) -> Result<Connection, String> {

@@ -24,8 +24,10 @@ mod query;
 mod reply;
 mod request;
 mod seats;
+mod seldom;
 mod send;
 mod server;
+mod signed;
 mod site;
 mod store;
 #[cfg(feature = "testing")]
@@ -36,7 +38,6 @@ mod tls;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use tessa_clock::Clock;
@@ -58,6 +59,7 @@ use crate::Station;
 use crate::audit::AuditFile;
 use crate::log::{Log, LogError};
 use crate::meter::Meter;
+use crate::receipt::Notary;
 use crate::settle::{Book, ledger_id};
 
 /// The most clients' connections: enough for 50,000 messages a second over round trips of 300 ms.
@@ -110,6 +112,7 @@ pub struct Gateway {
     courier: Courier,
     options: Options,
     book: Book,
+    notary: Arc<Notary>,
     resolver: tessa_endpoint::Resolver,
     senders: send::Senders,
     store: store::Store,
@@ -117,8 +120,7 @@ pub struct Gateway {
     requests: Requests,
     answers: deliver::Answers,
     received: Meter,
-    /// The second in which a failed delivery was last logged.
-    warned_in: AtomicU64,
+    delivery_warnings: seldom::Seldom,
     server: server::State,
     threads: Threads,
 }
@@ -131,12 +133,16 @@ impl Gateway {
         let (has_application, ledger) =
             (options.application.is_some(), options.ledger.as_deref().map(ledger_id));
         let (threads, resolver) = (Threads::start()?, station.host.resolver());
-        let senders = send::Senders::new(&book, here, &clock, resolver.clone(), threads.count())
-            .map_err(io::Error::other)?;
+        let trust = station.host.trust().await.map_err(io::Error::other)?;
+        let notary = Notary::new(options.log.disk().path(), trust);
+        let senders =
+            send::Senders::new(&book, here, &clock, resolver.clone(), &notary, threads.count())
+                .map_err(io::Error::other)?;
         let receiver = deliver::Receiver::new(book.clone(), here, has_application, ledger)
             .map_err(io::Error::other)?;
         Ok(Arc::new(Gateway {
             book,
+            notary,
             resolver,
             senders,
             store: store::Store::default(),
@@ -147,7 +153,7 @@ impl Gateway {
             requests: Requests::default(),
             answers: deliver::Answers::default(),
             received: Meter::default(),
-            warned_in: AtomicU64::new(0),
+            delivery_warnings: Default::default(),
             server: server::State::default(),
             threads,
         }))
@@ -254,6 +260,7 @@ impl Gateway {
                  give --ledger only to one that keeps a ledger",
             );
         }
+        self.notary.report(&mut snapshot);
         self.server.report(&mut snapshot);
         self.senders.report_instances(&mut snapshot);
         self.options.tls.iter().for_each(|tls| tls.report(&mut snapshot));

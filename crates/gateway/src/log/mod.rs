@@ -1,7 +1,7 @@
 //! A gateway's log: its memory of keys, and its audit record.
 //!
 //! It is a durable map from each key to its last [`Entry`], which keeps the earlier ones too.
-//! `docs/protocol/gateway-log.md` has the files.
+//! `docs/reference/protocol/gateway-log.md` has the files.
 //!
 //! ```text
 //! put ─▶ table ─▶ writer ─▶ segments ─▶ history

@@ -2,7 +2,7 @@
 //!
 //! An outcome is a record in one place, its **arbiter**, and never an inference from time. Each try of a key
 //! can be *offered* and *voided* there any number of times, and whichever is recorded first wins.
-//! `docs/protocol/payments.md` has the rules, and `journal/keys-that-settle.md` the reasons.
+//! `docs/reference/protocol/payments.md` has the rules, and `journal/keys-that-settle.md` the reasons.
 
 mod agenda;
 mod book;
@@ -14,6 +14,7 @@ pub(crate) mod receiver;
 mod record;
 mod route;
 pub(crate) mod sender;
+pub(crate) mod signed;
 mod stored;
 #[cfg(test)]
 mod trials;

@@ -57,6 +57,10 @@ impl Frame {
         Frame { kind, stream, sequence: 0, data: Bytes::new() }
     }
 
+    pub fn is_data(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&(VERSION << 4 | Kind::Data as u8))
+    }
+
     pub fn parse(mut bytes: Bytes) -> Result<Frame, BadFrame> {
         use Kind::*;
         if bytes.len() < HEADER_BYTES {

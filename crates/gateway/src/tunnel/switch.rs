@@ -86,6 +86,8 @@ impl Switch {
     /// Resets every connection, and tells the other ends.
     pub async fn stop(mut self) -> Result<(), HostError> {
         self.lines.drain().for_each(|(_, stream)| stream.cut(Broken::Stopping));
+        // On a full line their data would keep the resets waiting for seconds.
+        self.tunnel.station.endpoint.abandon(Frame::is_data);
         while let Some(Ok((name, stream, end))) = self.carriers.join_next().await {
             self.ended(name, &stream, end);
         }

@@ -28,7 +28,7 @@ pub struct Fate {
 /// Whether a packet is an endpoint's, rather than BFD, SCMP, a busy notice, control traffic or a flood.
 #[inline]
 pub fn is_endpoint_traffic(packet: &Packet<&[u8]>) -> bool {
-    ![CONTROL_CLASS, crate::events::flood::CLASS].contains(&packet.traffic_class())
+    ![CONTROL_CLASS, super::FLOOD_CLASS].contains(&packet.traffic_class())
         // Control traffic beyond a link's share has lost its class.
         && !matches!(packet.src_host(), Ok(Host::Service(_)))
         && !matches!(packet.dst_host(), Ok(Host::Service(_)))

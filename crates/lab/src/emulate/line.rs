@@ -6,8 +6,8 @@ use fastrand::Rng;
 use tessa_check::history::Nanos;
 use tessa_check::mix;
 
-use crate::load::now;
 use crate::scenario::Noise;
+use crate::time::now;
 use crate::topology::Capacity;
 
 /// A first-in, first-out queue in front of a line with a rate.

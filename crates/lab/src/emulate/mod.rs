@@ -14,3 +14,6 @@ pub use damage::is_returning;
 pub use link::{Links, Witness, digest};
 pub use table::FaultTable;
 pub use words::SharedWords;
+
+/// The flood's traffic class. It earns no priority, and tells the checker that no endpoint sent it.
+pub(crate) const FLOOD_CLASS: u8 = 0x20;

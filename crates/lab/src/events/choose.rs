@@ -4,30 +4,15 @@ use std::cmp::Reverse;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use serde::{Deserialize, Serialize};
 use tessa_wire::LinkTo;
 
 use crate::Layout;
-use crate::layout::Role;
+use crate::layout::{Choice, Role, Senders};
 use crate::scenario::{Action, LinkChoice, NodeChoice};
 
 /// Why an event cannot be played on one machine.
 pub(crate) const NEEDS_MACHINES: &str =
     "busiest-machine needs a lab on two or more machines; see `tessa lab plan`";
-
-/// By slot: the endpoints whose messages leave by that link end.
-pub(crate) type Senders = Vec<Vec<u32>>;
-
-/// What an event hits.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Choice {
-    /// For the report.
-    pub label: String,
-    /// The link ends whose packets suffer.
-    pub slots: Vec<usize>,
-    /// The nodes, by index.
-    pub nodes: Vec<usize>,
-}
 
 impl Choice {
     /// The indices of the links named.

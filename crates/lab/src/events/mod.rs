@@ -8,17 +8,19 @@ pub(crate) mod rollover;
 use std::time::Duration;
 
 use anyhow::Result;
-pub(crate) use choose::{Choice, NEEDS_MACHINES, Senders, choose, depends_on_traffic};
+pub(crate) use choose::{NEEDS_MACHINES, choose, depends_on_traffic};
 use fastrand::Rng;
-use tessa_check::history::{Rollover, SECOND};
 use tessa_clock::{Clock, Wall};
 
 use crate::Scenario;
 use crate::forecast::Forecast;
-use crate::keeper::{Fault, Harm};
+use crate::keeper::Fault;
+use crate::keeper::harm;
 use crate::launch::Lab;
-use crate::load::{self, Flows};
-use crate::scenario::{Action, Event, Noise};
+use crate::layout::{Choice, Senders};
+use crate::load;
+use crate::scenario::{Action, Event};
+use crate::traffic::Flows;
 
 /// Plays one event on a lab that is up, and says what it did. A fault is in force on return, and
 /// the lab undoes it in time. "Busiest" goes by where the last scenario's flows are expected.
@@ -59,24 +61,6 @@ pub(crate) fn rng(scenario: &Scenario, index: usize) -> Rng {
 pub(crate) fn describe(event: &Event, choice: &Choice) -> String {
     let lasts = event.for_s.map_or(String::new(), |seconds| format!(" for {seconds} s"));
     format!("{} {}{lasts}", event.action.name(), choice.label)
-}
-
-/// What an event breaks, if anything. The `seed` fixes what is random about it.
-pub(crate) fn harm(action: &Action, seed: u64) -> Option<Harm> {
-    Some(match *action {
-        Action::Cut { .. } => Harm::Cut,
-        Action::Degrade { how, .. } => Harm::Degrade(how),
-        Action::Noise { burst_ms, every_s, .. } => Harm::Noise(Noise { burst_ms, every_s, seed }),
-        Action::Kill { disk, .. } => Harm::Kill(disk),
-        Action::Pause { .. } => Harm::Pause,
-        Action::Isolate { .. } => Harm::Isolate,
-        Action::SkewClock { offset_s, .. } => Harm::Skew((offset_s * 1e9) as i64),
-        Action::Lie { .. } => Harm::Lie,
-        Action::Rollover { isd: domain, grace_s, new_keys } => {
-            Harm::Rollover(Rollover { domain, grace: u64::from(grace_s) * SECOND, new_keys })
-        }
-        Action::Stampede { .. } | Action::Flood { .. } => return None,
-    })
 }
 
 /// What the keeper is to do, for the events that break something.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
+use tessa_check::history::SECOND;
 use tessa_check::history::{Nanos, Rollover};
 
 use super::State;
@@ -12,8 +13,9 @@ use super::processes::Processes;
 use super::server::Caller;
 use crate::LabDir;
 use crate::emulate::FaultTable;
-use crate::load::now;
+use crate::scenario::Action;
 use crate::scenario::{Degradation, Disk, Noise};
+use crate::time::now;
 
 /// An event with its targets settled.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -195,4 +197,22 @@ impl Faults {
             }
         }
     }
+}
+
+/// What an event breaks, if anything. The `seed` fixes what is random about it.
+pub(crate) fn harm(action: &Action, seed: u64) -> Option<Harm> {
+    Some(match *action {
+        Action::Cut { .. } => Harm::Cut,
+        Action::Degrade { how, .. } => Harm::Degrade(how),
+        Action::Noise { burst_ms, every_s, .. } => Harm::Noise(Noise { burst_ms, every_s, seed }),
+        Action::Kill { disk, .. } => Harm::Kill(disk),
+        Action::Pause { .. } => Harm::Pause,
+        Action::Isolate { .. } => Harm::Isolate,
+        Action::SkewClock { offset_s, .. } => Harm::Skew((offset_s * 1e9) as i64),
+        Action::Lie { .. } => Harm::Lie,
+        Action::Rollover { isd: domain, grace_s, new_keys } => {
+            Harm::Rollover(Rollover { domain, grace: u64::from(grace_s) * SECOND, new_keys })
+        }
+        Action::Stampede { .. } | Action::Flood { .. } => return None,
+    })
 }

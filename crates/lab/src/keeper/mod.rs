@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use server::serve;
 
 use crate::LabDir;
+pub(crate) use faults::harm;
 
 /// A connection to a lab's keeper. Threads may share it.
 pub struct Keeper {

@@ -13,8 +13,8 @@ use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 
 use super::{Outside, State, Status};
+use crate::huge_pages;
 use crate::layout::{self, Node, Role};
-use crate::node::huge_pages;
 use crate::scenario::Disk;
 use crate::{LabDir, Layout, parallel};
 

@@ -12,13 +12,13 @@ use tessa_check::{Findings, Judge};
 use super::duty::Duty;
 use super::flows::Flows;
 use super::note::{Note, Trail};
+use super::probe::Watchlist;
 use super::reading::{Pace, Reader};
 use super::ring::Ring;
 use super::schedule::{Cursor, Due, Schedule};
 use super::unnumbered::Unnumbered;
 use super::{Options, Readiness, now, tap};
 use crate::layout::Role;
-use crate::probe::Watchlist;
 use crate::report::Figures;
 use crate::{LabDir, Layout, Scenario};
 

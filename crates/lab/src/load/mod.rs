@@ -14,37 +14,33 @@ mod account;
 mod board;
 mod clocks;
 mod collector;
-mod content;
 mod duty;
-mod flows;
 pub mod host;
-mod note;
+mod probe;
 mod reading;
 mod ring;
-mod schedule;
 mod tap;
 mod unnumbered;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::thread;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub(crate) use clocks::PORT;
 pub(crate) use collector::Collector;
-pub(crate) use content::HEADER as NUMBERED_FROM;
-pub use flows::{Endpoint, Flow, Flows, setup};
-pub(crate) use note::{Counted, Trail};
 pub use tap::Tap;
-use tessa_check::history::{Fact, Nanos, SECOND};
+use tessa_check::history::{Fact, Nanos};
 use tessa_clock::Wall;
 
 use crate::emulate::FaultTable;
 use crate::keeper::Outside;
 use crate::report::{Measured, Part, Size};
 use crate::scenario::Action;
-use crate::{LabDir, Layout, Scenario, events, probe};
+use crate::time::now;
+use crate::traffic::{DEADLINE, Flows, content, flows, note, schedule};
+use crate::{LabDir, Layout, Scenario};
 use account::Outsiders;
 use board::{Board, Order};
 use clocks::{Clocks, Offset};
@@ -98,8 +94,6 @@ pub struct Target {
     pub nodes: Vec<usize>,
 }
 
-/// A message's deadline, from when it is due.
-const DEADLINE: Nanos = 5 * SECOND;
 /// How often the collector drains the nodes' queues.
 const DRAIN_EVERY: Duration = Duration::from_millis(100);
 
@@ -198,7 +192,7 @@ impl Load {
     pub fn began(&self, index: usize, target: &Target) -> Result<()> {
         let action = &self.scenario.events[index].action;
         let mut event =
-            account::event(&self.layout, events::harm(action, self.scenario.seed), target);
+            account::event(&self.layout, crate::keeper::harm(action, self.scenario.seed), target);
         (event.index, event.action) = (index, action.name().to_owned());
         event.momentary |= matches!(action, Action::Stampede { .. });
         self.with(|collector| {
@@ -319,10 +313,4 @@ impl Turns {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// The machine's wall clock, which no event skews.
-#[inline]
-pub(crate) fn now() -> Nanos {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as Nanos)
 }

@@ -19,7 +19,7 @@ use crate::forecast::Traffic;
 use crate::keeper::Keeper;
 use crate::launch::Lab;
 use crate::layout::{Machine, Role, Underlay};
-use crate::load::Flows;
+use crate::traffic::Flows;
 use crate::{LabDir, Layout, Scenario, input, parallel, provision};
 
 /// What [`write`] decided.

@@ -5,10 +5,11 @@ use std::collections::btree_map::Entry;
 
 use anyhow::Result;
 
-use crate::events::{self, Choice, Senders};
+use crate::events::{self};
 use crate::forecast::{Forecast, Traffic};
-use crate::load::Flows;
+use crate::layout::{Choice, Senders};
 use crate::scenario::{Action, Event};
+use crate::traffic::Flows;
 use crate::{Layout, Scenario};
 
 /// A forecast can be too high, so a cut aims at this many times `min_endpoints`.

@@ -205,7 +205,7 @@ mod tests {
     use crate::Scenario;
     use crate::forecast::Forecast;
     use crate::layout::{Machine, Underlay};
-    use crate::load::Flows;
+    use crate::traffic::Flows;
 
     /// The built-in scenario at a high rate, placed on machines of these speeds and sites.
     fn placed(speeds: &[f64], sites: &[&str]) -> (Layout, Traffic, Vec<f64>) {

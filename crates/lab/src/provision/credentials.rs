@@ -13,7 +13,7 @@ use crate::{LabDir, Scenario, parallel};
 
 pub(super) fn issue(dir: &LabDir, scenario: &Scenario) -> Result<()> {
     let now = Clock::system().now().wall;
-    crate::events::rollover::prepare(dir, scenario, now)?;
+    super::roots::prepare(dir, scenario, now)?;
     let domains = found(scenario, &mut PrivateKey::generate, now)?;
     let members: Vec<_> = domains.values().flat_map(Domain::chains).map(Chain::isd_as).collect();
     let write = |&isd_as: &IsdAs| {

@@ -3,6 +3,7 @@
 mod credentials;
 mod manifest;
 mod member;
+pub(crate) mod roots;
 
 use std::fs;
 

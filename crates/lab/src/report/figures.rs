@@ -10,8 +10,8 @@ use super::flows::Listed;
 use super::histogram::Histogram;
 use super::stories::Stories;
 use crate::Scenario;
-use crate::load::{Counted, Trail};
 use crate::scenario::Action;
+use crate::traffic::{Counted, Trail};
 
 /// One machine's figures, or those of several together. Times are in microseconds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -85,7 +85,7 @@ const MAX_REMARKS: usize = 8;
 const MAX_DETAILS: usize = 32;
 
 impl Figures {
-    /// `listed` is [`Flows::listed`](crate::load::Flows::listed).
+    /// `listed` is [`Flows::listed`](crate::traffic::Flows::listed).
     pub(crate) fn new(
         scenario: &Scenario,
         machines: usize,

@@ -1,4 +1,4 @@
-//! The report of a run, as JSON, text or a page. `docs/lab.md` says what each figure means.
+//! The report of a run, as JSON, text or a page. `docs/reference/lab.md` says what each figure means.
 
 mod chart;
 mod figures;

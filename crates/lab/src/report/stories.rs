@@ -13,7 +13,7 @@ use tessa_check::{Judge, window_of};
 
 use super::millis;
 use crate::Scenario;
-use crate::load::Trail;
+use crate::traffic::Trail;
 
 /// One message. Its times count from when it was due.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

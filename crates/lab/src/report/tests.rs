@@ -3,7 +3,7 @@ use tessa_check::history::{Attempt, Event, Fact, Flow, Record, SECOND, Setup, Sh
 
 use super::*;
 use crate::layout::{Machine, Underlay};
-use crate::load::{Trail, setup};
+use crate::traffic::{Trail, setup};
 use crate::{Layout, Scenario};
 
 const MARKUP: &str = "<script>alert(1)</script>";

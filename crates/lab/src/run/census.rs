@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::events::{Choice, Senders};
+use crate::layout::{Choice, Senders};
 
 /// The senders of a whole full-size network take 3 MB.
 const MAX_BYTES: u64 = 64 << 20;

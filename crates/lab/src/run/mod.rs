@@ -13,9 +13,10 @@ use anyhow::{Result, bail, ensure};
 use tessa_clock::{Clock, Wall};
 
 use self::census::Census;
-use crate::events::{self, Senders};
+use crate::events::{self};
 use crate::keeper::Keeper;
 use crate::launch::{Advance, Lab, PATIENCE, Progress, ensure_room};
+use crate::layout::Senders;
 use crate::layout::{self, Role, Underlay};
 use crate::load::{self, Load};
 use crate::measure::Meter;

@@ -11,7 +11,8 @@ use tessa_clock::Wall;
 
 use super::census::Census;
 use super::{IDLE, Stage, sampling};
-use crate::events::{self, Choice, Senders};
+use crate::events::{self};
+use crate::layout::{Choice, Senders};
 use crate::load::Target;
 use crate::measure;
 use crate::report::{Control, Cost, Measured};

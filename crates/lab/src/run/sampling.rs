@@ -8,9 +8,9 @@ use tessa_ops::{Trimmer, metric_sum};
 
 use super::Stage;
 use crate::layout::Role;
-use crate::load::now;
 use crate::measure::Meter;
 use crate::scenario::Action;
+use crate::time::now;
 
 /// The time after an event that its figures cover.
 pub(super) const AFTER_EVENT: Duration = Duration::from_secs(5);

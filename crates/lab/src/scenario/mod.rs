@@ -18,6 +18,9 @@ use tessa_wire::IsdAs;
 use crate::input::{self, InputError, Source};
 use crate::topology::Topology;
 
+/// A message of at least so many bytes carries its flow and its number.
+pub(crate) const NUMBERED_FROM: u32 = 12;
+
 /// A checked scenario: every name in it matches something in its topology.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scenario {

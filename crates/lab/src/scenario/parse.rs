@@ -7,10 +7,10 @@ use serde::de::IgnoredAny;
 use tessa_path::Policy;
 use tessa_wire::IsdAs;
 
+use super::NUMBERED_FROM;
 use super::parse_event::RawEvent;
 use super::{FlowSpec, LoadSpec, PolicyRule, RateStep, Scenario};
 use crate::input::{Entries, InputError, Source, Spanned, likely};
-use crate::load::NUMBERED_FROM;
 use crate::topology::{Network, Topology};
 
 /// A week.

@@ -7,7 +7,7 @@ use tessa_wire::{Isd, IsdAs};
 use super::parse::{self, MAX_RATE, MAX_SECONDS};
 use super::{Action, Degradation, Disk, Event, FloodKind, LinkChoice, NodeChoice};
 use crate::input::{InputError, Source, Spanned, likely};
-use crate::layout::{self, Role};
+use crate::topology::{self, Role};
 use crate::topology::{Capacity, LinkEnd, Topology};
 
 type Key<T> = Option<Spanned<T>>;
@@ -254,7 +254,7 @@ fn nodes(
     if patterns == &["busiest-machine"] && !only_replicas {
         return Ok(NodeChoice::BusiestMachine);
     }
-    let all = layout::nodes(topology);
+    let all = topology::nodes(topology);
     for pattern in patterns {
         let mut matched = all.iter().filter(|node| node.matches(pattern)).peekable();
         if matched.peek().is_none() {

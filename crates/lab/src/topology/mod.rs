@@ -2,6 +2,7 @@
 
 mod capacity;
 mod generate;
+mod nodes;
 mod parse;
 
 use std::fmt;
@@ -15,6 +16,7 @@ use tessa_config::PortRange;
 use tessa_wire::{IfId, Isd, IsdAs, LinkTo};
 
 use crate::input::{self, InputError, Source};
+pub use nodes::{Node, Role, nodes};
 
 /// The MTU of a network or link that states none.
 pub const DEFAULT_MTU: u16 = 1472;

@@ -24,11 +24,12 @@ use tessa_wire::{IfId, IsdAs};
 
 use self::assemble::Legs;
 use self::graph::{Crossing, Graph, Piece};
-pub use self::path::{Link, Path, PathHop};
+pub use self::path::{Link, Path};
 pub use self::risk::{Risk, Risks};
 pub use self::subset::Approaches;
 pub(crate) use self::subset::{Quota, pick_cores, pick_downs};
 pub use self::weakness::all_fall_to;
+use crate::PathHop;
 use crate::{Policy, Segment, Verified};
 
 /// The most combinations that one call examines. It is reached only when a sequence rejects

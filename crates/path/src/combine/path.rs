@@ -8,6 +8,7 @@ use tessa_wire::notice::NoticeKey;
 use tessa_wire::{IfId, IsdAs, RawPath};
 
 use super::assemble::Legs;
+use crate::PathHop;
 use crate::{Segment, Verified};
 
 /// A way from one network to another, and the header that sends a packet along it.
@@ -19,17 +20,6 @@ pub struct Path {
     latency_us: u32,
     mtu: u16,
     pub(super) segments: [Option<Verified<Segment>>; 3],
-}
-
-/// One network on a path, in the direction of travel.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PathHop {
-    /// The network.
-    pub isd_as: IsdAs,
-    /// Where packets enter it; 0 at the source.
-    pub ingress: IfId,
-    /// Where they leave it; 0 at the destination.
-    pub egress: IfId,
 }
 
 /// A link, as its two ends in ascending order, so that both directions are one link.
@@ -109,18 +99,6 @@ impl Path {
 impl fmt::Display for Path {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.hops.iter().try_for_each(|hop| hop.fmt(f))
-    }
-}
-
-/// As in `6 1-ff00:0:120 2>`, so that a path's hops can be written one after the other.
-impl fmt::Display for PathHop {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match (self.ingress, self.isd_as, self.egress) {
-            (0, isd_as, 0) => write!(f, "{isd_as}"),
-            (0, isd_as, egress) => write!(f, "{isd_as} {egress}>"),
-            (ingress, isd_as, 0) => write!(f, "{ingress} {isd_as}"),
-            (ingress, isd_as, egress) => write!(f, "{ingress} {isd_as} {egress}>"),
-        }
     }
 }
 

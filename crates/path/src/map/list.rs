@@ -12,6 +12,7 @@ use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use crate::Malformed;
 use crate::statement::Statement;
+use crate::verify::Passing;
 
 const KIND: &[u8] = b"tessa link list 1";
 
@@ -120,5 +121,11 @@ impl ListedLink {
             remote: link.remote.try_into().ok()?,
             latency_us: link.latency_us,
         })
+    }
+}
+
+impl Passing for LinkList {
+    fn statement_and_life(&self) -> (&Statement, Duration) {
+        (self.statement(), LinkList::LIFE)
     }
 }

@@ -12,6 +12,7 @@ use tessa_wire::{IfId, IsdAs, LinkTo};
 use crate::combine::is_simple;
 use crate::segment::truncated;
 use crate::statement::Statement;
+use crate::verify::Passing;
 use crate::{Malformed, PathHop};
 
 const KIND: &[u8] = b"tessa way request 1";
@@ -152,5 +153,11 @@ impl WayRequest {
 
     pub(crate) fn statement(&self) -> &Statement {
         &self.statement
+    }
+}
+
+impl Passing for WayRequest {
+    fn statement_and_life(&self) -> (&Statement, Duration) {
+        (self.statement(), WayRequest::LIFE)
     }
 }

@@ -10,7 +10,6 @@ use tessa_clock::{MAX_SKEW, Wall};
 use tessa_trust::{PublicKey, TrustError, TrustStore, Validity};
 use tessa_wire::{IsdAs, hop_expiry};
 
-use crate::map::{LinkList, WayRequest};
 use crate::segment::EXP_TIME_UNIT;
 use crate::statement::Statement;
 use crate::{Extender, Hop, LinkState, Malformed, Port, Segment, Withdrawal};
@@ -235,20 +234,8 @@ impl sealed::Checks for Withdrawal {
 }
 
 /// A statement that counts for a fixed time from its signing.
-trait Passing {
+pub(crate) trait Passing {
     fn statement_and_life(&self) -> (&Statement, Duration);
-}
-
-impl Passing for LinkList {
-    fn statement_and_life(&self) -> (&Statement, Duration) {
-        (self.statement(), LinkList::LIFE)
-    }
-}
-
-impl Passing for WayRequest {
-    fn statement_and_life(&self) -> (&Statement, Duration) {
-        (self.statement(), WayRequest::LIFE)
-    }
 }
 
 impl<T: Passing> sealed::Checks for T {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde_json::Value;
 use tessa_check::{Exit, Policy, Towards, World};
 use tessa_config::Member;
-use tessa_lab::load;
+use tessa_lab::traffic;
 use tessa_lab::{Scenario, Topology};
 use tessa_wire::{Header, IsdAs, Packet, PathType, RawPath, ScionAddr, Scmp};
 
@@ -112,7 +112,7 @@ fn check_all_pairs(text: &str) -> Lab {
     let lab = Lab::up(text);
     let topology = Topology::parse("the topology", text).unwrap();
     let names: Vec<IsdAs> = topology.networks.iter().map(|network| network.isd_as).collect();
-    let world = World::new(&load::setup(&Scenario::idle(topology))).unwrap();
+    let world = World::new(&traffic::setup(&Scenario::idle(topology))).unwrap();
     let folders: Vec<PathBuf> = names.iter().map(|name| lab.net(&name.to_string())).collect();
     let check_pairs_to = |to: usize| {
         let (dst, anything) = (names[to], Policy::default());

@@ -1,4 +1,4 @@
-//! Runs the commands of `docs/joining.md`.
+//! Runs the commands of `docs/operate/joining.md`.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 use crate::harness::{eventually, own_address, turn};
 
-pub const PAGE: &str = include_str!("../../../../docs/joining.md");
+pub const PAGE: &str = include_str!("../../../../docs/operate/joining.md");
 
 /// A shell that takes its children with it.
 struct Shell(Child, PathBuf);
@@ -29,7 +29,7 @@ impl Drop for Shell {
     }
 }
 
-fn files(folder: &Path) -> Vec<PathBuf> {
+pub fn files(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
 }

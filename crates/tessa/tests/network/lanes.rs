@@ -278,6 +278,23 @@ async fn so_does_a_routers_notice_to_one_of_them() {
     quiet_flows_keep_off_a_cut_link(false).await;
 }
 
+/// The first router answers to the thread's own socket, and no other router can tell of this cut.
+#[tokio::test]
+async fn a_side_thread_hears_its_first_routers_notice() {
+    let (lab, books) = (Lab::up(PAIR), Books::default());
+    let alice = Party::open(&lab.net("1-1"), 1, None).await.booking(&books);
+    let bob = Party::open(&lab.net("1-2"), MAX_THREADS, None).await;
+    bob.host.spread().await.unwrap();
+    let send = || bob.endpoint.send_within(alice.address(), "", 2 * PATIENCE);
+    send().await.unwrap();
+    lab.fault(r#"{do: kill, nodes: ["*/control-*"]}"#);
+    lab.fault(r#"{do: cut, link: "1-2#1"}"#);
+    tokio::select! {
+        sent = send() => panic!("it ended with no notice: {:?}", sent.err()),
+        _ = bob.until("it has the notice", |it| it.stats.hints > 0) => {}
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_peer_on_release_0_3_follows_to_another_thread() {
     let Some(release) = folder_from("TESSA_RELEASE_0_3") else { return };

@@ -3,6 +3,7 @@
 #![allow(clippy::print_stderr, clippy::print_stdout)]
 
 mod alarms;
+mod aliases;
 mod beaconing;
 mod callers;
 mod ceremony;
@@ -20,6 +21,7 @@ mod lanes;
 mod launcher;
 mod lines;
 mod machines;
+mod manual;
 mod messages;
 mod monitoring;
 mod names;

@@ -1,4 +1,4 @@
-//! The steps of docs/operating.md, each taken under load with no message lost.
+//! The steps of docs/operate/running.md, each taken under load with no message lost.
 
 use std::fs;
 use std::net::{SocketAddr, UdpSocket};

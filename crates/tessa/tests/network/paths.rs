@@ -42,10 +42,11 @@ fn paths_obeys_a_policy_and_names_each_cause_of_having_none() {
         assert!(why.contains("is known yet") && why.contains("check the ISD-AS"), "{why}");
     }
 
-    // With the only permitted way cut, nothing else is offered in its place.
-    lab.fault("{do: cut, link: '1-ff00:0:120#1', for_s: 4}");
+    // With the only permitted way cut, nothing else is offered in its place. The cut outlasts the
+    // last try, which may wait 3 s for a detour and would rightly list a link that returned meanwhile.
+    lab.fault("{do: cut, link: '1-ff00:0:120#1', for_s: 8}");
     let permitted = || with(around, &[]).output().unwrap().status.success();
-    eventually(5, "no path is permitted", || !permitted());
+    eventually(4, "no path is permitted", || !permitted());
     eventually(15, "the link's segments are served again", permitted);
 
     lab.fault("{do: kill, nodes: ['1-ff00:0:111/control-*']}");

@@ -1,8 +1,8 @@
-//! Runs the commands of `docs/runbooks.md`, on the network that `docs/joining.md` sets up.
+//! Runs the commands of `docs/operate/runbooks.md`, on the network that `docs/operate/joining.md` sets up.
 
 use crate::joining::{PAGE as JOINING, commands, run};
 
-const PAGE: &str = include_str!("../../../../docs/runbooks.md");
+const PAGE: &str = include_str!("../../../../docs/operate/runbooks.md");
 
 /// What the page leaves to the operator's tools, and what the tests check with.
 const TOOLS: &str = r#"
@@ -201,7 +201,7 @@ fn names_outlast_the_runbooks_and_a_thiefs_do_not() {
     let root = commands(root.split("\n#").next().unwrap()).replace("--grace 2h", "--grace 0s");
     let steps = [
         "shown() { until tessa name show payments@BANKDEFF --net house | grep \"$1\"; do sleep 0.2; done; }",
-        &commands(include_str!("../../../../docs/names.md")),
+        &commands(include_str!("../../../../docs/reference/names.md")),
         "cp -r bank-replica thief
          tessa name publish payments@BANKDEFF 7-ff00:0:20,10.6.6.6:31000/0 --net thief; shown 10.6.6.6",
         &section("A replica"),

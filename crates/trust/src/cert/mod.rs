@@ -11,11 +11,10 @@ use bytes::Bytes;
 use tessa_wire::IsdAs;
 
 pub use build::Identity;
-pub use profile::Kind;
 
 use crate::asn1::{Cursor, INTEGER, SEQUENCE, field};
 use crate::error::{FormatError, limit, require};
-use crate::{Hash, PublicKey, Validity};
+use crate::{Hash, Kind, PublicKey, Validity};
 use name::Name;
 use profile::Extensions;
 

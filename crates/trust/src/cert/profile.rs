@@ -1,10 +1,9 @@
 //! The extensions that tell the kinds of certificate apart, read and written.
 
-use std::fmt;
-
 use der::asn1::ObjectIdentifier;
 use tessa_wire::IsdAs;
 
+use crate::Kind;
 use crate::asn1::{self, BIT_STRING, BOOLEAN, Cursor, INTEGER, OCTET_STRING, SEQUENCE, oid};
 use crate::error::{FormatError, require};
 
@@ -26,21 +25,6 @@ const SIGNS_DATA: u8 = 0x80;
 const SIGNS_CERTIFICATES: u8 = 0x04;
 /// The tag of the key identifier inside the issuer's.
 const IMPLICIT_0: u8 = 0x80;
-
-/// What a certificate is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    /// Votes on any TRC update.
-    Sensitive,
-    /// Votes on updates that only replace roots and regular voting keys.
-    Regular,
-    /// Certifies CAs.
-    Root,
-    /// Certifies members.
-    Ca,
-    /// Signs for a member.
-    Member,
-}
 
 impl Kind {
     /// Whether it votes on TRC updates.
@@ -94,19 +78,6 @@ impl Kind {
             add(ISSUER_KEY_ID, false, asn1::sequence(&[&asn1::wrap(IMPLICIT_0, [id])]));
         }
         asn1::wrap(SEQUENCE, all)
-    }
-}
-
-/// The names that SCION's tools use.
-impl fmt::Display for Kind {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Kind::Sensitive => "sensitive-voting",
-            Kind::Regular => "regular-voting",
-            Kind::Root => "cp-root",
-            Kind::Ca => "cp-ca",
-            Kind::Member => "cp-as",
-        })
     }
 }
 

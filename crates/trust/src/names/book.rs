@@ -58,12 +58,22 @@ pub enum Unresolved {
     /// The host has not heard the names lately.
     #[error("no replica has told this host the names lately; they are down, or run release 0.3")]
     NotHeard,
+    /// The host is cut off from the last known owner.
+    #[error("no path to {0}, the BIC's last known owner, is up")]
+    OwnerApart(IsdAs),
+    /// It is cut off from most of the cores, which may know of a move.
+    #[error("the BIC may have moved unheard: no path is up to most cores of domain {0}")]
+    CoresApart(Isd),
+    /// It was cut off from either until a moment ago.
+    #[error("the BIC may have moved unheard: paths to {0} or its cores have only just returned")]
+    JustRejoined(IsdAs),
 }
 
 impl Unresolved {
-    /// Whether it may be no more than the moment between two pieces of news.
+    /// Whether it may pass by itself: an outage, or the moment between two pieces of news.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Unresolved::RootEnded(..) | Unresolved::KeyEnded(..) | Unresolved::NotHeard)
+        use Unresolved::{Contested, NoOwner, NoService, NotWherePinned};
+        !matches!(self, NoOwner(_) | NotWherePinned(..) | Contested(..) | NoService(..))
     }
 }
 

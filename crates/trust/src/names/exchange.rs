@@ -102,11 +102,6 @@ impl<P: Copy + Ord> Exchange<P> {
         }
     }
 
-    /// All that it follows, or that follow it.
-    pub fn peers(&self) -> Vec<P> {
-        self.links.keys().copied().collect()
-    }
-
     /// The connection has ended.
     pub fn on_gone(&mut self, peer: P) {
         if let Some(link) = self.links.remove(&peer) {

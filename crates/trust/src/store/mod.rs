@@ -3,12 +3,14 @@
 mod admit;
 mod decisions;
 mod grace;
+mod grants;
 mod hosts;
 mod log;
 mod notice;
 mod returns;
 mod revocations;
 mod roots;
+mod unpack;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,11 +23,10 @@ pub use admit::LINGER;
 pub(crate) use decisions::FURTHEST_AHEAD;
 pub use grace::{Grace, Graces};
 pub use notice::Notice;
-pub use roots::CHANGEOVER;
 
 use crate::{
-    Certificate, Chain, Decision, LONGEST_LIFE, Material, MaterialId, PublicKey, Roster, Signed,
-    Trc, TrcId, TrustError, Validity,
+    CHANGEOVER, Certificate, Chain, Decision, LONGEST_LIFE, Material, MaterialId, PublicKey,
+    Roster, Signed, Trc, TrcId, TrustError, Validity,
 };
 use log::Log;
 use revocations::Revocations;

@@ -1,17 +1,13 @@
 //! One domain's TRCs, what its roots have decided, and when each of its CAs is vouched for.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Wall};
 use tessa_wire::{Isd, IsdAs};
 
-use crate::{Certificate, Decision, Kind, PublicKey, Roster, Trc, TrcId, TrustError, Validity};
-
-/// A replaced TRC stays active this long after its successor starts, even with no grace period.
-/// Start times are whole seconds and clocks differ by two, so a member could otherwise drop the
-/// old roots before the CAs have seen the new TRC start.
-pub const CHANGEOVER: Duration = Duration::from_secs(3);
+use crate::{
+    CHANGEOVER, Certificate, Decision, Kind, PublicKey, Roster, Trc, TrcId, TrustError, Validity,
+};
 
 /// A domain's unbroken line of TRCs, oldest first and never empty.
 #[derive(Clone, Debug)]

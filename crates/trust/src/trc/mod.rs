@@ -14,12 +14,12 @@ use der::asn1::ObjectIdentifier;
 use tessa_clock::Wall;
 
 pub use draft::Draft;
-pub use payload::{Payload, TrcId};
+pub use payload::Payload;
 pub use update::Update;
 
 use crate::asn1::{self, Cursor, OCTET_STRING, SEQUENCE, SET, field, oid};
 use crate::error::{FormatError, limit, require};
-use crate::{Certificate, Hash, Identity, MaterialId, PlanError, PublicKey, TrcError};
+use crate::{Certificate, Hash, Identity, MaterialId, PlanError, PublicKey, TrcError, TrcId};
 use signature::Signature;
 
 const DATA: ObjectIdentifier = oid("1.2.840.113549.1.7.1");

@@ -14,11 +14,11 @@ use tessa_trust::{
 
 use crate::{CORES, HOUR, LEAF, NOW, SECOND, founded};
 
-const IP: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 7));
-const TIME: Validity = Validity { from: NOW, until: Wall(NOW.0 + HOUR.as_nanos() as u64) };
+pub const IP: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 7));
+pub const TIME: Validity = Validity { from: NOW, until: Wall(NOW.0 + HOUR.as_nanos() as u64) };
 
 /// The credentials of a host of `LEAF`.
-fn host(domain: &Domain) -> Credentials {
+pub fn host(domain: &Domain) -> Credentials {
     let dir = tempfile::tempdir().unwrap();
     let folder = Folder::scratch(dir.path());
     let key = folder.keep_host_key().unwrap();

@@ -13,6 +13,7 @@ mod rosters;
 mod samples;
 mod store;
 mod updates;
+mod warrants;
 
 use std::time::Duration;
 

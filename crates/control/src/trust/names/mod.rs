@@ -34,8 +34,6 @@ pub struct Names {
     saving: Saving,
     /// Whether it follows every replica that it is connected to.
     has_begun: bool,
-    /// Whether all of the member's links were down at the last poll.
-    was_cut_off: bool,
     /// Until it has caught up: when that is at the latest, and the hosts and siblings that wait to follow it.
     starting: Option<(Mono, BTreeMap<Peer, Kind>)>,
     /// The command that may change names, and until when.
@@ -50,7 +48,6 @@ impl Names {
             own: Own::new(folder, None),
             saving: Saving::default(),
             has_begun: false,
-            was_cut_off: false,
             turn: None,
             starting: Some((cx.now.mono + CATCH_UP_WITHIN, BTreeMap::new())),
         }
@@ -123,7 +120,6 @@ impl Names {
 
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
         let mut due = self.own.poll(cx, &mut self.table);
-        self.heed_links(cx);
         let is_awaited = self.starting.as_ref().is_some_and(|it| !it.1.is_empty());
         if !self.has_begun && (is_awaited || self.table.generation() > 0) {
             self.has_begun = true;
@@ -132,7 +128,6 @@ impl Names {
         due = due.min(self.exchange(cx));
         let has_caught_up = || {
             cx.is_informed()
-                && !self.was_cut_off
                 && !self.exchange.is_fetching()
                 && cx.connected().any(|it| self.exchange.has_heard(it.peer))
         };
@@ -146,25 +141,6 @@ impl Names {
         }
         let waits = self.starting.iter().filter(|it| !it.1.is_empty()).map(|it| it.0);
         waits.fold(due, Mono::min).min(self.saving.poll(cx, &self.table, self.own.word.as_ref()))
-    }
-
-    /// A member that is cut off misses changes, so it catches up again as after a start.
-    fn heed_links(&mut self, cx: &mut Cx) {
-        let down = cx.store.link_states().get(cx.me).map_or(&[][..], |state| state.down());
-        let is_cut_off =
-            !down.is_empty() && cx.member.topology.interfaces().all(|it| down.contains(&it.id));
-        let has_changed = std::mem::replace(&mut self.was_cut_off, is_cut_off) != is_cut_off;
-        if is_cut_off || has_changed {
-            self.starting.get_or_insert_default().0 = cx.now.mono + CATCH_UP_WITHIN;
-        }
-        for peer in if has_changed { self.exchange.peers() } else { Vec::new() } {
-            self.exchange.doubt(peer);
-            match peer {
-                Peer::Host(_) if is_cut_off => send(cx, peer, Kind::Lapsed(true)),
-                _ if is_cut_off => {}
-                _ => self.follow(cx, peer),
-            }
-        }
     }
 
     fn exchange(&mut self, cx: &mut Cx) -> Mono {

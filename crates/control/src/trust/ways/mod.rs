@@ -27,7 +27,7 @@ use self::further::Further;
 pub use self::give::{give_near, give_to};
 use super::send;
 use crate::context::{Cx, Sender};
-use crate::links;
+use crate::link_questions;
 
 /// The near ways lead to so many cores of the own domain, as many of others, and so many hubs.
 const NEAR_CORES: usize = 2;
@@ -216,7 +216,7 @@ fn compare_with_hubs(cx: &mut Cx) -> Mono {
         // On a starved machine the handshake would only add to the wait.
         let may_dial = cx.is_connected(Peer::Member(hub)) || !cx.work.is_starved(now);
         if may_dial && cx.dial(hub) {
-            links::compare(cx, Peer::Member(hub));
+            link_questions::compare(cx, Peer::Member(hub));
         }
     }
     now + COMPARE_EVERY
@@ -258,7 +258,7 @@ fn dial(cx: &mut Cx, waited: Duration, is_urgent: bool) -> Mono {
         }
         // No core sends us link states either.
         if cx.dial(end) && answers(cx, end) && asked < MAX_ASKED {
-            links::ask_for_news(cx, Peer::Member(end));
+            link_questions::ask_for_news(cx, Peer::Member(end));
             asked += 1;
         }
     }

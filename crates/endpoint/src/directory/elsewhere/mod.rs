@@ -24,7 +24,7 @@ use self::ways::Ways;
 use super::Directory;
 use super::currency::{DOUBTED_AFTER, FRESH_FOR};
 use super::host::Stock;
-use crate::packet::SAFE_MTU;
+use crate::protocol::SAFE_MTU;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// So many members that answer are enough, and so many are asked in a round while there are fewer.
@@ -63,6 +63,8 @@ pub trait Asker {
     fn signer(&self, trust: &TrustStore, now: Now) -> Signer;
     /// Sends a question.
     fn send(&mut self, question: Question<'_>);
+    /// Sends a traceroute request to the router at which `path` enters `member`. Only a host that uses names is asked to.
+    fn sound(&mut self, member: IsdAs, path: &Path, number: u16);
 }
 
 pub(super) struct Elsewhere {
@@ -124,9 +126,14 @@ impl Elsewhere {
 }
 
 impl Directory {
-    /// Asks other members' replicas for trust material, if that is needed and due. Returns when to be
-    /// called again at the latest. Call it after each poll and each answer too.
+    /// Asks other members' replicas for trust material, and sounds the owners of names, as far as that is
+    /// needed and due. Returns when to be called again at the latest. Call it after each poll and each answer too.
     pub fn ask_elsewhere(&mut self, asker: &mut impl Asker, now: Now) -> Mono {
+        let due = self.ask_for_trust(asker, now);
+        self.names.as_mut().map_or(due, |it| it.reach.sound(&self.host, asker, now.mono).min(due))
+    }
+
+    fn ask_for_trust(&mut self, asker: &mut impl Asker, now: Now) -> Mono {
         self.elsewhere.can_ask = true;
         let doubted_from = self.fetcher.replicas.currency.doubted_from();
         if now.mono < doubted_from {
@@ -173,9 +180,9 @@ impl Directory {
         due
     }
 
-    /// Whether answers may come, for [`Directory::on_answer_from_elsewhere`].
+    /// Whether answers may come, for [`Directory::on_answer_from_elsewhere`] or [`Directory::on_sounded`].
     pub fn asks_elsewhere(&self) -> bool {
-        self.elsewhere.asking.is_some()
+        self.elsewhere.asking.is_some() || self.names.as_ref().is_some_and(|it| it.reach.is_used())
     }
 
     /// Takes the payload of a packet that [`news::is_news`].

@@ -1,4 +1,4 @@
-//! A lane beside the first. It sends by itself, and gets all else in parcels.
+//! A lane beside the first. It sends and hears its first routers by itself, and gets all else in parcels.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -125,8 +125,13 @@ impl SideLane {
             waker.0.read()?;
         }
         if is_readable {
-            // Only offers of bundles belong here, and the socket takes those itself.
-            self.socket.receive(|_, _| {})?;
+            // A first router sends its notices to the port that a packet came from. Peers use the host's.
+            let (engine, trust) = (&mut self.engine, &self.tether.charter.trust);
+            self.socket.receive(|via, packet| {
+                if matches!(Envelope::of(packet), Some(Envelope::Router(_))) {
+                    engine.receive_all(via, &[packet], trust, self.clock.now());
+                }
+            })?;
         }
         if is_idle {
             feed.parcels.take(&mut self.parcels);

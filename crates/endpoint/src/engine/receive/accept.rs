@@ -1,7 +1,9 @@
 //! How incoming sessions begin and end.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use tessa_clock::Mono;
 use tessa_trust::TrustStore;
 
@@ -98,6 +100,7 @@ impl Receiver {
         let its = its.filter(|&(&other, it)| other != id && it.welcome.is_none());
         let mut quietest: Vec<_> = its.map(|(&id, it)| (it.heard, id)).collect();
         quietest.sort_unstable();
+        self.note_replaced();
         // Several go at once, since finding them takes a look at all.
         for (_, id) in quietest.into_iter().take(count.div_ceil(64)) {
             self.close(id, cx);
@@ -133,6 +136,7 @@ impl Receiver {
         since: Mono,
         cx: &mut Context,
     ) -> Option<Mono> {
+        self.note_replaced();
         let mut ids = self.ids(|it| it.to == endpoint && !(it.is_over && it.is_closed));
         // If the line cannot take them all, those get through whose senders may need them.
         ids.sort_by_key(|id| std::cmp::Reverse(self.sessions[id].heard));
@@ -166,11 +170,27 @@ impl Receiver {
 
     /// Shows this host's new credential to each host that sends to it, on the way back that has
     /// worked last. A sender needs it before its next message, so this cannot wait for a receipt.
-    pub fn send_renewals(&self, out: &mut Outbox) {
-        let mut ids = self.ids(|it| it.welcome.is_none());
+    pub fn send_renewals(&mut self, out: &mut Outbox, now: Mono) {
+        self.note_replaced();
+        let mut ids = self.ids(|it| it.welcome.is_none() && it.is_held(now));
         ids.sort_by_key(|id| std::cmp::Reverse(self.sessions[id].heard));
         let owed = ids.into_iter().filter(|id| self.sessions[id].authority.take_owed_renewal());
         owed.for_each(|id| self.sessions[&id].renew(id, out));
+    }
+
+    /// Finds the sessions whose senders' addresses have passed to other runs.
+    fn note_replaced(&mut self) {
+        let mut latest = HashMap::default();
+        for it in self.sessions.values().filter(|it| it.welcome.is_none()) {
+            let run = (it.born, Arc::as_ptr(&it.authority));
+            let known = latest.entry((it.from.isd_as, it.from.host)).or_insert(run);
+            *known = run.max(*known);
+        }
+        for it in self.sessions.values_mut() {
+            let latest = latest.get(&(it.from.isd_as, it.from.host));
+            it.is_replaced = latest
+                .is_some_and(|&(born, run)| born > it.heard && run != Arc::as_ptr(&it.authority));
+        }
     }
 
     /// Recalls the queued deliveries of senders that have lost trust. Their sessions close with their
@@ -206,8 +226,10 @@ impl Receiver {
         self.drop_assemblies(id, u32::MAX);
         if let Some(session) = self.sessions.get_mut(&id) {
             session.is_closed = true;
-            if !session.is_over {
-                session.note_goodbye(self.kept.of(id));
+            if session.is_held(cx.now.mono) {
+                // A sender that misses a reply keeps asking for it.
+                let may_wait = cx.now.mono - session.heard < LINGER;
+                session.note_goodbye(self.kept.of(id).filter(|_| may_wait));
                 session.answer(id, cx.out, cx.now.mono);
             }
         }

@@ -12,6 +12,7 @@ use tessa_wire::{IsdAs, PathType, RawPath};
 use super::Arrival;
 use super::inbox::Inbox;
 use crate::engine::outbox::{Outbox, Way};
+use crate::engine::{LINGER, SENDER_IDLE};
 use crate::packet::{Answer, Chunk, Kind, Note, Prefix, Receipt, SAFE_MTU, Verdict};
 use crate::session::{Authority, Keys, TAG_LEN, millis};
 use crate::{Address, EndpointId, Networks, Reply};
@@ -42,6 +43,8 @@ pub(super) struct Incoming {
     pub is_leaving: bool,
     /// Its sender has said farewell, or its endpoint has gone, so it is owed no more goodbyes.
     pub is_over: bool,
+    /// Another run of its sender's host has opened a session since its latest packet.
+    pub is_replaced: bool,
     /// For how long after its last packet a planned stop waits, unless it is over.
     pub linger: Duration,
     /// Its sender misses a verdict. It can ask about only so many, so the next receipt repeats others.
@@ -51,7 +54,7 @@ pub(super) struct Incoming {
     /// When its latest packet arrived.
     pub heard: Mono,
     /// When its clock showed 0.
-    born: Mono,
+    pub born: Mono,
     /// The path that it came by, who handed it over, and that path's networks if known.
     came_by: (PathType, PathBytes),
     via: SocketAddr,
@@ -91,6 +94,7 @@ impl Incoming {
             is_closed: false,
             is_leaving: false,
             is_over: false,
+            is_replaced: false,
             linger,
             is_asked: false,
             untrusted_at: None,
@@ -129,8 +133,15 @@ impl Incoming {
             }
             self.earlier.truncate(KNOWN_PATHS);
         }
-        self.heard = now;
+        (self.heard, self.is_replaced) = (now, false);
         Some(())
+    }
+
+    /// Whether it may be sent what no packet has asked for. Only a sender that still holds it would have shown
+    /// it another path under a new policy.
+    pub fn is_held(&self, now: Mono) -> bool {
+        let kept_for = if self.welcome.is_some() { LINGER } else { SENDER_IDLE };
+        !self.is_over && !self.is_replaced && now - self.heard < kept_for
     }
 
     /// Takes the networks that `chunk` names. Returns whether those of its path are known.

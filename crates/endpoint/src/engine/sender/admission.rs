@@ -210,7 +210,7 @@ impl Peer {
             self.ask_for_more(cx);
             return None;
         };
-        self.pace.set_way(cx.paths[path].rtt.unqueued(&cx.rtt));
+        self.pace.set_way(path, cx.paths[path].rtt.unqueued(&cx.rtt));
         let until = self.held_until(cx).max(self.pace.ready_at());
         if until > now {
             self.resume_at = until.max(now + TIMER_GRAIN / 2);

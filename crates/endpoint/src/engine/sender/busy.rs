@@ -40,11 +40,13 @@ impl Sender {
             || state.path.notice_keys(report.isd_as).any(|key| notice.is_signed_by(&key));
         if let Some(part) = part {
             let is_wanted = congestion.is_news(Place::Part(part), word, now.mono);
-            if !is_wanted && waits.covers(part, report.load, now.mono) {
-                return Some(());
-            } else if waits.take(part, &report, is_signed, *now) {
-                congestion.hear(Place::Part(part), word, now.mono);
-                return Some(());
+            match waits.hear(part, &report, is_wanted, is_signed, *now) {
+                None => return Some(()),
+                Some(true) => {
+                    congestion.hear(Place::Part(part), word, now.mono);
+                    return Some(());
+                }
+                Some(false) => {}
             }
         }
         state.wait.note(report.load, now.mono);

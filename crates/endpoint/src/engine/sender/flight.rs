@@ -28,6 +28,8 @@ pub(super) struct Sent {
 pub(super) enum Cargo {
     Hello,
     Probe,
+    /// A probe for a peer that may have gone long ago, so its loss says nothing.
+    Signpost,
     /// It is not answered.
     Farewell,
     /// It counts as in flight, and goes again if it is lost.

@@ -13,10 +13,11 @@ use super::choice::in_turn;
 use super::flight::Cargo;
 use super::peer::Peer;
 use super::session::{Answered, Session, Stage};
+use super::signpost::Signpost;
 use super::tuning::{FEW, RETRY};
 use super::{Context, PROMISE, Sender, SessionKey};
-use crate::engine::LINGER;
 use crate::engine::channel::Greeting;
+use crate::engine::{LINGER, SENDER_IDLE};
 use crate::packet::Prefix;
 use crate::session::{Authorities, HandshakeError};
 use crate::{Address, EndpointId, Event, NotSent, Refusal, Unknown};
@@ -146,15 +147,18 @@ impl Sender {
     /// Moves an endpoint's sessions to the paths of its present policy. What was under way goes again.
     pub fn reroute(&mut self, from: EndpointId) {
         for key in self.sessions_where(|session| session.from == from) {
-            let before = self.cx.sessions[key].peer;
+            let (before, now) = (self.cx.sessions[key].peer, self.cx.now.mono);
+            let mut left = self.peers[before].known().iter().map(|&it| &self.cx.paths[it]);
+            let were_busy = left.any(|it| it.answered < it.used_at && now - it.used_at < PROMISE);
             self.join(key);
             let session = &mut self.cx.sessions[key];
             if session.peer != before {
                 let whole = |&key| Piece::of(key, &self.cx.messages[key]);
                 session.parked = session.messages.values().map(whole).collect();
                 (session.knock, session.behind_knock, session.turnstiles) = Default::default();
+                session.signpost = session.is_open().then(|| Signpost::new(were_busy, now).into());
                 self.peers[session.peer].was_cut_off = true;
-                self.cx.wake_by(key, self.cx.now.mono);
+                self.cx.wake_by(key, now);
             }
         }
     }
@@ -183,16 +187,20 @@ impl Sender {
         }
     }
 
-    /// Tells a peer that could still expect a message, so that its planned stop need not wait for one.
+    /// Tells the peer, unless it knows from the session's long silence. Its planned stop then need not wait for
+    /// a message, and it sends nothing more on a path that a later policy may forbid.
     fn say_farewell(&mut self, key: SessionKey) {
         let (session, now) = (&self.cx.sessions[key], self.cx.now.mono);
-        let peer = &mut self.peers[session.peer];
+        let (peer, is_awaited) =
+            (&mut self.peers[session.peer], now < session.answered.at + LINGER);
         if session.is_open()
             && !session.is_disowned
-            && now < session.answered.at + LINGER
+            && now < session.heard + SENDER_IDLE
             && let Some(path) = peer.path(&mut self.cx)
         {
-            peer.answered.at = Mono(0);
+            if is_awaited {
+                peer.answered.at = Mono(0);
+            }
             peer.transmit(key, path, Cargo::Farewell, 0, &mut self.cx);
             peer.settle(&mut self.cx);
         }

@@ -27,7 +27,7 @@ impl Steering {
         match sent.cargo {
             Cargo::Lead(_) | Cargo::Given(_) => true,
             Cargo::Copy(_) => self.is_protected,
-            Cargo::Hello | Cargo::Probe | Cargo::Farewell => false,
+            Cargo::Hello | Cargo::Probe | Cargo::Signpost | Cargo::Farewell => false,
         }
     }
 }
@@ -124,7 +124,7 @@ impl Peer {
             );
         }
         // Nor does a peer that is away.
-        if is_excused || steering.search.rung > 2 {
+        if is_excused || steering.search.rung > 2 || steering.away.contains(&sent.at) {
             return;
         }
         let named = state.links.iter().copied().filter(|&id| cx.links[id].is_reported());

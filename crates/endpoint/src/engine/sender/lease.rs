@@ -36,6 +36,11 @@ impl Renewals {
     }
 }
 
+/// The probes that so many `paying` messages afford, if so many of the peers that are due are `far`.
+fn afforded(paying: usize, far: usize) -> usize {
+    far.clamp(paying / MESSAGES_PER_RENEWAL, paying)
+}
+
 /// The upkeep of one peer's lease.
 #[derive(Default)]
 pub(super) struct Upkeep {
@@ -71,8 +76,8 @@ impl Sender {
     /// The farthest come first, since their knocks would take longest.
     pub(super) fn renew_leases(&mut self, messages: usize) {
         let (now, cx) = (self.cx.now.mono, &mut self.cx);
-        let left = self.renewals.earn(messages, now) / MESSAGES_PER_RENEWAL;
-        if left == 0 {
+        let paying = self.renewals.earn(messages, now);
+        if paying == 0 {
             return;
         }
         let mut due = Vec::new();
@@ -92,7 +97,7 @@ impl Sender {
             let rtt = rtt
                 .filter(|it| leaves_a_resend(it.rto(&cx.rtt, now)))
                 .map(|it| it.smoothed(&cx.rtt));
-            if is_idle && rtt > Some(DEAR_KNOCK) && !peer.is_overloaded(cx) {
+            if is_idle && rtt > Some(DEAR_KNOCK.0) && !peer.is_overloaded(cx) {
                 due.extend(
                     peer.sessions
                         .iter()
@@ -103,7 +108,9 @@ impl Sender {
             }
         }
         due.sort_unstable();
-        for (_, key, session) in due.into_iter().take(left) {
+        let far = due.partition_point(|it| it.0.0 > Some(DEAR_KNOCK.1));
+        due.truncate(afforded(paying, far));
+        for (_, key, session) in due {
             let peer = &mut self.peers[key];
             peer.upkeep.note_try(peer.answered.at, now);
             peer.probe_in(session, cx);
@@ -127,6 +134,8 @@ mod tests {
         assert_eq!(renewals.earn(3, START + RENEW_EVERY / 2), 0, "it is not time yet");
         assert_eq!(renewals.earn(1, START + RENEW_EVERY), 3);
         assert!((2..100).all(|step| renewals.earn(1, START + RENEW_EVERY * step) == 0));
+        assert_eq!([15, 16, 32].map(|paying| afforded(paying, 0)), [0, 1, 2]);
+        assert_eq!([1, 3, 16, 17].map(|far| afforded(16, far)), [1, 3, 16, 16]);
     }
 
     #[test]

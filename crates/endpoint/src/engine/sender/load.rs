@@ -212,11 +212,24 @@ impl Peer {
         } else if queued > TOLERATED {
             self.trouble = Trouble::BEGUN;
         }
+        if self.trouble.is_on() || self.hold(sent.path, cx).is_limited() {
+            self.pace.forget();
+        }
         let is_capped =
             self.admission.is_capped && matches!(sent.cargo, Cargo::Lead(it) if it.is_large);
-        let usual = cx.rtt.usual(state.rtt.nodes);
+        let (usual, lengthened) = (cx.rtt.usual(state.rtt.nodes), state.rtt.lengthened());
         let has_bulk = now < cx.congestion.bulk_until;
-        let sample = Sample { sent: sent.at, bytes, queued, usual, is_late, is_capped, has_bulk };
+        let sample = Sample {
+            path: sent.path,
+            sent: sent.at,
+            bytes,
+            queued,
+            lengthened,
+            usual,
+            is_late,
+            is_capped,
+            has_bulk,
+        };
         let state = &mut cx.paths[sent.path];
         if state.uncounted.0 >= SIGNS && sent.at - state.answered > ROUND {
             state.resumed = sent.at;

@@ -7,7 +7,7 @@
 //! | How much to send | The [`lobby`], and then [`admission`] from the [`backlog`], within the limits of [`congestion`], which [`load`] feeds |
 //!
 //! All three are done for each [`peer`]: a remote host under one policy. A [`session`] only numbers
-//! its messages and enforces their deadlines. `docs/failover.md` describes the behaviour.
+//! its messages and enforces their deadlines. `docs/internals/failover.md` describes the behaviour.
 
 mod admission;
 mod backlog;
@@ -38,6 +38,7 @@ mod route;
 mod rtt;
 mod search;
 mod session;
+mod signpost;
 mod steering;
 mod stranded;
 mod suspects;
@@ -57,6 +58,7 @@ use foldhash::HashMap;
 use slotmap::{SlotMap, new_key_type};
 use tessa_clock::{Mono, Now};
 use tessa_path::Path;
+use tessa_trust::alias::is_alias;
 use tessa_wire::notice::Load;
 
 use self::admission::Turns;
@@ -284,6 +286,9 @@ impl Sender {
         let key = match self.flows.get(&(from, to)) {
             Some(&key) if !self.is_worn(key) => key,
             None if !self.cx.endpoints.contains_key(&from) => return Err(NotSent::Closed),
+            None if to.isd_as == self.cx.out.local.isd_as && is_alias(to.host.ip()) => {
+                return Err(NotSent::BehindNat);
+            }
             None if self.cx.sessions.len() >= MAX_SESSIONS => return Err(NotSent::Busy),
             _ => self.flow(from, to),
         };

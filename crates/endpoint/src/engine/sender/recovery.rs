@@ -65,8 +65,8 @@ impl Peer {
     /// Returns whether it is a reason to look for another path.
     fn on_timeout(&mut self, sent: &Sent, cx: &mut Context) -> bool {
         cx.paths[sent.path].awaited -= 1;
-        // Hellos have their own timer, and a session that the peer disowns says nothing of paths.
-        if matches!(sent.cargo, Cargo::Hello) || cx.is_disowned(sent.session) {
+        // These have their own timers, and a session that the peer disowns says nothing of paths.
+        if matches!(sent.cargo, Cargo::Hello | Cargo::Signpost) || cx.is_disowned(sent.session) {
             return false;
         }
         cx.out.stats.timeouts += 1;

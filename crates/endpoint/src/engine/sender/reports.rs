@@ -39,7 +39,7 @@ impl Sender {
             if let Some(why) = lack.clone().map(NotSent::NoPaths) {
                 self.give_up(self.select(key, |it| !it.is_in_doubt()), &why, Unknown::TimedOut);
                 self.report_connection(key, Err(why));
-            } else if !self.cx.sessions[key].is_open() {
+            } else if self.cx.sessions[key].awaits_paths() {
                 self.cx.wake_by(key, self.cx.now.mono);
             }
         }
@@ -73,7 +73,7 @@ impl Sender {
             if down { health.estimate.explain(id, now) } else { health.estimate.clear(id) }
         }
         if !down {
-            for key in self.sessions_where(|session| !session.is_open()) {
+            for key in self.sessions_where(|session| session.awaits_paths()) {
                 self.cx.wake_by(key, now);
             }
             for peer in self.peers.values_mut() {

@@ -124,6 +124,8 @@ pub(super) struct PathState {
     pub uncounted: (u8, Mono),
     /// When the packet left that ended its last outage.
     pub resumed: Mono,
+    /// A reported queue has no room for a trial's next probe before this.
+    pub probe_at: Mono,
     /// How many of its packets are neither answered nor overdue.
     pub awaited: u32,
     /// From the first to the last packet number that took it.
@@ -268,6 +270,7 @@ impl Routes {
             wait: Longest::default(),
             uncounted: Default::default(),
             resumed: Mono(0),
+            probe_at: Mono(0),
             awaited: 0,
             numbers: 0..0,
             used_at: now,

@@ -107,6 +107,8 @@ pub(super) struct PathRtt {
     deviation: f32,
     /// Its round trip with no queue.
     least: f32,
+    /// By how much that was last raised.
+    lengthened: f32,
     /// For how many periods in a row the least sample has stayed the same.
     steady: u8,
     sampled_at: Mono,
@@ -123,6 +125,7 @@ impl PathRtt {
             offset: 0.0,
             deviation: 0.0,
             least: f32::MAX,
+            lengthened: 0.0,
             steady: 0,
             sampled_at,
             lasting: ([f32::MAX; 2], sampled_at),
@@ -189,9 +192,15 @@ impl PathRtt {
     /// Takes a delay that has held steady for the way's own. All senders back off from a queue, so only
     /// one that is full can hold steady.
     pub fn lengthen(&mut self) {
-        if self.steady >= 2 {
-            self.least = self.least.max(self.lasting_sample());
+        if self.steady >= 2 && self.lasting_sample() > self.least {
+            (self.least, self.lengthened) =
+                (self.lasting_sample(), self.lasting_sample() - self.least);
         }
+    }
+
+    /// The delay that it has last taken for its own.
+    pub fn lengthened(&self) -> Duration {
+        from_ms(self.lengthened)
     }
 
     pub fn rto(&self, host: &HostRtt, now: Mono) -> Duration {

@@ -6,8 +6,9 @@
 //! | 2 | An RTO more, with no answer | The same, and one probe on every path |
 //! | 3 | Still no answer | A few probes at a time. The directory is asked for more |
 //!
-//! No rung depends on knowing what has failed. `docs/promises.md` derives the bound from this.
+//! No rung depends on knowing what has failed. `docs/reference/promises.md` derives the bound from this.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -70,6 +71,7 @@ impl Peer {
 
     /// Takes the overdue leads whose pieces have been queued again.
     pub fn note_resends(&mut self, resent: &[Sent], cx: &mut Context) {
+        self.allow_last_tries(resent, cx);
         let (now, search) = (cx.now.mono, &self.steering.search);
         // A loss on a path that has been left is old news, unless a resend has failed since.
         let is_news = |it: &&Sent| {
@@ -153,6 +155,9 @@ impl Peer {
         if self.held == 0 && search.rung > 1 {
             // Nothing waits. The next message takes the search up again.
             search.next_at = Mono::NEVER;
+            if let Search { was_deserted: true, since, .. } = *search {
+                self.excuse(since..now, cx);
+            }
             return;
         }
         // What a search found out before it slept says nothing of today's paths.
@@ -242,6 +247,19 @@ impl Peer {
         }
     }
 
+    /// Goes on with `paths` that the search has had to do without. What waits on others goes again at once.
+    pub fn take_in(&mut self, paths: &[Judged], cx: &mut Context) {
+        if self.is_searching() && self.held > 0 && !paths.is_empty() {
+            self.look_at(paths, true, cx);
+            self.steering.search.copies = self.steering.search.copies.max(COPIED.0);
+            self.plan(cx);
+        }
+        let is_new = |key: PathKey| paths.iter().any(|it| Some(it.place) == cx.paths[key].place);
+        if self.current().is_some_and(is_new) {
+            self.recall(|sent| !is_new(sent.path), cx);
+        }
+    }
+
     /// The current path has answered. What has waited for that goes again, and what is under way on
     /// a path that has fallen silent.
     pub fn end_search(&mut self, cx: &mut Context) {
@@ -250,10 +268,9 @@ impl Peer {
         let search = &mut self.steering.search;
         (search.rung, search.size, search.changed_at) = (0, 0, now);
         self.log("a path is chosen", current, cx);
-        if was_deserted && current.is_some_and(|key| cx.paths[key].record.missed >= since) {
-            // The peer was away, which says nothing against any link.
-            cx.health.estimate.withdraw(|path, sent| sent >= since && self.known().contains(&path));
-            self.steering.suspects.forgive(since);
+        let found = current.map(|key| cx.paths[key].record);
+        if let Some(found) = found.filter(|it| was_deserted && it.missed >= since) {
+            self.excuse(since..found.passed, cx);
         }
         let route = &cx.routes.all[self.route];
         let is_at_risk = |sent: &Sent| {
@@ -272,6 +289,14 @@ impl Peer {
         if rung > 1 {
             self.flight.due = self.flight.due.min(now);
         }
+    }
+
+    /// Either host was `away`, so what left in that time says nothing against any link, whenever it goes overdue.
+    fn excuse(&mut self, away: Range<Mono>, cx: &mut Context) {
+        let known = &self.steering.known;
+        cx.health.estimate.withdraw(|path, sent| sent >= away.start && known.contains(&path));
+        self.steering.suspects.forgive(away.start);
+        self.steering.away = away;
     }
 
     /// Some link has been reported down. What is in flight over it goes again at once, if there is a

@@ -9,6 +9,7 @@ use super::fate::End;
 use super::handshake::Hello;
 use super::message::{Message, charge};
 use super::numbered::Numbered;
+use super::signpost::Signpost;
 use super::tuning::RETRY;
 use super::turnstile::Turnstile;
 use super::{Context, MessageKey, PROMISE, PeerKey, Sender, SessionKey};
@@ -44,6 +45,7 @@ pub(super) struct Session {
     pub turnstiles: [Option<Box<Turnstile>>; 2],
     /// Sessions that its welcome has shown to be gone, and whose messages wait to hear since when.
     pub predecessors: Vec<SessionKey>,
+    pub signpost: Option<Box<Signpost>>,
     /// It only finishes the messages that it has.
     pub is_retired: bool,
     /// An unsigned refusal says that the peer has forgotten it. Its successor is finding out.
@@ -92,6 +94,7 @@ impl Session {
             behind_knock: Vec::new(),
             turnstiles: [None, None],
             predecessors: Vec::new(),
+            signpost: None,
             is_retired: false,
             is_disowned: false,
             heard: now,
@@ -110,6 +113,11 @@ impl Session {
 
     pub fn is_open(&self) -> bool {
         matches!(self.stage, Stage::Open(_))
+    }
+
+    /// Whether it has a packet of its own to send as soon as there is a way.
+    pub fn awaits_paths(&self) -> bool {
+        !self.is_open() || self.signpost.is_some()
     }
 
     pub fn channel(&self) -> Option<&Channel> {
@@ -256,6 +264,16 @@ impl Sender {
         }
     }
 
+    /// Gives up on an endpoint's messages whose body `is_moot`.
+    pub fn give_up_moot(&mut self, from: EndpointId, is_moot: fn(&[u8]) -> bool) {
+        self.clear_lobby(NotSent::Closed, |it| it.from == from && is_moot(&it.body));
+        for key in self.sessions_where(|session| session.from == from) {
+            let moot = self.select(key, |it| is_moot(it.content.body()));
+            self.give_up(moot, &NotSent::Closed, Unknown::SessionEnded);
+            self.cx.wake_by(key, self.cx.now.mono);
+        }
+    }
+
     /// Enforces a session's deadlines, and sends what has waited for a time. Returns whether the
     /// session still has a use.
     pub(super) fn tend(&mut self, key: SessionKey) -> bool {
@@ -273,7 +291,7 @@ impl Sender {
         if !self.cx.sessions[key].is_open() {
             return self.greet(key);
         }
-        let mut next = self.ask_the_time(key);
+        let mut next = self.ask_the_time(key).min(self.send_signpost(key));
         let cx = &mut self.cx;
         let session = &mut cx.sessions[key];
         let is_over = session.is_retired || session.channel().is_some_and(|it| it.is_old(now));

@@ -3,6 +3,7 @@
 //! A peer keeps its last [`choice`](super::choice) until something that it rests on has changed, so a calm
 //! host compares no paths.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -83,6 +84,8 @@ pub(super) struct Steering {
     pub narrow: Option<(u16, Mono)>,
     /// The rung that its sessions' hellos have reached since it last answered, and when the next is due.
     pub greeted: (u8, Mono),
+    /// The last time in which no path answered a whole search.
+    pub away: Range<Mono>,
     pub known: Vec<PathKey>,
     pub preference: Preference,
     /// The links of those.
@@ -406,7 +409,7 @@ impl Peer {
     #[inline]
     pub fn steer_at(&self) -> Mono {
         let search = if self.is_searching() { self.steering.search.next_at } else { Mono::NEVER };
-        search.min(self.steering.trials.due())
+        search.min(self.steering.trials.due()).min(self.steering.preference.due())
     }
 
     /// Sends those that are.
@@ -414,7 +417,9 @@ impl Peer {
         self.take_news(cx);
         if self.is_searching() && self.steering.search.next_at <= cx.now.mono {
             self.climb(cx);
-            self.probe_unpreferred(cx);
+        }
+        if self.steering.preference.due() <= cx.now.mono {
+            self.review_preference(cx);
         }
         if self.steering.trials.due() <= cx.now.mono {
             self.go_on_trial(cx);

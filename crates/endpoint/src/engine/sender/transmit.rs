@@ -148,7 +148,7 @@ impl Peer {
             (Stage::Greeting(hello), Cargo::Hello) => {
                 hello.greeting.as_mut()?.send(&mut cx.out, way, number)
             }
-            (Stage::Open(channel), Cargo::Probe) => {
+            (Stage::Open(channel), Cargo::Probe | Cargo::Signpost) => {
                 channel.send_probe(&mut cx.out, way, number, probe_size)
             }
             (Stage::Open(channel), Cargo::Farewell) => {

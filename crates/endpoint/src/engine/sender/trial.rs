@@ -10,6 +10,7 @@ use tessa_clock::Mono;
 use super::choice::{Judged, Paths, order};
 use super::peer::Peer;
 use super::route::PathKey;
+use super::rtt::HostRtt;
 use super::tuning::{AFTERMATH, FEW, FORGOTTEN, GRACE, ONSET, PROOF, TOGETHER};
 use super::{Context, PROMISE};
 
@@ -54,6 +55,11 @@ impl Trials {
     }
 }
 
+/// The least time between two probes of a path, so that they do not share their fate.
+fn gap(rtt: &HostRtt) -> Duration {
+    TOGETHER.max(rtt.batching(1) / 2)
+}
+
 /// The paths whose trial cannot wait: that in use while it is in doubt, and its rivals if it may well be hostile.
 fn urgent(own: &Judged, paths: &[Judged], has_rivals: bool) -> Paths {
     // After a third loss more probes would tell nothing new.
@@ -89,12 +95,20 @@ impl Peer {
         let is_detour = |it: &Judged| {
             own_toll > 0.0 && !it.is_fit() && it.delay + toll(it).as_secs_f32() < present + own_toll
         };
+        let has_left = paths.iter().any(|it| !it.is_preferred);
         let is_wanted = |it: &&Judged| {
             // The operator is told which link it is, so a path that has only some of the suspects is tried.
             let is_telling =
                 cx.diagnose && it.lost == 0 && it.owed_by_suspects > 0 && it.guilt > ONSET;
-            it.place != own.place
-                && (it.delay < present || is_detour(it) || is_spare(it) || is_telling)
+            // And an alarm must not outlast its cause, even where no message misses the link.
+            let is_accused = |&id: &_| cx.health.estimate.convicted_at(id).is_some();
+            let is_telling = is_telling
+                || cx.diagnose
+                    && !it.is_noticed
+                    && it.owed > 0
+                    && route.links(it.place).iter().any(is_accused);
+            let is_better = it.delay < present || it.is_preferred && has_left;
+            it.place != own.place && (is_better || is_detour(it) || is_spare(it) || is_telling)
         };
         let wanted = Paths::from_iter(paths.iter().filter(is_wanted).copied());
         let is_content = wanted.is_empty() && own.owed == 0;
@@ -114,7 +128,9 @@ impl Peer {
         let starts_at = if can_wait { barred_at - takes } else { now };
         // Protection is wanted back at once, however often its path has failed.
         let longest = if wanted.iter().any(is_spare) { PROMISE } else { FORGOTTEN };
-        let first = |it: &&Judged| (!is_spare(it), it.is_noticed, it.lost, order(it.cost()));
+        let first = |it: &&Judged| {
+            (!is_spare(it), it.is_noticed, !it.is_preferred, it.lost, order(it.cost()))
+        };
         let next = wanted.iter().min_by_key(first).copied();
 
         let trials = &mut self.steering.trials;
@@ -127,6 +143,7 @@ impl Peer {
                 if it.owed > 0
                     || it.is_noticed
                     || !it.has_answered
+                    || it.is_preferred && it.key.is_some_and(|key| cx.paths[key].awaited > 0)
                     || it.used_at < trials.failed_at =>
             {
                 picked.push(*it)
@@ -147,6 +164,8 @@ impl Peer {
         let trials = &mut self.steering.trials;
         (trials.paths, trials.is_leisurely, trials.is_blocked) = (on_trial, is_leisurely, false);
         trials.starts_at = starts_at;
+        // It may have been put off for a full path that is no longer the only one.
+        trials.next_at = trials.next_at.min(now + gap(&cx.rtt));
         match held_until {
             _ if is_content => Mono::NEVER,
             until if until > now => until,
@@ -157,7 +176,7 @@ impl Peer {
     /// Sends each path on trial its next probe. The more it has answered, the more may be under way.
     pub fn go_on_trial(&mut self, cx: &mut Context) {
         let (now, is_leisurely) = (cx.now.mono, self.steering.trials.is_leisurely);
-        self.steering.trials.is_blocked = true;
+        let (mut next_at, soonest) = (Mono::NEVER, now + gap(&cx.rtt));
         for (path, owed) in self.steering.trials.paths.clone() {
             let state = &cx.paths[path];
             // It may be dead, which one probe shows as well as many.
@@ -171,18 +190,27 @@ impl Peer {
             if state.awaited >= most.min(owed) {
                 continue;
             }
+            next_at = next_at.min(state.probe_at.max(soonest));
+            if now < state.probe_at {
+                continue;
+            }
             let size = cx.health.estimate.size(&state.parts).max(state.record.failing_size());
+            let size = size.max(self.steering.search.size);
             let is_paid = match is_leisurely || self.is_overloaded(cx) {
                 true => cx.health.trials.take_spare(now),
                 false => cx.health.trials.take(now),
             };
             let is_down = state.links.iter().any(|&id| cx.links[id].down);
-            if !(is_paid && !is_down && self.probe(path, size.max(self.steering.search.size), cx)) {
+            if !(is_paid && !is_down && self.probe(path, size, cx)) {
                 return self.steering.trials.paths.clear();
             }
-            let trials = &mut self.steering.trials;
-            (trials.next_at, trials.is_blocked) =
-                (now + TOGETHER.max(cx.rtt.batching(1) / 2), false);
+            let size = size.min(cx.paths[path].mtu);
+            cx.paths[path].probe_at = self.hold(path, cx).after_probe(size, now);
+        }
+        let trials = &mut self.steering.trials;
+        trials.is_blocked = next_at == Mono::NEVER;
+        if !trials.is_blocked {
+            trials.next_at = next_at;
         }
     }
 }

@@ -31,6 +31,9 @@ pub(super) const OVERFLOW: f32 = 0.15;
 /// Up to this loss payments fare better with resends than with a limit. If they overfill a queue, their resends
 /// soon take it past that.
 pub(super) const STORM: f32 = 0.5;
+/// The most loss that is taken for a link's own. Resends take a full line's to 90%, which must exceed it by
+/// [`OVERFLOW`] to be noticed.
+pub(super) const MOST_STRAY: f32 = 0.75;
 /// More loss than this, with no queue, is an outage. A line that passes only small packets shows 91% or more.
 pub(super) const OUTAGE: f32 = 0.85;
 /// No loss without a queue holds a sender below this, in bytes a second.
@@ -68,8 +71,10 @@ pub(super) const RENEW_EVERY: Duration = Duration::from_millis(200);
 pub(super) const RENEW_TRIES: u8 = 2;
 /// So many messages pay for one such probe. The peak needs about one in sixty (journal/keeping-leases.md).
 pub(super) const MESSAGES_PER_RENEWAL: usize = 16;
-/// A knock on a shorter round trip costs less than it takes to notice a cut, so it is not worth a probe.
-pub(super) const DEAR_KNOCK: Duration = Duration::from_millis(50);
+/// A knock on a round trip below the first costs less than it takes to notice a cut, so it is not worth a probe.
+/// Past the second it costs as much as a failover, and one message pays for that (journal/the-tail.md).
+pub(super) const DEAR_KNOCK: (Duration, Duration) =
+    (Duration::from_millis(50), Duration::from_millis(125));
 
 /// The most that routers' reports add to a timer, which is all that a liar can gain.
 pub(super) const MOST_FOR_ROUTERS: Duration = Duration::from_millis(200);

@@ -82,15 +82,28 @@ impl Waits {
         }
     }
 
+    /// Whether a report [counts](Self::take). `None` if it adds nothing, unless the pace `is_waiting` for it.
+    pub fn hear(
+        &mut self,
+        part: PartId,
+        report: &Report,
+        is_waiting: bool,
+        is_signed: impl FnOnce() -> bool,
+        now: Now,
+    ) -> Option<bool> {
+        (is_waiting || !self.covers(part, report.load, now.mono))
+            .then(|| self.take(part, report, is_signed, now))
+    }
+
     /// Whether what is known of `part` will outlast the next report, and falls short of this one by a third at most.
-    pub fn covers(&self, part: PartId, load: Load, now: Mono) -> bool {
+    fn covers(&self, part: PartId, load: Load, now: Mono) -> bool {
         let (wait, halfway) = (Wait::new(load, now).wait, now + REPORT_LASTS / 2);
         self.by_part.get(&part).is_some_and(|it| 3 * it.0.at(halfway) >= 2 * wait)
     }
 
     /// Takes a report on `part` for all paths, if it is recent, is news, and `is_signed`. That check is
     /// dear, so it comes last and within a budget. Returns whether it counts.
-    pub fn take(
+    fn take(
         &mut self,
         part: PartId,
         report: &Report,
@@ -197,10 +210,13 @@ mod tests {
     fn a_signature_is_checked_only_for_news_and_within_the_budget() {
         let (mut waits, mut checked) = (Waits::new(), 0);
         assert!(waits.take(0, &report(50, NOW.wall), || true, NOW));
-        assert_eq!(
-            [60, 90].map(|ms| waits.covers(0, report(ms, NOW.wall).load, NOW.mono)),
-            [true, false]
-        );
+        let is_checked = |(ms, is_waiting)| {
+            let mut is_checked = false;
+            let is_signed = || std::mem::replace(&mut is_checked, true);
+            waits.hear(0, &report(ms, NOW.wall + MS), is_waiting, is_signed, NOW);
+            is_checked
+        };
+        assert_eq!([(60, false), (60, true), (90, false)].map(is_checked), [false, true, true]);
         for part in 1..1000 {
             waits.take(
                 part,
@@ -212,6 +228,6 @@ mod tests {
                 NOW + MS,
             );
         }
-        assert_eq!(checked, CHECKS.available(NOW.mono) - 1);
+        assert_eq!(checked, CHECKS.available(NOW.mono) - 3);
     }
 }

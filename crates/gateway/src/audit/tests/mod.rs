@@ -74,6 +74,7 @@ impl Payer {
         let record = Record {
             plan: None,
             answer: None,
+            signed: None,
             name: None,
             key,
             state,

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::ServerName;
+use rustls::sign::SingleCertAndKey;
 use rustls::{AlertDescription, ClientConfig, ClientConnection};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -58,7 +59,10 @@ impl ClientTls {
     ) -> Result<ClientTls, TlsError> {
         let server = ServerName::try_from(server.trim_matches(['[', ']']).to_owned())
             .map_err(|_| TlsError(format!("no certificate can have the name {server}")))?;
-        let files = Reloadable::new(move || Settings::read(ca.as_deref(), identity.as_ref()))?;
+        let files = Reloadable::new(move || {
+            let (own, expiry) = identity.as_ref().map(Identity::read).transpose()?.unzip();
+            Ok((Settings::read(ca.as_deref(), own)?, expiry.flatten()))
+        })?;
         Ok(ClientTls { server, files })
     }
 
@@ -66,7 +70,7 @@ impl ClientTls {
         self.files.reload();
     }
 
-    pub(in crate::http) fn trouble(&self) -> Option<String> {
+    pub(in crate::http) fn trouble(&self) -> Vec<String> {
         self.files.trouble()
     }
 
@@ -100,7 +104,7 @@ impl ClientTls {
 }
 
 impl Settings {
-    fn read(ca: Option<&Path>, identity: Option<&Identity>) -> Result<Settings, TlsError> {
+    fn read(ca: Option<&Path>, own: Option<Arc<SingleCertAndKey>>) -> Result<Settings, TlsError> {
         let Authorities { roots, revoked } =
             ca.map_or_else(|| Ok(Authorities::of_system()), Authorities::read)?;
         let source = ca.unwrap_or(Path::new("this machine's certificate authorities"));
@@ -114,8 +118,8 @@ impl Settings {
             .with_safe_default_protocol_versions()
             .expect("the provider has both versions")
             .with_webpki_verifier(verifier);
-        let config = match identity {
-            Some(identity) => builder.with_client_cert_resolver(identity.read()?),
+        let config = match own {
+            Some(own) => builder.with_client_cert_resolver(own),
             None => builder.with_no_client_auth(),
         };
         Ok(Settings { connector: Arc::new(config).into(), is_welcome: false.into() })

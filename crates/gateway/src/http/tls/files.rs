@@ -11,6 +11,8 @@ use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKey
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use webpki::{BorrowedCertRevocationList, CertRevocationList, EndEntityCert};
 
+use super::expiry::Expiry;
+
 /// TLS files that cannot be used. It names the file.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -38,13 +40,14 @@ impl TlsError {
 }
 
 impl Identity {
-    pub(super) fn read(&self) -> Result<Arc<SingleCertAndKey>, TlsError> {
+    pub(super) fn read(&self) -> Result<(Arc<SingleCertAndKey>, Option<Expiry>), TlsError> {
         let chain = certificates(&self.certificate)?;
         let key = sections::<PrivateKeyDer>(&self.key)?.pop().ok_or_else(|| {
             TlsError::of(&self.key, "it holds no private key in PEM that needs no password")
         })?;
+        let expiry = Expiry::of(&self.certificate, &chain);
         match CertifiedKey::from_der(chain, key, &default_provider()) {
-            Ok(key) => Ok(Arc::new(key.into())),
+            Ok(key) => Ok((Arc::new(key.into()), expiry)),
             Err(rustls::Error::InconsistentKeys(_)) => {
                 let file = self.certificate.display();
                 let why = format!("it is not the key of the first certificate in {file}");

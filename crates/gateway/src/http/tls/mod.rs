@@ -1,6 +1,7 @@
 //! TLS towards applications: for the clients that pay, and to the server that receives.
 
 mod client;
+mod expiry;
 mod files;
 mod server;
 
@@ -8,21 +9,27 @@ use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::SystemTime;
 
 pub use self::client::ClientTls;
 pub(super) use self::client::Session;
+use self::expiry::Expiry;
 pub use self::files::{Identity, TlsError};
 pub(super) use self::server::Caller;
 pub use self::server::ServerTls;
 
+/// Settings, and the end of the certificate that they show.
+type Reading<T> = Result<(T, Option<Expiry>), TlsError>;
+
 /// Settings that come from files, and can be read again.
 struct Reloadable<T> {
-    read: Box<dyn Fn() -> Result<T, TlsError> + Send + Sync>,
+    read: Box<dyn Fn() -> Reading<T> + Send + Sync>,
     state: Mutex<State<T>>,
 }
 
 struct State<T> {
     current: Arc<Edition<T>>,
+    expiry: Option<Expiry>,
     /// Why the last reading was not taken.
     refused: Option<TlsError>,
 }
@@ -33,17 +40,18 @@ struct Edition<T> {
     is_replaced: AtomicBool,
 }
 
-impl<T> Edition<T> {
-    fn new(settings: T) -> Arc<Edition<T>> {
-        Arc::new(Edition { settings, is_replaced: AtomicBool::new(false) })
+impl<T> State<T> {
+    fn new((settings, expiry): (T, Option<Expiry>)) -> State<T> {
+        let current = Arc::new(Edition { settings, is_replaced: AtomicBool::new(false) });
+        State { current, expiry, refused: None }
     }
 }
 
 impl<T> Reloadable<T> {
     fn new(
-        read: impl Fn() -> Result<T, TlsError> + Send + Sync + 'static,
+        read: impl Fn() -> Reading<T> + Send + Sync + 'static,
     ) -> Result<Reloadable<T>, TlsError> {
-        let state = Mutex::new(State { current: Edition::new(read()?), refused: None });
+        let state = Mutex::new(State::new(read()?));
         Ok(Reloadable { read: Box::new(read), state })
     }
 
@@ -55,9 +63,9 @@ impl<T> Reloadable<T> {
         let read = (self.read)();
         let mut state = self.state();
         match read {
-            Ok(settings) => {
+            Ok(reading) => {
                 state.current.is_replaced.store(true, Relaxed);
-                *state = State { current: Edition::new(settings), refused: None };
+                *state = State::new(reading);
                 tracing::info!("reloaded the TLS files");
             }
             Err(error) => {
@@ -67,9 +75,11 @@ impl<T> Reloadable<T> {
         }
     }
 
-    fn trouble(&self) -> Option<String> {
-        (self.state().refused.as_ref())
-            .map(|why| format!("the last reload was refused, and the old TLS files stay: {why}"))
+    fn trouble(&self) -> Vec<String> {
+        let State { refused, expiry, .. } = &*self.state();
+        let refused = (refused.iter())
+            .map(|why| format!("the last reload was refused, and the old TLS files stay: {why}"));
+        refused.chain(expiry.as_ref().and_then(|it| it.alarm(SystemTime::now()))).collect()
     }
 
     fn state(&self) -> MutexGuard<'_, State<T>> {

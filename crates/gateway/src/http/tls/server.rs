@@ -5,13 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
+use rustls::sign::SingleCertAndKey;
 use tessa_clock::Deadline;
 use tessa_ops::Snapshot;
 use tokio::net::TcpStream;
@@ -20,6 +21,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::files::Authorities;
 use super::{Edition, Identity, Reloadable, TlsError, explain};
+use crate::http::seldom::Seldom;
 
 /// For how long a check of a client's certificate holds. A busy connection could outlast its expiry.
 const CHECK_HOLDS: Duration = Duration::from_secs(60);
@@ -28,8 +30,7 @@ const CHECK_HOLDS: Duration = Duration::from_secs(60);
 pub struct ServerTls {
     files: Reloadable<Settings>,
     failed_handshakes: AtomicU64,
-    /// The second in which the last of those was logged.
-    warned_in: AtomicU64,
+    warnings: Seldom,
 }
 
 struct Settings {
@@ -50,8 +51,11 @@ impl ServerTls {
     /// With `client_ca`, each client must show a certificate from an authority in that file, which no
     /// list in that file revokes.
     pub fn new(identity: Identity, client_ca: Option<PathBuf>) -> Result<ServerTls, TlsError> {
-        let files = Reloadable::new(move || Settings::read(&identity, client_ca.as_deref()))?;
-        Ok(ServerTls { files, failed_handshakes: 0.into(), warned_in: 0.into() })
+        let files = Reloadable::new(move || {
+            let (own, expiry) = identity.read()?;
+            Ok((Settings::read(own, client_ca.as_deref())?, expiry))
+        })?;
+        Ok(ServerTls { files, failed_handshakes: 0.into(), warnings: Seldom::default() })
     }
 
     pub(in crate::http) fn reload(&self) {
@@ -68,8 +72,7 @@ impl ServerTls {
             // Other kinds are those of a probe that only connects.
             if error.kind() == io::ErrorKind::InvalidData {
                 self.failed_handshakes.fetch_add(1, Relaxed);
-                let second = UnixTime::now().as_secs();
-                if self.warned_in.swap(second, Relaxed) != second {
+                if self.warnings.allows(SystemTime::now()) {
                     tracing::warn!(%client, %error, "a client's TLS handshake failed");
                 }
             }
@@ -93,7 +96,7 @@ impl ServerTls {
 }
 
 impl Settings {
-    fn read(identity: &Identity, client_ca: Option<&Path>) -> Result<Settings, TlsError> {
+    fn read(own: Arc<SingleCertAndKey>, client_ca: Option<&Path>) -> Result<Settings, TlsError> {
         let verifier = match client_ca {
             Some(file) => {
                 let Authorities { roots, revoked } = Authorities::read(file)?;
@@ -109,7 +112,7 @@ impl Settings {
             .with_safe_default_protocol_versions()
             .expect("the provider has both versions")
             .with_client_cert_verifier(Arc::clone(&verifier)))
-        .with_cert_resolver(identity.read()?);
+        .with_cert_resolver(own);
         Ok(Settings { acceptor: Arc::new(config).into(), verifier })
     }
 }

@@ -208,6 +208,9 @@ fn a_body_that_is_damaged_or_gone_is_not_sent() {
         (14, 26)
     );
     assert!(world.record((13, 0)).unwrap().reason.unwrap().contains("damaged"));
+    let mut snapshot = tessa_ops::Snapshot::default();
+    world.outboxes[0].as_ref().unwrap().bodies.report(&mut snapshot);
+    assert!(snapshot.alarms()[0].contains(".outbox is damaged or gone"));
 }
 
 #[test]

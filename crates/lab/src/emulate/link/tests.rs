@@ -188,7 +188,7 @@ fn a_slow_line_delays_by_size_and_drops_what_its_queue_cannot_hold() {
 fn noise_drops_one_way_until_it_ends() {
     let (mut links, packets) = (links(), [packet(0, 1, 9)]);
     let noise = crate::scenario::Noise { burst_ms: 60_000.0, every_s: 0.001, seed: 1 };
-    links.table.set_noise(FAR, Some((noise, crate::load::now() - 1_000_000_000)));
+    links.table.set_noise(FAR, Some((noise, crate::time::now() - 1_000_000_000)));
     assert!(carry(&mut links, &packets, LATER).is_empty() && links.passes(addr(1), addr(2)));
     links.table.set_noise(FAR, None);
     links.held.released = None;

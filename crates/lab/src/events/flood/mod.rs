@@ -28,12 +28,10 @@ use tessa_wire::{HopKey, IsdAs};
 
 use self::press::Press;
 use self::sender::Sender;
+use crate::emulate::FLOOD_CLASS as CLASS;
 use crate::launch::Lab;
 use crate::layout::Role;
 use crate::scenario::FloodKind;
-
-/// The flood's traffic class. It earns no priority, and tells the checker that no endpoint sent it.
-pub(crate) const CLASS: u8 = 0x20;
 
 /// Segments that one thread can be trusted to sign in a second on a busy machine.
 const PER_THREAD: f64 = 12_500.0;

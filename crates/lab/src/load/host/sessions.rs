@@ -9,7 +9,7 @@ use tessa_endpoint::{Address, Driver, NotSent};
 use super::pen::Pen;
 use crate::load::duty::{Duty, FlowEnd};
 use crate::load::note::Note;
-use crate::load::now;
+use crate::time::now;
 
 /// The flows that are not connected yet.
 pub struct Sessions<'a> {

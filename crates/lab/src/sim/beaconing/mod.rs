@@ -182,7 +182,7 @@ pub(super) fn can_cut(
 impl Topology {
     /// The same, as the independent checker searches it.
     pub fn graph(&self) -> Graph {
-        let setup = crate::load::setup(&crate::Scenario::idle(self.clone()));
+        let setup = crate::traffic::setup(&crate::Scenario::idle(self.clone()));
         Graph::new(setup.networks, setup.links)
     }
 }

@@ -1,6 +1,7 @@
 //! `tessa gateway`: messages over HTTP.
 
 mod operator;
+mod receipts;
 mod tls;
 
 use std::net::SocketAddr;

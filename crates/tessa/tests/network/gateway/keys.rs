@@ -32,7 +32,11 @@ fn the_documented_curl_command_pays_once_however_often_it_is_run() {
     let command = r#"curl --data-binary @examples/payment-0001.xml -H 'Content-Type: application/xml' \
      -H 'Idempotency-Key: payment-0001' "http://127.0.0.1:8001/v1/messages?to=$ADDRESS""#;
     let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
-    assert!(std::fs::read_to_string(format!("{root}/docs/gateway.md")).unwrap().contains(command));
+    assert!(
+        std::fs::read_to_string(format!("{root}/docs/reference/gateway.md"))
+            .unwrap()
+            .contains(command)
+    );
     for _crash in 0..2 {
         let _alice = Gateway::start(&lab, ALICE, &["--listen", &listen]);
         for _repeat in 0..2 {

@@ -10,7 +10,7 @@ use super::{EVERY_TRY, after, bob};
 use crate::harness::http::{Application, Gateway, Http};
 use crate::harness::{ALICE, Lab, SMALL, eventually};
 
-const LEDGER: &[&str] = &["--ledger", "books"];
+pub const LEDGER: &[&str] = &["--ledger", "books"];
 
 #[derive(Default)]
 struct Row {
@@ -19,9 +19,9 @@ struct Row {
     verdict: Option<(&'static str, String)>,
 }
 
-/// The table in docs/gateway.md, for one member. It rejects the body `bad`.
+/// The table in docs/reference/gateway.md, for one member. It rejects the body `bad`.
 #[derive(Clone, Default)]
-struct Books(Arc<Mutex<HashMap<String, Row>>>);
+pub struct Books(Arc<Mutex<HashMap<String, Row>>>);
 
 impl Books {
     fn answer(&self, request: &Http) -> String {
@@ -46,7 +46,18 @@ impl Books {
         format!("200 X\r\nTessa-Outcome: {outcome}")
     }
 
-    fn application(&self) -> Application {
+    /// One that books a payment, and never says so.
+    pub fn hanging(&self) -> Application {
+        let books = self.clone();
+        Application::with_heads("127.0.0.1:0", move |request| {
+            books.answer(request);
+            loop {
+                std::thread::park();
+            }
+        })
+    }
+
+    pub fn application(&self) -> Application {
         let books = self.clone();
         Application::with_heads("127.0.0.1:0", move |request| books.answer(request))
     }
@@ -85,13 +96,7 @@ fn only_the_ledgers_header_is_final_and_voids_name_their_try() {
 #[test]
 fn a_key_settles_through_another_instance_of_the_ledger() {
     let (lab, books) = (Lab::up(SMALL), Books::default());
-    let (working, kept) = (books.application(), books.clone());
-    let hanging = Application::with_heads("127.0.0.1:0", move |request| {
-        kept.answer(request);
-        loop {
-            std::thread::park();
-        }
-    });
+    let (working, hanging) = (books.application(), books.hanging());
     let [(first, first_to), (second, second_to)] =
         [&hanging, &working].map(|application| bob(&lab, application, LEDGER));
     let alice = Gateway::start(&lab, ALICE, &[]);

@@ -11,6 +11,7 @@ mod names;
 mod openapi;
 mod outbox;
 mod outcomes;
+mod receipts;
 mod restarts;
 mod stopping;
 mod tls;

@@ -81,9 +81,31 @@ fn a_payment_is_not_sent_where_the_gateway_or_its_application_refuses_a_certific
     bob.process.signal(Signal::SIGHUP);
     eventually(10, "the open connection is left", || pay(2, b"meanwhile") == 503);
     is_refused_for("Revoked");
+    lab.file("own.pem", "");
+    bob.process.signal(Signal::SIGHUP);
+    eventually(5, "a refused reload", || bob.page("/health").1.contains("reload was refused"));
+    assert!(bob.page("/health").1.contains("cannot be reached"), "one alarm hides the other");
     let mut bodies = application.bodies();
     bodies.retain(|body| body != b"meanwhile");
     assert!(bodies == [large, b"renewed".to_vec()]);
+}
+
+#[test]
+fn an_own_certificate_raises_an_alarm_from_shortly_before_its_end() {
+    let (lab, bank) = (Lab::up(SMALL), Authority::new("bank"));
+    let own = file(&lab, "own.pem", &bank.issue_for(1, -350..13));
+    let options = ["--tls-cert", &own, "--deliver-cert", &own];
+    let (application, ca) =
+        (Application::start(&bank.issue(2), &bank), file(&lab, "ca.pem", &bank.pem()));
+    let delivery = ["--deliver-to", &application.url, "--deliver-ca", &ca];
+    let bob = Gateway::start(&lab, BOB, &[options, delivery].concat());
+    let mut client = Client::new(bob.listen, &bank, None);
+    assert_eq!(client.health().unwrap().matches("own.pem expires at").count(), 2);
+    for (days, words, count) in [(-9..-1, "own.pem expired at", 2), (-4..2, "own.pem", 0)] {
+        lab.file("own.pem", bank.issue_for(1, days));
+        bob.process.signal(Signal::SIGHUP);
+        eventually(5, words, || client.health().unwrap().matches(words).count() == count);
+    }
 }
 
 #[test]

@@ -2,8 +2,10 @@
 
 use std::io::{self, BufReader, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, DnType,
@@ -52,7 +54,17 @@ impl Authority {
 
     /// A certificate for 127.0.0.1, and then its key.
     pub fn issue(&self, serial: u64) -> String {
+        self.issue_for(serial, -1..365)
+    }
+
+    /// The same, valid for these `days` from now.
+    pub fn issue_for(&self, serial: u64, days: Range<i64>) -> String {
+        let now = UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let time = |day: i64| {
+            date_time_ymd(1970, 1, 1) + Duration::from_secs(now.saturating_add_signed(day * 86_400))
+        };
         let mut params = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        (params.not_before, params.not_after) = (time(days.start), time(days.end));
         params.serial_number = Some(serial.into());
         let key = KeyPair::generate().unwrap();
         params.signed_by(&key, &self.0).unwrap().pem() + &key.serialize_pem()

@@ -15,19 +15,24 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::super::PROMISE;
+use super::super::route::PathKey;
 use super::super::tuning::{
-    FIRST_RATE, GROWS_IN, KEPT, LOSSY_RATE, NOISE, OUTAGE, OVERFLOW, PACKET, RETRY, ROUND, SAMPLE,
-    SIGNS, STORM, TOLERATED,
+    FIRST_RATE, GROWS_IN, KEPT, LOSSY_RATE, MOST_STRAY, NOISE, OUTAGE, OVERFLOW, PACKET, RETRY,
+    ROUND, SAMPLE, SIGNS, STORM, TOLERATED,
 };
+use super::gaps::Gaps;
 use super::limit::{Limit, Meter, seconds};
 
 /// What an answer says of its path.
 #[derive(Clone, Copy, Default)]
-pub struct Sample {
+pub(in super::super) struct Sample {
+    pub path: PathKey,
     pub sent: Mono,
     pub bytes: f32,
     /// The delay that neither the way, nor batching, nor any report explains.
     pub queued: Duration,
+    /// A further delay, which its path has come to count as its own.
+    pub lengthened: Duration,
     /// So much of that may be batching that this host knows nothing of.
     pub usual: Duration,
     /// It had been taken for lost.
@@ -58,6 +63,9 @@ pub struct Guess {
     longest: Duration,
     has_drained: bool,
     arrived: Meter,
+    gaps: Gaps,
+    /// When the latest packet left that was lost.
+    last_loss: Mono,
     /// When the round began, the least delay in it, and whether it has a loss that is news.
     began: Mono,
     least: Duration,
@@ -84,6 +92,8 @@ impl Guess {
             longest: Duration::ZERO,
             has_drained: false,
             arrived,
+            gaps: Gaps::default(),
+            last_loss: Mono(0),
             began: now,
             least,
             has_lost,
@@ -96,17 +106,19 @@ impl Guess {
     }
 
     pub fn on_lost(&mut self, count: u8, sent: Mono) {
-        self.arrived.lose(count.into());
+        self.arrived.lose(self.gaps.weigh(count, sent).into());
+        self.last_loss = self.last_loss.max(sent);
         self.has_lost |= sent > self.lost_at;
     }
 
     /// Takes an answer, and what is seen on the `widest` link of its path that has a limit.
-    pub fn on_answer(&mut self, sample: Sample, widest: Seen, now: Mono) {
+    pub(super) fn on_answer(&mut self, sample: Sample, widest: Seen, now: Mono) {
         self.arrived.add(sample.bytes, now);
+        self.gaps.on_answer(sample.sent);
         self.arrived.lose(-f32::from(sample.is_late));
         // More of what counts as lost may be just behind.
         self.has_lost &= !sample.is_late;
-        self.least = self.least.min(sample.queued);
+        self.least = self.least.min(self.delay.of(&sample, now));
         if self.is_level() || !self.is_queued(sample.queued) {
             let calm_until = if self.is_level() { now } else { sample.sent };
             self.limit.iter_mut().for_each(|it| it.prove(calm_until));
@@ -168,8 +180,10 @@ impl Guess {
         let has_no_effect = 2.0 * rate < self.first.rate && 2.0 * loss > self.first.loss;
         let is_measured = self.first.rate > LOSSY_RATE && self.first.loss > 0.0;
         let is_short = self.first.wait.max(self.wait()) < 2 * TOLERATED;
-        // Resends make a full queue lose more than that, and one of its senders may get ever less.
-        let is_a_storm = self.first.wait > NOISE && self.first.loss.max(loss) > STORM;
+        // Resends make a full queue lose more than that. One of its senders may get ever less, and the count
+        // of such a loss is slow to fall.
+        let most = if self.first.wait > NOISE { STORM } else { MOST_STRAY };
+        let is_a_storm = self.first.loss.max(loss) > most;
         if self.limit.take_if(|_| has_no_effect && is_measured && is_short && !is_a_storm).is_some()
         {
             (self.stray, self.signs, self.tolerated) = (loss.max(self.first.loss), 0, TOLERATED);
@@ -247,6 +261,12 @@ impl Guess {
         self.delay.level.1 >= rounds && self.is_queued(self.wait()) && !is_full
     }
 
+    /// Whether it can do without the answers to packets that left at `sent`. If it had only those that closely
+    /// follow a loss, it would find far more loss than there is, and far less arriving.
+    pub fn is_clear(&self, sent: Mono) -> bool {
+        self.limit.is_none() && sent > self.last_loss + 2 * ROUND
+    }
+
     /// The least delay of the last round.
     pub fn wait(&self) -> Duration {
         self.delay.last
@@ -273,6 +293,10 @@ impl Guess {
     }
 }
 
+fn is_same(wait: Duration, other: Duration) -> bool {
+    wait.abs_diff(other) <= NOISE + wait / 64
+}
+
 /// How the least delay goes from round to round.
 #[derive(Default)]
 struct Delay {
@@ -285,9 +309,26 @@ struct Delay {
     peak: Duration,
     /// A delay, and for how many rounds it has stayed at that.
     level: (Duration, u8),
+    /// The last two paths that have met the last delay without counting it as their own, and when.
+    met_by: [(PathKey, Mono); 2],
 }
 
 impl Delay {
+    /// The delay of a sample. The paths over a link that has grown longer accept that one by one, which must not
+    /// pass for a queue that comes and goes. So it counts until all have.
+    fn of(&mut self, sample: &Sample, now: Mono) -> Duration {
+        let whole = sample.queued + sample.lengthened;
+        if is_same(sample.queued, self.last) {
+            let other = self.met_by[usize::from(self.met_by[0].0 == sample.path)];
+            self.met_by = [(sample.path, now), other];
+        } else if is_same(whole, self.last)
+            && self.met_by.iter().any(|&(path, at)| path != sample.path && now - at < PROMISE)
+        {
+            return whole;
+        }
+        sample.queued
+    }
+
     /// Takes a round's `wait`, and returns whether that has grown.
     fn observe(&mut self, wait: Duration) -> bool {
         let change = wait.as_secs_f32() - self.last.as_secs_f32();
@@ -295,7 +336,7 @@ impl Delay {
         let swing =
             seconds(if before * change < 0.0 { change.abs().min(before.abs()) } else { 0.0 });
         (self.last, self.jitter) = (wait, swing.max(self.jitter - self.jitter / 8));
-        let is_same = wait.abs_diff(self.level.0) <= NOISE + wait / 64;
+        let is_same = is_same(wait, self.level.0);
         self.level =
             if is_same { (self.level.0, self.level.1.saturating_add(1)) } else { (wait, 1) };
         let grows = wait > self.peak + NOISE + self.jitter + wait / 16;

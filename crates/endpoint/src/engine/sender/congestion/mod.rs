@@ -12,6 +12,7 @@
 //! costs a few comparisons.
 
 mod credit;
+mod gaps;
 mod guess;
 mod lag;
 mod limit;
@@ -33,6 +34,7 @@ pub(super) use self::limit::seconds;
 pub(super) use self::pace::Pace;
 use self::told::Told;
 pub(super) use self::told::Word;
+use super::PROMISE;
 use super::links::PartId;
 use super::route::PathKey;
 use super::tuning::{GROWS_IN, PACKET, ROUND, SAMPLE, TOLERATED};
@@ -115,6 +117,13 @@ impl Hold {
     pub fn for_repeats(&self) -> Mono {
         let lead = seconds(SAMPLE / 2.0 * PACKET / self.rate).min(GROWS_IN.0);
         if self.reported > 0 || self.is_for_bulk { Mono(0) } else { self.until - lead }
+    }
+
+    /// When a trial may go on whose probe of this `size` has left `now`. Its probes take a quarter of a
+    /// reported limit at most. At their own pace they would keep a thin line full, however low its limit fell.
+    pub fn after_probe(&self, size: u16, now: Mono) -> Mono {
+        let due = self.until.max(now + seconds(4.0 * f32::from(size) / self.rate));
+        if self.reported > 0 { due.min(now + PROMISE) } else { now }
     }
 
     /// Whether something new may leave `now`.
@@ -224,7 +233,7 @@ impl Congestion {
             let guess = self.guesses.entry(place).or_insert_with(|| Guess::new(now));
             guess.on_answer(sample, widest, now);
             self.has_limits |= guess.limit.is_some();
-            is_clear &= guess.limit.is_none();
+            is_clear &= guess.is_clear(sample.sent);
         }
         Trouble(trouble.0.saturating_sub(is_clear.into()))
     }

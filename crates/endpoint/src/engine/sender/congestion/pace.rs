@@ -3,21 +3,27 @@
 //! A peer starts at the rate of a leased line, and may be sent twice what it answers besides. That bounds what
 //! one burst can put in doubt, and spreads out what a failed link has lost. Only what hosts report of their
 //! sockets shrinks it, and neither loss nor delay does.
+//!
+//! What a path has carried with no sign of a queue still counts after a pause, as in RFC 7661.
 
 use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_wire::notice::Load;
 
-use super::super::tuning::{BURST, FIRST_RATE, SMALL_SLACK, STRAINED};
+use super::super::route::PathKey;
+use super::super::tuning::{BURST, FIRST_RATE, FORGOTTEN, SMALL_SLACK, STRAINED};
 use super::limit::Bucket;
 
 pub struct Pace {
-    /// The round trip with no queue, in seconds.
+    /// The path that messages take, and its round trip with no queue, in seconds.
+    path: PathKey,
     way: f32,
     /// The bytes answered within that and [`SMALL_SLACK`], and within that alone, as of the last answer.
     answered: [f32; 2],
     answered_at: Mono,
+    /// The most that this path has lately carried in a second, and when.
+    proven: (f32, Mono),
     rate: f32,
     bucket: Bucket,
 }
@@ -25,14 +31,33 @@ pub struct Pace {
 impl Pace {
     pub fn new() -> Pace {
         let way = SMALL_SLACK.as_secs_f32();
-        let (answered, answered_at, bucket) = Default::default();
-        Pace { way, answered, answered_at, rate: 2.0 * FIRST_RATE, bucket }
+        let (path, answered, answered_at, proven, bucket) = Default::default();
+        Pace { path, way, answered, answered_at, proven, rate: 2.0 * FIRST_RATE, bucket }
     }
 
-    /// Messages now take a `way` with this round trip.
+    /// Messages now take this `path`, whose round trip is `way`.
     #[inline]
-    pub fn set_way(&mut self, way: Duration) {
+    pub fn set_way(&mut self, path: PathKey, way: Duration) {
+        if std::mem::replace(&mut self.path, path) != path {
+            self.forget();
+        }
         self.way = way.as_secs_f32();
+    }
+
+    /// The path may no longer carry what it has.
+    pub fn forget(&mut self) {
+        self.proven.0 = 0.0;
+        self.rate = 2.0 * (FIRST_RATE + self.latest());
+    }
+
+    /// What was answered in a second, as of the last answer.
+    fn latest(&self) -> f32 {
+        let [slow, quick] = [false, true].map(|it| self.answered[usize::from(it)] / self.span(it));
+        slow.max(quick)
+    }
+
+    fn proven(&self, now: Mono) -> f32 {
+        if now < self.proven.1 + FORGOTTEN { self.proven.0 } else { 0.0 }
     }
 
     fn span(&self, is_large: bool) -> f32 {
@@ -48,8 +73,11 @@ impl Pace {
     pub fn on_answer(&mut self, bytes: f32, now: Mono) {
         self.answered = [false, true].map(|it| self.answered(it, now) + bytes);
         self.answered_at = now;
-        let [slow, quick] = [false, true].map(|it| self.answered[usize::from(it)] / self.span(it));
-        self.rate = 2.0 * (FIRST_RATE + slow.max(quick));
+        let latest = self.latest();
+        if latest >= self.proven(now) {
+            self.proven = (latest, now);
+        }
+        self.rate = 2.0 * (FIRST_RATE + self.proven.0);
     }
 
     /// Whether more may join so many bytes `in_flight`. Large messages stop first, so small ones pass them.
@@ -69,7 +97,8 @@ impl Pace {
             let allowance = BURST * STRAINED.div_duration_f32(wait).powi(2);
             in_flight < allowance + self.delivered(now) * (self.way + 1.5 * STRAINED.as_secs_f32())
         };
-        (in_flight < first || in_flight < first + 2.0 * self.answered(is_large, now))
+        let unused = || (self.proven(now) * self.way - self.answered(true, now)).max(0.0);
+        (in_flight < first || in_flight < first + 2.0 * (self.answered(is_large, now) + unused()))
             && strain.is_none_or(fits)
     }
 

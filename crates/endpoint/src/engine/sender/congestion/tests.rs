@@ -133,7 +133,7 @@ fn a_lag_outlasts_a_starved_hosts_pause_and_lasts_only_from_its_second_stall() {
 #[test]
 fn a_peers_room_follows_its_answers_and_shrinks_under_strain() {
     let (mut pace, mut now) = (Pace::new(), Mono::START);
-    pace.set_way(10 * MS);
+    pace.set_way(Default::default(), 10 * MS);
     assert!(
         pace.has_room(100_000, true, None, now) && !pace.has_room(BURST as usize, false, None, now)
     );

@@ -1,0 +1,5 @@
+//! What was sent and what arrived, on one machine and between machines.
+
+pub(crate) mod messages;
+pub(crate) mod remote;
+pub(crate) mod traffic;

@@ -1,0 +1,113 @@
+//! A message's random bytes, which the receiver works out again and compares.
+//!
+//! The first bytes hold the message's number and due time, masked. A message too short for that is
+//! *unnumbered*: its contents depend on its flow alone.
+
+use bytes::{Bytes, BytesMut};
+use fastrand::Rng;
+use tessa_check::history::Nanos;
+use tessa_check::mix;
+
+use super::schedule::{Due, Schedule};
+
+/// The shortest numbered message: number, due time, and four bytes that depend on both.
+pub const HEADER: u32 = crate::scenario::NUMBERED_FROM;
+/// Holds some 25 messages of the peak's sizes, so one that stays unsettled keeps little else.
+const BLOCK: usize = 16 << 10;
+/// Their mean length. So much room is loaded ahead of the next.
+const USUAL: usize = 600;
+
+/// What arrived.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// This message, intact.
+    Numbered(Due),
+    /// One of the flow's short messages, intact.
+    Unnumbered,
+    /// Something that the flow never sent.
+    Damaged,
+}
+
+/// The message of `size` bytes, cut from `block`. By the time that a message is settled its memory
+/// is cold, and freeing each by itself would wait for that.
+#[inline]
+pub fn make(schedule: &Schedule, flow: u32, due: Due, size: u32, block: &mut BytesMut) -> Bytes {
+    let room = size.next_multiple_of(8) as usize;
+    if block.capacity() < room {
+        *block = BytesMut::with_capacity(room.max(BLOCK));
+    }
+    tessa_underlay::prefetch_room(block, (room + USUAL).min(BLOCK));
+    block.resize(room, 0);
+    let (mut next, mut rest) = contents(schedule, flow, Some(due).filter(|_| size >= HEADER));
+    for word in block.as_chunks_mut().0 {
+        *word = std::mem::replace(&mut next, rest.u64(..)).to_le_bytes();
+    }
+    let mut body = block.split();
+    body.truncate(size as usize);
+    body.freeze()
+}
+
+/// A message's first eight bytes, and what draws the rest.
+#[inline]
+fn contents(schedule: &Schedule, flow: u32, due: Option<Due>) -> (u64, Rng) {
+    let label =
+        due.map_or(0, |due| u64::from(due.seq) << 32 | u64::from((due.after / 1000) as u32));
+    let key = schedule.key(flow);
+    (label ^ key, Rng::with_seed(mix(key, label)))
+}
+
+/// Checks a message that arrived `after` time 0.
+pub fn check(schedule: &Schedule, flow: u32, after: Nanos, body: &[u8]) -> Arrival {
+    let head = body.first_chunk().filter(|_| body.len() >= HEADER as usize);
+    let due = head.map(|head| {
+        let label = u64::from_le_bytes(*head) ^ schedule.key(flow);
+        // The label's microseconds wrap after 71 minutes, so take the nearest time that fits.
+        let now_us = after / 1000;
+        let due_us = now_us
+            .saturating_add_signed((label as u32).wrapping_sub(now_us as u32).cast_signed().into());
+        Due { seq: (label >> 32) as u32, after: due_us * 1000 }
+    });
+    let fits = match due {
+        Some(due) => schedule.size(flow, due.seq) as usize == body.len(),
+        None => schedule.has_size(flow, body.len() as u32),
+    };
+    if !fits {
+        return Arrival::Damaged;
+    }
+    let (mut expected, mut rest) = contents(schedule, flow, due);
+    let (words, tail) = body.as_chunks();
+    let mut next = || std::mem::replace(&mut expected, rest.u64(..));
+    let is_right = words.iter().all(|word| u64::from_le_bytes(*word) == next());
+    match due {
+        _ if !is_right || !expected.to_le_bytes().starts_with(tail) => Arrival::Damaged,
+        Some(due) => Arrival::Numbered(due),
+        None => Arrival::Unnumbered,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Scenario;
+
+    #[test]
+    fn any_changed_missing_or_misdirected_byte_is_noticed() {
+        let mut scenario = Scenario::idle(Scenario::built_in().topology);
+        let due = Due { seq: 7, after: 5_000_000_123_000 };
+        for size in [1, 8, 11, 12, 256, 259] {
+            scenario.load.sizes = vec![(size, 1.0)];
+            let schedule = Schedule::new(&scenario, []);
+            let body = make(&schedule, 1, due, size, &mut BytesMut::new());
+            let check = |flow, body: &[u8]| check(&schedule, flow, due.after + 80_000_000, body);
+            let intact = if size < HEADER { Arrival::Unnumbered } else { Arrival::Numbered(due) };
+            assert_eq!((body.len(), check(1, &body)), (size as usize, intact));
+            assert_eq!(check(2, &body), Arrival::Damaged);
+            assert_eq!(check(1, &body[..body.len() - 1]), Arrival::Damaged);
+            for at in 0..body.len() {
+                let mut damaged = body.to_vec();
+                damaged[at] ^= 1;
+                assert_eq!(check(1, &damaged), Arrival::Damaged);
+            }
+        }
+    }
+}

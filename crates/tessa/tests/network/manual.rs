@@ -1,0 +1,77 @@
+//! Runs the commands of the manual's first two pages, and follows its links.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::{Deserializer, Value};
+
+use crate::harness::skipped;
+use crate::joining::{commands, files, run};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// What a page's commands print, when they are run beside the examples.
+fn printed_by(page: &str, address: u8) -> String {
+    let script = format!(
+        "ln -s '{ROOT}/examples' .; export no_proxy='*'
+        trap 'tessa lab down --dir lab || :' EXIT; exec >> printed\n{}",
+        commands(page)
+    );
+    fs::read_to_string(run(&script, address).path().join("printed")).unwrap()
+}
+
+#[test]
+fn the_first_page_pays_once_and_again_across_a_cut() {
+    let tools = "curl --version && python3 -c 'from datetime import UTC'";
+    if !Command::new("sh").args(["-c", tools]).output().unwrap().status.success() {
+        return skipped("curl or Python 3.11 is missing");
+    }
+    let printed = printed_by(include_str!("../../../../docs/start.md"), 41);
+    let replies = printed.lines().filter(|line| line.starts_with('{'));
+    let replies = replies.flat_map(|line| Deserializer::from_str(line).into_iter::<Value>());
+    let replies = Vec::from_iter(replies.map(Result::unwrap));
+    let [first, repeat, second] = &replies[..] else { panic!("{printed}") };
+    assert_eq!([&first["outcome"], &second["outcome"]], ["acknowledged"; 2], "{printed}");
+    assert_eq!(first, repeat);
+    assert!(first["answer"]["body"].as_str().unwrap().contains("pacs.002"));
+    assert!(second["paths"].to_string().contains("1-ff00:0:2 3>2 1-ff00:0:b"), "{second}");
+}
+
+#[test]
+fn the_page_of_concepts_lists_paths_and_forbids_a_carrier() {
+    let printed = printed_by(include_str!("../../../../docs/concepts.md"), 42);
+    assert!(printed.contains("1-ff00:0:a 1>2 1-ff00:0:1 3>1 1-ff00:0:b"), "{printed}");
+    assert!(printed.contains(r#"acl entry "- 1-ff00:0:1" denies"#), "{printed}");
+}
+
+/// The anchors that GitHub gives a page's headings.
+fn anchors(page: &Path) -> Vec<String> {
+    let text = fs::read_to_string(page).unwrap().to_lowercase();
+    let headings = text.lines().filter_map(|line| line.strip_prefix('#'));
+    let anchor = |heading: &str| {
+        let words = heading.trim_start_matches(['#', ' ']).replace(' ', "-");
+        words.replace(|c: char| !c.is_alphanumeric() && !"-_".contains(c), "")
+    };
+    headings.map(anchor).collect()
+}
+
+#[test]
+fn every_link_in_the_manual_leads_somewhere() {
+    let mut pages = files(&Path::new(ROOT).join("docs"));
+    pages.extend(["README.md", "CHANGELOG.md"].map(|name| Path::new(ROOT).join(name)));
+    let mut broken = Vec::<(PathBuf, String)>::new();
+    for page in pages.iter().filter(|page| page.extension().is_some_and(|it| it == "md")) {
+        let text = fs::read_to_string(page).unwrap();
+        let links = text.split("](").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
+        for link in links.filter(|link| !link.starts_with("http")) {
+            let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
+            let target = if file.is_empty() { page.clone() } else { page.with_file_name(file) };
+            if !target.exists() || !anchor.is_empty() && !anchors(&target).contains(&anchor.into())
+            {
+                broken.push((page.clone(), link.into()));
+            }
+        }
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}

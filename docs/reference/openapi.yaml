@@ -1,0 +1,268 @@
+openapi: 3.1.0
+info:
+  title: Tessa gateway
+  version: "1"
+  description: >-
+    Sends payments, each at most once for its key, and tells their outcomes. Only a reply with the field
+    `outcome` is one. After no reply, or any 5xx but 503, repeat the request. gateway.md has the whole contract.
+servers:
+  - url: http://127.0.0.1:8001
+security: [{}, {token: []}, {certificate: []}]
+
+paths:
+  /v1/messages:
+    post:
+      operationId: pay
+      summary: Sends the body. A repeat of the key joins the first request, or gets its outcome.
+      parameters:
+        - {name: Idempotency-Key, in: header, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - $ref: "#/components/parameters/Log"
+        - name: to
+          in: query
+          required: true
+          description: SERVICE@BIC, or the addresses of the receiver's instances.
+          schema: {type: array, items: {type: string}, minItems: 1, maxItems: 8}
+        - name: timeout
+          in: query
+          description: For how many seconds it is offered. The default is 5, and 1 more for each MiB.
+          schema: {type: number, exclusiveMinimum: 0, maximum: 60}
+        - name: deadline
+          in: query
+          description: >-
+            When offering ends. One that is over 60 s ahead stores the message, for up to 7 days. After
+            `not_sent`, a later one opens a new try.
+          schema: {type: string, format: date-time}
+        - {name: protected, in: query, description: Sends on two paths at once., schema: {type: boolean}}
+        - $ref: "#/components/parameters/Wait"
+        - {name: after, in: query, description: A key that must be acknowledged first., schema: {type: string}}
+        - {name: priority, in: query, description: Bulk yields to other payments., schema: {enum: [normal, bulk]}}
+        - {name: signed, in: query, description: "Both hosts sign a receipt, or it is `not_sent`.", schema: {type: boolean}}
+      requestBody:
+        description: Up to 16 MiB, of any type.
+        content: {"*/*": {}}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome", description: "`acknowledged`: the application accepted it, once."}
+        "202": {$ref: "#/components/responses/Outcome", description: "`unknown`, with `wait=0`."}
+        "424": {$ref: "#/components/responses/Outcome", description: "`rejected`: the application refused it."}
+        "503": {$ref: "#/components/responses/Outcome", description: "`not_sent`, up to the reply's deadline."}
+        "504": {$ref: "#/components/responses/Outcome", description: "`unknown`. The gateway goes on settling it."}
+        "421": {$ref: "#/components/responses/Refusal", description: "`Tessa-Log` names another log."}
+        "422": {$ref: "#/components/responses/Refusal", description: "The key has another receiver, type or body."}
+        "4XX": {$ref: "#/components/responses/Refusal"}
+        "500": {$ref: "#/components/responses/Refusal", description: "The log has the key, and the request is too broken to compare."}
+        "507": {$ref: "#/components/responses/NoRoom"}
+
+  /v1/messages/{key}:
+    parameters:
+      - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
+    get:
+      operationId: outcome
+      summary: Gives the outcome of the key's latest try.
+      parameters:
+        - $ref: "#/components/parameters/Log"
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        "404": {$ref: "#/components/responses/Refusal", description: "No record. A POST may still be on its way."}
+        "4XX": {$ref: "#/components/responses/Refusal"}
+        "507": {$ref: "#/components/responses/NoRoom"}
+    delete:
+      operationId: void
+      summary: Voids every try if it still can, and gives the outcome. Pay another way only after `not_sent` here.
+      parameters:
+        - $ref: "#/components/parameters/RequiredLog"
+        - name: to
+          in: query
+          description: Further instances of the receiver. With another log's id, their ledger is asked.
+          schema: {type: array, items: {type: string}, maxItems: 8}
+        - {name: deadline, in: query, description: "The payment's own, if the key may be forgotten.", schema: {type: string, format: date-time}}
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        "4XX": {$ref: "#/components/responses/Refusal"}
+        "507": {$ref: "#/components/responses/NoRoom"}
+    put:
+      operationId: settle
+      summary: Records the operator's word for a key that is unknown.
+      parameters:
+        - $ref: "#/components/parameters/RequiredLog"
+        - {name: outcome, in: query, required: true, schema: {enum: [acknowledged, rejected, not_sent]}}
+        - {name: from, in: query, description: "For a received key, the member that sent it.", schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        "409": {$ref: "#/components/responses/Refusal", description: The key is not the operator's to settle.}
+        "4XX": {$ref: "#/components/responses/Refusal"}
+        "507": {$ref: "#/components/responses/NoRoom"}
+
+  /v1/outcomes:
+    get:
+      operationId: follow
+      summary: Lists final outcomes in the log's order.
+      parameters:
+        - $ref: "#/components/parameters/Log"
+        - {name: after, in: query, description: "0 at first, and then the last reply's `next`.", schema: {type: integer, format: int64, minimum: 0}}
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "200":
+          description: The next outcomes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [log, outcomes, next]
+                properties:
+                  log: {type: string}
+                  outcomes: {type: array, items: {$ref: "#/components/schemas/Outcome"}, maxItems: 1000}
+                  next: {type: integer, format: int64}
+        "4XX": {$ref: "#/components/responses/Refusal"}
+        "500": {$ref: "#/components/responses/Refusal", description: The log cannot be read.}
+
+  /v1/names/{name}:
+    get:
+      operationId: resolve
+      summary: Shows where SERVICE@BIC leads.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Its member and instances.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, member, instances]
+                properties:
+                  name: {type: string}
+                  member: {type: string}
+                  instances:
+                    type: array
+                    items:
+                      type: object
+                      required: [address, weight, standing, open_calls]
+                      properties:
+                        address: {type: string}
+                        weight: {type: integer}
+                        standing: {type: string}
+                        open_calls: {type: integer}
+        "404": {$ref: "#/components/responses/Refusal", description: It leads nowhere.}
+        "4XX": {$ref: "#/components/responses/Refusal"}
+        "507": {$ref: "#/components/responses/NoRoom"}
+
+  /v1/receipts/{key}:
+    get:
+      operationId: receipt
+      summary: Gives a signed payment's receipt, for `tessa gateway verify`.
+      parameters:
+        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - $ref: "#/components/parameters/Log"
+        - {name: from, in: query, description: "For a received key, the member that sent it.", schema: {type: string}}
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "200":
+          description: The receipt.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        "404": {$ref: "#/components/responses/Refusal", description: No record.}
+        "409": {$ref: "#/components/responses/Refusal", description: "The key has no receipt, or none yet."}
+        "4XX": {$ref: "#/components/responses/Refusal"}
+        "500": {$ref: "#/components/responses/Refusal", description: A warrant's file is missing or damaged.}
+        "507": {$ref: "#/components/responses/NoRoom"}
+
+  /v1/log:
+    get:
+      operationId: log
+      summary: Gives the log's id. Store it with each payment.
+      responses:
+        "200":
+          description: The id.
+          content:
+            application/json:
+              schema: {type: object, required: [log], properties: {log: {type: string}}}
+        "4XX": {$ref: "#/components/responses/Refusal"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+    certificate: {type: mutualTLS}
+
+  parameters:
+    Log: {name: Tessa-Log, in: header, description: The id of the log that the request is for., schema: {type: string}}
+    RequiredLog: {name: Tessa-Log, in: header, required: true, description: The id of the payment's log., schema: {type: string}}
+    Wait: {name: wait, in: query, description: The most seconds to wait for a final outcome., schema: {type: number, minimum: 0, maximum: 60}}
+
+  responses:
+    Outcome:
+      description: The outcome.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
+    Refusal:
+      description: No outcome. The request is wrong, or its client may not pay.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Refusal"}}}
+    NoRoom:
+      description: No outcome. The gateway has no room, cannot write its log, or is stopping.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Refusal"}}}
+
+  schemas:
+    Key: {type: string, description: One line of up to 255 bytes of UTF-8., minLength: 1, maxLength: 255}
+    Networks: {type: array, items: {type: string, examples: ["1-ff00:0:110"]}}
+    Refusal:
+      type: object
+      required: [reason]
+      properties:
+        reason: {type: string}
+        log: {type: string}
+    Outcome:
+      type: object
+      required: [outcome, reason, status, key, deadline, log, to, paths, networks, answer]
+      properties:
+        "n": {type: integer, format: int64, description: "Its number in the log, in a list."}
+        outcome: {enum: [acknowledged, rejected, not_sent, unknown]}
+        reason: {type: [string, "null"]}
+        status: {type: [integer, "null"], description: The application's 4xx.}
+        key: {$ref: "#/components/schemas/Key"}
+        deadline: {type: string, format: date-time}
+        log: {type: string}
+        to: {type: [string, "null"], description: "The instance that has it, or may have it."}
+        name: {type: string, description: The SERVICE@BIC that it was sent to.}
+        paths: {type: array, items: {type: string}}
+        networks: {$ref: "#/components/schemas/Networks"}
+        estimated: {type: boolean, description: The paths are those that were logged before a crash.}
+        stored: {type: boolean, description: It is in the outbox.}
+        receipt: {type: boolean, description: "For a signed payment, whether its receipt is there."}
+        answer:
+          description: The body of the application's reply.
+          oneOf: [{type: "null"}, {$ref: "#/components/schemas/Answer"}, {$ref: "#/components/schemas/MissingAnswer"}]
+    Answer:
+      type: object
+      required: [type, networks]
+      properties:
+        type: {type: [string, "null"]}
+        networks: {$ref: "#/components/schemas/Networks"}
+        body: {type: string}
+        base64: {type: string, contentEncoding: base64, description: In place of a body that is not UTF-8.}
+    Receipt:
+      type: object
+      required: [version, payer, payee, key, type, digest, outcome, status, answer_digest, offer, verdict]
+      properties:
+        version: {type: integer}
+        payer: {type: string}
+        payee: {type: string}
+        key: {$ref: "#/components/schemas/Key"}
+        type: {type: string, description: "The message's Content-Type, or empty."}
+        digest: {type: string, description: "`sha256:` and the digest of its body."}
+        outcome: {enum: [acknowledged, rejected]}
+        status: {type: [integer, "null"]}
+        answer_digest: {type: [string, "null"]}
+        offer: {$ref: "#/components/schemas/Signature"}
+        verdict: {$ref: "#/components/schemas/Signature"}
+    Signature:
+      type: object
+      required: [time, signature, warrant]
+      properties:
+        time: {type: string, description: "RFC 3339 with nanoseconds. Keep it as text, since each digit is signed."}
+        signature: {type: string, contentEncoding: base64}
+        warrant: {type: string, contentEncoding: base64, description: The signer's certificates and grant.}
+    MissingAnswer:
+      type: object
+      required: [missing, reason]
+      properties:
+        missing: {enum: [too_long, unreadable, no_shared_path, undelivered, no_room]}
+        reason: {type: string}

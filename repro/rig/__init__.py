@@ -1,1 +1,0 @@
-"""What the scripts share. Each area's `harness.py` picks the names that its scripts use."""

@@ -1,0 +1,1 @@
+"""Keys, certificates, rollovers and other domains."""

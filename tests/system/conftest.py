@@ -1,0 +1,59 @@
+"""Has pytest play each test in namespaces of its own, and report its verdict."""
+
+import pytest
+
+from harness.isolation import may_make_namespaces, play
+from harness.setting import BIN
+from harness.verdict import Fault, Unsure
+
+FLAGS = {
+    "--control": "leave out each test's trigger, so that all must pass, also those of known issues",
+    "--full": "play the tests that have a full size at that size, which takes minutes",
+}
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    for flag, meaning in FLAGS.items():
+        parser.addoption(flag, action="store_true", help=meaning)
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    if not (BIN / "tessa").exists():
+        raise pytest.UsageError(f"{BIN} has no tessa: run tests/system/prepare, or set TESSA_BIN to what it filled")
+    if config.getoption("--control"):
+        config.option.runxfail = True
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    items.sort(key=lambda it: not it.get_closest_marker("long"))
+
+
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    if not may_make_namespaces():
+        pytest.skip("it needs the right to make namespaces")
+    if item.get_closest_marker("full_only") and not item.config.getoption("--full"):
+        pytest.skip("it runs only with --full")
+    for mark in item.iter_markers("needs_release"):
+        if not (program := BIN / f"tessa-{mark.args[0]}").exists():
+            pytest.skip(f"it needs {program}")
+
+
+def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
+    if pyfuncitem.get_closest_marker("in_process"):
+        return None
+    flags = [it for it in FLAGS if pyfuncitem.config.getoption(it)]
+    ending = play(pyfuncitem.function.__module__, pyfuncitem.name, flags)
+    print(ending.output)
+    pyfuncitem.user_properties.append(("verdict", f"{ending.verdict}: {ending.words}"))
+    if ending.verdict != "HELD":
+        raise (Fault if ending.verdict == "FAULT" else Unsure)(ending.words)
+    return True
+
+
+def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
+    """A verdict's words have what the test measured, which shows how near a limit came."""
+    terminalreporter.section("verdicts")
+    for outcome in "passed", "xpassed", "xfailed", "failed":
+        for report in sorted(terminalreporter.getreports(outcome), key=lambda it: it.nodeid):
+            if verdict := dict(report.user_properties).get("verdict"):
+                terminalreporter.line(f"{outcome:7} {report.fspath} ({report.duration:.0f} s) {verdict}")

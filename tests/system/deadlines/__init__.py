@@ -1,0 +1,1 @@
+"""Nothing is handed to an application after its deadline."""

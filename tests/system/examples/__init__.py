@@ -1,0 +1,1 @@
+"""The payers and receivers in examples/."""

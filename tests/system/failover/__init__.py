@@ -1,0 +1,1 @@
+"""Senders leave what has failed, and return to what is repaired."""

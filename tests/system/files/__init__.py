@@ -1,0 +1,1 @@
+"""`tessa send` and `tessa recv`."""

@@ -1,0 +1,1 @@
+"""A gateway between slow applications and demanding clients."""

@@ -1,0 +1,1 @@
+"""A gateway's log, audit file and standard error, on disks and pipes that fail."""

@@ -1,0 +1,37 @@
+"""A kill leaves the paths of the last payments in the record.
+
+A sending gateway is killed at the moment that a payment reaches the application, five times. Each of those payments
+must have a line with its path. Control: the kill comes half a second later.
+"""
+
+import time
+
+from harness.applications import Application
+from harness.gateways import MEMBERS, Gateway, logged, start_network
+from harness.setting import CONTROL, WORK
+from harness.verdict import judge, need
+
+ROUNDS = 5
+
+
+def test_kill_keeps_the_paths_of_the_last_payments() -> None:
+    start_network()
+
+    def book(delivery):
+        if delivery.key.startswith("last"):
+            time.sleep(0.5 if CONTROL else 0)
+            alice.signal("KILL")
+        return 204
+
+    alice, bob = Gateway("alice", state=WORK / "state"), Gateway("bob", Application(book))
+    for turn in range(ROUNDS):
+        for n in range(30):
+            alice.pay(bob, f"earlier-{turn}-{n}")
+        alice.post(bob, f"last-{turn}")
+        alice.wait()
+        alice.start()
+        need(alice.outcome(f"last-{turn}", 10) == "acknowledged", "a payment did not settle")
+    alice.stop()
+    lines = [it for it in logged(WORK / "state") if it["key"].startswith("last")]
+    traced = sum(any(MEMBERS["bob"] in path for path in it.get("paths", [])) for it in lines)
+    judge(traced != ROUNDS, f"{traced} of {ROUNDS} payments that were under way have their path")

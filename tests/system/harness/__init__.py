@@ -1,0 +1,1 @@
+"""What the system tests share: verdicts, processes, faults, clients, and the networks that they run on."""

@@ -1,0 +1,57 @@
+"""Plays a test as a process in network, mount and process namespaces of its own. All that it starts ends with it."""
+
+import os
+import subprocess
+import sys
+import tempfile
+from functools import cache
+from pathlib import Path
+from typing import NamedTuple
+
+from .setting import BIN
+from .verdict import EXIT_CODES
+
+# The longest test stalls a reader for 400 s on older kernels. At full size, one waits 25 minutes for keys to expire.
+LIMIT_SECONDS, FULL_LIMIT_SECONDS = 420, 1800
+NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
+# The shell stays as process 1, and reaps orphans. faketime names a file in /dev/shm by its pid, which other tests have too.
+INSIDE = (
+    'ip link set lo up; for it in /run/netns /dev/shm; do mkdir -p $it; mount -t tmpfs none $it; done; "$@"; exit $?'
+)
+
+
+class Ending(NamedTuple):
+    verdict: str
+    words: str
+    output: str
+
+
+@cache
+def may_make_namespaces() -> bool:
+    return subprocess.run([*NAMESPACES, "true"], stderr=subprocess.DEVNULL).returncode == 0
+
+
+def play(module: str, function: str, flags: list[str]) -> Ending:
+    command = [*NAMESPACES, "sh", "-c", INSIDE, "sh", sys.executable, "-m", "harness", module, function, *flags]
+    limit = FULL_LIMIT_SECONDS if "--full" in flags else LIMIT_SECONDS
+    with tempfile.TemporaryDirectory(prefix="tessa-") as folder, tempfile.TemporaryFile() as out:
+        env = os.environ | {
+            "TESSA_BIN": str(BIN),
+            "TMPDIR": folder,
+            "PYTHONPATH": str(Path(__file__).parents[1]),
+            "PYTHONDONTWRITEBYTECODE": "1",
+            "PYTHONUNBUFFERED": "1",
+        }
+        try:
+            code = subprocess.run(
+                command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=env, cwd=folder, timeout=limit
+            ).returncode
+        except subprocess.TimeoutExpired:
+            code = None
+        out.seek(0)
+        output = out.read().decode(errors="replace").strip()
+    verdict, _, words = output.rpartition("\n")[2].partition(":")
+    # Python has exit codes of its own, so a verdict needs its word as well.
+    if (verdict, code) in EXIT_CODES.items():
+        return Ending(verdict, words.strip(), output)
+    return Ending("UNSURE", f"it ran for over {limit} s" if code is None else f"it exited with {code}", output)

@@ -1,0 +1,1 @@
+"""/health and `tessa doctor` tell the truth."""

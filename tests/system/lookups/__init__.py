@@ -1,0 +1,1 @@
+"""Lookups are answered in time, and truly."""

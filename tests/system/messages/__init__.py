@@ -1,0 +1,1 @@
+"""Messages arrive once, and what does not fit is refused."""

@@ -1,0 +1,1 @@
+"""Paying to SERVICE@BIC."""

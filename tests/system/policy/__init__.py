@@ -1,0 +1,1 @@
+"""Both ends' path policies bind both directions."""

@@ -1,0 +1,1 @@
+"""Changes to a running member's configuration."""

@@ -1,0 +1,1 @@
+"""Replicas outlast failed disks, dead siblings and greedy clients."""

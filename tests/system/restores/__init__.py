@@ -1,0 +1,1 @@
+"""A restore from a backup undoes no decision."""

@@ -1,0 +1,1 @@
+"""Revocations and bans reach everyone, and last."""

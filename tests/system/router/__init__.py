@@ -1,0 +1,1 @@
+"""Routers, their links, and stock routers beside them."""

@@ -1,0 +1,1 @@
+"""Every kind of client at once, under random faults."""

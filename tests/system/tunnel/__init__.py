@@ -1,0 +1,1 @@
+"""TCP through `tessa tunnel`."""

@@ -1,0 +1,1 @@
+"""This release beside earlier ones."""
