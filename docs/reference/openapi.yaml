@@ -36,7 +36,6 @@ paths:
         - $ref: "#/components/parameters/Wait"
         - {name: after, in: query, description: A key that must be acknowledged first., schema: {type: string}}
         - {name: priority, in: query, description: Bulk yields to other payments., schema: {enum: [normal, bulk]}}
-        - {name: signed, in: query, description: "Both hosts sign a receipt, or it is `not_sent`.", schema: {type: boolean}}
       requestBody:
         description: Up to 16 MiB, of any type.
         content: {"*/*": {}}
@@ -148,25 +147,6 @@ paths:
         "4XX": {$ref: "#/components/responses/Refusal"}
         "507": {$ref: "#/components/responses/NoRoom"}
 
-  /v1/receipts/{key}:
-    get:
-      operationId: receipt
-      summary: Gives a signed payment's receipt, for `tessa gateway verify`.
-      parameters:
-        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
-        - $ref: "#/components/parameters/Log"
-        - {name: from, in: query, description: "For a received key, the member that sent it.", schema: {type: string}}
-        - $ref: "#/components/parameters/Wait"
-      responses:
-        "200":
-          description: The receipt.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
-        "404": {$ref: "#/components/responses/Refusal", description: No record.}
-        "409": {$ref: "#/components/responses/Refusal", description: "The key has no receipt, or none yet."}
-        "4XX": {$ref: "#/components/responses/Refusal"}
-        "500": {$ref: "#/components/responses/Refusal", description: A warrant's file is missing or damaged.}
-        "507": {$ref: "#/components/responses/NoRoom"}
-
   /v1/log:
     get:
       operationId: log
@@ -226,7 +206,6 @@ components:
         networks: {$ref: "#/components/schemas/Networks"}
         estimated: {type: boolean, description: The paths are those that were logged before a crash.}
         stored: {type: boolean, description: It is in the outbox.}
-        receipt: {type: boolean, description: "For a signed payment, whether its receipt is there."}
         answer:
           description: The body of the application's reply.
           oneOf: [{type: "null"}, {$ref: "#/components/schemas/Answer"}, {$ref: "#/components/schemas/MissingAnswer"}]
@@ -238,28 +217,6 @@ components:
         networks: {$ref: "#/components/schemas/Networks"}
         body: {type: string}
         base64: {type: string, contentEncoding: base64, description: In place of a body that is not UTF-8.}
-    Receipt:
-      type: object
-      required: [version, payer, payee, key, type, digest, outcome, status, answer_digest, offer, verdict]
-      properties:
-        version: {type: integer}
-        payer: {type: string}
-        payee: {type: string}
-        key: {$ref: "#/components/schemas/Key"}
-        type: {type: string, description: "The message's Content-Type, or empty."}
-        digest: {type: string, description: "`sha256:` and the digest of its body."}
-        outcome: {enum: [acknowledged, rejected]}
-        status: {type: [integer, "null"]}
-        answer_digest: {type: [string, "null"]}
-        offer: {$ref: "#/components/schemas/Signature"}
-        verdict: {$ref: "#/components/schemas/Signature"}
-    Signature:
-      type: object
-      required: [time, signature, warrant]
-      properties:
-        time: {type: string, description: "RFC 3339 with nanoseconds. Keep it as text, since each digit is signed."}
-        signature: {type: string, contentEncoding: base64}
-        warrant: {type: string, contentEncoding: base64, description: The signer's certificates and grant.}
     MissingAnswer:
       type: object
       required: [missing, reason]

@@ -47,7 +47,7 @@ mod waker;
 
 pub use address::{Address, BadAddress, EndpointId};
 pub use courier::Courier;
-pub use driver::{Answer, Driver, HostOptions, MAX_THREADS, OpenError, Pinger, Trust};
+pub use driver::{Answer, Driver, HostOptions, MAX_THREADS, OpenError, Pinger};
 pub use engine::{Engine, NumberTaken, Request, RouteKey};
 pub use host::{
     Acknowledged, Endpoint, Host, HostError, Message, Pending, Permit, Priority, Report, SendError,

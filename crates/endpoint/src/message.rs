@@ -275,9 +275,6 @@ pub enum NotSent {
     /// The peer's key does not check out.
     #[error("the peer is not who the address names: {0}")]
     Unverified(String),
-    /// The peer is a host behind NAT of the sender's own member. Only routers can reach it.
-    #[error("the peer is behind NAT, so only hosts of other members can reach it")]
-    BehindNat,
     /// Its deadline passed before the host came to it.
     #[error("its deadline passed before it could leave")]
     Late,

@@ -9,7 +9,6 @@ mod http;
 pub mod log;
 mod meter;
 mod reach;
-pub mod receipt;
 mod settle;
 mod station;
 #[allow(unsafe_code)]

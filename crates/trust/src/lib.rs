@@ -7,7 +7,6 @@
 //! Only [`folder`] touches the disk, and nothing reads a clock.
 
 mod acts;
-pub mod alias;
 mod announcement;
 mod asn1;
 mod authority;
@@ -34,7 +33,6 @@ mod store;
 mod trc;
 mod trc_id;
 mod validity;
-mod warrant;
 
 pub use acts::{
     Act, ActId, Acts, BrokenChain, Change, ConfigFile, Deposit, Past, Revived, SecretKind, Topic,
@@ -60,4 +58,3 @@ pub use store::{Grace, Graces, LINGER, Notice, TrustStore};
 pub use trc::{Draft, Payload, Trc, Update};
 pub use trc_id::TrcId;
 pub use validity::{BACKDATE, CHANGEOVER, LONGEST_LIFE, Validity};
-pub use warrant::{Archive, Signatory, Signature, Warrant, WarrantId};

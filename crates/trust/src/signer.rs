@@ -7,14 +7,13 @@ use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_wire::IsdAs;
 
-use crate::alias::{Claim, Cookie};
 use crate::{Chain, Grant, PrivateKey, PublicKey, TrcId, Validity, signed};
 
 /// A member's key with the chain that certifies it, or a host's key with a [`Grant`] from such a
 /// key. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Signer {
-    pub(crate) key: PrivateKey,
+    key: PrivateKey,
     chain: Chain,
     key_name: Bytes,
     grant: Option<Arc<Grant>>,
@@ -47,11 +46,6 @@ impl Signer {
             associated,
             now,
         )
-    }
-
-    /// Claims one port of this key's alias, in answer to a router's challenge.
-    pub fn claim(&self, port: u16, cookie: Cookie) -> Claim {
-        Claim::sign(&self.key, port, cookie)
     }
 
     /// The member.

@@ -91,11 +91,6 @@ impl Crowding {
         self.wait - self.usual
     }
 
-    /// How many times the usual wait it is.
-    pub fn growth(&self) -> f32 {
-        self.wait.div_duration_f32(self.usual)
-    }
-
     /// Notes the packets of a round.
     pub fn count(&mut self, packets: usize) {
         self.packets += packets;

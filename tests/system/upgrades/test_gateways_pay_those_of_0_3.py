@@ -44,8 +44,6 @@ def test_gateways_pay_those_of_0_3() -> None:
     expect(
         "voids of what 0.3 has", [new.void(key, wait=1) for key in ("payment-1", "500")], ["acknowledged", "unknown"]
     )
-    expect("a signed payment to 0.3", asyncio.run(Payer(new, old).post("signed", signed="true")), (503, "not_sent"))
-    expect("its cause", "cannot sign" in new.ask("GET", "/v1/messages/signed").body["reason"], True)
     expect("deliveries at 0.3", len(olds.deliveries), 201)
     expect("repeats to a ledger", {old.post(with_ledger, "twice").outcome for _ in range(2)}, {"acknowledged"})
     expect("the ledger's flaws", bank.flaws({"twice": [("acknowledged", "")]}), [])

@@ -115,15 +115,16 @@ impl<W: Witness> Driver<W> {
     ) -> Result<Driver<W>, Error> {
         let trimmer = Trimmer::new(clock.mono());
         let its = (netdir.to_owned(), name.to_owned(), clock.clone(), handle.clone());
-        let setup = witness.worker_setup();
-        let begin = move || {
-            setup.inspect(|setup| setup());
-            open(its.0, &its.1, its.2, its.3)
-        };
         let (worker, Doorway { member, secret, index, socket, listener }) =
-            Worker::start(begin).await?;
+            Worker::start(move || open(its.0, &its.1, its.2, its.3)).await?;
         let (me, replicas) = (member.topology.isd_as, &member.topology.replicas);
         let addr = replicas[usize::from(index)].addr;
+        if let Some(addr) = member.metrics_addr(name) {
+            let handle = handle.clone();
+            let snapshot = move || handle.snapshot();
+            tessa_ops::serve(addr, snapshot).map_err(|error| Error::Listen(addr, error))?;
+        }
+
         let mesh = Mesh::new(ScionAddr::new(me, addr), &secret);
         let front = Rc::new(Front::new(handle, index, replicas, &secret, is_isolated)?);
         front.open(listener).map_err(|error| Error::Listen(addr, error))?;
@@ -222,11 +223,6 @@ fn open(
     let bundling = Bundling { enabled: member.settings.bundles, mtu: member.settings.underlay_mtu };
     let socket = HostSocket::bind(addr, bundling).map_err(|error| Error::Listen(addr, error))?;
     let listener = bind(addr).map_err(|error| Error::Listen(addr, error))?;
-    let desk = Desk::open(netdir, setup, index, clock, handle.clone())?;
-    // The pages' thread takes the rank of this one.
-    if let Some(addr) = member.metrics_addr(name) {
-        let snapshot = move || handle.snapshot();
-        tessa_ops::serve(addr, snapshot).map_err(|error| Error::Listen(addr, error))?;
-    }
+    let desk = Desk::open(netdir, setup, index, clock, handle)?;
     Ok((desk, Doorway { member, secret, index, socket, listener }))
 }

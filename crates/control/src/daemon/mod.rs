@@ -45,11 +45,6 @@ use crate::trust::Credentials;
 
 /// Sees what passes a replica's sockets.
 pub trait Witness {
-    /// What the worker's thread is to call before it does any work.
-    fn worker_setup(&self) -> Option<fn()> {
-        None
-    }
-
     /// A message has been read.
     fn on_read(&mut self, _from: Peer, _body: &Body) {}
 

@@ -17,7 +17,6 @@ pub(super) struct HostAsker<'a> {
     pub engine: &'a Engine,
     pub membership: &'a Membership,
     pub socket: &'a mut HostSocket,
-    pub address: SocketAddr,
 }
 
 impl Asker for HostAsker<'_> {
@@ -48,7 +47,7 @@ impl Asker for HostAsker<'_> {
 impl HostAsker<'_> {
     /// This host's address, and its router for `path`.
     fn start_of(&self, path: &Path) -> Option<(ScionAddr, SocketAddr)> {
-        let from = ScionAddr::new(self.membership.member.topology.isd_as, self.address);
+        let from = ScionAddr::new(self.membership.member.topology.isd_as, self.socket.local_addr());
         Some((from, self.membership.routers().find(|it| it.0 == path.first_egress())?.1))
     }
 }

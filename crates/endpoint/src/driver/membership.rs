@@ -2,7 +2,6 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
@@ -10,7 +9,6 @@ use tessa_config::Member;
 use tessa_trust::folder::{Folder, Stamp};
 use tessa_trust::{Credentials, Signer, TrustError, TrustStore};
 use tessa_wire::IfId;
-use tokio::sync::watch;
 
 use super::OpenError;
 use super::keeper::Keeper;
@@ -26,15 +24,6 @@ const COPY_TIME: Duration = Duration::from_secs(5);
 const WARN_WITHIN: Duration = Duration::from_secs(48 * 3600);
 const WARN_EVERY: Duration = Duration::from_secs(3600);
 
-/// What a host signs with and trusts, at one moment.
-#[derive(Debug)]
-pub struct Trust {
-    /// Its key.
-    pub signer: Signer,
-    /// The TRCs, chains and decisions that it holds.
-    pub store: TrustStore,
-}
-
 pub(super) struct Membership {
     pub member: Member,
     credentials: Credentials,
@@ -47,8 +36,6 @@ pub(super) struct Membership {
     /// Since when the folder has been refused, and why.
     refusal: Option<(Mono, String)>,
     warn_at: Mono,
-    /// Only a host whose application has asked pays for the copies.
-    followers: Option<watch::Sender<Arc<Trust>>>,
 }
 
 /// Why a running host does not take up its folder.
@@ -77,7 +64,6 @@ impl Membership {
             stamp,
             refusal: None,
             warn_at: now.mono,
-            followers: None,
         };
         Ok((membership, trust))
     }
@@ -168,15 +154,7 @@ impl Membership {
         engine.follow_trust(trust, now);
         let signer = self.signer(trust, now);
         self.keeper.keep(&self.member, &self.credentials, signer.chain(), trust);
-        if let Some(followers) = &self.followers {
-            followers.send_replace(Trust { signer: signer.clone(), store: trust.clone() }.into());
-        }
         engine.set_signer(signer, now);
-    }
-
-    pub fn subscribe(&mut self, trust: &TrustStore, now: Now) -> watch::Receiver<Arc<Trust>> {
-        let present = Trust { signer: self.signer(trust, now), store: trust.clone() };
-        self.followers.get_or_insert_with(|| watch::Sender::new(present.into())).subscribe()
     }
 
     pub fn alarms(&self, trust: &TrustStore, ip: IpAddr, now: Now) -> impl Iterator<Item = String> {

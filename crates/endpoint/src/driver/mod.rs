@@ -1,7 +1,6 @@
 //! Runs an [`Engine`] over real sockets, on the caller's thread.
 
 mod asker;
-mod claimant;
 mod keeper;
 pub(crate) mod lanes;
 mod mailbox;
@@ -13,11 +12,10 @@ mod turn;
 
 pub use lanes::MAX_THREADS;
 pub(crate) use mailbox::Mailbox;
-pub use membership::Trust;
 pub use pinger::{Answer, Pinger};
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::Path as FilePath;
 use std::sync::Arc;
@@ -28,7 +26,6 @@ use tessa_path::{Path, PeerPolicy, Policy};
 use tessa_underlay::{Backlog, Batch, HostSocket, Pacer, Poller};
 use tessa_wire::{IfId, IsdAs};
 
-use self::claimant::Claimant;
 use self::lanes::{Assignment, Relay};
 use self::membership::Membership;
 use self::paths::Users;
@@ -80,9 +77,6 @@ pub enum OpenError {
     /// The address is not one that routers can deliver to.
     #[error("routers cannot deliver to {0}; name one IP address and a port in {1}")]
     Unreachable(SocketAddr, tessa_config::PortRange),
-    /// `host_ip` is the alias of another key.
-    #[error("{0} is not the alias of this folder's key; see `tessa pki host grant --behind-nat`")]
-    OtherAlias(IpAddr),
     /// More threads were asked for than a host can use.
     #[error("a host has {MAX_THREADS} threads at most, not {0}")]
     Threads(NonZeroUsize),
@@ -100,9 +94,6 @@ pub enum OpenError {
 pub struct Driver {
     engine: Engine,
     socket: HostSocket,
-    /// What peers know it by: the socket's address, or behind NAT its alias.
-    address: SocketAddr,
-    claimant: Option<Claimant>,
     directory: Client,
     membership: Membership,
     pub(crate) names: Publisher,
@@ -135,24 +126,21 @@ impl Driver {
         let (membership, trust) = Membership::load(netdir.as_ref(), now)?;
         let settings = &membership.member.settings;
         let pacer = Pacer::new(settings.batch_wait(), settings.batch_wait_grows);
-        let (socket, address) = socket::open(&membership.member, options.bind)?;
+        let socket = socket::bind(&membership.member, options.bind)?;
         let signer = membership.signer(&trust, now);
-        let granted = signer.grant().map(|grant| grant.covers(address.ip(), now.wall));
+        let granted = signer.grant().map(|grant| grant.covers(socket.local_addr().ip(), now.wall));
         granted.transpose().map_err(OpenError::Grant)?;
-        let claimant = socket::claimant(address, &signer)?;
-        let mut engine = Engine::new(address, signer, fastrand::u64(..));
+        let mut engine = Engine::new(socket.local_addr(), signer, fastrand::u64(..));
         engine.set_routers(membership.routers());
         if let Ok(machine) = socket::machine(socket.local_addr()) {
             engine.set_machine(machine);
         }
-        if !socket::is_assigned(address.ip()) {
+        if !socket::is_assigned(socket.local_addr().ip()) {
             engine.await_address();
         }
         Ok(Driver {
             engine,
             socket,
-            address,
-            claimant,
             directory: Client::open(&membership.member.topology, trust, Default::default(), now)?,
             relay: Relay::new(Assignment::new(membership.member.topology.isd_as)),
             membership,
@@ -297,8 +285,11 @@ impl Driver {
         let alarms = self
             .directory
             .alarms(now)
-            .chain(self.membership.alarms(self.directory.trust(), self.address.ip(), now))
-            .chain(self.claimant.as_ref().and_then(Claimant::alarm))
+            .chain(self.membership.alarms(
+                self.directory.trust(),
+                self.socket.local_addr().ip(),
+                now,
+            ))
             .collect();
         Status { alarms, ..self.engine.status(now) }
     }

@@ -99,10 +99,6 @@ impl Driver {
         self.directory.on_used(id, users.iter().map(|it| it.1).fold(at, Mono::max), now);
     }
 
-    pub(crate) fn follow_trust(&mut self) -> tokio::sync::watch::Receiver<Arc<super::Trust>> {
-        self.membership.subscribe(self.directory.trust(), self.clock.now())
-    }
-
     pub(super) fn drive_directory(&mut self, now: Now) {
         self.directory_due = self.directory.drive(now);
         if let Some(until) = self.directory.names_hold_until() {

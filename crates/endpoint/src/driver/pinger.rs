@@ -7,16 +7,12 @@ use std::time::{Duration, Instant};
 
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
-use tessa_clock::Clock;
 use tessa_config::Member;
 use tessa_path::Path;
-use tessa_trust::Credentials;
-use tessa_trust::alias::is_alias;
 use tessa_underlay::HostSocket;
 use tessa_wire::scmp::{Probe, ScmpError};
 use tessa_wire::{Header, IfId, IsdAs, Packet, RawPath, ScionAddr, Scmp};
 
-use super::claimant::Claimant;
 use super::{OpenError, socket};
 
 /// Tests one path. Its answers are not authenticated.
@@ -27,8 +23,6 @@ pub struct Pinger {
     path: RawPath,
     next_hop: SocketAddr,
     sequence: u16,
-    /// Only behind NAT.
-    claimant: Option<(Claimant, Clock)>,
 }
 
 /// What came back for one request.
@@ -60,12 +54,8 @@ impl Pinger {
         let router = member.topology.router_of(path.first_egress());
         let router =
             router.ok_or_else(|| io::Error::other("the path leaves by no router of ours"))?;
-        let (socket, address) = socket::open(member, None)?;
-        let src = ScionAddr::new(member.topology.isd_as, address);
-        let claimant = match is_alias(address.ip()) {
-            true => socket::claimant(address, Credentials::of(member)?.installed_signer())?,
-            false => None,
-        };
+        let socket = socket::bind(member, None)?;
+        let src = ScionAddr::new(member.topology.isd_as, socket.local_addr());
         Ok(Pinger {
             socket,
             src,
@@ -73,7 +63,6 @@ impl Pinger {
             path: path.raw().clone(),
             next_hop: router.internal_addr,
             sequence: 0,
-            claimant: claimant.map(|it| (it, Clock::system())),
         })
     }
 
@@ -95,12 +84,6 @@ impl Pinger {
         request: impl FnOnce(Probe) -> Scmp<'a>,
         timeout: Duration,
     ) -> io::Result<Answer> {
-        let began = Instant::now();
-        while let Some(next_ask) = self.claim()
-            && let Some(left) = timeout.checked_sub(began.elapsed())
-        {
-            self.receive(left.min(next_ask), |_| {})?;
-        }
         self.sequence = self.sequence.wrapping_add(1);
         let probe = Probe { id: self.src.port, sequence: self.sequence };
         let header = Header::new(self.src, self.dst, path);
@@ -111,36 +94,18 @@ impl Pinger {
         while !answer.is_final()
             && let Some(left) = timeout.checked_sub(sent.elapsed())
         {
-            self.receive(left, |bytes| {
+            let mut readable = [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)];
+            match ppoll(&mut readable, Some(left.into()), None) {
+                Ok(_) | Err(Errno::EINTR) => {}
+                Err(errno) => return Err(errno.into()),
+            }
+            self.socket.receive(|_, bytes| {
                 if !answer.is_final() {
                     answer = read(bytes, probe, sent.elapsed()).unwrap_or(answer);
                 }
             })?;
         }
         Ok(answer)
-    }
-
-    /// Behind NAT, claims the alias. Returns how soon to do so again, unless the path's router has bound it.
-    fn claim(&mut self) -> Option<Duration> {
-        let (claimant, clock) = self.claimant.as_mut()?;
-        let send = |router, word: &[u8]| self.socket.queue(router, |out| out.extend(word));
-        let again = claimant.poll([self.next_hop].into_iter(), clock.mono(), send);
-        self.socket.flush();
-        (!claimant.is_bound_at(self.next_hop)).then(|| again - clock.mono())
-    }
-
-    /// Waits up to `timeout` for packets.
-    fn receive(&mut self, timeout: Duration, mut each: impl FnMut(&[u8])) -> io::Result<()> {
-        let mut readable = [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)];
-        match ppoll(&mut readable, Some(timeout.into()), None) {
-            Ok(_) | Err(Errno::EINTR) => {}
-            Err(errno) => return Err(errno.into()),
-        }
-        self.socket.receive(|via, bytes| {
-            self.claimant.iter_mut().for_each(|(claimant, _)| claimant.hear(via, bytes));
-            each(bytes);
-        })?;
-        Ok(())
     }
 }
 
@@ -194,7 +159,7 @@ mod tests {
         if is_echoed {
             router.send_to(&packet(dst, src, Scmp::EchoReply(probe, &[])), host).unwrap();
         }
-        let mut pinger = Pinger { socket, src, dst, path, next_hop, sequence: 0, claimant: None };
+        let mut pinger = Pinger { socket, src, dst, path, next_hop, sequence: 0 };
         pinger.ping(0, Duration::from_secs(1)).unwrap()
     }
 

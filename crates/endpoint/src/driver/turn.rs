@@ -42,7 +42,7 @@ impl Driver {
         let mut now = self.clock.now();
         self.round = (now.mono, Batch::default());
         self.engine.follow_trust(self.directory.trust(), now);
-        let (parts, ip) = ((&mut self.directory, &mut self.engine), self.address.ip());
+        let (parts, ip) = ((&mut self.directory, &mut self.engine), self.socket.local_addr().ip());
         if self.membership.follow_folder(parts, ip, now) {
             self.directory_due = now.mono;
         }
@@ -63,10 +63,6 @@ impl Driver {
             let batch = self.socket.receive_timed(|via, waited, packets| {
                 let now = self.clock.now();
                 engine.set_backlog(self.backlog.take(now.mono, now.mono - waited));
-                let packets = match &mut self.claimant {
-                    Some(claimant) => claimant.sift(via, packets),
-                    None => packets,
-                };
                 let others = match self.directory.asks_elsewhere() {
                     true => asker::sift(packets, &mut answers),
                     false if self.relay.is_on() => packets.iter().map(|it| &**it).collect(),
@@ -112,14 +108,8 @@ impl Driver {
     pub fn flush(&mut self) {
         let now = self.catch_up(self.clock.now());
         let (engine, membership, socket) = (&self.engine, &self.membership, &mut self.socket);
-        let claims = self.claimant.as_mut().map_or(Mono::NEVER, |claimant| {
-            let send = |router, word: &[u8]| socket.queue(router, |out| out.extend(word));
-            let routers = membership.member.topology.routers.iter().map(|it| it.internal_addr);
-            claimant.poll(routers, now.mono, send)
-        });
-        let mut asker = HostAsker { engine, membership, socket, address: self.address };
-        let asks = self.directory.ask_elsewhere(&mut asker, now);
-        self.inquiry_due = self.engine.inquire(now).min(asks).min(claims);
+        let asks = self.directory.ask_elsewhere(&mut HostAsker { engine, membership, socket }, now);
+        self.inquiry_due = self.engine.inquire(now).min(asks);
         self.engine.return_untaken(now);
         let socket = &mut self.socket;
         self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));

@@ -141,9 +141,6 @@ impl Leader {
                     self.worker.lane.spread();
                     let _ = reply.send(());
                 }
-                Some(Order::Trust(reply)) => {
-                    drop(reply.send(self.worker.lane.driver.follow_trust()))
-                }
                 Some(Order::Stop) => break,
             }
         }

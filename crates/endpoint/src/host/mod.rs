@@ -213,14 +213,6 @@ impl Host {
         self.resolver.clone().start()
     }
 
-    /// Its key and all that it trusts, for an application that signs and verifies statements of its own. From the
-    /// first call on, the host makes a copy at each change.
-    pub async fn trust(&self) -> Result<watch::Receiver<Arc<crate::Trust>>, HostError> {
-        let (reply, answer) = oneshot::channel();
-        self.crew.tell(FIRST, Command::Order(Order::Trust(reply)));
-        answer.await.map_err(|_| HostError::Stopped)
-    }
-
     /// Counts since the host started.
     pub async fn stats(&self) -> Result<Stats, HostError> {
         Ok(self.status().await?.stats)

@@ -55,8 +55,6 @@ pub(super) enum Order {
     Fork,
     /// Share all members out among them.
     Spread(oneshot::Sender<()>),
-    /// Tell what the first lane trusts, from now on.
-    Trust(oneshot::Sender<watch::Receiver<Arc<crate::Trust>>>),
     Stop,
 }
 

@@ -6,8 +6,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
 use hyper::{HeaderMap, Method, StatusCode};
-use tessa_clock::Wall;
-use tessa_endpoint::{Address, Deadline, HostError, Message, Pending, Permit, Reply};
+use tessa_endpoint::{Address, Deadline, HostError, IsdAs, Message, Pending, Permit, Reply};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::task::coop::consume_budget;
@@ -15,16 +14,12 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::application::{Failure, KEEP_IDLE, Times};
 use super::label::{KEY, Label};
-use super::signed::taking;
 use super::{Application, Gateway, STOP_POLL};
-use crate::log::Seq;
 use crate::meter::Outcome;
 use crate::settle::receiver::{self, Action, Answer, Caller, JobId, Offered, Request};
-use crate::settle::signed::wire::SignedCall;
 use crate::settle::wire::{Enclosed, Question, Why, Word};
 use crate::settle::{
-    Arbiter, Content, Fingerprint, Key, NoOutcome, Record, Route, SETTLE_WAIT, State, Told,
-    deadline_at, deadline_text,
+    Arbiter, Content, Key, NoOutcome, Route, SETTLE_WAIT, State, Told, deadline_at, deadline_text,
 };
 
 /// How long an answer is waited for past its limit, once no earlier one comes. A stop waits for it.
@@ -110,93 +105,71 @@ pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
 pub(super) async fn settle(gateway: &Arc<Gateway>, key: &Key, state: State) -> Told {
     let (settled, actions) = gateway.receiver.feed(|receiver, _| receiver.settle(key, state));
     act(gateway, actions);
-    once_durable(gateway, settled?).await
-}
-
-/// A received key's record, once no crash can take it back.
-pub(super) async fn once_durable(gateway: &Gateway, (record, seq): (Record, Seq)) -> Told {
+    let (record, seq) = settled?;
     let late = |_| NoOutcome::NoRoom("the log has not reached the disk in time".to_owned());
     timeout(SETTLE_WAIT, gateway.book.0.synced(seq)).await.map_err(late)?;
     Ok(Arc::new(record))
 }
 
-/// Only a call that is signed, or whose record must be read from the disk, gets one of the `tasks`.
+/// Only a call whose record must be read from the disk gets one of the `tasks`.
 fn take(gateway: &Arc<Gateway>, pending: Pending, tasks: &mut JoinSet<()>) {
+    let call = |gateway: &Arc<Gateway>, request, pending| {
+        act(gateway, gateway.receiver.feed(|it, now| it.call(request, pending, now)).1);
+    };
     match read(gateway, &pending) {
         Ok(Some(request)) if gateway.book.needs_disk(&request.key) => {
             let gateway = Arc::clone(gateway);
             tasks.spawn(async move {
                 gateway.book.warm(&request.key).await;
-                hand_on(&gateway, request, pending);
+                call(&gateway, request, pending);
             });
         }
-        Ok(Some(request)) => hand_on(gateway, request, pending),
-        Ok(None) => reply(pending, gateway.receiver.look(Receiver::describe)),
-        Err(why) => match SignedCall::parse(&pending.message.label).filter(|_| pending.is_call()) {
-            Some(call) => drop(tasks.spawn(taking::take(Arc::clone(gateway), call, pending))),
-            None => {
-                count(gateway, pending.message.from, Outcome::NotSent, Duration::ZERO, Some(why));
-                reply(pending, Word::Declined(Why::Unreadable));
-            }
-        },
+        Ok(Some(request)) => call(gateway, request, pending),
+        Ok(None) => reply(pending, gateway.receiver.look(Receiver::describe), &[]),
+        Err(why) => {
+            count(gateway, pending.message.from, Outcome::NotSent, Duration::ZERO, Some(why));
+            reply(pending, Word::Declined(Why::Unreadable), &[]);
+        }
     }
-}
-
-pub(super) fn hand_on(gateway: &Arc<Gateway>, request: Request, pending: Pending) {
-    act(gateway, gateway.receiver.feed(|it, now| it.call(request, pending, now)).1);
 }
 
 /// `None` for a describe.
 fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String> {
-    let Message { from, label, .. } = &pending.message;
-    if pending.is_call() {
-        let question = Question::parse(label).ok_or("its label is not a gateway's")?;
-        return Ok(request_for(gateway, pending, question));
-    }
-    let (label, unique) = (Label::parse(label)?, format!("{:032x}", fastrand::u128(..)));
-    let key = Key::plain(from.isd_as, &unique, label.key().unwrap_or_default());
-    let deadline = deadline_at(pending.permit().hand_over_by.wall_at_most()).unwrap_or_default();
-    let terms = (Arbiter::Nobody, gateway.receiver.clock.now().wall, deadline);
-    let message = offered(pending, label.kind().to_owned(), false);
-    Ok(Some(request(gateway, pending, key, terms, None, Some(message))))
-}
-
-/// The same for a call that asks this `question`.
-pub(super) fn request_for(
-    gateway: &Gateway,
-    pending: &Pending,
-    question: Question,
-) -> Option<Request> {
-    let (about, fingerprint, message) = match question {
-        Question::Describe => return None,
-        Question::Offer { about, kind, is_bulk } => {
-            (about, None, Some(offered(pending, kind, is_bulk)))
+    let (Message { from, body, label, networks, .. }, permit) =
+        (&pending.message, pending.permit());
+    let (from, clock) = (*from, &gateway.receiver.clock);
+    let offered = |kind: String, is_bulk| {
+        let content = Content::of(&kind, body);
+        Offered {
+            kind,
+            body: body.clone(),
+            content,
+            route: Route::new(Vec::new(), networks.to_vec()),
+            is_bulk,
         }
-        Question::Void { about, fingerprint } => (about, fingerprint, None),
     };
-    let key = Key::received(pending.message.from.isd_as, &about.key);
-    let terms = (about.arbiter, about.opened, about.deadline);
-    Some(request(gateway, pending, key, terms, fingerprint, message))
-}
-
-fn offered(pending: &Pending, kind: String, is_bulk: bool) -> Offered {
-    let Message { body, networks, .. } = &pending.message;
-    let (content, route) = (Content::of(&kind, body), Route::new(Vec::new(), networks.to_vec()));
-    Offered { kind, body: body.clone(), content, route, is_bulk }
-}
-
-fn request(
-    gateway: &Gateway,
-    pending: &Pending,
-    key: Key,
-    (arbiter, opened, deadline): (Arbiter, Wall, Wall),
-    fingerprint: Option<Fingerprint>,
-    message: Option<Offered>,
-) -> Request {
-    let fingerprint = message.as_ref().map(|it| it.content.fingerprint).or(fingerprint);
-    let answer_by = gateway.receiver.clock.mono_at(pending.permit().answer_by);
-    let from = pending.message.from;
-    Request { from, key, arbiter, opened, deadline, answer_by, fingerprint, message, signing: None }
+    let request = |key, (arbiter, opened, deadline), fingerprint, message: Option<Offered>| {
+        let fingerprint = message.as_ref().map(|it| it.content.fingerprint).or(fingerprint);
+        let answer_by = clock.mono_at(permit.answer_by);
+        Some(Request { from, key, arbiter, opened, deadline, answer_by, fingerprint, message })
+    };
+    if !pending.is_call() {
+        let (label, unique) = (Label::parse(label)?, format!("{:032x}", fastrand::u128(..)));
+        let key = Key::plain(from.isd_as, &unique, label.key().unwrap_or_default());
+        let deadline = deadline_at(permit.hand_over_by.wall_at_most()).unwrap_or_default();
+        let terms = (Arbiter::Nobody, clock.now().wall, deadline);
+        return Ok(request(key, terms, None, Some(offered(label.kind().to_owned(), false))));
+    }
+    let (about, fingerprint, message) = match Question::parse(label) {
+        None => return Err("its label is not a gateway's".to_owned()),
+        Some(Question::Describe) => return Ok(None),
+        Some(Question::Offer { about, kind, is_bulk }) => {
+            (about, None, Some(offered(kind, is_bulk)))
+        }
+        Some(Question::Void { about, fingerprint }) => (about, fingerprint, None),
+    };
+    let key = Key::received(from.isd_as, &about.key);
+    Ok(request(key, (about.arbiter, about.opened, about.deadline), fingerprint, message))
 }
 
 /// Keeps the receiving side going.
@@ -230,15 +203,12 @@ fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Pending>>) {
                     });
                 });
             }
-            Action::Reply(pending, word, _) if !pending.is_call() => reply(pending, word),
-            Action::Reply(pending, word, Enclosed { networks, answer, verdict }) => {
-                let verdict = verdict.as_deref().and_then(|it| it.as_ref().ok());
-                let reply = to_reply(&word.with_verdict(&networks, verdict));
-                let Some(answer) = answer else {
-                    pending.reply(reply);
-                    continue;
-                };
-                let (its, (_, first)) = (Arc::clone(gateway), gateway.threads.pick(0));
+            Action::Reply(pending, word, Enclosed { networks, answer: None }) => {
+                reply(pending, word, &networks);
+            }
+            Action::Reply(pending, word, Enclosed { networks, answer: Some(answer) }) => {
+                let (its, reply) = (Arc::clone(gateway), to_reply(word, &networks));
+                let (_, first) = gateway.threads.pick(0);
                 first.spawn(async move { its.courier.answer(pending, reply, &answer).await });
             }
             Action::Count { from, outcome, took, why } => count(gateway, from, outcome, took, why),
@@ -247,27 +217,21 @@ fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Pending>>) {
 }
 
 /// The sender of a plain message has no word for "rejected".
-pub(super) fn reply(pending: Pending, word: Word) {
+fn reply(pending: Pending, word: Word, networks: &[IsdAs]) {
     match word {
-        _ if pending.is_call() => drop(pending.reply(to_reply(&word.to_bytes(&[])))),
+        _ if pending.is_call() => drop(pending.reply(to_reply(word, networks))),
         Word::Decided(State::Acknowledged) => drop(pending.acknowledge()),
         Word::Decided(State::Void) | Word::Declined(_) => pending.decline(),
         _ => drop(pending),
     }
 }
 
-fn to_reply(word: &[u8]) -> Reply {
-    Reply::new(word).expect("a word has a few bytes")
+fn to_reply(word: Word, networks: &[IsdAs]) -> Reply {
+    Reply::new(&word.to_bytes(networks)).expect("a word has a few bytes")
 }
 
 /// Logs one failure a second at most, since other members decide how many there are.
-pub(super) fn count(
-    gateway: &Gateway,
-    from: Address,
-    outcome: Outcome,
-    took: Duration,
-    why: Option<String>,
-) {
+fn count(gateway: &Gateway, from: Address, outcome: Outcome, took: Duration, why: Option<String>) {
     gateway.received.record_payment(from.isd_as, outcome, took);
     if let Some(reason) = why
         && gateway.delivery_warnings.allows(SystemTime::now())

@@ -27,7 +27,6 @@ mod seats;
 mod seldom;
 mod send;
 mod server;
-mod signed;
 mod site;
 mod store;
 #[cfg(feature = "testing")]
@@ -59,7 +58,6 @@ use crate::Station;
 use crate::audit::AuditFile;
 use crate::log::{Log, LogError};
 use crate::meter::Meter;
-use crate::receipt::Notary;
 use crate::settle::{Book, ledger_id};
 
 /// The most clients' connections: enough for 50,000 messages a second over round trips of 300 ms.
@@ -112,7 +110,6 @@ pub struct Gateway {
     courier: Courier,
     options: Options,
     book: Book,
-    notary: Arc<Notary>,
     resolver: tessa_endpoint::Resolver,
     senders: send::Senders,
     store: store::Store,
@@ -133,16 +130,12 @@ impl Gateway {
         let (has_application, ledger) =
             (options.application.is_some(), options.ledger.as_deref().map(ledger_id));
         let (threads, resolver) = (Threads::start()?, station.host.resolver());
-        let trust = station.host.trust().await.map_err(io::Error::other)?;
-        let notary = Notary::new(options.log.disk().path(), trust);
-        let senders =
-            send::Senders::new(&book, here, &clock, resolver.clone(), &notary, threads.count())
-                .map_err(io::Error::other)?;
+        let senders = send::Senders::new(&book, here, &clock, resolver.clone(), threads.count())
+            .map_err(io::Error::other)?;
         let receiver = deliver::Receiver::new(book.clone(), here, has_application, ledger)
             .map_err(io::Error::other)?;
         Ok(Arc::new(Gateway {
             book,
-            notary,
             resolver,
             senders,
             store: store::Store::default(),
@@ -260,7 +253,6 @@ impl Gateway {
                  give --ledger only to one that keeps a ledger",
             );
         }
-        self.notary.report(&mut snapshot);
         self.server.report(&mut snapshot);
         self.senders.report_instances(&mut snapshot);
         self.options.tls.iter().for_each(|tls| tls.report(&mut snapshot));

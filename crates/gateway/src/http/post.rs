@@ -90,7 +90,6 @@ async fn read_head(call: &Call<'_>) -> Result<(Query, Label, Key, Wishes), Refus
     }
     let wishes = Wishes {
         is_bulk: query.is_bulk == Some(true) && !query.to.is_empty(),
-        is_signed: query.is_signed == Some(true),
         after,
         stored: None,
     };

@@ -48,9 +48,6 @@ pub(super) struct Told<'a> {
     /// It is in the outbox.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     stored: bool,
-    /// For a signed try, whether its receipt is there.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    receipt: Option<bool>,
     answer: Option<Shown<'a>>,
 }
 
@@ -127,10 +124,6 @@ impl<'a> Told<'a> {
             networks: route.map_or(&[], |route| route.networks()),
             estimated: route.is_some_and(|route| route.is_estimate),
             stored: record.kept().is_some(),
-            receipt: record
-                .signed
-                .as_ref()
-                .map(|_| record.signed_verdict().is_some() && record.state.has_receipt()),
             answer: record.answer.as_deref().map(Shown::of),
         }
     }

@@ -22,10 +22,8 @@ use super::Gateway;
 use super::driver::Driver;
 use super::label::Label;
 use super::threads::Threads;
-use crate::receipt::Notary;
 use crate::settle::foreign::{self, Inquiry};
 use crate::settle::sender::{self, Action, Call, Claim, Claims, Heard, Outbox, Roll, Sent};
-use crate::settle::signed::Verdict;
 use crate::settle::wire::{Enclosed, Question, Word};
 use crate::settle::{Arbiter, Book, Census, Key, NoOutcome, Order, Record, State, Told};
 
@@ -66,7 +64,6 @@ impl Senders {
         here: Address,
         clock: &Clock,
         resolver: Resolver,
-        notary: &Arc<Notary>,
         threads: usize,
     ) -> Result<Senders, String> {
         let claims = Claims::for_sides(threads);
@@ -77,8 +74,6 @@ impl Senders {
             let mut sender =
                 Sender::new(book.clone(), here, outbox.clone(), clock.now(), side.clone())?;
             sender.learn_with(&roll);
-            let notary = Arc::clone(notary);
-            sender.sign_with(move || notary.signatory());
             each.push(Driver::new(sender, clock.clone()));
         }
         let woken = each.iter().map(|_| Woken::default()).collect();
@@ -206,7 +201,6 @@ impl Gateway {
     ) -> Told {
         let Some((question, instances)) = record.question_for_answer() else { return Ok(record) };
         let ends = Deadline::after(wait.min(DEFAULT_TIMEOUT));
-        let offer = record.why_unsigned().and_then(|_| record.signed_offer());
         for (left, to) in (1..=instances.len() as u32).rev().zip(instances) {
             if ends.has_passed() {
                 break;
@@ -214,8 +208,7 @@ impl Gateway {
             // One that is silent must leave time for the others.
             let terms =
                 Terms { leave_by: Deadline::after(ends.left() / (left + 1)), ..Terms::by(ends) };
-            let sent = Sent::Call(question.clone(), Bytes::new());
-            let ended = self.transmit_for(offer.as_deref(), to, sent, terms).await;
+            let ended = self.transmit(to, Sent::Call(question.clone(), Bytes::new()), terms).await;
             if let (Heard::Word(Word::Decided(_)), _) = ended {
                 let key = &record.key;
                 return self
@@ -249,12 +242,7 @@ impl Gateway {
         told.await.unwrap_or_else(|_| Err(NoOutcome::NoRoom("the gateway is stopping".to_owned())))
     }
 
-    pub(super) async fn transmit(
-        &self,
-        to: Address,
-        sent: Sent,
-        terms: Terms,
-    ) -> (Heard, Enclosed) {
+    async fn transmit(&self, to: Address, sent: Sent, terms: Terms) -> (Heard, Enclosed) {
         let endpoint = &self.station.endpoint;
         match sent {
             Sent::Call(question, body) => {
@@ -353,24 +341,22 @@ async fn make(gateway: Arc<Gateway>, thread: usize, call: Box<Call>) {
     };
     let (heard, networks) = tokio::select! {
         biased;
-        ended = gateway.transmit_for(call.signed.as_deref(), call.to, call.sent.clone(), terms) => ended,
+        ended = gateway.transmit(call.to, call.sent.clone(), terms) => ended,
         never = tracing => never,
     };
     feed(&gateway, thread, |sender, now| sender.hear(&call, heard, networks, now));
 }
 
-pub(super) fn replied(Answered { reply, answer }: Answered) -> (Heard, Enclosed) {
-    let rest = &mut &reply[..];
-    match Word::parse(rest) {
+fn replied(Answered { reply, answer }: Answered) -> (Heard, Enclosed) {
+    match Word::parse(&reply) {
         Some((word, networks)) => {
-            let verdict = Verdict::take(rest).map(|it| Box::new(Ok(it)));
-            (Heard::Word(word), Enclosed { networks, answer: answer.map(Arc::new), verdict })
+            (Heard::Word(word), Enclosed { networks, answer: answer.map(Arc::new) })
         }
         None => (Heard::Lost("its reply is not a gateway's".to_owned()), Enclosed::default()),
     }
 }
 
-pub(super) fn failed(error: SendError) -> Heard {
+fn failed(error: SendError) -> Heard {
     match error {
         SendError::NotSent(NotSent::NoCalls) => Heard::Word(Word::Arbiter(Arbiter::Nobody)),
         SendError::NotSent(why) => Heard::Unsent { may_pass: may_pass(&why), why: why.to_string() },
@@ -382,7 +368,6 @@ pub(super) fn failed(error: SendError) -> Heard {
 fn may_pass(why: &NotSent) -> bool {
     match why {
         NotSent::NoPaths(why) => why.is_transient(),
-        NotSent::BehindNat => false,
         why => !matches!(why, NotSent::Closed | NotSent::Declined(Refusal::ByApplication)),
     }
 }

@@ -114,7 +114,7 @@ async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
         return Box::pin(keys::delete(call, key)).await;
     }
     call.check_log()?;
-    let (name, receipt) = (path.strip_prefix("/v1/names/"), path.strip_prefix("/v1/receipts/"));
+    let name = path.strip_prefix("/v1/names/");
     let refusal = match (path, key) {
         ("/v1/messages", _) if method == Method::POST => return post::post(call, body).await,
         ("/v1/messages", _) => Refusal::of_method("POST"),
@@ -130,15 +130,12 @@ async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
         _ if let Some(name) = name.filter(|_| is_get) => {
             return Box::pin(super::names::get(call, name)).await;
         }
-        _ if let Some(key) = receipt.filter(|_| is_get) => {
-            return Box::pin(super::signed::get(call, key)).await;
-        }
-        _ if name.or(receipt).is_some() => Refusal::of_method("GET"),
+        _ if name.is_some() => Refusal::of_method("GET"),
         ("/v1/outcomes" | "/v1/log", _) => Refusal::of_method("GET"),
         _ => Refusal::new(
             StatusCode::NOT_FOUND,
             "no such path; there are /v1/messages, /v1/messages/KEY, /v1/outcomes, /v1/log, \
-             /v1/names/NAME, /v1/receipts/KEY, /health, /metrics and /status",
+             /v1/names/NAME, /health, /metrics and /status",
         ),
     };
     match *method {

@@ -12,7 +12,7 @@ use super::{EVERY_TRY, Id, Key, MAX_OFFERING, Record, system_time};
 use crate::log::{self, Entry, Log, Seq, Stage};
 
 /// A key's last record, and its place in the log.
-pub(crate) type Last = (Record, Seq);
+pub(super) type Last = (Record, Seq);
 
 /// Only [`get`](Self::get) may read the disk, and only for a final key that is known.
 #[derive(Clone)]
@@ -24,7 +24,7 @@ impl Book {
     }
 
     /// It need not be durable yet.
-    pub fn get(&self, key: &Key) -> Result<Option<Last>, String> {
+    pub(super) fn get(&self, key: &Key) -> Result<Option<Last>, String> {
         let found = self.0.get(&stored(key)).map_err(|error| error.to_string())?;
         found.map(|(entry, seq)| Ok((read(key.clone(), &entry)?, seq))).transpose()
     }

@@ -14,7 +14,6 @@ pub(crate) mod receiver;
 mod record;
 mod route;
 pub(crate) mod sender;
-pub(crate) mod signed;
 mod stored;
 #[cfg(test)]
 mod trials;

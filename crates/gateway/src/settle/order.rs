@@ -33,8 +33,6 @@ pub(crate) struct Order {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Wishes {
     pub is_bulk: bool,
-    /// It goes only to a receiver that signs its verdict.
-    pub is_signed: bool,
     /// The key that it follows, or that it follows none. If the client does not say, it is as in the last try.
     pub after: Option<Option<Key>>,
     pub stored: Option<Arc<Written>>,

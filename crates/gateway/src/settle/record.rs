@@ -13,7 +13,6 @@ use tessa_endpoint::{Address, IsdAs, Name};
 use super::plan::Plan;
 use super::{NoOutcome, Route};
 use crate::meter::Outcome;
-use crate::settle::signed::Signed;
 
 /// A void up to this deadline covers every try.
 pub(crate) const EVERY_TRY: Wall = Wall::NEVER;
@@ -88,15 +87,10 @@ impl Content {
     /// `kind` is the `Content-Type`, or empty.
     pub fn of(kind: &str, body: &[u8]) -> Content {
         let digest = sha256(digest(&SHA256, body));
-        let fingerprint = Content::fingerprint_of(kind, &digest);
-        Content { fingerprint, digest, bytes: body.len() as u32 }
-    }
-
-    pub fn fingerprint_of(kind: &str, digest: &[u8; 32]) -> Fingerprint {
         let mut both = Context::new(&SHA256);
-        both.update(digest);
+        both.update(&digest);
         both.update(kind.as_bytes());
-        sha256(both.finish())
+        Content { fingerprint: sha256(both.finish()), digest, bytes: body.len() as u32 }
     }
 }
 
@@ -186,7 +180,6 @@ pub(crate) struct Record {
     pub plan: Option<Box<Plan>>,
     /// What the application said with its verdict, if anything.
     pub answer: Option<Arc<Answer>>,
-    pub signed: Option<Box<Signed>>,
 }
 
 impl Record {
@@ -208,7 +201,6 @@ impl Record {
             route: Some(Route::default()),
             plan: None,
             answer: None,
-            signed: None,
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to name bound content reason route plan answer`,
 //! big-endian. A list starts with its length in two bytes, and so does text. An optional part starts
-//! with 0 or 1, and a route that is an estimate with 2. Only a signed payment's record goes on, with 1 and its signatures.
+//! with 0 or 1, and a route that is an estimate with 2.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -14,7 +14,6 @@ use tessa_endpoint::{Address, IsdAs};
 
 use super::plan::Plan;
 use super::{Arbiter, Content, Key, Record, Route, State};
-use crate::settle::signed::Signed;
 
 const VERSION: u8 = 1;
 /// A record may have 60 KiB. Reasons can quote what a peer says, and a message that is resent for a
@@ -59,9 +58,6 @@ impl Record {
         }
         put_option(&mut out, &self.plan, |out, plan| Plan::put(out, plan));
         put_option(&mut out, &self.answer, |out, answer| answer.write(out));
-        if self.signed.is_some() {
-            put_option(&mut out, &self.signed, |out, signed| Signed::put(out, signed));
-        }
         out.into()
     }
 
@@ -88,7 +84,6 @@ impl Record {
             route: route(bytes)?,
             plan: option(bytes, Plan::take)?,
             answer: option(bytes, Answer::read)?.map(Arc::new),
-            signed: if bytes.is_empty() { None } else { Some(option(bytes, Signed::take)??) },
         };
         bytes.is_empty().then_some(record)
     }

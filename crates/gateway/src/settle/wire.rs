@@ -12,13 +12,12 @@ use super::stored::{
     state, text, wall,
 };
 use super::{Arbiter, Fingerprint, State};
-use crate::settle::signed::Verdict;
 
 const VERSION: u8 = 2;
 /// The longest key or type.
 pub(crate) const MAX_VALUE_BYTES: usize = 255;
-/// What a reply has for networks and a signature, after the decision and their number.
-const DECISION_ROOM: usize = MAX_ANSWERED_REPLY - 6;
+/// As many as fit a reply, after the decision and their number.
+const MAX_NETWORKS: usize = (MAX_ANSWERED_REPLY - 6) / 8;
 
 /// A call's label.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,8 +55,6 @@ pub(crate) enum Word {
     Declined(Why),
     /// This call did nothing, since it asked who decides here, or named another.
     Arbiter(Arbiter),
-    /// The caller's warrant is on the disk.
-    Introduced,
 }
 
 /// What comes with a decision.
@@ -66,8 +63,6 @@ pub(crate) struct Enclosed {
     /// For a void: those that its try's message came by, if it came.
     pub networks: Vec<IsdAs>,
     pub answer: Option<Arc<Answer>>,
-    /// Its signature. For a signed try, the sending side gets only one that is checked, or why there is none.
-    pub verdict: Option<Box<Result<Verdict, String>>>,
 }
 
 /// Why a call did nothing.
@@ -85,35 +80,17 @@ pub(crate) enum Why {
     Unreachable,
     #[error("its application did not take the message")]
     NotTaken,
-    #[error("its gateway has not been given this one's warrant")]
-    Stranger,
-    #[error("its gateway cannot check or make a signature now")]
-    Unchecked,
-    #[error(
-        "its gateway refuses the signature, as for a clock that is a minute ahead, and logs why"
-    )]
-    BadSignature,
 }
 
 impl Why {
-    const ALL: [Why; 9] = {
+    const ALL: [Why; 6] = {
         use Why::*;
-        [
-            Unreadable,
-            NoApplication,
-            NoRoom,
-            NoTime,
-            Unreachable,
-            NotTaken,
-            Stranger,
-            Unchecked,
-            BadSignature,
-        ]
+        [Unreadable, NoApplication, NoRoom, NoTime, Unreachable, NotTaken]
     };
 
     /// Whether the same instance may take the message a little later.
     pub fn may_pass(self) -> bool {
-        !matches!(self, Why::Unreadable | Why::NoApplication | Why::BadSignature)
+        !matches!(self, Why::Unreadable | Why::NoApplication)
     }
 }
 
@@ -168,26 +145,17 @@ impl Question {
 impl Word {
     /// A decision comes with the `networks` that the try's message came by, for a sender that has lost them.
     pub fn to_bytes(self, networks: &[IsdAs]) -> Vec<u8> {
-        self.with_verdict(networks, None)
-    }
-
-    /// The same, and then the decision's signature.
-    pub fn with_verdict(self, networks: &[IsdAs], verdict: Option<&Verdict>) -> Vec<u8> {
         let mut out = Vec::with_capacity(18);
         match self {
             Word::Decided(state) => {
                 out.put_u8(1);
                 put_state(&mut out, state);
-                let mut signed = Vec::new();
-                verdict.inspect(|verdict| Verdict::put(&mut signed, verdict));
-                let fits = 8 * networks.len() + signed.len() <= DECISION_ROOM;
-                put_networks(&mut out, if fits { networks } else { &[] });
-                out.extend(signed);
+                let networks = if networks.len() > MAX_NETWORKS { &[] } else { networks };
+                put_networks(&mut out, networks);
             }
             Word::Open => out.put_u8(2),
             Word::Forgotten => out.put_u8(3),
             Word::Taken => out.put_u8(6),
-            Word::Introduced => out.put_u8(7),
             Word::Declined(why) => out.extend([4, why as u8]),
             Word::Arbiter(arbiter) => {
                 out.put_u8(5);
@@ -197,8 +165,9 @@ impl Word {
         out
     }
 
-    /// Leaves what follows the known fields.
-    pub fn parse(bytes: &mut &[u8]) -> Option<(Word, Vec<IsdAs>)> {
+    /// What follows the known fields is skipped.
+    pub fn parse(mut bytes: &[u8]) -> Option<(Word, Vec<IsdAs>)> {
+        let bytes = &mut bytes;
         let word = match bytes.try_get_u8().ok()? {
             1 => {
                 let state = state(bytes).filter(|it| it.is_verdict() || *it == State::Void)?;
@@ -213,7 +182,6 @@ impl Word {
             }
             5 => arbiter(bytes).map(Word::Arbiter),
             6 => Some(Word::Taken),
-            7 => Some(Word::Introduced),
             _ => None,
         };
         Some((word?, Vec::new()))
@@ -270,11 +238,11 @@ mod tests {
             (Word::Arbiter(Arbiter::Log([0x11; 16])), "05 01 11111111111111111111111111111111"),
         ] {
             assert_eq!(word.to_bytes(&[]), bytes(text));
-            assert_eq!(Word::parse(&mut &*bytes(&format!("{text}ff"))), Some((word, vec![])));
+            assert_eq!(Word::parse(&bytes(&format!("{text}ff"))), Some((word, vec![])));
         }
         let (word, text) = (Word::Decided(State::Void), "01 04 0000 0001 0001000000000002");
         assert_eq!(word.to_bytes(&[IsdAs::new(1, 2)]), bytes(text));
-        assert_eq!(Word::parse(&mut &*bytes(text)), Some((word, vec![IsdAs::new(1, 2)])));
+        assert_eq!(Word::parse(&bytes(text)), Some((word, vec![IsdAs::new(1, 2)])));
         assert!(word.to_bytes(&[IsdAs(1); 200]).len() <= MAX_ANSWERED_REPLY);
     }
 
@@ -290,7 +258,7 @@ mod tests {
     proptest! {
         #[test]
         fn nothing_makes_the_parsers_panic(bytes in prop::collection::vec(0..6u8, 0..60)) {
-            let _ = (Question::parse(&bytes), Word::parse(&mut &*bytes));
+            let _ = (Question::parse(&bytes), Word::parse(&bytes));
         }
     }
 }

@@ -5,7 +5,6 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_wire::IsdAs;
 
-use super::rank;
 use super::stopwatch::Stopwatch;
 use crate::emulate::FaultTable;
 use crate::events::lie::Liar;
@@ -21,14 +20,9 @@ pub(super) struct Watched {
     pub tap: Tap,
     pub stopwatch: Stopwatch,
     pub interfaces: usize,
-    pub works_when_idle: bool,
 }
 
 impl Witness for Watched {
-    fn worker_setup(&self) -> Option<fn()> {
-        self.works_when_idle.then_some(rank::take_idle_time)
-    }
-
     fn on_read(&mut self, from: Peer, body: &Body) {
         if let Body::Lookup(message) = body {
             self.stopwatch.read(now(), from, message);

@@ -1,6 +1,5 @@
 //! Checking packets and sending them on.
 
-mod bindings;
 mod busy;
 mod deliver;
 mod one_hop;
@@ -10,12 +9,10 @@ mod segments;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 
-pub use bindings::Bindings;
 use tessa_clock::{Budget, Mono, Now, Wall};
-use tessa_trust::alias::is_alias;
 use tessa_underlay::{Outbox, SocketPair, prefetch};
 use tessa_wire::notice::{Load, wants_notices};
 use tessa_wire::scmp::ScmpError;
@@ -58,8 +55,6 @@ pub struct Forwarder {
     reporter: Reporter,
     /// The hosts that get nothing for now.
     pub(crate) unresolved: BTreeSet<IpAddr>,
-    /// Without them, it serves no host behind NAT.
-    pub bindings: Option<Arc<Bindings>>,
     /// A thread that is not alone replaces them.
     pub lanes: Lanes,
     /// Whether other threads have reason to consult the watch.
@@ -100,7 +95,6 @@ impl Forwarder {
             questions: 0,
             replier: Replier::new(),
             unresolved: BTreeSet::new(),
-            bindings: None,
             counters: Counters::default(),
         }
     }
@@ -233,9 +227,7 @@ impl Forwarder {
         if is_status(bytes) {
             return self.hear_question(*route, bytes);
         }
-        let Ok(packet) = Packet::parse(&*bytes) else {
-            return self.hear_word(now.mono, *route, bytes, out);
-        };
+        let packet = Packet::parse(&*bytes)?;
         match (packet.path_type(), packet.next_header()) {
             (PathType::Scion, _) => self.pass(now, (route, by_lane), bytes, out, segments::check),
             (_, protocol::BFD) => self.hear_keepalive(now.mono, (*route, by_lane), bytes),
@@ -291,13 +283,10 @@ impl Forwarder {
                 let next = &self.table.links[onward.link].route;
                 ((next.socket, out.place(lane.as_ref().unwrap_or(next))), rewrite)
             }
-            Verdict::Deliver(mut remote, rewrite) => {
-                if is_alias(remote.ip()) {
-                    remote = self.outside_of(remote, now.mono).ok_or(DropReason::NoBinding)?;
-                }
-                if self.unresolved.contains(&remote.ip()) {
-                    return Err(DropReason::NoHost.into());
-                }
+            Verdict::Deliver(remote, _) if self.unresolved.contains(&remote.ip()) => {
+                return Err(DropReason::NoHost.into());
+            }
+            Verdict::Deliver(remote, rewrite) => {
                 self.counters.delivered += 1;
                 ((INTERNAL, out.place(&SocketPair { socket: INTERNAL, remote })), rewrite)
             }
@@ -428,26 +417,6 @@ impl Forwarder {
         };
         self.hear(Heard::Question { replica: route.remote, nonce });
         Ok(())
-    }
-
-    /// Answers a host behind NAT, if that is who has sent what is no SCION packet.
-    #[cold]
-    fn hear_word(
-        &self,
-        now: Mono,
-        route: SocketPair,
-        bytes: &[u8],
-        out: &mut Outbox,
-    ) -> Result<(), Refusal> {
-        let bindings = self.bindings.as_ref().filter(|_| route.socket == INTERNAL);
-        let answer = bindings.ok_or(DropReason::Malformed)?.answer(route.remote, bytes, now)?;
-        out.queue_urgent(route, |out| out.extend(answer));
-        Ok(())
-    }
-
-    #[cold]
-    fn outside_of(&self, alias: SocketAddr, now: Mono) -> Option<SocketAddr> {
-        self.bindings.as_ref()?.outside_of(alias, now)
     }
 
     fn hear(&mut self, heard: Heard) {

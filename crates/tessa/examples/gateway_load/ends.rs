@@ -14,25 +14,19 @@ use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::server::conn::http1::Builder;
 use hyper::service::service_fn;
 use hyper::{Request, Response, Uri};
+use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::setup::PAYER;
-use crate::tls::Tls;
 
-/// What both ends know of every payment.
-#[derive(Clone, Default)]
-pub struct Shape {
-    pub bytes: usize,
-    pub answer_bytes: usize,
-    pub is_signed: bool,
-    pub tls: Tls,
-}
+/// The size of a pacs.008.
+const BYTES: usize = 2425;
 
 /// Random bytes that follow from a payment's number.
-pub fn body(number: u64, len: usize) -> Vec<u8> {
-    let mut bytes = vec![0; len];
+pub fn body(number: u64) -> Vec<u8> {
+    let mut bytes = vec![0; BYTES];
     fastrand::Rng::with_seed(number).fill(&mut bytes);
     bytes
 }
@@ -45,7 +39,7 @@ fn answer(number: u64, len: usize) -> String {
 }
 
 pub struct Client {
-    shape: Shape,
+    answer_bytes: usize,
     gateway: SocketAddr,
     target: Uri,
     idle: Mutex<Vec<SendRequest<Full<Bytes>>>>,
@@ -53,11 +47,10 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(gateway: SocketAddr, to: &str, shape: Shape, connections: usize) -> Client {
-        let signed = if shape.is_signed { "&signed=true" } else { "" };
-        let target = format!("/v1/messages?to={to}{signed}").parse().unwrap();
+    pub fn new(gateway: SocketAddr, to: &str, answer_bytes: usize, connections: usize) -> Client {
+        let target = format!("/v1/messages?to={to}").parse().unwrap();
         Client {
-            shape,
+            answer_bytes,
             gateway,
             target,
             idle: Mutex::default(),
@@ -83,7 +76,7 @@ impl Client {
             None => {
                 let socket = TcpStream::connect(self.gateway).await?;
                 socket.set_nodelay(true)?;
-                let (connection, task) = handshake(self.shape.tls.connect(socket).await?).await?;
+                let (connection, task) = handshake(TokioIo::new(socket)).await?;
                 tokio::spawn(task);
                 connection
             }
@@ -92,21 +85,17 @@ impl Client {
             .header("host", "localhost")
             .header("content-type", "application/xml")
             .header("idempotency-key", number)
-            .body(body(number, self.shape.bytes).into())?;
+            .body(body(number).into())?;
         connection.ready().await?;
         let (head, reply) = connection.send_request(request).await?.into_parts();
         let reply = reply.collect().await?.to_bytes();
         self.idle.lock().unwrap().push(connection);
-        let end = match self.shape.answer_bytes {
+        let end = match self.answer_bytes {
             0 => String::new(),
             len => format!("\"body\":\"{}\"}}}}\n", answer(number, len)),
         };
-        let has_receipt = || String::from_utf8_lossy(&reply).contains("\"receipt\":true");
         ensure!(
-            head.status == 202
-                || head.status == 200
-                    && (!self.shape.is_signed || has_receipt())
-                    && reply.ends_with(end.as_bytes()),
+            head.status == 202 || head.status == 200 && reply.ends_with(end.as_bytes()),
             "{}",
             String::from_utf8_lossy(&reply)
         );
@@ -116,17 +105,19 @@ impl Client {
 
 #[derive(Default)]
 pub struct Ledger {
-    shape: Shape,
+    answer_bytes: usize,
     numbers: [Mutex<HashSet<u64>>; 32],
     wrong: AtomicU64,
 }
 
 impl Ledger {
-    /// Starts the application, and returns its address too.
-    pub async fn serve(shape: Shape, threads: Vec<Handle>) -> Result<(Arc<Ledger>, SocketAddr)> {
+    /// Starts the application, and returns its URL too.
+    pub async fn serve(answer_bytes: usize, threads: Vec<Handle>) -> Result<(Arc<Ledger>, String)> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
-        let (ledger, address) =
-            (Arc::new(Ledger { shape, ..Ledger::default() }), listener.local_addr()?);
+        let (ledger, url) = (
+            Arc::new(Ledger { answer_bytes, ..Ledger::default() }),
+            format!("http://{}", listener.local_addr()?),
+        );
         let shared = Arc::clone(&ledger);
         tokio::spawn(async move {
             for thread in threads.iter().cycle() {
@@ -135,13 +126,15 @@ impl Ledger {
                 };
                 let ledger = Arc::clone(&shared);
                 thread.spawn(async move {
-                    let socket = ledger.shape.tls.accept(TcpStream::from_std(socket)?).await?;
+                    let socket = TcpStream::from_std(socket)?;
                     let service = service_fn(|request| ledger.book(request));
-                    anyhow::Ok(Builder::new().serve_connection(socket, service).await?)
+                    anyhow::Ok(
+                        Builder::new().serve_connection(TokioIo::new(socket), service).await?,
+                    )
                 });
             }
         });
-        Ok((ledger, address))
+        Ok((ledger, url))
     }
 
     async fn book(&self, request: Request<Incoming>) -> hyper::Result<Response<Full<Bytes>>> {
@@ -149,13 +142,13 @@ impl Ledger {
         let bytes = bytes.collect().await?.to_bytes();
         let text = |name| head.headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or("");
         let is_right = text("idempotency-key").parse().is_ok_and(|number: u64| {
-            bytes == body(number, self.shape.bytes)
+            bytes == body(number)
                 && text("tessa-from").starts_with(PAYER)
                 && self.numbers[number as usize % 32].lock().unwrap().insert(number)
         });
         self.wrong.fetch_add(u64::from(!is_right), Relaxed);
         Ok(Response::new(
-            answer(text("idempotency-key").parse().unwrap_or(0), self.shape.answer_bytes).into(),
+            answer(text("idempotency-key").parse().unwrap_or(0), self.answer_bytes).into(),
         ))
     }
 

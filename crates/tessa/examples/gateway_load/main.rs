@@ -18,7 +18,6 @@ mod common;
 mod ends;
 mod load;
 mod setup;
-mod tls;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -31,10 +30,9 @@ use tessa_endpoint::Host;
 use tokio::task::JoinSet;
 
 use crate::common::{Network, ms, summary, workers};
-use crate::ends::{Client, Ledger, Shape};
+use crate::ends::{Client, Ledger};
 use crate::load::{Load, RAMP_S};
 use crate::setup::{PAYEE, PAYER};
-use crate::tls::Tls;
 
 /// How many single payments are timed, and the pause between them, in which everything goes idle.
 const SINGLES: (u64, Duration) = (300, Duration::from_millis(10));
@@ -67,15 +65,6 @@ struct Args {
     /// The length of the application's answer to each payment.
     #[arg(long, default_value_t = 0)]
     answer_bytes: usize,
-    /// The length of each payment. By default, that of a pacs.008.
-    #[arg(long, default_value_t = 2425)]
-    bytes: usize,
-    /// Have a receipt signed for each.
-    #[arg(long)]
-    signed: bool,
-    /// Mutual TLS between the client and its gateway, and between the application and its own.
-    #[arg(long)]
-    tls: bool,
 }
 
 fn main() -> Result<()> {
@@ -89,30 +78,20 @@ fn main() -> Result<()> {
     let application = workers("application", (spare / 4).clamp(1, 3))?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(6).enable_all().build()?.block_on(async {
-        let pem = &*network.dir.path().join("tls.pem").display().to_string();
-        let tls = if args.tls { Tls::mutual(pem.as_ref())? } else { Tls::default() };
-        let Args { bytes, answer_bytes, signed: is_signed, .. } = args;
-        let shape = Shape { bytes, answer_bytes, is_signed, tls };
-        let (ledger, address) = Ledger::serve(shape.clone(), application).await?;
-        let url = format!("{}://{address}", if args.tls { "https" } else { "http" });
-        let (mut of_payee, mut of_payer) = (vec!["--deliver-to", &url], Vec::new());
-        if args.tls {
-            of_payee.extend(["--deliver-ca", pem, "--deliver-cert", pem]);
-            of_payer.extend(["--tls-client-ca", pem, "--tls-cert", pem]);
-        }
-        let payee = network.gateway(1, PAYEE, args.audit, &of_payee)?;
-        let payer = network.gateway(0, PAYER, args.audit, &of_payer)?;
+        let (ledger, url) = Ledger::serve(args.answer_bytes, application).await?;
+        let payee = network.gateway(1, PAYEE, args.audit, &["--deliver-to", &url])?;
+        let payer = network.gateway(0, PAYER, args.audit, &[])?;
         let new_client = |of| {
             Arc::new(Client::new(
                 payer.listen,
                 &payee.address,
-                shape.clone(),
+                args.answer_bytes,
                 args.connections.get().div_ceil(of),
             ))
         };
         let client = new_client(1);
 
-        let direct = singly_without_gateways(&network, bytes).await?;
+        let direct = singly_without_gateways(&network).await?;
         let through = singly(async |number| client.pay(number).await).await?;
         println!("one payment, library alone:    {}", summary(&direct));
         println!("one payment, through gateways: {}", summary(&through));
@@ -148,13 +127,13 @@ fn main() -> Result<()> {
     })
 }
 
-async fn singly_without_gateways(network: &Network, bytes: usize) -> Result<Vec<Duration>> {
+async fn singly_without_gateways(network: &Network) -> Result<Vec<Duration>> {
     let payer = Host::open(network.folder(PAYER))?.endpoint(Default::default()).await?;
     let payee = Host::open(network.folder(PAYEE))?.endpoint(Default::default()).await?;
     let to = payee.address();
     let receiving = tokio::spawn(async move { while payee.recv().await.is_ok() {} });
     let delays =
-        singly(async |number| Ok(payer.send(to, ends::body(number, bytes)).await.map(drop)?)).await;
+        singly(async |number| Ok(payer.send(to, ends::body(number)).await.map(drop)?)).await;
     receiving.abort();
     delays
 }

@@ -3,7 +3,6 @@
 #![allow(clippy::print_stderr, clippy::print_stdout)]
 
 mod alarms;
-mod aliases;
 mod beaconing;
 mod callers;
 mod ceremony;

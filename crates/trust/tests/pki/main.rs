@@ -13,7 +13,6 @@ mod rosters;
 mod samples;
 mod store;
 mod updates;
-mod warrants;
 
 use std::time::Duration;
 

@@ -25,7 +25,7 @@ const STEPS: u64 = 8;
 const RENEWALS_PER_REVIEW: usize = 100;
 
 pub(crate) struct FirstLane {
-    pub driver: Driver,
+    driver: Driver,
     /// The most lanes that the host may have.
     most: usize,
     needs_help: bool,
@@ -64,8 +64,8 @@ impl FirstLane {
     }
 
     pub fn address(&self, endpoint: EndpointId) -> Address {
-        let Driver { membership, address, .. } = &self.driver;
-        Address { isd_as: membership.member.topology.isd_as, host: *address, endpoint }
+        let Driver { membership, socket, .. } = &self.driver;
+        Address { isd_as: membership.member.topology.isd_as, host: socket.local_addr(), endpoint }
     }
 
     /// Whether it has work for side lanes, which have yet to be started.

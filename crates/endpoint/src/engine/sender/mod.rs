@@ -58,7 +58,6 @@ use foldhash::HashMap;
 use slotmap::{SlotMap, new_key_type};
 use tessa_clock::{Mono, Now};
 use tessa_path::Path;
-use tessa_trust::alias::is_alias;
 use tessa_wire::notice::Load;
 
 use self::admission::Turns;
@@ -286,9 +285,6 @@ impl Sender {
         let key = match self.flows.get(&(from, to)) {
             Some(&key) if !self.is_worn(key) => key,
             None if !self.cx.endpoints.contains_key(&from) => return Err(NotSent::Closed),
-            None if to.isd_as == self.cx.out.local.isd_as && is_alias(to.host.ip()) => {
-                return Err(NotSent::BehindNat);
-            }
             None if self.cx.sessions.len() >= MAX_SESSIONS => return Err(NotSent::Busy),
             _ => self.flow(from, to),
         };

@@ -74,7 +74,6 @@ impl Payer {
         let record = Record {
             plan: None,
             answer: None,
-            signed: None,
             name: None,
             key,
             state,

@@ -120,7 +120,7 @@ impl<C: Caller> Receiver<C> {
             _ => {
                 self.slots[0].release(request.holder(), ticket, None, now.mono);
                 let Job { caller, parked, .. } = self.remove(id);
-                if let Some((caller, _)) = self.look_up(&request, caller, now) {
+                if let Some((caller, _)) = self.look_up(&request, caller) {
                     self.refuse(&request, caller, Why::NoRoom, "the log could not be read".into());
                 }
                 self.take_all(parked, now);
@@ -197,7 +197,6 @@ impl<C: Caller> Receiver<C> {
                 let mut record = request.record(last, state, self.address, now.wall);
                 record.reason = answer.reason();
                 record.answer = self.book.to_keep(said, &record);
-                record.sign_verdict(request.signing.as_deref(), now.wall);
                 let stage = match rules::stage_at_rest(&record) {
                     Stage::Ended if is_repeat && state == State::Handed => Stage::Noted,
                     stage => stage,
@@ -210,7 +209,7 @@ impl<C: Caller> Receiver<C> {
             }
         };
         match written.filter(|_| is_decided) {
-            Some(last) => self.reply_from(last, &request, caller, state, now),
+            Some(last) => self.reply_from(last, &request, caller, state),
             None => self.reply(caller, word),
         }
         self.take_all(parked, now);

@@ -191,7 +191,7 @@ impl<C: Caller> Receiver<C> {
                 other => self.reply(caller, other),
             };
         }
-        let Some((caller, last)) = self.look_up(&request, caller, now) else { return };
+        let Some((caller, last)) = self.look_up(&request, caller) else { return };
         // A void needs no slot where the log decides, and so overtakes an offer that waits for one.
         let is_ours_to_void = is_void && !request.is_for_ledger();
         let busy = self.busy.get(&(request.key.clone(), is_void && request.is_for_ledger()));
@@ -215,11 +215,11 @@ impl<C: Caller> Receiver<C> {
         }
         let record = request.record(last.as_ref(), State::Void, self.address, now.wall);
         let seq = self.book.put(&record, Stage::Ended);
-        self.reply_from((record, seq), &request, caller, State::Void, now);
+        self.reply_from((record, seq), &request, caller, State::Void);
     }
 
     /// Replies if the key's record decides the call. Otherwise it gives the caller back, with that record.
-    fn look_up(&mut self, request: &Request, caller: C, now: Now) -> Option<(C, Option<Record>)> {
+    fn look_up(&mut self, request: &Request, caller: C) -> Option<(C, Option<Record>)> {
         let last = match self.book.get(&request.key) {
             Ok(last) => last,
             Err(why) => {
@@ -239,7 +239,7 @@ impl<C: Caller> Receiver<C> {
         }
         let Some(last) = last else { return Some((caller, None)) };
         match request.decided_by(&last.0) {
-            Some(state) => self.reply_from(last, request, caller, state, now),
+            Some(state) => self.reply_from(last, request, caller, state),
             None => return Some((caller, Some(last.0))),
         }
         None
@@ -259,28 +259,13 @@ impl<C: Caller> Receiver<C> {
     }
 
     /// Gives a decision once the record that holds it is durable.
-    fn reply_from(
-        &mut self,
-        (mut record, mut seq): Last,
-        request: &Request,
-        caller: C,
-        state: State,
-        now: Now,
-    ) {
-        // The operator has given the verdict, or it was given to a call with no signature.
-        if state == record.state && record.sign_verdict(request.signing.as_deref(), now.wall) {
-            seq = self.book.put(&record, Stage::Noted);
-        }
-        let signed =
-            record.signed.filter(|it| Some(it.message.fingerprint()) == request.fingerprint);
-        let verdict = signed.and_then(|it| it.verdict).map(Box::new);
+    fn reply_from(&mut self, (record, seq): Last, request: &Request, caller: C, state: State) {
         // An offer's sender knows where it went.
         let is_wanted = request.message.is_none() && record.deadline == request.deadline;
         let networks = record.route.filter(|_| is_wanted).unwrap_or_default().networks().to_vec();
         // Another message under the same key does not get this one's answer.
         let answer = record.answer.filter(|_| state == record.state);
-        let reply =
-            Action::Reply(caller, Word::Decided(state), Enclosed { networks, answer, verdict });
+        let reply = Action::Reply(caller, Word::Decided(state), Enclosed { networks, answer });
         match seq <= self.book.durable() {
             true => self.actions.push(reply),
             false => self.unsynced.entry(seq).or_default().push(reply),

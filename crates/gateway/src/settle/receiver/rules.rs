@@ -8,7 +8,6 @@ use tessa_endpoint::{Address, IsdAs, courier};
 
 use super::slots::Holder;
 use crate::log::Stage;
-use crate::settle::signed::Signing;
 use crate::settle::wire::{Why, Word};
 use crate::settle::{Arbiter, Content, Fingerprint, Key, Record, Route, State};
 
@@ -26,8 +25,6 @@ pub(crate) struct Request {
     pub fingerprint: Option<Fingerprint>,
     /// `None` for a void.
     pub message: Option<Offered>,
-    /// There is one if its try is signed.
-    pub signing: Option<Arc<Signing>>,
 }
 
 #[derive(Clone, Debug)]
@@ -115,8 +112,6 @@ impl Request {
             route: self.message.as_ref().map(route).or(same.and_then(|it| it.route.clone())),
             plan: None,
             answer: None,
-            // Its sender must not be able to displace a receipt by offering a ledger another message.
-            signed: last.and_then(|it| it.signed.clone()),
         }
     }
 }

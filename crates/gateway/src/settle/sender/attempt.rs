@@ -306,12 +306,6 @@ impl Attempt {
         let arbiter = doubt.map(|(_, arbiter)| arbiter).or(instance.arbiter);
         let (deadline, sent) = match arbiter {
             None => (leave_by, Sent::Call(Question::Describe, Bytes::new())),
-            Some(Arbiter::Nobody) if record.signed.is_some() => {
-                let why =
-                    "it cannot sign a receipt, since it is no gateway of release 0.4 or later";
-                self.instances.fail(to, why.to_owned(), false, now);
-                return self.offer(record, is_durable, id, now);
-            }
             Some(arbiter) if doubt.is_none() && record.bound != Some((to, arbiter)) => {
                 return Some(Step::Bind(to, arbiter));
             }
@@ -334,12 +328,11 @@ impl Attempt {
         };
         self.offering =
             Some(UnderWay { id, to, began: now, leave_by, is_describe: arbiter.is_none() });
-        let (key, signed) = (record.key.clone(), record.signed_offer());
+        let key = record.key.clone();
         let trail =
             arbiter.map(|_| Arc::new(Trail::after(record.route.clone().unwrap_or_default())));
         (self.trail, self.check_at) = (trail.clone(), now + PROBE_AFTER);
-        let call =
-            Call { id, key, to, sent, deadline, leave_by, protected, is_bulk, trail, signed };
+        let call = Call { id, key, to, sent, deadline, leave_by, protected, is_bulk, trail };
         Some(Step::Call(Box::new(call)))
     }
 
@@ -382,8 +375,7 @@ impl Attempt {
         self.void_pause = (2 * self.void_pause).min(VOID_PAUSES.1);
         let fingerprint = record.content.map(|content| content.fingerprint);
         let question = Question::Void { about: about(record, arbiter), fingerprint };
-        let call = Call::asking(question, record.key.clone(), id, to, deadline);
-        Call { signed: record.signed_offer(), ..call }
+        Call::asking(question, record.key.clone(), id, to, deadline)
     }
 
     /// Takes the end of a call, with an offer's way or what a void's reply says of that. Returns the arbiter's record, and who gave it, if that has come.
@@ -416,7 +408,7 @@ impl Attempt {
             Heard::Word(Word::Forgotten) => {
                 ("its log has forgotten so far back".into(), false, true)
             }
-            Heard::Word(Word::Open | Word::Introduced | Word::Decided(_)) => {
+            Heard::Word(Word::Open | Word::Decided(_)) => {
                 // A log never hands a message over twice.
                 let is_ledger = matches!(record.bound, Some((_, Arbiter::Ledger(_))));
                 ("its application has given no final answer".to_owned(), is_ledger, true)

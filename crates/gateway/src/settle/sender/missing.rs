@@ -1,4 +1,4 @@
-//! Answers and signatures that did not come with their verdict.
+//! Answers that did not come with their verdict.
 //!
 //! A void of a try that has a verdict changes nothing, and its arbiter repeats the verdict with the answer.
 
@@ -26,12 +26,8 @@ impl Record {
         Some((Question::Void { about, fingerprint: self.content.map(|it| it.fingerprint) }, to))
     }
 
-    /// Whether its answer or its verdict's signature is missing, and may still come.
+    /// Whether its answer is missing, and may still come.
     pub fn lacks_answer(&self) -> bool {
-        self.may_get_answer() || self.why_unsigned().is_some()
-    }
-
-    fn may_get_answer(&self) -> bool {
         matches!(self.answer.as_deref(), Some(Answer::Missing(cause, _)) if cause.may_pass())
     }
 }
@@ -40,17 +36,7 @@ impl<W> Sender<W> {
     /// Takes the end of that question, and tells `who` the key's record.
     pub fn hear_answer(&mut self, who: W, key: &Key, ended: (Heard, Enclosed), now: Now) {
         let found = self.find(key, now).and_then(|it| it.ok_or(NoOutcome::NoRecord).map(drop));
-        if let Some(payment) = self.payments.get_mut(key)
-            && payment.record.why_unsigned().is_some()
-            && let Some(Ok(verdict)) = ended.1.verdict.as_deref()
-            && matches!(ended.0, Heard::Word(Word::Decided(state)) if state == payment.record.state)
-        {
-            self.shared.put(payment, Stage::Noted, |record| {
-                record.signed.iter_mut().for_each(|it| it.verdict = Some(Ok(verdict.clone())));
-            });
-            payment.is_repeatable = false;
-        }
-        if let Some(payment) = self.payments.get_mut(key).filter(|it| it.record.may_get_answer())
+        if let Some(payment) = self.payments.get_mut(key).filter(|it| it.record.lacks_answer())
             && let (Heard::Word(Word::Decided(state)), Enclosed { answer, .. }) = ended
             && state == payment.record.state
             && let Some(answer) = self.shared.book.to_keep(answer, &payment.record)

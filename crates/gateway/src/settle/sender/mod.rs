@@ -5,7 +5,7 @@
 //! | Bound, with an arbiter | An offer to that arbiter, and "unknown" |
 //! | Bound, voided for every try | The answer to a DELETE |
 //! | Void | "Not sent" |
-//! | A verdict | Nothing, since the arbiter would repeat it. Without an arbiter, or with a receipt, the answer |
+//! | A verdict | Nothing, since the arbiter would repeat it. Without an arbiter, the answer |
 
 mod attempt;
 mod claims;
@@ -25,7 +25,6 @@ use foldhash::HashMap;
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::pacing::Fate;
 use tessa_endpoint::{Address, IsdAs, MAX_LATENESS};
-use tessa_trust::Signatory;
 
 use self::attempt::Attempt;
 pub(crate) use self::claims::{Claim, Claims};
@@ -40,7 +39,6 @@ use super::{
 };
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
-use crate::settle::signed::SignedOffer;
 
 /// The answer to a request. A record that is [`State::Bound`] stands for "unknown".
 pub(crate) type Told = Result<Arc<Record>, NoOutcome>;
@@ -76,8 +74,6 @@ pub(crate) struct Call {
     pub is_bulk: bool,
     /// An offer has one.
     pub trail: Option<Arc<Trail>>,
-    /// Goes with each offer and void of a signed try.
-    pub signed: Option<Box<SignedOffer>>,
 }
 
 impl Call {
@@ -94,7 +90,6 @@ impl Call {
             protected: false,
             is_bulk: false,
             trail: None,
-            signed: None,
         }
     }
 }
@@ -174,11 +169,6 @@ impl<W> Sender<W> {
         self.shared.watch.roll = roll.clone();
     }
 
-    /// From now on it can bind signed tries. `signatory` must answer at once.
-    pub fn sign_with(&mut self, signatory: impl Fn() -> Arc<Signatory> + Send + 'static) {
-        self.shared.signatory = Box::new(signatory);
-    }
-
     /// Opens a try that is offered until `ends`, unless the key has one that this request repeats.
     pub fn offer(&mut self, who: W, order: Order, ends: Mono, until: Mono, now: Now) {
         let (key, deadline) = (order.key.clone(), order.deadline.unwrap_or_default());
@@ -223,11 +213,10 @@ impl<W> Sender<W> {
     }
 
     /// Takes the end of a call.
-    pub fn hear(&mut self, call: &Call, heard: Heard, mut enclosed: Enclosed, now: Now) {
+    pub fn hear(&mut self, call: &Call, heard: Heard, enclosed: Enclosed, now: Now) {
         let taken = call.trail.as_ref().map(|trail| trail.route());
         taken.iter().for_each(|route| self.shared.learn_route(call.to, route));
-        let route =
-            taken.unwrap_or_else(|| Route::new(Vec::new(), std::mem::take(&mut enclosed.networks)));
+        let route = taken.unwrap_or_else(|| Route::new(Vec::new(), enclosed.networks));
         if let Heard::Word(Word::Arbiter(arbiter)) = heard {
             self.shared.watch.roll.learn(call.to, arbiter);
         }
@@ -240,7 +229,7 @@ impl<W> Sender<W> {
             let is_own_void = matches!(call.sent, Sent::Call(Question::Void { .. }, _));
             match state == State::Void && is_own_void && payment.record.kept().is_some() {
                 true => self.shared.void_round(payment, now),
-                false => self.shared.decide(payment, (state, enclosed), by, now),
+                false => self.shared.decide(payment, (state, enclosed.answer), by, now),
             }
         }
         if let Sent::Call(Question::Void { .. }, _) = call.sent {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::Address;
+use tessa_endpoint::courier::Answer;
 use tessa_endpoint::pacing::Fate;
-use tessa_trust::Signatory;
 
 use super::attempt::{Attempt, Step};
 use super::payment::Payment;
@@ -18,8 +18,7 @@ use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
 use crate::settle::agenda::Agenda;
 use crate::settle::census::{Census, Mark};
-use crate::settle::signed::Signed;
-use crate::settle::wire::{Enclosed, Question};
+use crate::settle::wire::Question;
 use crate::settle::{
     Arbiter, Book, EVERY_TRY, Key, NoOutcome, Order, Record, Route, State, deadline_at, system_time,
 };
@@ -39,7 +38,6 @@ pub(super) struct Shared<W> {
     pub agenda: Agenda<Key>,
     pub actions: Vec<Action<W>>,
     pub open_tries: Census,
-    pub signatory: Box<dyn Fn() -> Arc<Signatory> + Send>,
     voids: HashMap<Address, Line>,
     /// Where the last offer to each instance went.
     routes: HashMap<Address, Route>,
@@ -63,7 +61,6 @@ impl<W> Shared<W> {
             agenda: Agenda::new(),
             actions,
             open_tries,
-            signatory: Box::new(|| unreachable!("a new sender knows no arbiter to bind a try to")),
             voids,
             routes,
             last_call,
@@ -124,7 +121,6 @@ impl<W> Shared<W> {
                     payment.seat.iter_mut().for_each(|seat| seat.set_out(now.mono));
                     self.put(payment, Stage::Open, |record| {
                         (record.bound, record.route) = next;
-                        record.sign_offer(&self.signatory, now.wall);
                         if record.kept().is_some() {
                             record.begin_round(now.wall, lasts);
                         }
@@ -234,7 +230,6 @@ impl<W> Shared<W> {
             route: None,
             plan: None,
             answer: None,
-            signed: order.wishes.is_signed.then(|| Signed::wanted(&order.kind, &order.content)),
         };
         if let Some(after) = last.and_then(Record::after) {
             record.plan_mut().after = Some(after.clone());
@@ -245,7 +240,6 @@ impl<W> Shared<W> {
         let attempt = record.kept().is_none().then(attempt);
         if let Some(attempt) = attempt.as_ref().filter(|_| !may_wait) {
             record.bound = attempt.first_choice(now.mono);
-            record.sign_offer(&self.signatory, now.wall);
             record.route =
                 record.bound.and_then(|(to, _)| attempt.route_to_record(self.routes.get(&to)));
         }
@@ -293,7 +287,7 @@ impl<W> Shared<W> {
     pub fn decide(
         &mut self,
         payment: &mut Payment<W>,
-        (state, Enclosed { answer, verdict, .. }): (State, Enclosed),
+        (state, answer): (State, Option<Arc<Answer>>),
         by: Address,
         now: Now,
     ) {
@@ -301,9 +295,6 @@ impl<W> Shared<W> {
         let record = Arc::make_mut(&mut payment.record);
         record.bound = Some((by, arbiter));
         record.answer = self.book.to_keep(answer.filter(|_| state.is_verdict()), record);
-        if let Some(signed) = record.signed.as_mut().filter(|it| it.offer.is_some()) {
-            signed.verdict = verdict.filter(|_| state.has_receipt()).map(|it| *it);
-        }
         let why = match state {
             State::Void if payment.record.voided == EVERY_TRY => {
                 Some(crate::settle::BY_DELETE.to_owned())
@@ -313,9 +304,7 @@ impl<W> Shared<W> {
         };
         self.leave_line(payment, Fate::Answered, now);
         self.end(payment, state, why, now);
-        // Nobody should have to rely on the other party to repeat a receipt.
-        payment.is_repeatable =
-            state.is_verdict() && arbiter != Arbiter::Nobody && payment.record.signed.is_none();
+        payment.is_repeatable = state.is_verdict() && arbiter != Arbiter::Nobody;
     }
 
     pub fn end(&mut self, payment: &mut Payment<W>, state: State, why: Option<String>, now: Now) {

@@ -38,7 +38,6 @@ fn all_are_acknowledged(workers: usize, service: Duration, timeout: Duration) {
             deadline: start.wall,
             answer_by: start.mono + timeout,
             fingerprint: None,
-            signing: None,
             message: Some(Offered {
                 kind,
                 body,

@@ -28,7 +28,6 @@ fn set_up() -> (Node<Receiver<CallId>>, [Request; 2]) {
         deadline: start.wall + second,
         answer_by: start.mono + second,
         fingerprint: Some(content.fingerprint),
-        signing: None,
         message: Some(Offered { kind, body, content, route, is_bulk: false }),
     };
     let void = Request { deadline: EVERY_TRY, fingerprint: None, message: None, ..offer.clone() };

@@ -335,17 +335,8 @@ impl World {
         };
         let (key, arbiter) = (Key::received(from.isd_as, &about.key), about.arbiter);
         let (opened, deadline) = (about.opened, about.deadline);
-        let request = Request {
-            from,
-            key,
-            arbiter,
-            opened,
-            deadline,
-            answer_by,
-            fingerprint,
-            message,
-            signing: None,
-        };
+        let request =
+            Request { from, key, arbiter, opened, deadline, answer_by, fingerprint, message };
         self.receive(at, |receiver, now| receiver.call(request, id, now));
     }
 
@@ -359,7 +350,7 @@ impl World {
     fn reply(&mut self, id: CallId, word: Word) {
         self.seen.insert(format!("word {}", variant(Ok::<_, ()>(word))));
         if !self.is_faulty() {
-            let (word, time) = (Word::parse(&mut &*word.to_bytes(&[])).unwrap().0, self.transit());
+            let (word, time) = (Word::parse(&word.to_bytes(&[])).unwrap().0, self.transit());
             self.after(time, move |world| world.end(id, Heard::Word(word)));
         }
     }

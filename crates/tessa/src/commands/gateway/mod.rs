@@ -1,7 +1,6 @@
 //! `tessa gateway`: messages over HTTP.
 
 mod operator;
-mod receipts;
 mod tls;
 
 use std::net::SocketAddr;

@@ -10,7 +10,6 @@ use tessa_gateway::Site;
 use tessa_gateway::audit::{AuditError, print_refusals, print_tries};
 use tessa_gateway::log::default_folders;
 
-use super::receipts;
 use super::tls::identity;
 use crate::commands::host::block_on;
 
@@ -20,26 +19,16 @@ pub enum Command {
     Audit(Audit),
     /// Record the outcome of a key that is unknown, once you have found it out.
     Settle(Settle),
-    /// Print the signed receipts in a log as JSON lines, whether or not its gateway runs.
-    Receipts(receipts::Print),
-    /// Check signed receipts, with nothing but their domains' TRCs.
-    Verify(receipts::Verify),
 }
 
 #[derive(clap::Args)]
-pub struct Logs {
+pub struct Audit {
     /// Print each log in this member's folder.
     #[arg(long, value_name = "NETDIR", required_unless_present = "state")]
     net: Option<PathBuf>,
     /// Print the log in this folder instead.
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
-}
-
-#[derive(clap::Args)]
-pub struct Audit {
-    #[command(flatten)]
-    logs: Logs,
     /// Print how many requests were refused with each status, instead of the tries.
     #[arg(long)]
     refused: bool,
@@ -76,27 +65,14 @@ pub fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Audit(args) => audit(args)?,
         Command::Settle(args) => settle(args)?,
-        Command::Receipts(args) => return receipts::print(args),
-        Command::Verify(args) => return receipts::verify(&args),
     }
     Ok(ExitCode::SUCCESS)
 }
 
-impl Logs {
-    pub fn folders(self) -> Result<Vec<PathBuf>> {
-        let net = self.net.unwrap_or_default();
-        let folders = self.state.map_or_else(|| default_folders(&net), |state| Ok(vec![state]))?;
-        ensure!(
-            !folders.is_empty(),
-            "{} holds no gateway's log; name one with --state",
-            net.display()
-        );
-        Ok(folders)
-    }
-}
-
-fn audit(Audit { logs, refused }: Audit) -> Result<()> {
-    let folders = logs.folders()?;
+fn audit(Audit { net, state, refused }: Audit) -> Result<()> {
+    let net = net.unwrap_or_default();
+    let folders = state.map_or_else(|| default_folders(&net), |state| Ok(vec![state]))?;
+    ensure!(!folders.is_empty(), "{} holds no gateway's log; name one with --state", net.display());
     let mut out = BufWriter::new(tessa_ops::stdout());
     let print = if refused { print_refusals } else { print_tries };
     let printed = folders.iter().try_for_each(|folder| print(folder, &mut out));

@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tessa_clock::Wall;
 use tessa_config::{Member, NetDir};
-use tessa_trust::alias::{alias_of, is_alias, may_claim};
 use tessa_trust::folder::{Folder, read_one, to_pem};
 use tessa_trust::{Credentials, PublicKey, Subject, Validity};
 
@@ -56,11 +55,8 @@ pub struct GrantArgs {
     /// The public key from `tessa pki host key`.
     key: PathBuf,
     /// The address that the host binds.
-    #[arg(long, required_unless_present = "behind_nat")]
-    ip: Option<IpAddr>,
-    /// The host reaches the routers through a NAT. Its address is then an alias, made from its key.
-    #[arg(long, conflicts_with = "ip")]
-    behind_nat: bool,
+    #[arg(long)]
+    ip: IpAddr,
     #[command(flatten)]
     net: Net,
     /// The host's folder, or one to be copied over it. Nothing secret is written.
@@ -77,13 +73,7 @@ pub struct GrantArgs {
 fn grant(args: GrantArgs, now: Wall) -> Result<()> {
     let key = read_key(&args.key)?;
     check_digest(&key.digest(), args.digest.as_deref())?;
-    let alias = IpAddr::V6(alias_of(&key));
-    let ip = args.ip.unwrap_or(alias);
-    ensure!(!ip.is_unspecified(), "{ip} is no host's address");
-    if is_alias(ip) {
-        ensure!(ip == alias, "{ip} is the alias of another key; use --behind-nat in place of --ip");
-        ensure!(may_claim(&key), "a host behind NAT needs a key on P-256");
-    }
+    ensure!(!args.ip.is_unspecified(), "{} is no host's address", args.ip);
     let mut member = Member::load(&args.net.dir)?;
     let (me, own) = (member.topology.isd_as, Credentials::of(&member)?);
     ensure!(!own.keys().is_empty(), "{} has no member's key", args.net.dir.display());
@@ -102,19 +92,24 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
         );
     }
     let time = Validity { from: now, until: now + args.lifetime };
-    let (folder, grants) = (host_folder(&args.out)?, own.grant(&key, ip, time)?);
+    let (folder, grants) = (host_folder(&args.out)?, own.grant(&key, args.ip, time)?);
 
     args.net.folder().check_resets(&folder, &trust)?;
-    args.net.folder().save_granted(&key, ip)?;
+    args.net.folder().save_granted(&key, args.ip)?;
     trust.domains().try_for_each(|isd| folder.keep_trcs(trust.trcs(isd), true))?;
     let signer = own.signer(&trust, now);
     own.revoke_hosts_again(&mut trust, now);
     folder.keep_decisions(&trust, me)?;
     folder.save_chain(signer.chain())?;
-    (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(ip));
+    (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(args.ip));
     member.save()?;
     folder.save_grants(&grants)?;
-    say!("{} may run a host of {} at {ip}, {time}", args.out.display(), member.topology.isd_as);
+    say!(
+        "{} may run a host of {} at {}, {time}",
+        args.out.display(),
+        member.topology.isd_as,
+        args.ip
+    );
     Ok(())
 }
 

@@ -10,7 +10,7 @@ use super::{EVERY_TRY, after, bob};
 use crate::harness::http::{Application, Gateway, Http};
 use crate::harness::{ALICE, Lab, SMALL, eventually};
 
-pub const LEDGER: &[&str] = &["--ledger", "books"];
+const LEDGER: &[&str] = &["--ledger", "books"];
 
 #[derive(Default)]
 struct Row {
@@ -21,7 +21,7 @@ struct Row {
 
 /// The table in docs/reference/gateway.md, for one member. It rejects the body `bad`.
 #[derive(Clone, Default)]
-pub struct Books(Arc<Mutex<HashMap<String, Row>>>);
+struct Books(Arc<Mutex<HashMap<String, Row>>>);
 
 impl Books {
     fn answer(&self, request: &Http) -> String {
@@ -46,18 +46,7 @@ impl Books {
         format!("200 X\r\nTessa-Outcome: {outcome}")
     }
 
-    /// One that books a payment, and never says so.
-    pub fn hanging(&self) -> Application {
-        let books = self.clone();
-        Application::with_heads("127.0.0.1:0", move |request| {
-            books.answer(request);
-            loop {
-                std::thread::park();
-            }
-        })
-    }
-
-    pub fn application(&self) -> Application {
+    fn application(&self) -> Application {
         let books = self.clone();
         Application::with_heads("127.0.0.1:0", move |request| books.answer(request))
     }
@@ -96,7 +85,13 @@ fn only_the_ledgers_header_is_final_and_voids_name_their_try() {
 #[test]
 fn a_key_settles_through_another_instance_of_the_ledger() {
     let (lab, books) = (Lab::up(SMALL), Books::default());
-    let (working, hanging) = (books.application(), books.hanging());
+    let (working, kept) = (books.application(), books.clone());
+    let hanging = Application::with_heads("127.0.0.1:0", move |request| {
+        kept.answer(request);
+        loop {
+            std::thread::park();
+        }
+    });
     let [(first, first_to), (second, second_to)] =
         [&hanging, &working].map(|application| bob(&lab, application, LEDGER));
     let alice = Gateway::start(&lab, ALICE, &[]);

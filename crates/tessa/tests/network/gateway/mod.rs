@@ -11,7 +11,6 @@ mod names;
 mod openapi;
 mod outbox;
 mod outcomes;
-mod receipts;
 mod restarts;
 mod stopping;
 mod tls;

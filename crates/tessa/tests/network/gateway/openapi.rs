@@ -123,7 +123,7 @@ fn replies_are_as_described() {
     eventually(30, "the name", || alice.json(&resolve, &[]).0 == 200);
     for (key, query, status) in [
         ("named", format!("to={NAME}"), 200),
-        ("good", format!("{to}&priority=bulk&protected=true&signed=true"), 200),
+        ("good", format!("{to}&priority=bulk&protected=true"), 200),
         ("long", format!("{to}&after=good"), 200),
         ("bad", to.clone(), 424),
         ("open", format!("{to}&timeout=2"), 504),
@@ -144,8 +144,6 @@ fn replies_are_as_described() {
         ("/v1/outcomes", "GET /v1/outcomes?after=99999", 400),
         ("/v1/names/{name}", &resolve, 200),
         ("/v1/names/{name}", "GET /v1/names/none@BANKDEFF", 404),
-        ("/v1/receipts/{key}", "GET /v1/receipts/good", 200),
-        ("/v1/receipts/{key}", "GET /v1/receipts/bad", 409),
         ("/v1/log", "GET /v1/log", 200),
     ] {
         described.check(&alice, path, request, "", status);
