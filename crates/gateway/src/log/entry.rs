@@ -44,7 +44,7 @@ pub struct Entry {
     /// A sent key is not forgotten before it. It is stored in milliseconds.
     pub deadline: SystemTime,
     pub stage: Stage,
-    /// If the log has written it again to keep it: its age as the first one's segment ended.
+    /// The log's [age](super::Log::age) from which its retention counts, unless that is the end of its segment.
     pub kept_since: Option<Duration>,
     /// The log does not look inside.
     pub record: Bytes,
@@ -149,11 +149,11 @@ impl Item {
 }
 
 impl Stored {
-    /// The entry of a sent key that is final, if its deadline was still far off. Its client may repeat
-    /// the request until then. Another member's deadline could keep a key for ever, so it does not count.
+    /// The entry of a sent key that is final, if its retention may begin after its segment's end. Its client
+    /// may repeat the request until the deadline.
     pub(super) fn early_final(&self) -> Option<&Entry> {
         let Item::Entry(entry, _) = &self.item else { return None };
-        let is_early = entry.deadline > self.written + LONGEST_TRY;
+        let is_early = entry.kept_since.is_some() || entry.deadline > self.written + LONGEST_TRY;
         (is_early && entry.key.from.is_none() && entry.stage != Stage::Open).then_some(entry)
     }
 

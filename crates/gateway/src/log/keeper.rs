@@ -57,6 +57,7 @@ impl Keeper {
     }
 
     pub fn step(&mut self, now: Now) -> Result<(), LogError> {
+        self.shared.table().running = now.running;
         self.shared.change(|table| table.note_overdue(now.wall, now.wall - OVERDUE_AFTER));
         let free_bytes = self.shared.disk.free_bytes();
         self.shared.table().free_bytes = free_bytes;
@@ -143,7 +144,7 @@ impl Keeper {
                 break;
             }
             let summary = self.summary([oldest, next])?;
-            let Some(mut raised) = self.carry(&summary, [oldest, next], now)? else { break };
+            let Some(mut raised) = self.carry(&summary, [oldest, next], keep, now)? else { break };
             self.head.horizons.iter().for_each(|&(from, millis)| raise(&mut raised, from, millis));
             let horizons = raised.clone().into_iter().collect();
             let head = Head { remembered_from: next.first, horizons, ..self.head.clone() };
@@ -169,18 +170,25 @@ impl Keeper {
     }
 
     /// Writes again the keys that are to outlast a segment. Once none needs it, returns the others' horizons.
+    ///
+    /// A key goes only once both clocks allow it: running time, which no step of the wall clock shortens, and the
+    /// wall clock, so that no horizon comes to lie in the future.
     fn carry(
         &mut self,
         summary: &Summary,
         [segment, next]: [Header; 2],
+        keep: Duration,
         now: Now,
     ) -> Result<Option<Horizons>, LogError> {
         let (shared, limits) = (&self.shared, &self.shared.limits);
         // With half of the room for these, a crowded log writes each record twice at most, on average.
         let spared =
             self.spared.get_or_insert_with(|| shared.table().kept.smallest(limits.kept / 2));
-        let is_young = |since| shared.age + now.running < since + LONGEST_TRY + limits.keep;
+        let is_within = |keep, since| shared.age + now.running < since + LONGEST_TRY + keep;
+        let is_young = |since| is_within(limits.keep, since);
+        let is_ahead = |time| time > millis(now.wall + LONGEST_TRY);
         let has_any = summary.has_early_finals
+            || summary.horizons.values().copied().any(is_ahead)
             || is_young(next.began) && summary.finals.keys().any(|it| spared.contains(it))
             || summary.places.iter().any(|(_, place)| place.is_open());
         if !has_any {
@@ -192,10 +200,15 @@ impl Keeper {
         while scan.next < next.first {
             let (at, stored) = scan.next_synced()?;
             let Item::Entry(entry, _) = &stored.item else { continue };
-            let (is_open, since) =
-                (entry.stage == Stage::Open, entry.kept_since.unwrap_or(next.began));
-            let must_stay = is_open || stored.early_final().is_some();
-            if !(must_stay || spared.contains(&entry.member) && is_young(since)) {
+            let (is_open, is_spared) = (entry.stage == Stage::Open, spared.contains(&entry.member));
+            let left =
+                stored.early_final().and_then(|it| it.deadline.duration_since(stored.written).ok());
+            let since = entry.kept_since.unwrap_or(next.began + left.unwrap_or_default());
+            // Another member's times must not keep a log crowded.
+            let may_wait = entry.key.from.is_none() || is_spared || keep == limits.keep;
+            let must_stay =
+                is_open || is_within(keep, since) || may_wait && is_ahead(millis(entry.deadline));
+            if !(must_stay || is_spared && is_young(since)) {
                 raise(&mut horizons, entry.key.from, millis(entry.deadline));
                 continue;
             }
@@ -206,7 +219,7 @@ impl Keeper {
                     self.forget_at += CARRY_PAUSE * u32::from(must_stay);
                     table.carry(
                         id,
-                        Entry { kept_since: Some(since).filter(|_| !must_stay), ..entry.clone() },
+                        Entry { kept_since: Some(since).filter(|_| !is_open), ..entry.clone() },
                     );
                 }
             });

@@ -165,7 +165,8 @@ impl Setup {
 impl Log {
     /// Opens the log on `disk`, or makes one.
     pub fn open(disk: impl Disk, setup: Setup) -> Result<(Log, Writer), LogError> {
-        let Recovered { head, table, age, end } = recover(&disk, &setup)?;
+        let Recovered { head, mut table, age, end } = recover(&disk, &setup)?;
+        table.inherited = head.inherited;
         let shared = Arc::new(Shared {
             disk: Arc::new(disk),
             id: head.id,
@@ -196,6 +197,11 @@ impl Log {
     /// The records up to this one came with a copy, and may be outdated. 0 if there are none.
     pub fn inherited(&self) -> Seq {
         self.0.inherited
+    }
+
+    /// For how long gateways have run on it, at least. A restart can set it back, to the start of a segment.
+    pub fn age(&self) -> Duration {
+        self.0.age + self.0.table().running
     }
 
     /// A key's last entry, synced or not. Only one that is final and synced is read from the disk.

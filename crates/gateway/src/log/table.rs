@@ -1,7 +1,7 @@
 //! What a log has in memory.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
 use tessa_endpoint::IsdAs;
@@ -35,6 +35,14 @@ struct Live {
     since: Option<SystemTime>,
 }
 
+impl Live {
+    /// Only its number shows that a sent try came with a copy. So the log does not write it again, until the
+    /// sender has put that into the record.
+    fn keeps_its_number(&self, inherited: Seq) -> bool {
+        self.seq <= inherited && self.entry.key.from.is_none()
+    }
+}
+
 /// What is known of a key without the disk.
 pub(super) enum Known {
     Nothing,
@@ -50,6 +58,10 @@ pub(super) struct Table {
     pub queue: VecDeque<Queued>,
     pub last: Seq,
     pub durable: Seq,
+    /// The records up to this one came with a copy.
+    pub inherited: Seq,
+    /// For how long the log had been open at the keeper's last look.
+    pub running: Duration,
     /// Of records on the disk.
     pub index: Index,
     /// Those whose keys are remembered, oldest first.
@@ -82,6 +94,8 @@ impl Table {
             queue: VecDeque::new(),
             last: 0,
             durable: 0,
+            inherited: 0,
+            running: Duration::ZERO,
             index,
             segments: VecDeque::new(),
             horizons,
@@ -212,7 +226,7 @@ impl Table {
     /// the disk is busy. That ends no try a second time.
     pub fn carry(&mut self, id: KeyId, entry: Entry) {
         let live = self.recent.get(&id).or_else(|| self.overdue.get(&id));
-        if live.is_none_or(|it| it.seq <= self.durable)
+        if live.is_none_or(|it| it.seq <= self.durable && !it.keeps_its_number(self.inherited))
             && self.last - self.durable < MAX_WAITING / 2
         {
             let stage = if entry.stage == Stage::Open { Stage::Open } else { Stage::Noted };
@@ -224,6 +238,7 @@ impl Table {
     pub fn note_overdue(&mut self, now: SystemTime, before: SystemTime) {
         let open = self.recent.iter_mut().filter(|(_, live)| live.entry.stage == Stage::Open);
         let mut due: Vec<_> = open
+            .filter(|(_, live)| !live.keeps_its_number(self.inherited))
             .filter_map(|(id, live)| {
                 let is_due = live.entry.over_by(*live.since.get_or_insert(now)) <= before;
                 is_due.then(|| (live.seq, *id, live.entry.clone()))

@@ -1,3 +1,4 @@
+mod retention;
 mod trials;
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
