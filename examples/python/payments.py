@@ -1,11 +1,13 @@
 """Sends and receives payments through `tessa gateway`, with the standard library alone.
 
+    payments.py init LEDGER
     payments.py receive LISTEN LEDGER
     payments.py pay GATEWAY ADDRESS FILE...
 
 GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. Give the receiver's
 gateway --ledger. A payment is a pacs.008 or a pacs.009, and its key is its file's name, less the
-extension. Its answer is a pacs.002, which comes back in the gateway's reply.
+extension. Its answer is a pacs.002, which comes back in the gateway's reply. The payer keeps
+KEY.sent beside each payment, which makes it safe to run again.
 """
 
 import fcntl
@@ -15,25 +17,29 @@ import re
 import sys
 import time
 from base64 import b64decode
-from contextlib import closing, suppress
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
 from email.message import Message as Headers
-from hashlib import md5
+from hashlib import md5, sha256
 from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from threading import Lock
+from threading import get_ident
 from typing import Any, TextIO
 from urllib.parse import urlencode
 from uuid import UUID
 from xml.etree.ElementTree import Element, ParseError, TreeBuilder, XMLParser, fromstring
 from xml.sax.saxutils import escape
 
-KEY = re.compile(r"[A-Za-z0-9-]{1,35}")
+KEY = re.compile(r"[A-Za-z0-9-]{1,64}")
 ISO = "urn:iso:std:iso:20022:tech:xsd:"
 KINDS = "008", "009"
 # A status report gives these back, with "Orgnl" before each.
 IDS = "MsgId", "InstrId", "EndToEndId", "TxId", "UETR"
+FINAL = "ACSC", "ACCC", "RJCT"
+# A line of KEY.sent: a log, a deadline, and then the payment's digest and its receiver.
+SENT = re.compile(r"([0-9a-f]{32}) (\S{24}) (.+)")
 # The longest that a gateway offers a message.
 PATIENCE_S = 60
 # The statuses give a gateway without --ledger the same outcomes. 408 is "not taken".
@@ -69,16 +75,20 @@ def transactions(payment: Element) -> list[Element]:
 
 
 def status_of(payment: Element, report: Element) -> str:
-    """By the first entry that names no other payment, or else by the group's."""
+    """The final status in the entries that name no other payment, or else in the group's."""
     groups = report.findall(".//{*}OrgnlGrpInfAndSts")
+    ids = {f"Orgnl{it}": ("", text(payment, it) or "NOTPROVIDED") for it in IDS}
 
     def is_ours(entry: Element) -> bool:
-        return all(text(entry, f"Orgnl{it}") in ("", text(payment, it)) for it in IDS)
+        return all(text(entry, name) in values for name, values in ids.items())
 
     ours = list(filter(is_ours, groups))
     entries = filter(is_ours, report.findall(".//{*}TxInfAndSts"))
     found = [text(it, "TxSts") for it in entries if ours or not groups or text(it, "OrgnlMsgId")]
-    return next(filter(None, found + [text(it, "GrpSts") for it in ours]), "")
+    found = found if any(found) else [text(it, "GrpSts") for it in ours]
+    final = [it for it in found if it in FINAL]
+    # A report that both settles and rejects it says nothing.
+    return final[0] if len({it == "RJCT" for it in final}) == 1 else ""
 
 
 def stamp(unix_time: float) -> str:
@@ -91,34 +101,6 @@ def log(line: str, stream: TextIO = sys.stderr) -> None:
         os.write(stream.fileno(), f"{line}\n".encode())
 
 
-def send(gateway: str, to: str, key: str, body: bytes) -> dict[str, Any]:
-    """Repeats the request until its reply is final. The key makes that safe."""
-
-    def ask(method: str, path: str, body: bytes | None = None) -> tuple[int, dict[str, Any]]:
-        with closing(HTTPConnection(gateway, timeout=PATIENCE_S + 10)) as connection:
-            connection.request(method, path, body, headers)
-            response = connection.getresponse()
-            return response.status, json.load(response)
-
-    headers = {"Content-Type": "application/xml", "Idempotency-Key": key}
-    give_up = time.time() + PATIENCE_S
-    while True:
-        # A restart of the gateway voids a try, and only a later deadline opens another.
-        query = urlencode({"to": to, "deadline": stamp(time.time() + PATIENCE_S)})
-        try:
-            # Another log would not know the key. With this header it refuses the repeat.
-            if "Tessa-Log" not in headers:
-                if "log" not in (reply := ask("GET", "/v1/log")[1]):
-                    return {"reason": f"the gateway names no log, so nothing was sent: {reply}"}
-                headers["Tessa-Log"] = reply["log"]
-            status, reply = ask("POST", f"/v1/messages?{query}", body)
-        except (OSError, HTTPException, ValueError) as error:
-            status, reply = 504, {"outcome": "unknown", "reason": str(error)}
-        if status < 500 or status == 503 or time.time() > give_up:
-            return reply
-        time.sleep(0.5)
-
-
 def sync(path: Path) -> Path:
     descriptor = os.open(path, os.O_RDONLY)
     try:
@@ -128,62 +110,186 @@ def sync(path: Path) -> Path:
     return path
 
 
-def draft(folder: Path, content: bytes) -> Path:
-    (folder / ".draft").write_bytes(content)
-    return sync(folder / ".draft")
+def read(path: Path) -> bytes | None:
+    """None only if there is no such file. `exists` would take some errors for that too."""
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        return None
+
+
+def noted(note: Path) -> list[tuple[str, ...]]:
+    lines = [SENT.fullmatch(it) for it in (read(note) or b"").decode(errors="replace").splitlines()]
+    if not all(lines):
+        raise OSError(f"{note} is damaged, and its payment may have been made")
+    return [it.groups() for it in lines if it]
+
+
+def ask(
+    gateway: str, method: str, path: str, headers: dict[str, str], body: bytes | None = None
+) -> tuple[int, dict[str, Any]]:
+    try:
+        with closing(HTTPConnection(gateway, timeout=PATIENCE_S + 10)) as connection:
+            connection.request(method, f"/v1/{path}", body, headers)
+            response = connection.getresponse()
+            return response.status, json.load(response)
+    except (OSError, HTTPException, ValueError) as error:
+        return 504, {"outcome": "unknown", "reason": str(error)}
+
+
+def send(gateway: str, to: str, note: Path, body: bytes) -> dict[str, Any]:
+    """Repeats the request until its reply is final.
+
+    Every run begins with the log and the deadline of the first. So a gateway that has another log
+    (421), or has forgotten the key (404), says so and does not take it for a new payment.
+    """
+    key, terms, new_deadline = note.stem, f"{sha256(body).hexdigest()} {to}", ""
+    give_up = time.monotonic() + PATIENCE_S
+    while terms not in (it[2] for it in noted(note)):
+        status, reply = ask(gateway, "GET", "log", {})
+        if "log" in reply:
+            new_deadline = stamp(time.time() + PATIENCE_S)
+            with note.open("ab") as file:
+                file.write(f"{reply['log']} {new_deadline} {terms}\n".encode())
+        elif status < 500 or time.monotonic() > give_up:
+            return {"reason": f"the gateway names no log, so nothing was sent in this run: {reply}"}
+        else:
+            time.sleep(0.5)
+    sync(sync(note).parent)
+    lines = noted(note)
+    log_id, deadline, _ = lines[0]
+    headers = {"Content-Type": "application/xml", "Idempotency-Key": key, "Tessa-Log": log_id}
+    while True:
+        query = urlencode({"to": to, "deadline": deadline})
+        status, reply = ask(gateway, "POST", f"messages?{query}", headers, body)
+        # The receiver's ledger can tell, unless the key has stood for something else too.
+        if status == 421 and all(it[2] == terms for it in lines):
+            status, reply = ask(gateway, "DELETE", f"messages/{key}?{query}", headers)
+        is_final = status < 500 and reply.get("outcome") != "unknown"
+        if is_final or (status == 503 and new_deadline == deadline) or time.monotonic() > give_up:
+            return reply
+        time.sleep(0.5)
+        # An earlier try was not sent, as after a restart. Only a later deadline opens another.
+        new_deadline = stamp(time.time() + PATIENCE_S) if status == 503 else ""
+        deadline = new_deadline or deadline
+
+
+def draft(entry: Path, content: bytes) -> Path:
+    path = entry.with_name(f".draft {entry.name}")
+    path.write_bytes(content)
+    return sync(path)
 
 
 def decide(entry: Path, headers: Headers, body: bytes | None) -> str:
-    """Books or voids. `entry` is the payment, and `row` its highest void and its fingerprint."""
+    """Books, rejects or voids, unless the key is decided. Nothing else gives an outcome.
+
+    `entry` is the payment. `row` has its highest void or "rejected", and its fingerprint.
+    """
     folder, row = entry.parent, entry.with_name(f".{entry.name}")
     deadline, fingerprint = headers["Tessa-Deadline"], headers["Tessa-Fingerprint"] or ""
-    voided, _, booked_as = (row.read_text() if row.exists() else "").partition(" ")
-    if not entry.exists() and voided < deadline:
-        booked_as = fingerprint
-        draft(folder, f"{deadline if body is None else voided} {booked_as}".encode()).replace(row)
-        if body is not None:
-            ready = draft(sync(folder), body)
+    state, _, decided_as = (read(row) or b"").decode().partition(" ")
+    booked = read(entry)
+    if booked is None and state != "rejected" and state < deadline:
+        decided_as = fingerprint
+        if body is None:
+            state = deadline
+        elif transactions(document(body, *KINDS)):  # A bank's own checks belong here.
+            booked = body
+        else:
+            state = "rejected"
+        draft(entry, f"{state} {decided_as}".encode()).replace(row)
+        if booked is not None:
+            sync(folder)
+            ready = draft(entry, booked)
             # A sender with no keys may be told that it has not come, once this time has passed.
-            if datetime.now(UTC) > datetime.fromisoformat(deadline):
+            if datetime.now(UTC) > datetime.fromisoformat(headers["Tessa-Act-By"] or deadline):
+                ready.unlink()
                 return ""
             ready.replace(entry)
     sync(folder)
-    if not entry.exists():
+    if booked is None and state != "rejected":
         return "not_sent"
-    is_other = bool(fingerprint and booked_as) and fingerprint != booked_as
-    return "conflict" if is_other or body not in (None, entry.read_bytes()) else "acknowledged"
+    if fingerprint and decided_as and fingerprint != decided_as:
+        return "conflict"
+    if booked is None:
+        return "rejected"
+    return "acknowledged" if body in (None, booked) else "conflict"
 
 
 def report_on(entry: Path) -> bytes:
     """The same bytes each time, since the gateway may ask again."""
     payment = document(entry.read_bytes(), *KINDS)
-    entries = "".join(
-        f"<TxInfAndSts><OrgnlGrpInf><OrgnlMsgId>{escape(text(payment, 'MsgId'))}</OrgnlMsgId>"
+    if not payment.tag:  # Another instance, which reads more encodings, has booked it.
+        return b""
+    first, *others = payment.findall(".//{*}CdtTrfTxInf")
+    group = (
+        f"<OrgnlMsgId>{escape(text(payment, 'MsgId'))}</OrgnlMsgId>"
         f"<OrgnlMsgNmId>{escape(payment.tag[len(ISO) + 1 :].partition('}')[0])}</OrgnlMsgNmId>"
-        f"</OrgnlGrpInf><OrgnlEndToEndId>{escape(text(it, 'EndToEndId'))}</OrgnlEndToEndId>"
+    )
+    # An entry for each of many transactions would not fit into an answer's 16 KiB.
+    status = (
+        f"<OrgnlGrpInfAndSts>{group}<GrpSts>ACSC</GrpSts></OrgnlGrpInfAndSts>"
+        if others
+        else f"<TxInfAndSts><OrgnlGrpInf>{group}</OrgnlGrpInf>"
+        f"<OrgnlEndToEndId>{escape(text(first, 'EndToEndId'))}</OrgnlEndToEndId>"
         "<TxSts>ACSC</TxSts></TxInfAndSts>"
-        for it in transactions(payment)
     )
     return (
         f'<Document xmlns="{ISO}pacs.002.001.10"><FIToFIPmtStsRpt><GrpHdr>'
         f"<MsgId>{UUID(bytes=md5(entry.name.encode()).digest(), version=3).hex}</MsgId>"
         f"<CreDtTm>{stamp(entry.stat().st_mtime)}</CreDtTm></GrpHdr>"
-        f"{entries}</FIToFIPmtStsRpt></Document>"
+        f"{status}</FIToFIPmtStsRpt></Document>"
     ).encode()
 
 
+def init(ledger: Path) -> None:
+    """Only this makes a ledger. An empty one, in place of the real one, would void booked keys."""
+    ledger.mkdir(exist_ok=True)
+    if any(it.name != "lost+found" for it in ledger.iterdir()):
+        sys.exit(f"{ledger} is not empty")
+    (ledger / ".lock").touch()
+    sync(sync(ledger).absolute().parent)
+
+
 def receive(address: str, ledger: Path) -> None:
+    try:
+        locks = os.open(ledger / ".lock", os.O_WRONLY)
+    except FileNotFoundError:
+        sys.exit(f"{ledger} holds no ledger. Is its disk mounted? `init` makes a new one")
+    holders: dict[int, int] = {}
+
+    @contextmanager
+    def turn(name: str) -> Iterator[None]:
+        """Each key has a byte of .lock, so that an instance which hangs holds up only its own."""
+        byte, give_up = int.from_bytes(sha256(name.encode()).digest()[:7]), time.monotonic() + 1
+        try:
+            while True:
+                # The system's lock keeps out only other processes.
+                if holders.setdefault(byte, get_ident()) == get_ident():
+                    with suppress(BlockingIOError, PermissionError):
+                        fcntl.lockf(locks, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, byte)
+                        break
+                if time.monotonic() > give_up:
+                    raise TimeoutError(f"another request is still deciding {name}")
+                time.sleep(0.01)
+            yield
+        finally:
+            if holders.get(byte) == get_ident():
+                fcntl.lockf(locks, fcntl.LOCK_UN, 1, byte)
+                del holders[byte]
+
     def take(headers: Headers, body: bytes | None) -> tuple[str, bytes]:
-        """A void has no body. Returns an outcome, or "" for "not taken", and the answer."""
-        sender, key = headers["Tessa-From"], headers["Idempotency-Key"] or ""
-        # What can never be booked needs no row.
-        if body is None and not KEY.fullmatch(key):
-            return "not_sent", b""
-        if body is not None and not (KEY.fullmatch(key) and transactions(document(body, *KINDS))):
+        """A void has no body. Returns an outcome, or "" for "not taken", and the answer.
+
+        After an error there is no reply, since the key may be booked.
+        """
+        sender, key = headers["Tessa-From"], headers["Idempotency-Key"]
+        if not key:  # Only without --ledger. No entry can stand for it.
             return "rejected", b""
-        entry = ledger / f"{sender.partition(',')[0]} {key}"
-        with turn, open(ledger / ".lock", "a") as lock:
-            fcntl.lockf(lock, fcntl.LOCK_EX)
+        key = key.replace("\t", " ")  # As Java's server does, with which it may share the ledger.
+        name = key if KEY.fullmatch(key) else f"_{sha256(key.encode('latin-1')).hexdigest()}"
+        entry = ledger / f"{sender.partition(',')[0]} {name}"
+        with turn(entry.name):
             outcome = decide(entry, headers, body)
         return outcome, report_on(entry) if outcome == "acknowledged" else b""
 
@@ -204,28 +310,28 @@ def receive(address: str, ledger: Path) -> None:
             self.end_headers()
             self.wfile.write(answer)
 
-    ledger.mkdir(exist_ok=True)
-    sync(ledger.parent)
     # The gateway makes this many POSTs at once.
     ThreadingHTTPServer.request_queue_size = 1024
     host, _, port = address.rpartition(":")
-    turn, server = Lock(), ThreadingHTTPServer((host, int(port)), Handler)
+    server = ThreadingHTTPServer((host, int(port)), Handler)
     log("ready", sys.stdout)
     server.serve_forever()
 
 
 def pay(gateway: str, to: str, files: list[Path]) -> bool:
     """Returns whether every payment is known to be settled."""
+    files = [it for it in files if it.suffix != ".sent"]
+    notes = {file.stem: file.with_suffix(".sent") for file in files}
     bodies = {file.stem: file.read_bytes() for file in files}
-    if len(bodies) < len(files) or not all(map(KEY.fullmatch, bodies)):
-        sys.exit("each file needs a name of its own, of up to 35 letters, digits and hyphens")
+    if not files or len(bodies) < len(files) or not all(map(KEY.fullmatch, bodies)):
+        sys.exit("each file needs a name of its own, of up to 64 letters, digits and hyphens")
     payments = {key: document(body, *KINDS) for key, body in bodies.items()}
     # Of several transactions, one answer might settle only some.
     for key in (key for key, it in payments.items() if len(transactions(it)) != 1):
         sys.exit(f"{key}: not a well-formed pacs.008 or 009 of one transaction; nothing was sent")
 
     def settle(key: str) -> bool:
-        reply = send(gateway, to, key, bodies[key])
+        reply = send(gateway, to, notes[key], bodies[key])
         answer = reply.get("answer") or {}
         report = answer.get("body", "").encode() or b64decode(answer.get("base64", ""))
         status = status_of(payments[key], document(report, "002"))
@@ -245,10 +351,15 @@ def pay(gateway: str, to: str, files: list[Path]) -> bool:
 
 
 if __name__ == "__main__":
-    match sys.argv[1:]:
-        case ["receive", address, ledger]:
-            receive(address, Path(ledger))
-        case ["pay", gateway, to, *files] if files:
-            sys.exit(not pay(gateway, to, [Path(file) for file in files]))
-        case _:
-            sys.exit(__doc__)
+    try:
+        match sys.argv[1:]:
+            case ["init", ledger]:
+                init(Path(ledger))
+            case ["receive", address, ledger]:
+                receive(address, Path(ledger))
+            case ["pay", gateway, to, *files] if files:
+                sys.exit(not pay(gateway, to, [Path(file) for file in files]))
+            case _:
+                sys.exit(__doc__)
+    except OSError as error:
+        sys.exit(str(error))

@@ -20,6 +20,7 @@ PAYMENT = (BIN / "checkout" / "examples" / "payment-0001.xml").read_bytes()
 def member(language, name):
     port, ledger, audit = next(PORTS), WORK / f"{language}-{name}", WORK / f"{language}-{name}.audit"
     gateway = Gateway(name, port, audit=audit, ledger=True)
+    example(language, "init", ledger)
     program = example(language, "receive", f"127.0.0.1:{port}", ledger)
     return gateway, ledger, audit, program
 

@@ -22,6 +22,7 @@ HEADERS = [f"Content-Length: {len(PAYMENT)}", "Content-Type: application/xml"]
 def faults_of(language):
     port, ledger = next(PORTS), WORK / f"{language}-ledger"
     alice, bob = Gateway("alice"), Gateway("bob", port, ledger=True)
+    example(language, "init", ledger)
     receiver = example(language, "receive", f"127.0.0.1:{port}", ledger)
 
     def is_booked(reference):

@@ -103,7 +103,7 @@ def judge_outcome(outcome: str | None, application: Application, key: str) -> tu
 
 
 def example(language: str, *arguments: object) -> "subprocess.Popen[str]":
-    """Starts one of the examples. A receiver is ready when this returns."""
+    """Starts one of the examples. A receiver is ready when this returns, and so is a new ledger."""
     folder, started = BIN / "checkout" / "examples", Process()
     program = {
         "python": [sys.executable, str(folder / "python" / "payments.py")],
@@ -111,6 +111,8 @@ def example(language: str, *arguments: object) -> "subprocess.Popen[str]":
     }
     log = WORK / f"{language}-{next(PORTS)}.log"
     started.launch(*program[language], *arguments, stdout=subprocess.PIPE, stderr=log)
+    if arguments[0] == "init":
+        need(started.process.wait(60) == 0, f"the {language} example made no ledger")
     if arguments[0] == "receive" and (printed := started.process.stdout):
         need(select.select([printed], [], [], 60)[0] and printed.readline(), f"the {language} receiver did not start")
     return started.process

@@ -36,6 +36,10 @@ impl Language {
         command
     }
 
+    fn init(&self, ledger: &Path) -> Command {
+        self.command("init", ledger.to_str().unwrap())
+    }
+
     fn is_installed(&self) -> bool {
         Command::new(self.0).args(self.2).output().is_ok_and(|output| output.status.success())
     }
@@ -62,7 +66,8 @@ fn deliver(
     headers.extend(body.map(|body| format!("Content-Length: {}", body.len())));
     let headers: Vec<_> = headers.iter().map(String::as_str).collect();
     let request = if body.is_some() { "POST /" } else { "DELETE /" };
-    let reply = exchange(place.parse().unwrap(), request, &headers, body.unwrap_or(b"")).unwrap();
+    let reply = exchange(place.parse().unwrap(), request, &headers, body.unwrap_or(b""));
+    let Ok(reply) = reply else { return ("no reply".to_owned(), String::new()) };
     let outcome = reply.headers.get("tessa-outcome").map_or("-", String::as_str);
     (format!("{} {outcome}", reply.status()), String::from_utf8(reply.body).unwrap())
 }
@@ -94,6 +99,7 @@ fn pays(payer: &Language, payee: &Language, ip: &str) {
     let start_alice = || start(ALICE, &sockets[0], &alices, &[]);
     let start_bob = || start(BOB, &sockets[1], &bobs, &["--deliver-to", &url, "--ledger", "books"]);
     let (mut alice, mut bob) = (start_alice(), start_bob());
+    assert!(payee.init(&ledger).status().unwrap().success());
     let start_payee = || {
         let mut receive = payee.command("receive", &receiving).arg(&ledger).background();
         assert_eq!(receive.line(), "ready");
@@ -190,12 +196,18 @@ fn goes_by_its_own_status(language: &Language) {
         format!("<OrgnlGrpInfAndSts>{inside}</OrgnlGrpInfAndSts>")
     };
     let ours = "payment-0001";
+    let with_tx_id = |id: &str| {
+        let entry = entry(ours, "ACSC");
+        report(&[&entry.replace("<TxSts>", &format!("<OrgnlTxId>{id}</OrgnlTxId><TxSts>"))])
+    };
     let prefixed = report(&[&group(ours, "ACSC")]).replace("</", "<a:/").replace("<a:/", "</a:");
     let prefixed = prefixed.replace("<D", "<a:D").replace("<O", "<a:O").replace("<G", "<a:G");
     for (key, is_settled, last) in [
         ("beside", true, report(&[&entry("other", "RJCT"), &entry(ours, "ACSC")])),
         ("rejected", false, report(&[&entry("other", "ACSC"), &entry(ours, "RJCT")])),
         ("long", true, report(&[&"\"\\n\n".repeat(4000), &entry(ours, "ACCC")])),
+        ("history", true, report(&[&entry(ours, "ACTC"), &entry(ours, "ACSC")])),
+        ("filler", true, with_tx_id("NOTPROVIDED")),
         ("group", true, prefixed.replace("xmlns=", "xmlns:a=")),
     ] {
         let full = fs::File::create("/dev/full").unwrap();
@@ -210,6 +222,8 @@ fn goes_by_its_own_status(language: &Language) {
         report(&[]),
         report(&[&entry(ours, "PDNG"), &entry("other", "ACSC")]),
         report(&[&group("other", "ACSC"), &entry(ours, "ACSC")]),
+        report(&[&entry(ours, "ACSC"), &entry(ours, "RJCT")]),
+        with_tx_id("other"),
         format!("{payment}<!-- {REPORT} -->"),
     ];
     for (number, answer) in not_final.into_iter().enumerate() {
@@ -228,7 +242,7 @@ fn goes_by_its_own_status(language: &Language) {
         status.success() && said.contains(">other<") && said.ends_with("wide: ACSC\n"),
         "{said}"
     );
-    assert_eq!(bobs.requests().len(), 10);
+    assert_eq!(bobs.requests().len(), 14);
 }
 
 #[test]
@@ -248,11 +262,18 @@ fn keeps_a_ledger(language: &Language, ip: &str) {
     let (folder, payment, from) =
         (tempfile::tempdir().unwrap(), sample(), format!("{BOB},10.0.0.1:1/0"));
     let (receiving, ledger) = (format!("{ip}:8002"), folder.path().join("ledger"));
+    // As the place at which its disk is not mounted yet.
+    fs::create_dir(&ledger).unwrap();
+    let said = language.command("receive", &receiving).arg(&ledger).fails(1);
+    assert!(said.contains("holds no ledger"), "{said}");
+    assert!(language.init(&ledger).status().unwrap().success());
+    assert!(language.init(&ledger).fails(1).contains("not empty"));
     let mut receive = language.command("receive", &receiving).arg(&ledger).background();
     assert_eq!(receive.line(), "ready");
     let [past, first, second, third] = [0.0, 500.0, 600.0, 700.0].map(after);
-    let ask = |key, by: &str, body: Option<&[u8]>| deliver(&receiving, &from, key, by, body).0;
-    let offer = |key, by: &str, body: &str| ask(key, by, Some(body.as_bytes()));
+    let ask =
+        |key: &str, by: &str, body: Option<&[u8]>| deliver(&receiving, &from, key, by, body).0;
+    let offer = |key: &str, by: &str, body: &str| ask(key, by, Some(body.as_bytes()));
 
     let odd =
         payment.replace("Id>payment-0001</M", "Id>a&amp;b</M").replace("pacs.008", "pacs.009");
@@ -269,7 +290,7 @@ fn keeps_a_ledger(language: &Language, ip: &str) {
     );
     assert_eq!(answer, shape);
 
-    for no_payment in [
+    let no_payments = [
         "",
         &payment[..500],
         &answer,
@@ -278,10 +299,33 @@ fn keeps_a_ledger(language: &Language, ip: &str) {
         &payment.replace("pacs.008", "camt.056"),
         &payment.replace("CdtTrfTxInf", "Other"),
         &payment.replace("EndToEndId", "Other"),
-    ] {
-        assert_eq!(offer("key", &first, no_payment), "422 rejected", "{no_payment}");
+    ];
+    for (number, no_payment) in no_payments.into_iter().enumerate() {
+        let key = format!("bad-{number}");
+        assert_eq!(offer(&key, &first, no_payment), "422 rejected", "{no_payment}");
+        assert_eq!(ask(&key, EVERY_TRY, None), "422 rejected");
+        assert_eq!(offer(&key, &third, &payment), "422 rejected");
     }
-    assert_eq!(offer("../key", &first, &payment), "422 rejected");
+    // An instance with other checks has booked it.
+    fs::write(ledger.join(format!("{BOB} lenient")), &payment[..500]).unwrap();
+    assert_eq!(offer("lenient", &first, &payment[..500]), "200 acknowledged");
+
+    // Looking for this entry gives an error, which does not show that there is none.
+    let entry = ledger.join(format!("{BOB} unreadable"));
+    std::os::unix::fs::symlink(&entry, &entry).unwrap();
+    assert_eq!(ask("unreadable", EVERY_TRY, None), "no reply");
+
+    for key in ["../key", "00000000-0000-4000-8000-000000000001", &"é".repeat(127)] {
+        assert_eq!(offer(key, &first, &payment), "200 acknowledged");
+        assert_eq!(ask(key, EVERY_TRY, None), "200 acknowledged");
+    }
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+
+    let more = "<CdtTrfTxInf><EndToEndId>more</EndToEndId></CdtTrfTxInf>".repeat(10_000);
+    let bulk = payment.replace("<CdtTrfTxInf>", &(more + "<CdtTrfTxInf>"));
+    let (_, report) = deliver(&receiving, &from, "bulk", &first, Some(bulk.as_bytes()));
+    assert!(report.len() < 16 << 10 && report.contains("<GrpSts>ACSC<"), "{report}");
+
     assert_eq!(offer("key", &past, &payment), "408 -");
     assert_eq!([&second, &first].map(|by| ask("key", by, None)), ["408 not_sent"; 2]);
     assert_eq!([&first, &second].map(|by| offer("key", by, &payment)), ["408 not_sent"; 2]);
