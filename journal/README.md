@@ -32,6 +32,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Outbox, order and priority](outbox.md)
 - [Both ends' policies bind both directions](both-ends-policies.md)
 - [A host's revocation lasts as long as its grant](lasting-revocations.md)
+- [Only what the operator said is signed again](the-operators-word.md)
 - [Administrative acts form a chain](chained-acts.md)
 - [A host without replicas takes trust news from other members](news-from-other-members.md)
 - [Neighbours keep what a member has given up](deposits.md)

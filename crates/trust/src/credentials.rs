@@ -19,6 +19,8 @@ pub struct Credentials {
     pub trcs: Vec<Trc>,
     /// The bans, revocations and admissions in `certs/`.
     pub decisions: Vec<Decision>,
+    /// The revocations of hosts there that only the network has told of.
+    pub fetched: Vec<Decision>,
     /// The folder's administrative acts. A host's has none.
     pub past: Arc<Past>,
     pub(crate) keys: Keys,
@@ -71,10 +73,13 @@ impl Credentials {
     pub fn add_to(&self, store: &mut TrustStore, now: Wall) -> Result<(), TrustError> {
         store.set_home(self.installed.isd_as().isd());
         store.me = Some(self.installed.isd_as());
-        store.serves_host = matches!(self.keys, Keys::Host(..));
         self.name_keys(store);
         let installed = store.install(&self.trcs, now);
-        installed.and(store.add_saved(&self.chains, &self.decisions, now))
+        // A host fills its own folder, so nothing there is the operator's word.
+        let said = matches!(self.keys, Keys::Member(_));
+        let chains = store.add_saved(&self.chains, &[], now);
+        let decisions = store.add_saved_decisions(&self.decisions, said, now);
+        installed.and(chains).and(decisions).and(store.add_fetched(&self.fetched, now))
     }
 
     /// The signer with the best trusted chain in `store` for one of the member's keys: by the
@@ -115,14 +120,14 @@ impl Credentials {
     }
 
     /// Has the key in use sign the member's lasting revocations, which may be from before it was made.
+    /// The other keys sign only those that the operator has said.
     pub fn revoke_hosts_again(&self, store: &mut TrustStore, now: Wall) {
         self.name_keys(store);
         let me = self.installed.isd_as();
         let again = store.lasting_revocations(me).filter_map(|it| {
             let Subject::Host(_, host) = &it.subject else { return None };
-            // What only the network says may be the word of the key's thief, and must end with that key.
-            let by_all = store.has_saved_revocation(me, host) || !store.is_certified(me, now);
-            self.sign_revocation((host, it.decided_at), by_all, store, now).ok()
+            self.sign_revocation((host, it.decided_at), store.operator_has_said(it), store, now)
+                .ok()
         });
         for revocation in Vec::from_iter(again) {
             // It fails while every key is revoked, and is tried again with the next one.
@@ -190,9 +195,23 @@ impl TrustStore {
         now: Wall,
     ) -> Result<(), TrustError> {
         chains.iter().for_each(|chain| drop(self.add_chain(chain.clone(), now)));
+        self.add_saved_decisions(decisions, true, now)
+    }
+
+    /// Adds a folder's revocations of hosts that only the network has told of. They end with their keys.
+    pub fn add_fetched(&mut self, revocations: &[Decision], now: Wall) -> Result<(), TrustError> {
+        self.add_saved_decisions(revocations, false, now)
+    }
+
+    fn add_saved_decisions(
+        &mut self,
+        decisions: &[Decision],
+        said: bool,
+        now: Wall,
+    ) -> Result<(), TrustError> {
         let mut result = Ok(());
         for decision in decisions {
-            if let Err(TrustError::BadSignature(_)) = self.add_saved_decision(decision, now) {
+            if let Err(TrustError::BadSignature(_)) = self.add_saved_decision(decision, said, now) {
                 result = Err(TrustError::DamagedDecision(decision.subject.to_string()));
             }
         }

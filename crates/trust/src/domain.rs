@@ -244,6 +244,7 @@ impl Domain {
         let chains = self.members.iter().filter(|(ia, m)| **ia == isd_as || m.issuer == isd_as);
         Credentials {
             trcs: self.trcs.clone(),
+            fetched: Vec::new(),
             decisions: self.authority(isd_as).map_or(Vec::new(), |_| self.admissions.clone()),
             past: Default::default(),
             keys: Keys::Member(self.members[&isd_as].keys.clone()),

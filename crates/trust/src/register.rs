@@ -7,7 +7,7 @@ use base64::engine::general_purpose::STANDARD;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tessa_wire::IsdAs;
 
-use crate::{Chain, PublicKey};
+use crate::{Chain, FormatError, PublicKey};
 
 /// The members that a CA keeps certified.
 pub type Register = BTreeMap<IsdAs, Enrolment>;
@@ -57,17 +57,27 @@ impl Enrolment {
     }
 }
 
-/// The SubjectPublicKeyInfo in base64.
+impl PublicKey {
+    /// The SubjectPublicKeyInfo in base64.
+    pub fn to_text(&self) -> String {
+        STANDARD.encode(self.spki())
+    }
+
+    /// Reads what [`PublicKey::to_text`] wrote.
+    pub fn from_text(text: &str) -> Result<PublicKey, FormatError> {
+        let spki = STANDARD.decode(text).map_err(|_| FormatError::Rule("a key is in base64"))?;
+        PublicKey::from_spki(&spki.into())
+    }
+}
+
 impl Serialize for PublicKey {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&STANDARD.encode(self.spki()))
+        serializer.serialize_str(&self.to_text())
     }
 }
 
 impl<'de> Deserialize<'de> for PublicKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<PublicKey, D::Error> {
-        let spki =
-            STANDARD.decode(String::deserialize(deserializer)?).map_err(de::Error::custom)?;
-        PublicKey::from_spki(&spki.into()).map_err(de::Error::custom)
+        PublicKey::from_text(&String::deserialize(deserializer)?).map_err(de::Error::custom)
     }
 }

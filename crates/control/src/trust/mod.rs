@@ -75,6 +75,8 @@ pub struct Credentials {
     pub authority: Option<Authority>,
     /// Its copy of its services and of its domain's BICs.
     pub names: Vec<tessa_trust::names::Entry>,
+    /// Its services as its operator has published them.
+    pub said_services: Option<tessa_trust::names::Entry>,
 }
 
 impl Credentials {
@@ -82,7 +84,9 @@ impl Credentials {
     pub fn load(member: &Member) -> Result<Credentials, FolderError> {
         let folder = Folder::new(member.dir.root());
         let (authority, names) = (folder.authority()?, folder.names()?);
-        Ok(Credentials { member: tessa_trust::Credentials::of(member)?, authority, names })
+        let (member, said_services) =
+            (tessa_trust::Credentials::of(member)?, folder.said_services()?);
+        Ok(Credentials { member, authority, names, said_services })
     }
 
     /// Whether a replica that holds `trust` can take all of it.

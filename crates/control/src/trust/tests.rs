@@ -63,6 +63,7 @@ impl Bench {
                 member: domain.credentials(ME),
                 authority: None,
                 names: Vec::new(),
+                said_services: None,
             },
         };
         change(&domain, &mut setup);

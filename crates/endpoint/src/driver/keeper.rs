@@ -64,7 +64,11 @@ impl Keeper {
     pub fn alarm(&self, me: IsdAs, saved: &Credentials, trust: &TrustStore) -> Option<String> {
         let failure = self.failure.as_ref()?;
         let is_saved = |it: &Decision| {
-            saved.decisions.iter().any(|old| old.subject == it.subject && old.restricts())
+            saved
+                .decisions
+                .iter()
+                .chain(&saved.fetched)
+                .any(|old| old.subject == it.subject && old.restricts())
         };
         let mut held = trust.decisions(me.isd()).chain(trust.lasting_revocations(me));
         let subject = &held.find(|it| it.restricts() && !is_saved(it))?.subject;

@@ -92,8 +92,12 @@ impl Blueprint {
     pub(super) fn setup(&self, member: Member) -> Setup {
         let isd_as = member.topology.isd_as;
         let authority = self.domains[&isd_as.isd()].authority(isd_as).cloned();
-        let credentials =
-            Credentials { member: self.credentials(isd_as), authority, names: Vec::new() };
+        let credentials = Credentials {
+            member: self.credentials(isd_as),
+            authority,
+            names: Vec::new(),
+            said_services: None,
+        };
         Setup {
             member,
             master_key: self.secret.clone(),

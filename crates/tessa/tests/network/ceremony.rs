@@ -26,15 +26,20 @@ impl Desk {
         desk
     }
 
-    /// Has both voters sign `SERIAL.pld`, and everybody install the result.
-    pub fn vote(&self, serial: u8) {
+    /// Has both voters sign `SERIAL.pld`.
+    pub fn sign(&self, serial: u8) {
         let steps = "trc sign N.pld --net a --out N.a
                      trc sign N.pld --net b --out N.b
-                     trc combine N.a N.b --out N.trc
-                     trc publish N.trc --net a
-                     trc publish N.trc --net b
-                     trc publish N.trc --net m";
+                     trc combine N.a N.b --out N.trc";
         self.all(&steps.replace('N', &serial.to_string()));
+    }
+
+    /// The same, and everybody installs the result.
+    pub fn vote(&self, serial: u8) {
+        self.sign(serial);
+        for name in ["a", "b", "m"] {
+            self.all(&format!("trc publish {serial}.trc --net {name}"));
+        }
     }
 
     fn within(&self, mut program: Command, line: &str) -> Command {

@@ -359,9 +359,99 @@ fn the_later_of_two_copies_ca_keys_can_be_exported() {
 fn a_base_trc_that_was_away_for_a_moment_is_no_trust_reset() {
     let desk = Desk::exported();
     desk.all("trc build --after 1.trc --grace 1h --out 2.pld");
-    desk.vote(2);
+    desk.sign(2);
+    desk.refuses("trc publish 2.trc --net a", "no replica took it");
     desk.shell("mv a/certs/ISD7-B1-S1.trc away");
     desk.export();
     desk.shell("mv away a/certs/ISD7-B1-S1.trc");
     desk.export();
+}
+
+const GRANT: &str = "host grant h.pub --ip 10.0.0.7 --net a --out h";
+
+#[test]
+fn no_grant_undoes_an_edit_whether_or_not_that_was_exported() {
+    for is_exported in [true, false] {
+        let desk = Desk::exported();
+        let pin = |isd| {
+            desk.shell(&format!(
+                r#"echo '{{"pinned_bics": {{"BANKDEFF": {isd}}}}}' > a/tessa.json"#
+            ))
+        };
+        pin(7);
+        desk.all(&format!("host key --net h --out h.pub\n{GRANT}"));
+        desk.shell("rm -r backup; cp -r a backup");
+        pin(8);
+        is_exported.then(|| desk.export());
+        desk.all(GRANT);
+        let since = desk.read("h/tessa.json");
+        desk.shell("rm -r a; cp -r backup a");
+        desk.refuses(GRANT, "as after a restore");
+        if is_exported {
+            desk.refuses(&format!("{GRANT}-parcel"), CATCH_UP);
+            desk.all("catch-up --net a");
+        } else {
+            pin(8);
+        }
+        desk.all(GRANT);
+        assert_eq!(desk.read("h/tessa.json"), since);
+    }
+}
+
+#[test]
+fn no_grant_is_written_that_cannot_count() {
+    let desk = Desk::exported();
+    desk.all(&format!("host key --net h --out h.pub\n host key --net h2 --out h2.pub\n{GRANT}"));
+    let good = desk.read("h/crypto/host/grants.pem");
+    desk.refuses(&format!("{GRANT}2"), "a host with another key");
+    desk.refuses(&format!("{GRANT} --lifetime 0s"), "--lifetime");
+    // Certificates are dated in whole seconds.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    desk.all(
+        "keys --net later
+         request 7-1 --net later --out later.csr
+         approve later.csr --replace --net a --out later.pem",
+    );
+    desk.refuses(GRANT, "lacks the signing key");
+    assert_eq!(desk.read("h/crypto/host/grants.pem"), good);
+}
+
+#[test]
+fn only_a_granted_key_is_revoked_and_a_restore_brings_back_the_record() {
+    let desk = Desk::exported();
+    desk.all("host key --net h --out h.pub");
+    desk.refuses("host revoke h.pub --net a", "no record of a grant");
+    desk.all(GRANT);
+    desk.export();
+    desk.shell("rm -r a; cp -r backup a");
+    desk.all("catch-up --net a");
+    desk.shell("cmp h.pub a/crypto/granted/10.0.0.7-*.pub");
+    desk.refuses("host revoke h.pub --net a", "no replica took it");
+}
+
+#[test]
+fn an_update_that_no_replica_has_taken_is_not_published() {
+    let desk = Desk::exported();
+    desk.all(
+        "cert 7-1 root --net a --out root.crt
+         trc build root.crt --after 1.trc --grace 0s --out 2.pld",
+    );
+    desk.sign(2);
+    for trcs in ["2.trc", "1.trc 2.trc"] {
+        desk.refuses(&format!("trc publish {trcs} --net a"), "export");
+    }
+    desk.export();
+    assert_eq!(desk.read("ca/certs/ISD7-B1-S2.trc"), desk.read("2.trc"));
+}
+
+#[test]
+fn a_root_revokes_a_key_that_it_has_never_seen_but_not_in_anothers_name() {
+    let desk = Desk::exported();
+    desk.all("keys --next 3 --net m");
+    let listed = desk.pki("digests --whole --net m").succeeds();
+    let (key, _) = listed.lines().last().unwrap().split_once(' ').unwrap();
+    desk.refuses(&format!("revoke 7-21 {key} --net a"), "is not enrolled");
+    desk.refuses(&format!("revoke 7-20 {key} --net a"), "no replica took it");
+    desk.shell("ls a/certs/key-*.decision");
+    desk.refuses(&format!("revoke 7-1 {key} --net a"), "a key of 7-20");
 }

@@ -3,6 +3,7 @@
 use crate::joining::{PAGE as JOINING, commands, run};
 
 const PAGE: &str = include_str!("../../../../docs/operate/runbooks.md");
+const NAMES: &str = include_str!("../../../../docs/reference/names.md");
 
 /// What the page leaves to the operator's tools, and what the tests check with.
 const TOOLS: &str = r#"
@@ -20,6 +21,16 @@ restart() {
 pay() { tessa send "$(head -1 received)" payment --timeout 2 --net $1; }
 pays() { until pay $1; do sleep 0.2; done; }
 cannot_pay() { if pay $1; then exit 1; fi; }
+shown() { until tessa name show payments@BANKDEFF --net house | grep "$1"; do sleep 0.2; done; }
+refused() { if "${@:2}" 2> said; then exit 1; fi; grep "$1" said; }
+# With the CA's key in that folder, a thief certifies a key of its own in the bank's name.
+forge() {
+  mkdir forger && cp -r bank/topology.json bank/certs forger && rm -f forger/certs/*.decision
+  tessa pki keys --net forger
+  tessa pki request 7-ff00:0:20 --net forger --out forged.csr
+  rm $1/topology.json
+  tessa pki approve forged.csr --replace --net $1 --out forger/crypto/as/chain.pem
+}
 # Fails if the two folders have a secret in common.
 share_nothing() {
   test -z "$(find $1 $2 -name '*.key' -exec sha256sum {} + | cut -c1-64 | sort | uniq -d)"
@@ -30,6 +41,18 @@ share_nothing() {
 fn section(heading: &str) -> String {
     let (_, rest) = PAGE.split_once(&format!("# {heading}\n")).expect("the page has it");
     commands(rest.split("\n#").next().unwrap())
+}
+
+/// Its commands one by one, with each loop as one.
+fn steps_of(runbook: &str) -> Vec<String> {
+    let mut steps = Vec::<String>::new();
+    for line in runbook.lines().filter(|line| !line.is_empty()) {
+        match steps.last_mut() {
+            Some(open) if line.starts_with(' ') || line == "done" => *open += &format!("\n{line}"),
+            _ => steps.push(line.to_owned()),
+        }
+    }
+    steps
 }
 
 fn run_after_joining(address: u8, steps: &[&str]) {
@@ -52,13 +75,7 @@ fn no_stolen_folder_survives_its_runbook() {
         &section("A CA replica"),
         "pays clerk; cannot_pay teller
          share_nothing ca-thief house-replica; share_nothing ca-thief house-router
-         # With the CA's key, the thief certifies a key of its own in the bank's name.
-         mkdir forger && cp -r bank/topology.json bank/certs forger && rm -f forger/certs/*.decision
-         tessa pki keys --net forger
-         tessa pki request 7-ff00:0:20 --net forger --out forged.csr
-         rm ca-thief/topology.json
-         tessa pki approve forged.csr --replace --net ca-thief --out forger/crypto/as/chain.pem
-         cannot_pay forger; pays clerk",
+         forge ca-thief; cannot_pay forger; pays clerk",
     ];
     run_after_joining(21, &steps);
 }
@@ -94,7 +111,7 @@ fn the_runbooks_end_if_the_next_key_was_stolen_too() {
 #[test]
 fn the_runbook_ends_if_the_keys_are_revoked_first() {
     let runbook = section("A replica");
-    let [digests, revoke] = ["> stolen-keys", "< stolen-keys"]
+    let [digests, revoke] = ["> bank-stolen-keys", "< bank-stolen-keys"]
         .map(|word| runbook.lines().find(|line| line.ends_with(word)).unwrap());
     let (replace, _) = runbook.split_once("until tessa paths").unwrap();
     let (_, finish) = runbook.split_once(revoke).unwrap();
@@ -146,11 +163,7 @@ fn what_a_stolen_root_has_certified_does_not_survive_its_replacement() {
     let runbook = commands(section.split("\n#").next().unwrap());
     assert!(runbook.contains("--grace 2h"));
     let steps = [
-        "cp -r house thief && rm thief/topology.json
-         mkdir forger && cp -r bank/topology.json bank/certs forger
-         tessa pki keys --net forger
-         tessa pki request 7-ff00:0:20 --net forger --out forged.csr
-         tessa pki approve forged.csr --replace --net thief --out forger/crypto/as/chain.pem
+        "cp -r house thief; forge thief
          # So the network hears of that chain.
          cp forger/crypto/as/chain.pem house-replica/crypto/ca/issued; reload house-replica
          pays forger",
@@ -200,8 +213,7 @@ fn names_outlast_the_runbooks_and_a_thiefs_do_not() {
     let (_, root) = JOINING.split_once("\n## Replace a root").unwrap();
     let root = commands(root.split("\n#").next().unwrap()).replace("--grace 2h", "--grace 0s");
     let steps = [
-        "shown() { until tessa name show payments@BANKDEFF --net house | grep \"$1\"; do sleep 0.2; done; }",
-        &commands(include_str!("../../../../docs/reference/names.md")),
+        &commands(NAMES),
         "cp -r bank-replica thief
          tessa name publish payments@BANKDEFF 7-ff00:0:20,10.6.6.6:31000/0 --net thief; shown 10.6.6.6",
         &section("A replica"),
@@ -212,4 +224,74 @@ fn names_outlast_the_runbooks_and_a_thiefs_do_not() {
         "pays teller; shown 10.0.0.7",
     ];
     run_after_joining(38, &steps);
+}
+
+#[test]
+fn what_a_thief_does_before_each_step_ends_with_its_key() {
+    let meanwhile = "
+        tessa name publish payments@BANKDEFF 7-ff00:0:20,10.6.6.6:31000/0 --net thief || true
+        tessa pki host revoke teller.pub --force --net thief || true
+        tessa pki pull --net bank || true\n";
+    let steps = [
+        &commands(NAMES),
+        "cp -r bank-replica thief",
+        meanwhile,
+        "shown 10.6.6.6; while pay teller; do sleep 0.2; done
+         tessa name publish cards@BANKDEFF 7-ff00:0:20,10.0.0.9:31000/0 --net bank",
+        &steps_of(&section("A replica")).join(meanwhile),
+        "pays teller; shown 10.0.0.7; cannot_pay thief
+         restart bank-replica house-replica; pays teller; shown 10.0.0.7
+         tessa name show cards@BANKDEFF --net house
+         tessa pki host grant teller.pub --ip 127.0.0.1 --net bank --out teller",
+    ];
+    run_after_joining(131, &steps);
+}
+
+#[test]
+fn services_that_a_stolen_ca_has_forged_end_with_it_although_they_were_pulled() {
+    let steps = [
+        &commands(NAMES),
+        "cp -r house-replica thief; forge thief
+         cp forger/crypto/as/chain.pem house-replica/crypto/ca/issued; reload house-replica; pays forger
+         tessa name publish payments@BANKDEFF 7-ff00:0:20,10.6.6.6:31000/0 --net forger
+         tessa pki pull --net bank; rm house-replica/crypto/ca/issued/chain.pem",
+        &section("A CA replica"),
+        "tessa pki export replica --net bank --out bank-replica; restart bank-replica; pays teller
+         tessa name publish cards@BANKDEFF 7-ff00:0:20,10.0.0.9:31000/0 --net bank
+         tessa name show payments@BANKDEFF --net bank | grep 10.0.0.7",
+    ];
+    run_after_joining(132, &steps);
+}
+
+/// Runs a runbook up to the first step that has these words, and then again from its first line.
+fn begin_again(heading: &str, cut_before: &str) -> String {
+    let steps = steps_of(&section(heading));
+    let cut = steps.iter().position(|step| step.contains(cut_before)).unwrap();
+    [&steps[..cut], &steps].concat().join("\n")
+}
+
+#[test]
+fn the_runbook_for_a_ca_ends_the_theft_if_it_is_begun_again() {
+    for (cut_before, address) in ["export ca", "restart", "reload"].into_iter().zip(133..) {
+        let steps = [
+            "cp -r house-replica thief",
+            &begin_again("A CA replica", cut_before),
+            "pays teller; cannot_pay thief; share_nothing thief house-replica
+             forge thief; cannot_pay forger
+             refused revoked tessa pki accept forger/crypto/as/chain.pem --net forger",
+        ];
+        run_after_joining(address, &steps);
+    }
+}
+
+#[test]
+fn the_runbook_for_a_members_folder_ends_the_theft_if_it_is_begun_again() {
+    for (cut_before, address) in ["pki revoke", "rm -r"].into_iter().zip(136..) {
+        let steps = [
+            "cp -r bank thief",
+            &begin_again("A member's own folder", cut_before),
+            "pays teller; cannot_pay thief; share_nothing thief bank",
+        ];
+        run_after_joining(address, &steps);
+    }
 }

@@ -96,17 +96,24 @@ impl Folder {
         if acts.last() == last.as_ref() { Ok(()) } else { self.save_acts(&acts) }
     }
 
-    /// The chain that an export to `out` hands out, unless that would undo an act. A folder that lacks
+    /// Its chain with what has been done by hand since, if there is any such thing. A folder that lacks
     /// the former forwarding key has dropped it.
-    pub fn begin_export(&self, out: &Folder, now: Wall) -> Result<Acts, FolderError> {
+    pub fn with_edits(&self, now: Wall) -> Result<Option<Acts>, FolderError> {
         let (mut standing, former) = (self.standing()?, SecretKind::FormerForwarding);
         standing.0.entry(Topic::Secret(former)).or_insert(Change::Secret(former, None));
         let mut acts = self.acts()?;
         let last = acts.last().cloned();
         note(&mut acts, &standing, now);
-        if acts.last() != last.as_ref() {
+        Ok((acts.last() != last.as_ref()).then_some(acts))
+    }
+
+    /// The chain that an export to `out` hands out, unless that would undo an act.
+    pub fn begin_export(&self, out: &Folder, now: Wall) -> Result<Acts, FolderError> {
+        let mut acts = self.acts()?;
+        if let Some(edited) = self.with_edits(now)? {
             // The same files always give the same first acts, so a folder that has none may be read-only.
-            self.save_acts(&acts).or_else(|error| last.map_or(Ok(()), |_| Err(error)))?;
+            self.save_acts(&edited).or_else(|error| acts.last().map_or(Ok(()), |_| Err(error)))?;
+            acts = edited;
         }
         self.check_not_behind(&acts, out)?;
         if !self.is_of_another_member(out) {

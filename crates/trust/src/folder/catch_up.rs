@@ -54,6 +54,10 @@ impl Folder {
             }
         }
         self.take_register(&acts, others)?;
+        for other in others {
+            self.take_names(other)?;
+            self.take_granted(other)?;
+        }
         let after = self.standing()?.0;
         let is_done = |it: &&Change| match it {
             Change::Secret(_, None) => {

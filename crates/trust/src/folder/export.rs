@@ -99,7 +99,8 @@ impl Folder {
             trust.domains().try_for_each(|isd| out.keep_trcs(trust.trcs(isd), true))?;
             out.merge(own.decisions.iter().filter(|decision| decision.is_by_root()))?;
             out.keep_decisions(trust, signer.isd_as())?;
-            out.merge_names(&self.names()?)?;
+            out.take_names(self)?;
+            out.take_granted(self)?;
             out.save_chain(signer.chain())?;
         }
         authority.map_or(Ok(()), |authority| self.export_ca(authority, out, now))?;

@@ -4,17 +4,20 @@
 //! certs/ISD1-B1-S1.trc              trusted TRCs, DER or PEM
 //! certs/ISD1-AS….ban                the domain's bans
 //! certs/*.decision                  the same for revocations and admissions
+//! certs/*.fetched.decision          revocations of hosts that only the network has told of
 //! certs/acts.txt                    the chain of administrative acts
 //! crypto/exports.json               where the folder has been exported to
 //! crypto/as/cp-as.key, next-N.key   the signing key, and those that will replace it
 //! crypto/as/ISD1-AS….pem            the chain that it joined with
 //! crypto/host/host.key, grants.pem  in a host's folder, in place of the member's keys
+//! crypto/host/last-act.txt          there too: the last act of the folder that granted
 //! crypto/granted/*.pub              the hosts' keys that this member has granted
 //! crypto/voting/*.key, *.crt        a voter's keys and certificates
 //! crypto/ca/cp-ca.key, *.key, *.crt an issuer's CA key, root keys and certificates
 //! crypto/ca/register.json           whom the CA certifies
 //! crypto/ca/issued/*.pem            the chains that its operator approved
 //! names/*.pem                       the member's services, and the domain's BICs
+//! names/own-services.said           the services as the operator has published them
 //! ```
 //!
 //! A file is written beside its place and then renamed, so an error leaves the old one whole.
@@ -22,8 +25,10 @@
 mod acts;
 mod ca;
 mod catch_up;
+mod decisions;
 mod export;
 mod files;
+mod granted;
 mod names;
 mod stamp;
 mod unchained;
@@ -31,7 +36,6 @@ mod unchained;
 use std::cmp::Reverse;
 use std::fs;
 use std::io;
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
@@ -50,17 +54,13 @@ pub use self::files::{
 };
 pub use self::stamp::Stamp;
 use crate::credentials::Keys;
-use crate::{Chain, Credentials, Decision, Grant, PrivateKey, PublicKey, Subject, Trc, TrustStore};
+use crate::{Chain, Credentials, Grant, PrivateKey, PublicKey, Trc, TrustStore};
 
 const CERTS: &str = "certs";
 const MEMBER: &str = "crypto/as";
 const HOST_KEY: &str = "crypto/host/host.key";
 const GRANTS: &str = "crypto/host/grants.pem";
-const GRANTED: &str = "crypto/granted";
 const GRANT_LABEL: &str = "TESSA HOST GRANT";
-/// The extension and the PEM label of a ban's file, and of any other decision's.
-const BAN: (&str, &str) = ("ban", "TESSA BAN");
-const DECISION: (&str, &str) = ("decision", "TESSA DECISION");
 const VOTING: &str = "crypto/voting";
 const CA: &str = "crypto/ca";
 const ISSUED: &str = "crypto/ca/issued";
@@ -103,7 +103,8 @@ impl Credentials {
         // Payments do not need the chain. A replica refuses a damaged one by itself.
         let past = matches!(keys, Keys::Member(_)).then(|| folder.past().ok()).flatten();
         let past = past.unwrap_or_default().into();
-        Ok(Credentials { trcs, decisions: folder.decisions()?, past, keys, chains, installed })
+        let (decisions, fetched) = (folder.decisions()?, folder.fetched_revocations()?);
+        Ok(Credentials { trcs, decisions, fetched, past, keys, chains, installed })
     }
 }
 
@@ -128,14 +129,6 @@ impl Folder {
     /// The installed TRCs, not yet verified.
     pub fn trcs(&self) -> Result<Vec<Trc>, FolderError> {
         self.each(CERTS, "trc", read_trc)
-    }
-
-    /// The saved decisions, not yet verified.
-    pub fn decisions(&self) -> Result<Vec<Decision>, FolderError> {
-        let read = |(extension, label)| {
-            self.each(CERTS, extension, |path| read_one(path, label, Decision::parse))
-        };
-        Ok([read(BAN)?, read(DECISION)?].concat())
     }
 
     /// The signing key and those that will replace it.
@@ -186,19 +179,6 @@ impl Folder {
     /// Installs a host's grants, in place of earlier ones.
     pub fn save_grants(&self, grants: &[Grant]) -> Result<PathBuf, FolderError> {
         self.write(GRANTS, &to_pem(GRANT_LABEL, grants.iter().map(Grant::encode)))
-    }
-
-    /// Keeps the key of a host that this member has granted `ip`, so that it can be revoked.
-    pub fn save_granted(&self, key: &PublicKey, ip: IpAddr) -> Result<PathBuf, FolderError> {
-        let name = format!("{GRANTED}/{ip}-{}.pub", &key.digest()[..8]);
-        self.write(&name, &to_pem("PUBLIC KEY", [key.spki()]))
-    }
-
-    /// Whether [`Folder::save_granted`] has kept other keys, and not this one. A replica's folder has none.
-    pub fn has_granted_only_others(&self, key: &PublicKey) -> Result<bool, FolderError> {
-        let (granted, ending) =
-            (self.list(GRANTED, "pub")?, format!("-{}.pub", &key.digest()[..8]));
-        Ok(!granted.is_empty() && !granted.iter().any(|it| it.to_string_lossy().ends_with(&ending)))
     }
 
     /// Where the CA's key is.
@@ -268,48 +248,6 @@ impl Folder {
             false => Ok(()),
         };
         self.each(CERTS, "trc", remove).map(drop)
-    }
-
-    /// Installs a decision, in place of whatever is saved on its subject.
-    pub fn save_decision(&self, decision: &Decision) -> Result<PathBuf, FolderError> {
-        let (name, label) = decision_name(&decision.subject);
-        self.write(&name, &to_pem(label, [decision.encode()]))
-    }
-
-    /// Installs those of `decisions` that are news to the folder, and returns their files. A host's
-    /// revocation takes the place of one that another key has signed, or no other key as well.
-    pub fn merge<'a>(
-        &self,
-        decisions: impl IntoIterator<Item = &'a Decision>,
-    ) -> Result<Vec<PathBuf>, FolderError> {
-        let mut saved = Vec::new();
-        for decision in decisions {
-            let (name, label) = decision_name(&decision.subject);
-            let is_news = match read_one(&self.root.join(name), label, Decision::parse) {
-                // Of two that are the same but for the signature, the saved one may be damaged.
-                Ok(old) if old.signed_bytes() == decision.signed_bytes() => old != *decision,
-                Ok(old) if decision.is_by_root() => decision.overrides(&old),
-                Ok(old) => decision.key_id() != old.key_id() || decision.adds_signers_to(&old),
-                Err(_) => true,
-            };
-            saved.extend(is_news.then(|| self.save_decision(decision)).transpose()?);
-        }
-        Ok(saved)
-    }
-
-    /// Merges what the member's domain has decided and the member's revocations of hosts, with the
-    /// TRCs of earlier bases that they may need. Returns the files of the decisions that were news.
-    pub fn keep_decisions(
-        &self,
-        trust: &TrustStore,
-        me: IsdAs,
-    ) -> Result<Vec<PathBuf>, FolderError> {
-        for trc in trust.domains().flat_map(|isd| trust.former_trcs(isd)) {
-            if !self.root.join(trc_name(trc)).exists() {
-                self.save_trc(trc)?;
-            }
-        }
-        self.merge(trust.decisions(me.isd()).chain(trust.lasting_revocations(me)))
     }
 
     /// Installs the member's own chain.
@@ -386,17 +324,6 @@ impl Folder {
 /// A member as SCION names it in files, as in `ISD1-ASff00_0_110`.
 pub fn file_stem(isd_as: IsdAs) -> String {
     format!("ISD{}-AS{}", isd_as.isd(), isd_as.asn_text().replace(':', "_"))
-}
-
-/// The file of the decisions on `subject`, and its PEM label.
-fn decision_name(subject: &Subject) -> (String, &'static str) {
-    let (stem, (extension, label)) = match subject {
-        Subject::Member(member) => (file_stem(*member), BAN),
-        Subject::Key(_, key) => (format!("key-{}", key.digest()), DECISION),
-        Subject::Domain(isd, _) => (format!("ISD{isd}"), DECISION),
-        Subject::Host(_, key) => (format!("host-{}", key.digest()), DECISION),
-    };
-    (format!("{CERTS}/{stem}.{extension}"), label)
 }
 
 fn trc_name(trc: &Trc) -> String {

@@ -215,7 +215,7 @@ impl TrustStore {
         self.follow_return(isd_as, was_certified, now);
         if is_back {
             self.repeat_revocations(isd_as, chain.key_id());
-            self.open_revocations(isd_as, now);
+            self.review_revocations_of(isd_as, now);
         }
         let chains = self.chains(isd_as);
         let others = Vec::from_iter(chains.iter().filter(|it| it.key_id() != chain.key_id()));

@@ -30,20 +30,27 @@ impl TrustStore {
         self.admit_decision(decision, true, now)
     }
 
-    /// The same for one in the own folder. There a host's revocation also outlasts its signing key.
+    /// The same for one in the own folder. A host's revocation that the operator has `said` also
+    /// outlasts its signing key.
     pub(crate) fn add_saved_decision(
         &mut self,
         decision: &Decision,
+        said: bool,
         now: Wall,
     ) -> Result<bool, TrustError> {
         let added = self.restore_decision(decision.clone(), now);
         if let Subject::Host(member, host) = &decision.subject
             && !matches!(added, Err(TrustError::BadSignature(_)))
         {
-            if self.decision(member.isd(), &decision.subject).is_none() {
+            let is_revoked = |it: &Self| it.decision(member.isd(), &decision.subject).is_some();
+            let (host, was_revoked) = ((*member, host.clone()), is_revoked(self));
+            if said || !self.said_hosts.contains(&host) {
+                self.saved_hosts.insert(host.clone(), decision.clone());
+            }
+            self.said_hosts.extend(said.then_some(host));
+            if !was_revoked && is_revoked(self) {
                 (self.losses, self.generation) = (self.losses + 1, self.generation + 1);
             }
-            self.saved_hosts.insert((*member, host.clone()), decision.clone());
         }
         added
     }

@@ -101,12 +101,21 @@ impl TrustStore {
     pub(super) fn review_revocations(&mut self, now: Wall) {
         let revoking = self.members.iter().filter(|(_, it)| !it.revocations.is_empty());
         for member in Vec::from_iter(revoking.map(|(&member, _)| member)) {
-            self.open_revocations(member, now);
+            self.review_revocations_of(member, now);
+        }
+    }
+
+    pub(super) fn review_revocations_of(&mut self, member: IsdAs, now: Wall) {
+        self.open_revocations(member, now);
+        if self.revocations(member).is_some_and(|held| !held.is_empty()) {
             let (is_certified, is_dead) =
                 (self.is_certified(member, now), self.has_only_revoked_signers(member));
-            let Some(held) = self.members.get_mut(&member) else { continue };
+            // A revoked key's chain only lingers.
+            let mut chains = self.chains(member).to_vec();
+            chains.retain(|chain| !self.is_revoked(member.isd(), chain.key()));
+            let Some(held) = self.members.get_mut(&member) else { return };
             let has_chain = |it: &Decision| {
-                held.chains.iter().any(|c| is_called((c.key(), Some(c.key_id())), it.key_id()))
+                chains.iter().any(|c| is_called((c.key(), Some(c.key_id())), it.key_id()))
             };
             let dropped = held.revocations.review(|it| is_certified && !has_chain(it), is_dead);
             dropped.iter().for_each(|it| self.log.remove(it.id()));
@@ -193,12 +202,13 @@ impl TrustStore {
         BTreeMap::from_iter(by_host).into_values()
     }
 
-    /// Whether the own folder has a revocation of this host.
-    pub(crate) fn has_saved_revocation(&self, member: IsdAs, host: &PublicKey) -> bool {
-        self.saved_hosts.contains_key(&(member, host.clone()))
+    /// Whether the own folder has the operator's word on this subject. Anything else may be the word
+    /// of a key's thief, and must end with that key.
+    pub(crate) fn operator_has_said(&self, revocation: &Decision) -> bool {
+        matches!(&revocation.subject, Subject::Host(member, host) if self.said_hosts.contains(&(*member, host.clone())))
     }
 
     pub(super) fn counts(&self, saved: &Decision) -> bool {
-        !(self.serves_host && self.has_revoked(saved.signed_by(), saved.key_id()))
+        self.operator_has_said(saved) || !self.has_revoked(saved.signed_by(), saved.key_id())
     }
 }

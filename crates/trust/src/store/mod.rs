@@ -46,15 +46,14 @@ pub struct TrustStore {
     pub(crate) me: Option<IsdAs>,
     domains: BTreeMap<Isd, Roots>,
     members: BTreeMap<IsdAs, Member>,
-    /// Whether the own folder is a host's, which also holds what nobody has looked at.
-    pub(crate) serves_host: bool,
     /// The own member's signing keys in that folder.
     pub(crate) own_keys: Vec<(IsdAs, PublicKey)>,
     /// The keys of the chains that were dropped while their members had no trusted one.
     last_keys: BTreeMap<IsdAs, BTreeSet<PublicKey>>,
     /// The revocations of hosts in the own folder and those of withdrawn domains, which need no chain.
-    /// In an operator's folder they count even if their key is revoked.
     saved_hosts: BTreeMap<(IsdAs, PublicKey), Decision>,
+    /// Those of them that the operator has said. Only these count even if their key is revoked.
+    said_hosts: BTreeSet<(IsdAs, PublicKey)>,
     log: Log,
     generation: u64,
     losses: u64,

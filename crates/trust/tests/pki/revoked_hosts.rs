@@ -163,3 +163,18 @@ fn a_revocation_by_many_keys_has_the_id_and_a_size_that_release_0_3_takes() {
     eprintln!("{} and {} bytes", by_one.encode().len(), by_all.encode().len());
     assert!(by_all.id() == by_one.id() && by_all.encode().len() <= 512);
 }
+
+#[test]
+fn a_thiefs_revocation_ends_as_soon_as_the_next_key_counts_though_the_member_has_had_no_chain() {
+    let mut scene = Scene::new(2);
+    let mut own = scene.domain.credentials(LEAF);
+    own.fetched.push(Decision::revoke_host(&scene.host, &scene.domain.signer(LEAF), NOW).unwrap());
+    own.add_to(&mut scene.store, NOW).unwrap();
+    own.revoke_hosts_again(&mut scene.store, NOW + 100 * HOUR);
+    assert_eq!(scene.is_revoked(), [true; 3]);
+    scene.revoke_key_in_use();
+    scene.wait(SECOND);
+    scene.certify();
+    own.revoke_hosts_again(&mut scene.store, scene.now);
+    assert_eq!(scene.is_revoked(), [false; 3]);
+}

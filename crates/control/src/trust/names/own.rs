@@ -18,6 +18,8 @@ pub struct Own {
     /// The member's last list that one of this replica's keys has signed.
     pub word: Option<Entry>,
     folder: Vec<Entry>,
+    /// The list that the operator has published, as of the last export.
+    said: Option<Entry>,
     keys: Vec<PublicKey>,
     /// If the folder has a root's key.
     root: Option<Authority>,
@@ -31,6 +33,7 @@ impl Own {
         Own {
             word,
             folder: folder.names.clone(),
+            said: folder.said_services.clone(),
             keys: folder.member.keys().iter().map(|key| key.public().clone()).collect(),
             root: folder.authority.clone().filter(|it| !it.root_keys.is_empty()),
             seen: Default::default(),
@@ -70,7 +73,7 @@ impl Own {
             // The operator has spoken again since, or had said the same.
             let is_answered = || {
                 held.says() == word.says()
-                    || self.saved(cx).is_none_or(|it| it.decided_at() < held.decided_at())
+                    || self.said.as_ref().is_none_or(|it| it.decided_at() < held.decided_at())
             };
             held.overrides(word) || held != word && is_revoked(cx, word) && is_answered()
         });
@@ -86,7 +89,7 @@ impl Own {
         }
     }
 
-    /// The list in the folder.
+    /// The folder's copy of the list.
     fn saved(&self, cx: &Cx) -> Option<&Entry> {
         self.folder.iter().find(|it| it.slot() == Slot::of_member(cx.me))
     }
@@ -94,7 +97,8 @@ impl Own {
     /// What only the network says may be the word of a revoked key's thief, and ends with that key.
     fn sign_again(&self, cx: &Cx, table: &mut Table) {
         let (slot, trust, now) = (Slot::of_member(cx.me), &cx.trust, cx.now.wall);
-        let sound = self.word.iter().filter(|it| !is_revoked(cx, it)).chain(self.saved(cx));
+        let heard = self.word.iter().chain(self.saved(cx));
+        let sound = heard.filter(|it| !is_revoked(cx, it)).chain(&self.said);
         let Some(list) = sound.max_by_key(|it| it.decided_at()) else { return };
         let end = |key_id| {
             let chains = trust.chains(cx.me).iter().filter(|it| it.key_id() == key_id);

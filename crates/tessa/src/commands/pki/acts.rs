@@ -33,6 +33,14 @@ pub fn record_next(net: &Net, now: Wall, command: impl FnOnce() -> Result<()>) -
     })
 }
 
+/// The guard before every command that hands a folder's files to a machine: refuses if that would undo
+/// an act. Records edits by hand, and returns the acts that the files rest on.
+pub fn begin_hand_out(net: &Net, out: &Folder, now: Wall) -> Result<Acts> {
+    let acts = net.folder().begin_export(out, now)?;
+    check_repeated(net, &check_not_behind(net, &acts)?, now)?;
+    Ok(acts)
+}
+
 /// Refuses if an earlier export, or a running replica, has an act that the folder's `own` lack. Returns
 /// the deposits that tell of acts which the replicas have lost too.
 pub fn check_not_behind(net: &Net, own: &Acts) -> Result<Vec<Deposit>> {
@@ -146,7 +154,7 @@ fn learn(machine: &Folder, trust: &mut TrustStore, now: Wall) -> Result<()> {
         trcs.iter().for_each(|trc| drop(trust.learn(Material::Trc(trc.clone()), now)));
         trust.add_saved(&chains, &decisions, now)?;
     }
-    Ok(())
+    Ok(trust.add_fetched(&machine.fetched_revocations()?, now)?)
 }
 
 /// Copies the signing keys that were made after the backup.

@@ -1,5 +1,6 @@
 //! What the holder of a root decides for its domain: bans, revocations and admissions.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,7 +11,6 @@ use tessa_trust::{Authority, Decision, Material, PublicKey, Subject, Trc, TrustS
 use tessa_wire::{Isd, IsdAs};
 
 use super::ca::{authority, own_trc};
-use super::replicas::Taken;
 use super::{Net, check_digest, digest, parse_member, replicas};
 
 #[derive(clap::Args)]
@@ -52,9 +52,8 @@ pub struct RevokeArgs {
     /// The member.
     #[arg(value_name = "ISD-AS", value_parser = parse_member)]
     member: IsdAs,
-    /// The digest of its signing key or CA key, as `tessa pki digests` shows it.
-    #[arg(value_name = "HEX")]
-    digest: String,
+    /// Its signing key or CA key, as `tessa pki digests` shows it: the digest, or the whole key.
+    key: String,
     #[command(flatten)]
     pub(super) net: Net,
 }
@@ -62,16 +61,7 @@ pub struct RevokeArgs {
 pub fn revoke(args: RevokeArgs, now: Wall) -> Result<()> {
     let (member, mut root) = (args.member, Root::open(&args.net, now)?);
     own_trc(&root.ca, member, &root.trust, now)?;
-    let known = root.keys_of(member)?;
-    let key = known.iter().find(|key| key.digest().eq_ignore_ascii_case(args.digest.trim()));
-    let key = key.with_context(|| {
-        let list: String = known.iter().map(|key| format!("\n  {}", key.digest())).collect();
-        format!(
-            "no key of {member} has the digest {}; {} are known here{list}",
-            args.digest,
-            known.len()
-        )
-    })?;
+    let key = &root.find_key(member, args.key.trim())?;
     ensure!(
         key != root.ca.key.public(),
         "that is the CA's present key; first give its replicas another, with `tessa pki keys --replace ca`"
@@ -157,15 +147,7 @@ pub fn carry_over(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<Vec<Ma
 /// majority has them on disk.
 pub fn hand_over(net: &Net, mut pieces: Vec<Material>, decision: Decision) -> Result<()> {
     pieces.push(Material::Decision(decision));
-    match replicas::hand_over(net, &pieces)? {
-        Taken::Saved => Ok(()),
-        Taken::Held => bail!(
-            "it is in force, but no majority of the replicas has it on disk, so a restart may undo it; export, and send SIGHUP"
-        ),
-        Taken::No => bail!(
-            "no replica took it, so it has no effect until one has that file in its certs/, and starts or reloads"
-        ),
-    }
+    replicas::hand_over(net, &pieces)?.check()
 }
 
 /// The TRC to decide under. Earlier decisions may already be signed again under one that is yet to start.
@@ -201,17 +183,50 @@ impl Root<'_> {
         Ok(decision)
     }
 
+    /// The member's key that `text` names.
+    fn find_key(&self, member: IsdAs, text: &str) -> Result<PublicKey> {
+        let known = self.keys_of(member)?;
+        let Ok(key) = PublicKey::from_text(text) else {
+            let list: String = known.iter().map(|key| format!("\n  {}", key.digest())).collect();
+            let found = known.iter().find(|key| key.digest().eq_ignore_ascii_case(text)).cloned();
+            return found.with_context(|| {
+                format!(
+                    "no key of {member} has the digest {text}. If it has had no certificate yet, give \
+                     it as `tessa pki digests --whole` shows it; {} are known here{list}",
+                    known.len()
+                )
+            });
+        };
+        if !known.contains(&key) {
+            ensure!(
+                !known.is_empty(),
+                "{member} is not enrolled, as far as this folder and its replicas know"
+            );
+            let owner = self.known_keys()?.into_iter().find(|(_, known)| *known == key);
+            owner
+                .map_or(Ok(()), |(owner, _)| bail!("that is a key of {owner}, not of {member}"))?;
+        }
+        Ok(key)
+    }
+
     /// Every signing key and CA key of the member that is known here.
     fn keys_of(&self, member: IsdAs) -> Result<Vec<PublicKey>> {
-        let entry = self.ca.register.get(&member).into_iter();
-        let enrolled = entry.flat_map(|entry| entry.keys.iter().chain(&entry.former_keys));
-        let saved = self.net.folder().chains()?;
-        let held = self.trust.members(member.isd()).flat_map(|any| self.trust.chains(any));
+        let own = self.known_keys()?.into_iter().filter(|(owner, _)| *owner == member);
+        Ok(own.map(|(_, key)| key).collect())
+    }
+
+    fn known_keys(&self) -> Result<BTreeSet<(IsdAs, PublicKey)>> {
+        let (isd, saved) = (self.ca.isd_as.isd(), self.net.folder().chains()?);
+        let enrolled = self.ca.register.iter().flat_map(|(&member, entry)| {
+            entry.keys.iter().chain(&entry.former_keys).map(move |key| (member, key))
+        });
+        let revoked = self.trust.decisions(isd).filter_map(|it| match &it.subject {
+            Subject::Key(member, key) => Some((*member, key)),
+            _ => None,
+        });
+        let held = self.trust.members(isd).flat_map(|any| self.trust.chains(any));
         let certs = held.chain(&saved).flat_map(|chain| [chain.member(), chain.ca()]);
-        let certs = certs.chain(&self.ca.certs).filter(|cert| cert.isd_as() == Some(member));
-        let mut keys: Vec<_> = enrolled.chain(certs.map(|cert| cert.key())).cloned().collect();
-        keys.sort();
-        keys.dedup();
-        Ok(keys)
+        let certified = certs.chain(&self.ca.certs).filter_map(|it| Some((it.isd_as()?, it.key())));
+        Ok(enrolled.chain(revoked).chain(certified).map(|(it, key)| (it, key.clone())).collect())
     }
 }

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use tessa_clock::Wall;
 use tessa_config::Member;
-use tessa_trust::Credentials;
 use tessa_trust::folder::{Folder, Roles};
+use tessa_trust::{Credentials, PublicKey};
 
 use super::{Net, acts, decide};
 use crate::commands::print;
@@ -46,8 +46,7 @@ pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
     member.dir.master0().and(member.dir.master1()).and(member.dir.internal_key())?;
     let own = roles.replica.then(|| Credentials::of(&member)).transpose()?;
     let out = Folder::new(&args.out);
-    let chain = args.net.folder().begin_export(&out, now)?;
-    acts::check_repeated(&args.net, &acts::check_not_behind(&args.net, &chain)?, now)?;
+    let chain = acts::begin_hand_out(&args.net, &out, now)?;
     let reverted = args.net.folder().reverted_files(&chain, &out);
     let mut trust = args.net.current(now)?;
     decide::carry_over(&args.net, &mut trust, now)?;
@@ -63,9 +62,19 @@ pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
     Ok(())
 }
 
-pub fn digests(net: Net) -> Result<()> {
+#[derive(clap::Args)]
+pub struct DigestsArgs {
+    #[command(flatten)]
+    net: Net,
+    /// Show the whole public keys. Any root can revoke those, also one that has had no certificate yet.
+    #[arg(long)]
+    whole: bool,
+}
+
+pub fn digests(DigestsArgs { net, whole }: DigestsArgs) -> Result<()> {
     let keys = net.folder().key_files()?;
     ensure!(!keys.is_empty(), "{} has no signing key, CA key or host key", net.dir.display());
-    let lines = keys.iter().map(|(name, key)| format!("{}  {name}\n", key.digest()));
+    let show = if whole { PublicKey::to_text } else { PublicKey::digest };
+    let lines = keys.iter().map(|(name, key)| format!("{}  {name}\n", show(key)));
     Ok(print(&lines.collect::<String>())?)
 }

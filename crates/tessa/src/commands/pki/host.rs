@@ -8,9 +8,9 @@ use anyhow::{Result, ensure};
 use tessa_clock::Wall;
 use tessa_config::{Member, NetDir};
 use tessa_trust::folder::{Folder, read_one, to_pem};
-use tessa_trust::{Credentials, PublicKey, Subject, Validity};
+use tessa_trust::{Acts, Credentials, PublicKey, Subject, TrustStore, Validity};
 
-use super::{Net, check_digest, decide, digest, out};
+use super::{Net, acts, check_digest, decide, digest, lock, out};
 
 const KEY_LABEL: &str = "PUBLIC KEY";
 
@@ -70,29 +70,36 @@ pub struct GrantArgs {
     digest: Option<String>,
 }
 
-fn grant(args: GrantArgs, now: Wall) -> Result<()> {
+fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
     let key = read_key(&args.key)?;
     check_digest(&key.digest(), args.digest.as_deref())?;
+    args.ip = args.ip.to_canonical();
     ensure!(!args.ip.is_unspecified(), "{} is no host's address", args.ip);
+    ensure!(!args.lifetime.is_zero(), "a grant needs a --lifetime; see `tessa pki host revoke`");
+    let folder = host_folder(&args.out)?;
+    ensure!(
+        folder.key_files()?.iter().all(|(_, held)| *held == key),
+        "{} is the folder of a host with another key",
+        args.out.display()
+    );
+    let is_edited = args.net.folder().with_edits(now)?.is_some();
+    let turn = is_edited.then(|| lock(&args.net.dir, false)).transpose()?;
     let mut member = Member::load(&args.net.dir)?;
     let (me, own) = (member.topology.isd_as, Credentials::of(&member)?);
     ensure!(!own.keys().is_empty(), "{} has no member's key", args.net.dir.display());
+    let acts = acts::begin_hand_out(&args.net, &folder, now)?;
+    drop(turn);
     let (mut trust, revocation) = (args.net.current(now)?, Subject::Host(me, key.clone()));
+    check_signers(&args.net, &own, &trust, now)?;
     ensure!(
         trust.lasting_revocations(me).all(|decision| decision.subject != revocation),
         "{} is revoked; have the host make a new key in an empty folder",
         args.key.display()
     );
-    let pinned = Member::load(&args.out).map(|it| it.settings.pinned_bics).unwrap_or_default();
-    for bic in pinned.keys() {
-        ensure!(
-            member.settings.pinned_bics.contains_key(bic),
-            "{} pins {bic}, which this would undo; pin it in the member's tessa.json, or take it out of the host's",
-            args.out.display()
-        );
-    }
+    (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(args.ip));
+    check_undoes_nothing(&args.net, &acts, &member)?;
     let time = Validity { from: now, until: now + args.lifetime };
-    let (folder, grants) = (host_folder(&args.out)?, own.grant(&key, args.ip, time)?);
+    let grants = own.grant(&key, args.ip, time)?;
 
     args.net.folder().check_resets(&folder, &trust)?;
     args.net.folder().save_granted(&key, args.ip)?;
@@ -101,7 +108,7 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
     own.revoke_hosts_again(&mut trust, now);
     folder.keep_decisions(&trust, me)?;
     folder.save_chain(signer.chain())?;
-    (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(args.ip));
+    folder.note_last_act(&acts)?;
     member.save()?;
     folder.save_grants(&grants)?;
     say!(
@@ -110,6 +117,46 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
         member.topology.isd_as,
         args.ip
     );
+    Ok(())
+}
+
+/// Refuses unless a grant by the folder's keys would count. New signing keys are no act, so the chain does not tell.
+fn check_signers(net: &Net, own: &Credentials, trust: &TrustStore, now: Wall) -> Result<()> {
+    let (me, dir) = (own.installed_signer().isd_as(), net.dir.display());
+    let keys = own.keys().iter().map(|key| key.public());
+    let sound = Vec::from_iter(keys.filter(|key| !trust.is_revoked(me.isd(), key)));
+    let trusted = trust.chains(me).iter().filter(|chain| trust.standing(chain, now).is_ok());
+    let newest = trusted.map(|chain| (chain.validity().from, sound.contains(&chain.key()))).max();
+    ensure!(
+        newest.map_or(!sound.is_empty(), |(_, is_own)| is_own),
+        "{dir} lacks the signing key that {me} has in use, as after a restore; fetch a replica's \
+         folder, and run `tessa pki catch-up FOLDER --net {dir}`"
+    );
+    Ok(())
+}
+
+/// Refuses to save `new` over a host's configuration that may be the later one.
+fn check_undoes_nothing(net: &Net, acts: &Acts, new: &Member) -> Result<()> {
+    let (out, dir) = (new.dir.root(), net.dir.display());
+    // A grant mends what cannot be read.
+    let Ok(mut old) = Member::load(out) else { return Ok(()) };
+    for bic in old.settings.pinned_bics.keys() {
+        ensure!(
+            new.settings.pinned_bics.contains_key(bic),
+            "{} pins {bic}, which this would undo; pin it in the member's tessa.json, or take it out of the host's",
+            out.display()
+        );
+    }
+    old.settings.host_ip = new.settings.host_ip;
+    if let Some(note) = Folder::new(out).unknown_last_act(acts) {
+        ensure!(
+            old == *new,
+            "{dir} is behind {}, as after a restore, and has another topology.json or tessa.json; repeat \
+             the edits in {dir}, or if its files are the right ones, remove {}",
+            out.display(),
+            note.display()
+        );
+    }
     Ok(())
 }
 
@@ -128,7 +175,7 @@ fn revoke(args: RevokeArgs, now: Wall) -> Result<()> {
     let (key, own) = (read_key(&args.key)?, Credentials::load(&args.net.dir)?);
     ensure!(!own.keys().is_empty(), "{} has no member's key", args.net.dir.display());
     ensure!(
-        args.force || !args.net.folder().has_granted_only_others(&key)?,
+        args.force || args.net.folder().has_granted(&key)?,
         "{} has no record of a grant to that key; check the folder, or add --force",
         args.net.dir.display()
     );

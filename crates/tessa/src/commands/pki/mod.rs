@@ -48,7 +48,7 @@ enum Command {
     /// Write a folder with only the secrets that a router or a replica needs.
     Export(export::ExportArgs),
     /// Show the digests of the signing keys, CA key and host key in a folder.
-    Digests(Net),
+    Digests(export::DigestsArgs),
     /// Set up a host that holds none of the member's keys.
     #[command(subcommand)]
     Host(host::Command),
@@ -97,7 +97,7 @@ impl Command {
             Command::Revoke(args) => (&args.net.dir, false),
             Command::Admit(args) => (&args.net.dir, false),
             Command::Withdraw(args) => (&args.net.dir, false),
-            // It only adds a file of its own, and many must not hold up a revocation.
+            // Many must not hold up a revocation, so it takes its turn only to record an edit.
             Command::Host(Host::Grant(_)) => return Ok(None),
             Command::Request(_) | Command::Digests(_) | Command::Trc(_) => return Ok(None),
         };
@@ -141,7 +141,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Admit(args) => decide::admit(args, now),
         Command::Withdraw(args) => decide::withdraw(args, now),
         Command::Export(args) => export::export(args, now),
-        Command::Digests(net) => export::digests(net),
+        Command::Digests(args) => export::digests(args),
     }?;
     Ok(ExitCode::SUCCESS)
 }
@@ -158,9 +158,14 @@ impl Net {
         Folder::new(&self.dir)
     }
 
+    /// Whether it has a topology yet. A mere voter's never does.
+    fn has_replicas(&self) -> Result<bool> {
+        Ok(NetDir::new(&self.dir).topology().try_exists()?)
+    }
+
     /// Whose folder it is, if it says so yet.
     fn member(&self) -> Result<Option<IsdAs>> {
-        Ok(match NetDir::new(&self.dir).topology().try_exists()? {
+        Ok(match self.has_replicas()? {
             true => Some(Member::load(&self.dir)?.topology.isd_as),
             false => self.folder().authority()?.map(|ca| ca.isd_as),
         })
@@ -172,6 +177,7 @@ impl Net {
         self.member()?.inspect(|member| trust.set_home(member.isd()));
         trust.install(&folder.trcs()?, now)?;
         trust.add_saved(&folder.chains()?, &folder.decisions()?, now)?;
+        trust.add_fetched(&folder.fetched_revocations()?, now)?;
         Ok(trust)
     }
 

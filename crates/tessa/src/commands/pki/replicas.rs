@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tessa_clock::Wall;
-use tessa_config::{Member, NetDir};
+use tessa_config::Member;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{LastAct, TrustMessage};
@@ -34,6 +34,21 @@ pub enum Taken {
     Held,
     /// A majority has them on disk.
     Saved,
+}
+
+impl Taken {
+    /// A command succeeds only once the network has what it says.
+    pub fn check(self) -> Result<()> {
+        match self {
+            Taken::Saved => Ok(()),
+            Taken::Held => bail!(
+                "it is in force, but no majority of the replicas has it on disk, so a restart may undo it; export, and send SIGHUP"
+            ),
+            Taken::No => bail!(
+                "no replica took it, so it has no effect yet; run this again once they answer, or export, and send SIGHUP"
+            ),
+        }
+    }
 }
 
 /// Adds to `trust` what the replicas hold. A majority has every saved decision, so the rest are not
@@ -118,7 +133,7 @@ fn holds_all(answer: &[TrustMessage], pieces: &[Material]) -> bool {
 
 /// Calls `ask` for all replicas at once, with their number. A folder with no topology has none.
 pub fn ask_all<T: Send>(net: &Net, ask: impl Fn(SocketAddr, usize) -> T + Sync) -> Result<Vec<T>> {
-    if !NetDir::new(&net.dir).topology().try_exists()? {
+    if !net.has_replicas()? {
         return Ok(Vec::new());
     }
     let replicas = Member::load(&net.dir)?.topology.replicas;

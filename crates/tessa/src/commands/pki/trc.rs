@@ -378,10 +378,21 @@ fn publish(args: PublishArgs, now: Wall) -> Result<()> {
     if let Some(me) = args.net.member()? {
         folder.keep_decisions(&trust, me)?;
     }
-    match replicas::hand_over(&args.net, &pieces)? {
-        Taken::Saved => say!("the running replicas hold it"),
-        Taken::Held => say!("it is spreading, but no majority of the replicas has it on disk yet"),
-        Taken::No => say!("the replicas will take it up when they start, or on SIGHUP"),
+    let taken = replicas::hand_over(&args.net, &pieces)?;
+    let names = super::name::carry_over(&args.net, &trust, now);
+    // No replica takes a line's first TRC but from its own folder, so installing one is all there is to do.
+    let is_update = |new: &Trc| {
+        let line = |trc: &Trc| (trc.id().isd, trc.id().base);
+        installed.iter().any(|old| line(old) == line(new) && old.id() < new.id())
+    };
+    if taken == Taken::Saved || trcs.iter().any(is_update) && args.net.has_replicas()? {
+        taken.check()?;
+        say!("the running replicas hold it");
+        return names;
     }
-    super::name::carry_over(&args.net, &trust, now)
+    if let Err(error) = names {
+        say!("{error:#}");
+    }
+    say!("it is in this folder only; to give it to replicas, export, and send SIGHUP");
+    Ok(())
 }

@@ -5,7 +5,9 @@
 mod replicas;
 mod show;
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tessa_clock::{Clock, Wall};
@@ -17,6 +19,8 @@ use tessa_wire::{Isd, IsdAs};
 use super::ca::{authority, own_trc};
 use super::decide::signing_trc;
 use super::{Net, lock, parse_member};
+
+const NO_COPY: &str = "the change is in force, but this folder has no copy of it";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -135,7 +139,7 @@ fn publish(args: &PublishArgs) -> Result<()> {
     };
     let mut services = known.services();
     services.insert(name.clone(), args.instances.iter().map(instance).collect::<Result<_>>()?);
-    known.list(&services)?;
+    known.list(&services, name)?;
     say!("{name} is published; {me} has {} in all", services.len());
     Ok(())
 }
@@ -143,8 +147,9 @@ fn publish(args: &PublishArgs) -> Result<()> {
 fn remove(RemoveArgs { name, net }: &RemoveArgs) -> Result<()> {
     let known = Known::open(net)?;
     let (me, mut services) = (known.me, known.services());
-    ensure!(services.remove(name).is_some(), "{me} does not publish {name}");
-    known.list(&services)?;
+    let is_said = known.said.iter().filter_map(Entry::services).any(|it| it.contains_key(name));
+    ensure!(services.remove(name).is_some() || is_said, "{me} does not publish {name}");
+    known.list(&services, name)?;
     say!("{name} is removed; {me} has {} left", services.len());
     Ok(())
 }
@@ -190,6 +195,8 @@ struct Known<'a> {
     trust: TrustStore,
     table: Table,
     saved: Vec<Entry>,
+    /// The services as the operator has published them.
+    said: Option<Entry>,
     now: Wall,
     _lock: std::fs::File,
     _turn: Vec<tessa_rpc::HostLink>,
@@ -205,7 +212,8 @@ impl Known<'_> {
         let table = replicas::learn(net, &trust)?.by_majority().context("nothing was changed")?;
         let _turn =
             turn.context("nothing was changed: no majority of the replicas answered in time")?;
-        Ok(Known { net, me, trust, table, saved: net.folder().names()?, now, _lock, _turn })
+        let (saved, said) = (net.folder().names()?, net.folder().said_services()?);
+        Ok(Known { net, me, trust, table, saved, said, now, _lock, _turn })
     }
 
     fn last(&self, slot: Slot) -> Option<&Entry> {
@@ -225,35 +233,55 @@ impl Known<'_> {
         }
     }
 
+    /// The last list, but for one that may be the word of a revoked key's thief.
     fn services(&self) -> Services {
-        self.last(Slot::of_member(self.me)).and_then(Entry::services).cloned().unwrap_or_default()
+        let slot = Slot::of_member(self.me);
+        let heard = self.saved.iter().filter(|it| it.slot() == slot).chain(self.table.get(slot));
+        let sound = heard.filter(|it| !self.trust.has_revoked(self.me, it.key_id()));
+        let last = sound.chain(&self.said).max_by_key(|it| it.decided_at());
+        last.and_then(Entry::services).cloned().unwrap_or_default()
     }
 
-    fn decide(self, bic: Bic, owner: Option<IsdAs>) -> Result<()> {
+    fn decide(mut self, bic: Bic, owner: Option<IsdAs>) -> Result<()> {
         let ca = authority(self.net)?;
         let at = self.next_time(Slot::of_bic(ca.isd_as.isd(), bic));
         let entry = Entry::give(bic, owner, at, &ca, signing_trc(&ca, &self.trust, self.now)?)?;
         self.make(entry)
     }
 
-    fn list(self, services: &Services) -> Result<()> {
+    /// Publishes `services`. Only what they say of the `changed` name becomes the operator's word.
+    fn list(mut self, services: &Services, changed: &Name) -> Result<()> {
         let (own, dir) = (Credentials::load(&self.net.dir)?, self.net.dir.display());
         ensure!(
             !own.keys().is_empty(),
             "{dir} is a host's folder; names are published from the member's own"
         );
         let at = self.next_time(Slot::of_member(self.me));
-        let entry = Entry::list(services, at, &own.signer(&self.trust, self.now))?;
-        self.make(entry)
+        let signer = own.signer(&self.trust, self.now);
+        let mut said = self.said.as_ref().and_then(Entry::services).cloned().unwrap_or_default();
+        said.remove(changed);
+        said.extend(services.get(changed).map(|it| (changed.clone(), it.clone())));
+        let is_unsaid = |name: &&Name| said.get(name) != services.get(name);
+        let unsaid = BTreeSet::from_iter(said.keys().chain(services.keys()).filter(is_unsaid));
+        // Where they differ, the whole list is the later one.
+        let later = at + Duration::from_nanos((!unsaid.is_empty()).into());
+        let word = Entry::list(&said, at, &signer)?;
+        self.make(Entry::list(services, later, &signer)?)?;
+        for name in unsaid {
+            say!(
+                "{name} was changed from another folder; check it, and repeat that here if it is to outlast a revocation of the key"
+            );
+        }
+        self.net.folder().merge_said_services(&word).context(NO_COPY)
     }
 
-    fn make(mut self, entry: Entry) -> Result<()> {
+    fn make(&mut self, entry: Entry) -> Result<()> {
         self.table
             .add(&entry, Source::Anywhere, &self.trust, self.now)
             .context("nothing was changed")?;
         replicas::hand_over(self.net, &[entry])?;
         let saved = self.net.folder().merge_names(self.table.kept_by(self.me));
-        saved.context("the change is in force, but this folder has no copy of it")
+        saved.context(NO_COPY)
     }
 }
 
