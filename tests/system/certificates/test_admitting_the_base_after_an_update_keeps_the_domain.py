@@ -9,7 +9,7 @@ from harness.commands import tessa
 from harness.machines import Network
 from harness.setting import CONTROL
 from harness.timing import within
-from harness.verdict import judge_faults, say
+from harness.verdict import judge_faults, need, say
 
 
 def test_admitting_the_base_after_an_update_keeps_the_domain() -> None:
@@ -22,7 +22,8 @@ def test_admitting_the_base_after_an_update_keeps_the_domain() -> None:
     update = ["--after", "ISD2-S1.trc", "--grace", "0s", "--out", "S2.payload"]
     tessa("pki", "trc", "build", "root.crt", *update)
     abroad.pki("trc", "sign", "S2.payload", "--out", "ISD2-S2.trc")
-    abroad.pki("trc", "publish", "ISD2-S2.trc")
+    said = abroad.pki("trc", "publish", "ISD2-S2.trc", check=False).stdout
+    need("installed" in said, said)
     net.start(healthy=False)
     time.sleep(5)
     abroad.pki("admit", "ISD1-S1.trc")
