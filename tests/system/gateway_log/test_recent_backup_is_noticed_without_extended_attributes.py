@@ -4,17 +4,14 @@ The log is on ramfs. It is copied, takes a payment, and the gateway is killed. T
 payment must not get "not sent". Control: the log is on ext4.
 """
 
-import pytest
-
 from harness.applications import Application
 from harness.commands import run
 from harness.disks import Volume
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL, WORK
-from harness.verdict import Fault, Unsure, held, judge, need
+from harness.verdict import Unsure, held, judge, need
 
 
-@pytest.mark.xfail(raises=Fault, reason="a backup of the last 5 s can go unnoticed there")
 def test_recent_backup_is_noticed_without_extended_attributes() -> None:
     start_network()
     disk, backup = Volume(64).path, WORK / "backup"

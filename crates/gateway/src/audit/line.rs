@@ -38,6 +38,13 @@ struct Line<'a> {
     status: Option<u16>,
 }
 
+/// The log and the record that a line's `id` names.
+pub(super) fn origin(line: &[u8]) -> Option<(LogId, Seq)> {
+    let line: serde_json::Value = serde_json::from_slice(line).ok()?;
+    let (log, seq) = line.get("id")?.as_str()?.split_once('-')?;
+    log.parse().ok().zip(seq.parse().ok())
+}
+
 /// What entry `seq` says of its key.
 pub(crate) fn record_of(seq: Seq, entry: &Entry) -> Result<Record, AuditError> {
     let name = str::from_utf8(&entry.key.text).ok();

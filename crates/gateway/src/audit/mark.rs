@@ -6,14 +6,15 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::Seq;
 use crate::log::disk::{Access, Disk, DiskFile, Stamp, if_found};
+use crate::log::{LogId, Seq};
 
 pub(super) const NAME: &str = "copied";
 /// It is overwritten in place, which needs no room, and which a disk does whole within a sector.
 const BYTES: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct Mark {
     /// The audit file.
     pub file: Stamp,
@@ -23,6 +24,11 @@ pub(super) struct Mark {
     /// The lines up to this one were written, and are there unless the machine has gone down since.
     pub written: Seq,
     pub boot: String,
+    /// The id that the log had. The oldest marks have neither this nor a checksum.
+    pub log: Option<LogId>,
+    /// Only in the file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sum: Option<u32>,
 }
 
 pub(super) struct MarkFile(pub Box<dyn DiskFile>);
@@ -36,7 +42,9 @@ impl MarkFile {
     }
 
     pub fn read(&self) -> io::Result<Mark> {
-        serde_json::from_slice(&self.0.read(0, BYTES)?).map_err(|_| {
+        let checked =
+            |mut it: Mark| it.sum.take().is_none_or(|found| found == sum(&it)).then_some(it);
+        serde_json::from_slice(&self.0.read(0, BYTES)?).ok().and_then(checked).ok_or_else(|| {
             let why = "is damaged; remove it to have the whole log copied again";
             io::Error::new(ErrorKind::InvalidData, format!("`{NAME}` in the log's folder {why}"))
         })
@@ -52,8 +60,13 @@ impl MarkFile {
     }
 }
 
+fn sum(mark: &Mark) -> u32 {
+    crc32fast::hash(&serde_json::to_vec(mark).expect("a mark is plain data"))
+}
+
 fn text(mark: &Mark) -> Vec<u8> {
-    let text = serde_json::to_string(mark).expect("a mark is plain data");
+    let mark = Mark { sum: Some(sum(mark)), ..mark.clone() };
+    let text = serde_json::to_string(&mark).expect("a mark is plain data");
     format!("{text:0$}\n", BYTES - 1).into_bytes()
 }
 

@@ -42,6 +42,8 @@ struct State {
     is_closing: bool,
     busy_since: Option<Instant>,
     failure: Option<String>,
+    /// Why some lines will never come. It stays until a restart.
+    gap: Option<String>,
 }
 
 pub(super) fn open_copy(log: &Log, path: &Path) -> Result<Copy<PathBuf>, AuditError> {
@@ -80,7 +82,7 @@ impl AuditFile {
         let state = self.state();
         let is_stalled = state.busy_since.is_some_and(|since| since.elapsed() > STALL);
         let why = is_stalled.then_some("its disk does not answer").or(state.failure.as_deref());
-        why.map(|why| self.lags(why))
+        why.or(state.gap.as_deref()).map(|why| self.lags(why))
     }
 
     fn lags(&self, why: &str) -> String {
@@ -104,6 +106,10 @@ impl AuditFile {
             }
             let is_complete = added.is_ok() && copy.written() >= durable;
             let has_failed = self.note(reopened, added);
+            self.state().gap = copy.skipped().map(|it| {
+                let (first, last) = it.into_inner();
+                format!("records {first} to {last} were moved away before they were copied; `tessa gateway audit` prints them from there")
+            });
             if is_closing && is_complete {
                 drop(copy);
                 return drop(self.0.complete.set(()));

@@ -4,18 +4,16 @@ use std::fs::{self, File, Metadata, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::{XattrFlags, flistxattr, fremovexattr, fsetxattr, fstatvfs};
+use rustix::fs::fstatvfs;
 
 use super::LogError;
+use super::tag::{self, Tag, TagFile};
 
 /// Payments' keys and parties are for the gateway's user, and for auditors in its group.
 pub(crate) const FILE_MODE: u32 = 0o640;
-/// How the names of the extended attributes start that stand for tags.
-const TAG: &str = "user.tessa.";
-/// The longest list of their names (xattr(7)).
-const MAX_LIST_BYTES: usize = 64 << 10;
 
 /// What a copy of a file does not share with it: its inode, and its birth in nanoseconds (0 where the file
 /// system keeps none). Devices are numbered anew at each boot, so they are left out.
@@ -43,10 +41,10 @@ pub trait Disk: Send + Sync + 'static {
     fn sync_names(&self) -> io::Result<()>;
     /// How many more bytes it can take, if its file system says.
     fn free_bytes(&self) -> Option<u64>;
-    /// Words on the folder itself, which copying files into it does not take away. There are none on
-    /// a file system that cannot keep them, and a power cut may undo the last changes.
-    fn tags(&self) -> Vec<String>;
-    fn set_tag(&self, tag: &str, is_set: bool);
+    /// An untouched log has one at most.
+    fn tags(&self) -> io::Result<Vec<Tag>>;
+    /// Makes this its only tag, and waits until that would survive a power cut. It has no hyphen.
+    fn set_tag(&self, text: &str) -> io::Result<()>;
 }
 
 /// An open file.
@@ -102,10 +100,17 @@ pub(crate) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+/// A full disk is no reason not to start: recorded outcomes can still be told.
+pub(super) fn is_full(error: &io::Error) -> bool {
+    use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+}
+
 /// A folder of the machine's.
 pub struct Folder {
     path: PathBuf,
     handle: File,
+    tag: Mutex<Option<TagFile>>,
 }
 
 impl Folder {
@@ -127,7 +132,7 @@ impl Folder {
     pub fn unlocked(path: &Path) -> Result<Folder, LogError> {
         let handle = File::open(path);
         let handle = handle.map_err(|cause| LogError::Io { file: path.to_owned(), cause })?;
-        Ok(Folder { path: path.to_owned(), handle })
+        Ok(Folder { path: path.to_owned(), handle, tag: Mutex::default() })
     }
 }
 
@@ -168,18 +173,17 @@ impl Disk for Folder {
         Some(space.f_bavail.saturating_mul(space.f_frsize))
     }
 
-    fn tags(&self) -> Vec<String> {
-        let mut list = vec![0; MAX_LIST_BYTES];
-        let len = flistxattr(&self.handle, &mut list[..]).unwrap_or(0);
-        let names = String::from_utf8_lossy(&list[..len]);
-        names.split('\0').filter_map(|name| Some(name.strip_prefix(TAG)?.to_owned())).collect()
+    fn tags(&self) -> io::Result<Vec<Tag>> {
+        Ok(tag::list(&self.path)?.into_iter().map(|(_, tag)| tag).collect())
     }
 
-    fn set_tag(&self, tag: &str, is_set: bool) {
-        let _ = match is_set {
-            true => fsetxattr(&self.handle, [TAG, tag].concat(), &[], XattrFlags::empty()),
-            false => fremovexattr(&self.handle, [TAG, tag].concat()),
-        };
+    fn set_tag(&self, text: &str) -> io::Result<()> {
+        let mut held = self.tag.lock().expect("nothing panics while it holds the tag");
+        *held = Some(match held.take() {
+            Some(mut file) => file.set(text).map(|()| file)?,
+            None => TagFile::begin(&self.path, text)?,
+        });
+        Ok(())
     }
 }
 

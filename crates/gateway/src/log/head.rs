@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessa_endpoint::IsdAs;
 
 use super::disk::{Access, Disk, Stamp, if_found};
+use super::tag::FOLDER as TAG;
 use super::{LogError, Seq};
 
 /// Of the folder's layout and of every file in it.
@@ -48,6 +49,15 @@ pub(super) struct Head {
     pub durable: Seq,
     /// The records up to this one were written under another id.
     pub inherited: Seq,
+    /// Whose keys these are. The oldest heads lack this, and what follows.
+    #[serde(default)]
+    pub member: Option<IsdAs>,
+    /// Whether the log must have a tag.
+    #[serde(default)]
+    pub is_tagged: bool,
+    /// Whether the last start gave it its id.
+    #[serde(default)]
+    pub is_renamed: bool,
 }
 
 #[derive(Deserialize)]
@@ -59,7 +69,19 @@ impl Head {
     pub fn new(id: LogId, secret: [u8; 16]) -> Head {
         let (version, stamps) = (VERSION, Default::default());
         let (remembered_from, horizons, durable, inherited) = (1, Vec::new(), 0, 0);
-        Head { version, id, secret, stamps, remembered_from, horizons, durable, inherited }
+        Head {
+            version,
+            id,
+            secret,
+            stamps,
+            remembered_from,
+            horizons,
+            durable,
+            inherited,
+            member: None,
+            is_tagged: false,
+            is_renamed: false,
+        }
     }
 
     pub fn read(disk: &dyn Disk) -> Result<Option<Head>, LogError> {
@@ -81,7 +103,21 @@ impl Head {
     /// file, so an old head that is copied over it is noticed too.
     pub fn is_original(&self, disk: &dyn Disk) -> Result<bool, LogError> {
         let stamps = || Ok([disk.stamp()?, disk.open(NAME, Access::Read)?.stamp()?]);
-        Ok(stamps().map_err(disk.failed(NAME))? == self.stamps)
+        let ([folder, own], [was, own_was]) = (stamps().map_err(disk.failed(NAME))?, self.stamps);
+        // An overlay may number its folders anew at each mount, so the birth decides where there is one.
+        Ok(own == own_was && folder[1] == was[1] && (folder[1] != 0 || folder[0] == was[0]))
+    }
+
+    /// The record that its tag calls durable, or `None` if the tag is not the one that was set.
+    pub fn tagged(&self, disk: &dyn Disk) -> Result<Option<Seq>, LogError> {
+        let (tags, start) = (disk.tags().map_err(disk.failed(TAG))?, format!("{}.", self.id));
+        let own =
+            tags.iter().filter_map(|it| Some((it.text.strip_prefix(&start)?, it.is_original)));
+        Ok(match own.collect::<Vec<_>>()[..] {
+            [] if !self.is_tagged => Some(0),
+            [(durable, true)] => durable.parse().ok(),
+            _ => None,
+        })
     }
 
     pub fn write(&self, disk: &dyn Disk) -> Result<(), LogError> {
@@ -95,16 +131,9 @@ impl Head {
     }
 }
 
-/// The tag that says how far a log is durable. It is moved at each commit, and the number is in its name,
-/// so a backup that is written over the very same files is noticed however recent it is.
+/// The text of the tag that says how far a log is durable.
 pub(super) fn tag(id: LogId, durable: Seq) -> String {
     format!("{id}.{durable}")
-}
-
-/// The most that a tag says of this log.
-pub(super) fn tagged(disk: &dyn Disk, id: LogId) -> Seq {
-    let number = |tag: &String| tag.strip_prefix(&format!("{id}."))?.parse().ok();
-    disk.tags().iter().filter_map(number).max().unwrap_or(0)
 }
 
 fn with_checksum(line: &[u8]) -> Vec<u8> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::disk::Disk;
 use super::entry::Stored;
 use super::head::Head;
-use super::segment::{self, Scan};
+use super::segment::{self, Listed, Scan};
 use super::{Log, LogError, LogId, Seq};
 
 /// The records that a log had when this was made, from some point on.
@@ -14,52 +14,66 @@ pub struct History {
     disk: Arc<dyn Disk>,
     /// The segment that is being read, and the one after it.
     scans: [Option<Scan>; 2],
-    later: VecDeque<u64>,
+    later: VecDeque<Listed>,
     /// The first record to return.
     from: Seq,
     /// The last, if a running log has said so.
     until: Option<Seq>,
+    /// The last that must be there, by the log's head.
+    at_least: Seq,
+    /// Whether the last segment is one that has ended.
+    has_ended: bool,
 }
 
 impl History {
     /// All that the folder has. A gateway may be running on it.
     pub fn of_folder(disk: impl Disk) -> Result<History, LogError> {
-        let numbers = segment::numbers(&disk, &["log", "audit"])?;
+        let (head, files) = (Head::read(&disk)?, segment::list(&disk)?);
         // Segments that were moved away can be read without their head.
-        if Head::read(&disk)?.is_none() && numbers.is_empty() {
+        if head.is_none() && files.is_empty() {
             return Err(LogError::NoLog(disk.path().to_owned()));
         }
-        History::new(Arc::new(disk), numbers, 0, None)
+        if let Some(pair) = files.windows(2).find(|it| it[0].number == it[1].number) {
+            let names = [pair[0].name.clone(), pair[1].name.clone()];
+            return Err(LogError::Mixed { folder: disk.path().to_owned(), names });
+        }
+        let at_least = head.map_or(0, |head| head.durable);
+        Ok(History { at_least, ..History::new(Arc::new(disk), files, 0, None)? })
     }
 
     /// What is durable after record `after`, or as much of it as is still in the folder.
     pub fn after(log: &Log, after: Seq) -> Result<History, LogError> {
         let (disk, from, table) = (&log.0.disk, after.saturating_add(1), log.0.table());
         let start = table.segments.partition_point(|it| it.first <= from).checked_sub(1);
-        let numbers =
-            start.map(|start| table.segments.range(start..).map(|it| it.number).collect());
+        let files = start.map(|start| {
+            table.segments.range(start..).map(|it| Listed::remembered(it.number)).collect()
+        });
         let (until, last) = (table.durable, table.segments.back().map_or(0, |it| it.number));
         drop(table);
-        let numbers = match numbers {
-            Some(numbers) => numbers,
+        let files = match files {
+            Some(files) => files,
             None => {
-                let mut numbers = segment::numbers(&**disk, &["log", "audit"])?;
-                numbers.retain(|&number| number <= last);
-                let first = |number| Some(Scan::open(&**disk, number).ok()??.header.first);
-                let later = numbers.partition_point(|&it| first(it).is_some_and(|it| it <= from));
-                numbers.split_off(later.saturating_sub(1))
+                let mut files = segment::list(&**disk)?;
+                files.retain(|it| it.number <= last);
+                // One that cannot be read fails the history, which starts no later.
+                let is_before =
+                    |it: &Listed| Scan::open(&**disk, it).is_ok_and(|it| it.header.first <= from);
+                let later = files.partition_point(is_before);
+                files.split_off(later.saturating_sub(1))
             }
         };
-        History::new(Arc::clone(disk), numbers, from, Some(until))
+        History::new(Arc::clone(disk), files, from, Some(until))
     }
 
     fn new(
         disk: Arc<dyn Disk>,
-        numbers: Vec<u64>,
+        files: Vec<Listed>,
         from: Seq,
         until: Option<Seq>,
     ) -> Result<History, LogError> {
-        let mut history = History { disk, scans: [None, None], later: numbers.into(), from, until };
+        let (has_ended, later) = (files.last().is_some_and(|it| it.is_retired), files.into());
+        let mut history =
+            History { disk, scans: [None, None], later, from, until, at_least: 0, has_ended };
         history.advance()?;
         history.advance()?;
         history.scans[0].iter_mut().try_for_each(|scan| scan.approach(from))?;
@@ -73,8 +87,7 @@ impl History {
     }
 
     fn advance(&mut self) -> Result<(), LogError> {
-        let next =
-            self.later.pop_front().map(|number| Scan::of(&*self.disk, number)).transpose()?;
+        let next = self.later.pop_front().map(|file| Scan::open(&*self.disk, &file)).transpose()?;
         self.scans = [self.scans[1].take(), next];
         Ok(())
     }
@@ -92,14 +105,21 @@ impl History {
                     let (folder, from) = (self.disk.path().to_owned(), scan.next);
                     Some(scan.next()?.ok_or(LogError::Missing { folder, from })?)
                 }
+                (None, None) if self.has_ended => scan.next_if_whole()?,
                 (None, None) => scan.next_or_end()?,
                 _ => Some(scan.next_synced()?),
             };
             match found {
                 Some((_, stored)) if stored.seq < self.from => {}
-                found => return Ok(found.map(|(_, stored)| (scan.header.id, stored))),
+                Some((_, stored)) => return Ok(Some((scan.header.id, stored))),
+                None => break,
             }
         }
-        Ok(None)
+        match self.scans[0].as_ref().map_or(1, |scan| scan.next) {
+            from if from <= self.at_least => {
+                Err(LogError::Missing { folder: self.disk.path().to_owned(), from })
+            }
+            _ => Ok(None),
+        }
     }
 }

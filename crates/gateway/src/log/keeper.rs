@@ -1,21 +1,22 @@
 //! The work that no payment waits for: summaries, forgetting, the head, and notes for the audit.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use tessa_endpoint::IsdAs;
 
-use super::disk::{Disk, if_found};
+use super::disk::if_found;
 use super::entry::{Entry, Horizons, Item, LONGEST_TRY, Stage, millis, raise};
 use super::head::Head;
 use super::index::{KeyId, MAX_SEGMENTS, Place};
 use super::segment::{self, Header, Scan};
 use super::summary::{self, Summary};
-use super::{LogError, Now, Shared};
+use super::{LogError, Now, Seq, Shared};
 
-/// How often the head of a log in use is written. Even where there are no tags, a backup that is older
-/// is then noticed if it is restored into the same files.
+/// How often the head of a log in use is written.
 const HEAD_PERIOD: Duration = Duration::from_secs(5);
 /// How often the counts of refused requests are recorded, at most: 100 KB a day.
 const REFUSALS_PERIOD: Duration = Duration::from_secs(60);
@@ -26,6 +27,9 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(2);
 const CARRY_PAUSE: Duration = Duration::from_millis(1);
 /// Keys that are forgotten at one go, which holds payments up for about 0.1 ms.
 const CHUNK: usize = 1024;
+
+/// The segments whose keys are forgotten, and which are yet to be renamed, each with its last record.
+pub(super) type Forgotten = VecDeque<(u64, Seq)>;
 
 pub(super) struct Keeper {
     shared: Arc<Shared>,
@@ -38,10 +42,11 @@ pub(super) struct Keeper {
     summarised_before: u64,
     /// The members whose keys outlast the oldest segment, once forgetting that has begun.
     spared: Option<HashSet<IsdAs>>,
+    forgotten: Forgotten,
 }
 
 impl Keeper {
-    pub fn new(shared: Arc<Shared>, head: Head) -> Keeper {
+    pub fn new(shared: Arc<Shared>, head: Head, forgotten: Forgotten) -> Keeper {
         let summarised_before = shared.table().segments.back().map_or(0, |last| last.number);
         let (head_at, refusals_at, count_at, forget_at) = Default::default();
         Keeper {
@@ -53,6 +58,7 @@ impl Keeper {
             forget_at,
             summarised_before,
             spared: None,
+            forgotten,
         }
     }
 
@@ -71,7 +77,7 @@ impl Keeper {
         }
         // Neither holds the other up.
         let head = if now.running >= self.head_at { self.write_head(now) } else { Ok(()) };
-        head.and(self.summarise()).and(self.forget(now))
+        head.and(self.summarise()).and(self.forget(now)).and(self.retire())
     }
 
     /// Gives the audit what it lacks, before a stop.
@@ -92,7 +98,7 @@ impl Keeper {
     /// A cleaner of `*.log` would leave keys that cannot be answered.
     fn count_segments(&self) -> Result<(), LogError> {
         let needed: Vec<_> = self.shared.table().segments.iter().map(|it| it.number).collect();
-        let found = segment::numbers(&*self.shared.disk, &["log"])?;
+        let found = segment::numbers(&*self.shared.disk)?;
         // The last may be replaced while the folder is listed, and the writer looks after it.
         let mut ended = needed.iter().rev().skip(1);
         if let Some(&gone) = ended.find(|number| found.binary_search(number).is_err()) {
@@ -164,7 +170,20 @@ impl Keeper {
             table.segments.pop_front();
             drop(table);
             self.spared = None;
-            retire(&*self.shared.disk, oldest.number)?;
+            self.forgotten.push_back((oldest.number, next.first - 1));
+        }
+        Ok(())
+    }
+
+    /// Gives the segments that nothing needs any more the names that let their operator move them away.
+    fn retire(&mut self) -> Result<(), LogError> {
+        let (disk, copied) = (&*self.shared.disk, self.shared.copied.load(Relaxed));
+        while let Some(&(number, _)) = self.forgotten.front().filter(|(_, last)| *last <= copied) {
+            let (name, summary) = (segment::name(number), summary::name(number));
+            if_found(disk.remove(&summary)).map_err(disk.failed(&summary))?;
+            let retired = segment::retired_name(number, self.shared.id);
+            if_found(disk.rename(&name, &retired)).map_err(disk.failed(&name))?;
+            self.forgotten.pop_front();
         }
         Ok(())
     }
@@ -226,11 +245,4 @@ impl Keeper {
         }
         Ok(Some(horizons).filter(|_| !is_needed))
     }
-}
-
-/// Gives a segment whose keys are forgotten the name that lets its operator move it away.
-pub(super) fn retire(disk: &dyn Disk, number: u64) -> Result<(), LogError> {
-    let (name, summary) = (segment::name(number), summary::name(number));
-    if_found(disk.remove(&summary)).map_err(disk.failed(&summary))?;
-    disk.rename(&name, &segment::retired_name(number)).map_err(disk.failed(&name))
 }

@@ -19,6 +19,7 @@ mod history;
 mod index;
 mod keeper;
 mod limits;
+mod owner;
 mod place;
 mod recover;
 mod segment;
@@ -26,6 +27,7 @@ mod segment;
 pub mod sim;
 mod summary;
 mod table;
+mod tag;
 #[cfg(feature = "testing")]
 mod testing;
 #[cfg(test)]
@@ -36,6 +38,8 @@ mod writer;
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
@@ -52,7 +56,8 @@ use self::index::KeyId;
 use self::keeper::Keeper;
 pub(crate) use self::limits::Shares;
 pub use self::limits::{Limits, NoRoom};
-pub use self::place::{Owner, default_folders, take_folder};
+pub use self::owner::Owner;
+pub use self::place::{begin_folder, default_folders, find_folder};
 use self::recover::{Recovered, recover};
 use self::segment::Scan;
 use self::table::{Known, Table};
@@ -77,6 +82,10 @@ pub struct Setup {
     pub limits: Limits,
     /// Gives the log a new id, which lets a copy be opened.
     pub new_id: bool,
+    /// The id that it is to replace, if the operator has named it.
+    pub old_id: Option<LogId>,
+    /// Whose gateway opens it.
+    pub member: Option<IsdAs>,
     /// The id and the secret, if new ones are needed.
     pub random: [[u8; 16]; 2],
 }
@@ -104,6 +113,30 @@ pub enum LogError {
         .0.display()
     )]
     Copied(PathBuf),
+    #[error(
+        "the log in {} already has its new id, and another would give up its stored messages; leave \
+         --new-id out, or if its disk was rolled back, give --new-id={id}",
+        folder.display()
+    )]
+    Renamed { folder: PathBuf, id: LogId },
+    #[error(
+        "the log in {} has the keys of {member}, which mean nothing under another member; give another \
+         --state, or start once with --new-id",
+        folder.display()
+    )]
+    OtherMember { folder: PathBuf, member: IsdAs },
+    #[error(
+        "cannot tell whether the log in {} is this gateway's, since {why}; name its log, or a new folder, \
+         with --state",
+        folder.display()
+    )]
+    Unsure { folder: PathBuf, why: String },
+    #[error(
+        "{} and {} in {} are from different copies of a log; keep each copy in a folder of its own, and \
+         restore a backup into an empty one",
+        names[0], names[1], folder.display()
+    )]
+    Mixed { folder: PathBuf, names: [String; 2] },
     #[error("{} has format {version}, from a later release; run that one", file.display())]
     Newer { file: PathBuf, version: u32 },
     #[error(
@@ -135,6 +168,8 @@ struct Shared {
     limits: Limits,
     /// For how long gateways had run on it before.
     age: Duration,
+    /// The audit file needs no record up to this one.
+    copied: AtomicU64,
     table: Mutex<Table>,
     /// Wakes the writer.
     work: Condvar,
@@ -150,7 +185,7 @@ impl Setup {
     pub fn new(limits: Limits, new_id: bool) -> Setup {
         let mut random = [[0; 16]; 2];
         aws_lc_rs::rand::fill(random.as_flattened_mut()).expect("the system has randomness");
-        Setup { limits, new_id, random }
+        Setup { limits, new_id, old_id: None, member: None, random }
     }
 
     /// With tiny limits, and the same id for the same seed.
@@ -158,14 +193,14 @@ impl Setup {
     pub fn seeded(seed: u64) -> Setup {
         let mut random = [[0; 16]; 2];
         fastrand::Rng::with_seed(seed).fill(random.as_flattened_mut());
-        Setup { limits: Limits::tiny(), new_id: false, random }
+        Setup { limits: Limits::tiny(), new_id: false, old_id: None, member: None, random }
     }
 }
 
 impl Log {
     /// Opens the log on `disk`, or makes one.
     pub fn open(disk: impl Disk, setup: Setup) -> Result<(Log, Writer), LogError> {
-        let Recovered { head, mut table, age, end } = recover(&disk, &setup)?;
+        let Recovered { head, mut table, age, end, forgotten } = recover(&disk, &setup)?;
         table.inherited = head.inherited;
         let shared = Arc::new(Shared {
             disk: Arc::new(disk),
@@ -174,6 +209,7 @@ impl Log {
             inherited: head.inherited,
             limits: setup.limits,
             age,
+            copied: Seq::MAX.into(),
             waiters: Waiters::new(table.durable),
             table: Mutex::new(table),
             work: Condvar::new(),
@@ -182,7 +218,7 @@ impl Log {
             running: Mutex::default(),
         });
         let committer = Committer::new(Arc::clone(&shared), end);
-        let keeper = Keeper::new(Arc::clone(&shared), head);
+        let keeper = Keeper::new(Arc::clone(&shared), head, forgotten);
         Ok((Log(Arc::clone(&shared)), Writer { shared, committer, keeper }))
     }
 
@@ -192,6 +228,11 @@ impl Log {
 
     pub(crate) fn disk(&self) -> &dyn Disk {
         &*self.0.disk
+    }
+
+    /// Keeps the records after this one under names that nobody moves away, for the audit file.
+    pub fn keep_for_copy(&self, after: Seq) {
+        self.0.copied.store(after, Relaxed);
     }
 
     /// The records up to this one came with a copy, and may be outdated. 0 if there are none.

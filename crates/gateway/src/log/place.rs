@@ -1,147 +1,123 @@
 //! Which of the logs in a host's folder is a gateway's.
 //!
 //! Several gateways may run from one folder. One that took another's log would have forgotten its own
-//! keys, so each log remembers the addresses at which clients and peers last found it.
+//! keys, and so would one that began an empty log beside its own. So it takes the one log that fits it,
+//! waits while that is busy, and refuses to start if it cannot tell.
 
 use std::fs;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
-use super::disk::{FILE_MODE, if_found};
-use super::{Disk, Folder, LogError};
+use super::disk::if_found;
+use super::owner::{self, Fit, Owner};
+use super::{Disk, Folder, LogError, segment};
 
 /// Under `data`, which exports and backups of a host's folder leave alone.
 const LOGS: &str = "data/payments";
-const NAME: &str = "owner";
-/// How long a gateway that has closed its listener may take to end: 32 s for its clients, 62 s for its
-/// tries, and 20 s for its files.
-const LONGEST_STOP: Duration = Duration::from_secs(120);
+/// How long a successor waits. A stop takes longer only while an application still answers: 32 s for its
+/// clients, 62 s for its tries, and 20 s for its files.
+const LONGEST_WAIT: Duration = Duration::from_secs(120);
 const GLANCE: Duration = Duration::from_millis(20);
 
-/// Where a gateway is found. Each address is noted as fixed unless the system picked it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Owner {
-    pub listen: SocketAddr,
-    pub is_listen_fixed: bool,
-    /// The socket of its Tessa address.
-    pub bind: SocketAddr,
-    pub is_bind_fixed: bool,
-}
-
-/// How well an owner fits, best first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Fit {
-    Both,
-    Listen,
-    Bind,
-    /// Neither has a fixed address.
-    Neither,
-}
-
-impl Owner {
-    /// Notes in a folder that it has taken over from `last`.
-    pub fn claim(self, folder: &Folder, last: Option<Owner>) -> Result<(), LogError> {
-        if last == Some(self) {
-            return Ok(());
-        }
-        let file = folder.path().join(NAME);
-        let text = serde_json::to_string(&self).expect("an owner is plain data") + "\n";
-        match tessa_disk::replace(&file, text.as_bytes(), FILE_MODE) {
-            // A full disk must not keep a gateway from its log, if it will find that again.
-            Err(_) if last.is_some_and(|last| self.fit(&last).is_some()) => Ok(()),
-            written => written.map_err(|cause| LogError::Io { file, cause }),
-        }
-    }
-
-    fn of(folder: &Path) -> Result<Option<Owner>, LogError> {
-        let file = folder.join(NAME);
-        match if_found(fs::read(&file)) {
-            Ok(None) => Ok(None),
-            Ok(Some(text)) => {
-                serde_json::from_slice(&text).map_err(|_| LogError::Damaged { file, at: 0 })
-            }
-            Err(cause) => Err(LogError::Io { file, cause }),
-        }
-    }
-
-    fn fit(&self, last: &Owner) -> Option<Fit> {
-        let is_loose = |it: &Owner| !it.is_listen_fixed && !it.is_bind_fixed;
-        let listen = self.is_listen_fixed && self.listen == last.listen;
-        match (listen, self.is_bind_fixed && self.bind == last.bind) {
-            (true, true) => Some(Fit::Both),
-            (true, false) => Some(Fit::Listen),
-            (false, true) => Some(Fit::Bind),
-            (false, false) => (is_loose(self) && is_loose(last)).then_some(Fit::Neither),
-        }
-    }
-
-    /// Takes the folder, after the gateway that it succeeds if that is still stopping.
-    fn wait_for(&self, folder: &Path) -> Result<Folder, LogError> {
-        let began = Instant::now();
-        let first = Folder::lock(folder);
-        let fit = Owner::of(folder).ok().flatten().and_then(|last| self.fit(&last));
-        if !matches!(first, Err(LogError::InUse(_))) || fit.is_none_or(|fit| fit == Fit::Neither) {
-            return first;
-        }
-        tracing::warn!(folder = %folder.display(), "waiting for the last gateway to leave the log");
-        loop {
-            std::thread::sleep(GLANCE);
-            match Folder::lock(folder) {
-                Err(LogError::InUse(_)) if began.elapsed() < LONGEST_STOP => {}
-                taken => return taken,
-            }
-        }
-    }
-
-    fn choose(&self, host: &Path) -> Result<Folder, LogError> {
-        let folders = default_folders(host)?;
-        let mut fitting = Vec::new();
-        for folder in &folders {
-            let last = Owner::of(folder)?;
-            fitting.extend(last.and_then(|last| Some((self.fit(&last)?, folder, last))));
-        }
-        fitting.sort_by(|one, other| one.0.cmp(&other.0));
-        for (fit, folder, last) in fitting {
-            // The same address in another network namespace, if both run.
-            let may_be_another = fit == Fit::Listen && self.is_bind_fixed && last.is_bind_fixed;
-            match if may_be_another { Folder::lock(folder) } else { self.wait_for(folder) } {
-                Err(LogError::InUse(_)) if may_be_another || fit == Fit::Neither => {}
-                taken => return taken,
-            }
-        }
-        if !folders.is_empty() {
-            tracing::warn!(
-                "no log in the host's folder was last used at these addresses, so this gateway \
-                 begins one; to go on with another's keys, name its folder with --state"
-            );
-        }
-        for number in 1.. {
-            let folder = host.join(LOGS).join(number.to_string());
-            match Folder::lock(&folder) {
-                Ok(taken) if !folder.join(NAME).exists() && !folder.join("head").exists() => {
-                    return Ok(taken);
-                }
-                Ok(_) | Err(LogError::InUse(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        unreachable!("some number is free")
-    }
-}
-
-/// Takes the folder `state` for `owner`, or else its own in the folder of its `host`. Returns its last
-/// owner too.
-pub fn take_folder(
+/// Takes the folder `state`, or else the log of `owner` in the folder of its `host`, once the gateway that
+/// it succeeds has left it. Returns its last owner too, or `None` if a folder is to be begun.
+pub async fn find_folder(
     host: &Path,
     state: Option<&Path>,
-    owner: Owner,
-) -> Result<(Folder, Option<Owner>), LogError> {
-    let folder = state.map_or_else(|| owner.choose(host), |state| owner.wait_for(state))?;
-    let last = Owner::of(folder.path()).ok().flatten();
-    Ok((folder, last))
+    owner: &Owner,
+) -> Result<Option<(Folder, Option<Owner>)>, LogError> {
+    let path = match state {
+        Some(state) => state.exists().then(|| state.to_owned()),
+        None => choose(host, owner)?,
+    };
+    let Some(path) = path else { return Ok(None) };
+    let (began, mut taken) = (Instant::now(), Folder::lock(&path));
+    if matches!(taken, Err(LogError::InUse(_))) {
+        let warning = "waiting for the last gateway to leave the log; one that is to run beside it needs a --state of its own";
+        tracing::warn!(folder = %path.display(), "{warning}");
+    }
+    while matches!(taken, Err(LogError::InUse(_))) && began.elapsed() < LONGEST_WAIT {
+        sleep(GLANCE).await;
+        taken = Folder::lock(&path);
+    }
+    Ok(Some((taken?, Owner::of(&path)?)))
+}
+
+/// Takes a new folder, for a gateway that has [found](find_folder) none.
+pub fn begin_folder(host: &Path, state: Option<&Path>) -> Result<Folder, LogError> {
+    if let Some(state) = state {
+        return Folder::lock(state);
+    }
+    for number in 1.. {
+        let folder = host.join(LOGS).join(number.to_string());
+        match Folder::lock(&folder) {
+            Ok(taken) if !is_used(&taken)? => {
+                if number > 1 {
+                    tracing::warn!(
+                        "no log in the host's folder was last used at these addresses, so this gateway \
+                         begins one; to go on with another's keys, name its folder with --state"
+                    );
+                }
+                return Ok(taken);
+            }
+            Ok(_) | Err(LogError::InUse(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    unreachable!("some number is free")
+}
+
+fn choose(host: &Path, owner: &Owner) -> Result<Option<PathBuf>, LogError> {
+    let unsure =
+        |folder: &Path, why: &str| LogError::Unsure { folder: folder.into(), why: why.into() };
+    let mut logs = Vec::new();
+    for folder in default_folders(host)? {
+        // In this order, since a gateway that is beginning it writes its owner first.
+        let has_records = !segment::list(&Folder::unlocked(&folder)?)?.is_empty();
+        match Owner::of(&folder)? {
+            Some(last) => logs.push((owner.fit(&last), folder, last)),
+            None if has_records => {
+                return Err(unsure(&folder, "its file `owner` is missing or damaged"));
+            }
+            None => {}
+        }
+    }
+    let best = logs.iter().map(|(fit, ..)| *fit).max().filter(|&fit| fit > Fit::Not);
+    let mut fitting = logs.iter().filter(|(fit, ..)| Some(*fit) == best).map(|(_, it, _)| it);
+    match (fitting.next(), fitting.next()) {
+        (Some(only), None) => return Ok(Some(only.clone())),
+        (Some(one), Some(other)) => {
+            return Err(unsure(one, &format!("{} fits as well", other.display())));
+        }
+        (None, _) => {}
+    }
+    // One that no gateway has may be this one's, from before its options changed.
+    for (_, folder, last) in &logs {
+        let idle = match Folder::lock(folder) {
+            Err(LogError::InUse(_)) => continue,
+            taken => taken?,
+        };
+        if owner.is_loose() && last.is_loose() {
+            return Err(unsure(folder, "only its --deliver-to was another"));
+        }
+        if names(&idle)?.iter().any(|name| name.ends_with(".outbox")) {
+            return Err(unsure(
+                folder,
+                "it had other addresses, but has stored messages and no gateway",
+            ));
+        }
+    }
+    Ok(None)
+}
+
+fn is_used(folder: &Folder) -> Result<bool, LogError> {
+    Ok(names(folder)?.iter().any(|name| name == owner::NAME) || !segment::list(folder)?.is_empty())
+}
+
+fn names(folder: &dyn Disk) -> Result<Vec<String>, LogError> {
+    folder.list().map_err(folder.failed(""))
 }
 
 /// The logs in a host's folder, oldest first.
@@ -162,34 +138,86 @@ pub fn default_folders(host: &Path) -> Result<Vec<PathBuf>, LogError> {
 mod tests {
     use super::*;
 
-    /// A port under 100 is one that the system picked.
-    fn take(host: &Path, listen: u16, bind: u16) -> (u32, Folder) {
-        let (is_listen_fixed, is_bind_fixed) = (listen >= 100, bind >= 100);
-        let [listen, bind] = [listen, bind].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-        let owner = Owner { listen, is_listen_fixed, bind, is_bind_fixed };
-        let (folder, last) = take_folder(host, None, owner).unwrap();
-        owner.claim(&folder, last).unwrap();
-        (folder.path().file_name().unwrap().to_str().unwrap().parse().unwrap(), folder)
-    }
-
-    #[test]
-    fn each_gateway_finds_its_own_log_in_whatever_order_they_start() {
-        let host = tempfile::tempdir().unwrap();
-        let numbers = |ports: [(u16, u16); 5]| {
-            ports.map(|(listen, bind)| take(host.path(), listen, bind)).map(|(number, _)| number)
+    /// Port 0 is one that the system picks.
+    async fn take(
+        host: &Path,
+        (listen, bind, url): (u16, u16, &str),
+    ) -> Result<(u32, Folder), LogError> {
+        let [listen, bind] = [listen, bind].map(|port| ([127, 0, 0, 1], port).into());
+        let owner = Owner::new(listen, Some(bind), Some(url));
+        let (folder, last) = match find_folder(host, None, &owner).await? {
+            Some(found) => found,
+            None => (begin_folder(host, None)?, None),
         };
-        assert_eq!(numbers([(8001, 1), (8002, 2), (3, 4000), (4, 5), (6, 7)]), [1, 2, 3, 4, 5]);
-        assert_eq!(
-            numbers([(8, 9), (8002, 1), (8003, 4000), (8004, 2), (8001, 3)]),
-            [4, 2, 3, 6, 1]
-        );
+        owner.claim(folder.path(), last.as_ref())?;
+        fs::write(folder.path().join(segment::name(1)), "").unwrap();
+        Ok((folder.path().file_name().unwrap().to_str().unwrap().parse().unwrap(), folder))
     }
 
-    #[test]
-    fn a_successor_waits_for_its_log() {
+    /// The logs of gateways that run at once.
+    async fn numbers(host: &Path, gateways: &[(u16, u16, &str)]) -> Vec<u32> {
+        let mut taken = Vec::new();
+        for &gateway in gateways {
+            taken.push(take(host, gateway).await.unwrap());
+        }
+        taken.into_iter().map(|(number, _)| number).collect()
+    }
+
+    async fn is_refused(host: &Path, gateway: (u16, u16, &str)) -> bool {
+        take(host, gateway).await.is_err_and(|error| error.to_string().contains("--state"))
+    }
+
+    #[tokio::test]
+    async fn each_gateway_finds_its_own_log_in_whatever_order_they_start() {
         let host = tempfile::tempdir().unwrap();
-        let last = take(host.path(), 8001, 1);
-        std::thread::spawn(move || (std::thread::sleep(5 * GLANCE), drop(last)));
-        assert_eq!(take(host.path(), 8001, 2).0, 1);
+        let first = [(8001, 0, ""), (8002, 0, ""), (0, 4000, ""), (0, 0, "a"), (0, 0, "b")];
+        assert_eq!(numbers(host.path(), &first).await, [1, 2, 3, 4, 5]);
+        let next = [
+            (0, 0, "b"),
+            (8002, 0, "new"),
+            (8003, 4000, ""),
+            (8004, 0, ""),
+            (8001, 0, ""),
+            (0, 0, "a"),
+        ];
+        assert_eq!(numbers(host.path(), &next).await, [5, 2, 3, 6, 1, 4]);
+    }
+
+    #[tokio::test]
+    async fn a_successor_waits_for_its_log() {
+        for (last, next) in [((8001, 0), (8001, 0)), ((8001, 4000), (8001, 4001)), ((0, 0), (0, 0))]
+        {
+            let host = tempfile::tempdir().unwrap();
+            let last = take(host.path(), (last.0, last.1, "")).await.unwrap();
+            tokio::spawn(async move { (sleep(5 * GLANCE).await, drop(last)) });
+            assert_eq!(numbers(host.path(), &[(next.0, next.1, "")]).await, [1]);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_gateway_that_cannot_tell_its_log_refuses() {
+        let folder = tempfile::tempdir().unwrap();
+        let host = folder.path();
+        numbers(host, &[(8001, 4001, ""), (8002, 4002, ""), (0, 0, "a")]).await;
+        assert!(is_refused(host, (8001, 4002, "")).await);
+        assert!(is_refused(host, (0, 0, "b")).await);
+        fs::write(host.join(LOGS).join("1/0000000001.outbox"), "").unwrap();
+        assert!(is_refused(host, (8003, 4003, "")).await);
+    }
+
+    #[tokio::test]
+    async fn no_damage_to_its_owner_hides_a_log() {
+        let (host, gateway) = (tempfile::tempdir().unwrap(), (8001, 0, ""));
+        numbers(host.path(), &[gateway]).await;
+        let file = host.path().join(LOGS).join("1").join(owner::NAME);
+        let text = fs::read(&file).unwrap();
+        for bit in 0..8 * text.len() {
+            let mut text = text.clone();
+            text[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&file, text).unwrap();
+            assert!(is_refused(host.path(), gateway).await, "bit {bit}");
+            fs::remove_file(&file).unwrap();
+        }
+        assert!(is_refused(host.path(), gateway).await);
     }
 }

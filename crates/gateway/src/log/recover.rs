@@ -1,15 +1,17 @@
 //! Reads a log at a start.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use super::disk::{Access, Disk};
+use super::disk::{Access, Disk, is_full};
 use super::entry::{Item, Stored};
 use super::head::{self, Head};
 use super::index::{Index, KeyId};
-use super::segment::{self, Scan};
+use super::keeper::Forgotten;
+use super::segment::{self, Header, Scan};
 use super::summary::Summary;
 use super::table::Table;
-use super::{LogError, LogId, Setup};
+use super::{LogError, LogId, Setup, tag};
 
 pub(super) struct Recovered {
     pub head: Head,
@@ -18,28 +20,35 @@ pub(super) struct Recovered {
     pub age: Duration,
     /// Where the last whole frame of the last segment ends.
     pub end: Option<u64>,
+    pub forgotten: Forgotten,
 }
 
 /// The last group may be in the page cache alone, where a failed sync has marked it clean. So it is
 /// queued, to be written to a new segment.
 pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogError> {
-    let numbers = segment::numbers(disk, &["log"])?;
+    let (files, copied) = (segment::list(disk)?, || LogError::Copied(disk.path().to_owned()));
     let mut head = match Head::read(disk)? {
-        Some(head) if setup.new_id || head.is_original(disk)? => head,
-        Some(_) => return Err(LogError::Copied(disk.path().to_owned())),
-        None if segment::numbers(disk, &["log", "audit"])?.is_empty() => {
+        Some(head) => admit(disk, &head, setup).map(|()| head)?,
+        None if files.is_empty() => {
             let head = Head::new(LogId(setup.random[0]), setup.random[1]);
             head.write(disk).map(|()| head)?
         }
         None => return Err(LogError::Gone(disk.path().join(head::NAME))),
     };
-    let headers = numbers.iter().map(|&number| Ok(Scan::of(disk, number)?.header));
-    let mut headers = headers.collect::<Result<Vec<_>, LogError>>()?;
-    // A crash may have come between forgetting a segment and renaming it.
-    let forgotten = headers.iter().take_while(|it| it.first < head.remembered_from).count();
-    for header in headers.drain(..forgotten) {
-        super::keeper::retire(disk, header.number)?;
+    // Retiring must overwrite nothing, and no remembered segment is older than a retired one.
+    for pair in files.windows(2).filter(|it| !it[0].is_retired && it[1].is_retired) {
+        let names = [pair[0].name.clone(), pair[1].name.clone()];
+        let is_forgotten = Scan::open(disk, &pair[0])?.header.first < head.remembered_from;
+        if !is_forgotten || pair[0].number == pair[1].number {
+            return Err(LogError::Mixed { folder: disk.path().to_owned(), names });
+        }
     }
+    let headers =
+        files.iter().filter(|it| !it.is_retired).map(|it| Ok(Scan::open(disk, it)?.header));
+    let mut headers = headers.collect::<Result<Vec<_>, LogError>>()?;
+    let forgotten = headers.windows(2).take_while(|it| it[0].first < head.remembered_from);
+    let forgotten: Forgotten = forgotten.map(|it| (it[0].number, it[1].first - 1)).collect();
+    headers.drain(..forgotten.len());
     let missing = |from| LogError::Missing { folder: disk.path().to_owned(), from };
     if headers.first().map_or(1, |first| first.first) != head.remembered_from {
         return Err(missing(head.remembered_from));
@@ -53,6 +62,9 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         if pair[1].number != pair[0].number + 1 {
             return Err(LogError::Gone(disk.path().join(segment::name(pair[0].number + 1))));
         }
+        if setup.new_id {
+            read_through(disk, pair[0], pair[1])?;
+        }
         let scan = Scan::of(disk, pair[0].number)?;
         remember(&mut table, Summary::of(disk, scan, pair[1].first, &head.secret)?);
     }
@@ -61,6 +73,16 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         let (mut scan, mut summary) = (Scan::of(disk, last.number)?, Summary::default());
         loop {
             let found = scan.next_or_end()?;
+            // A record keeps the id under which it was written, so an inherited one stays where it is.
+            if found.is_none()
+                && (setup.new_id || scan.next <= head.durable.min(head.inherited) + 1)
+            {
+                let from = unsure.first().map_or(scan.at, |(at, _)| *at);
+                if setup.new_id {
+                    write_again(disk, last.number, from..scan.at)?;
+                }
+                scan.synced_before = scan.next;
+            }
             if unsure.first().is_some_and(|(_, it): &(u64, Stored)| it.seq < scan.synced_before) {
                 for (at, stored) in unsure.drain(..) {
                     summary.add(last.number, at, &stored, &head.secret);
@@ -85,23 +107,84 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         }
     }
 
+    let noted = Head {
+        member: setup.member.or(head.member),
+        is_tagged: true,
+        is_renamed: setup.new_id,
+        ..head.clone()
+    };
     if setup.new_id {
-        tracing::warn!(old = %head.id, new = %LogId(setup.random[0]), "the log takes a new id; leave --new-id out at the next start");
-        (head.id, head.durable, head.inherited) =
-            (LogId(setup.random[0]), table.durable, table.last);
+        let id = LogId(setup.random[0]);
+        tracing::warn!(old = %head.id, new = %id, "the log takes a new id; leave --new-id out at the next start");
         sync_all(disk)?;
-        head.write(disk)?;
+        head = Head { id, durable: table.durable, inherited: table.last, ..noted };
+        tag_and_write(disk, &head, table.durable)?;
     } else if table.last < head.durable {
         return Err(missing(table.last + 1));
-    } else if table.last < head::tagged(disk, head.id) {
-        return Err(LogError::Copied(disk.path().to_owned()));
+    } else {
+        let tagged = head.tagged(disk)?.filter(|&it| it <= table.last).ok_or_else(copied)?;
+        if noted != head {
+            match tag_and_write(disk, &noted, tagged.max(table.durable)) {
+                Ok(()) => head = noted,
+                Err(LogError::Io { cause, .. }) if is_full(&cause) => {}
+                Err(error) => return Err(error),
+            }
+        }
     }
-    Ok(Recovered { head, table, age, end })
+    Ok(Recovered { head, table, age, end, forgotten })
+}
+
+/// Whether this gateway may go on with the log.
+fn admit(disk: &dyn Disk, head: &Head, setup: &Setup) -> Result<(), LogError> {
+    let (folder, id) = (disk.path().to_owned(), head.id);
+    let is_original = head.is_original(disk)? && head.tagged(disk)?.is_some();
+    let other_member = head.member.filter(|&it| setup.member.is_some_and(|own| own != it));
+    let is_left_over = match setup.old_id {
+        Some(old) => old != id && is_original,
+        None => head.is_renamed && is_original && other_member.is_none(),
+    };
+    match other_member {
+        _ if setup.new_id && is_left_over => Err(LogError::Renamed { folder, id }),
+        _ if setup.new_id => Ok(()),
+        Some(member) => Err(LogError::OtherMember { folder, member }),
+        None if is_original => Ok(()),
+        None => Err(LogError::Copied(folder)),
+    }
+}
+
+fn tag_and_write(disk: &dyn Disk, head: &Head, durable: u64) -> Result<(), LogError> {
+    disk.set_tag(&head::tag(head.id, durable)).map_err(disk.failed(tag::FOLDER))?;
+    head.write(disk)
+}
+
+/// A backup that was copied over a later state leaves a hole, and that state's summary would hide it.
+fn read_through(disk: &dyn Disk, segment: Header, next: Header) -> Result<(), LogError> {
+    let mut scan = Scan::of(disk, segment.number)?;
+    while scan.next < next.first {
+        if scan.next_if_whole()?.is_none() {
+            let names = [segment.number, next.number].map(segment::name);
+            return Err(LogError::Mixed { folder: disk.path().to_owned(), names });
+        }
+    }
+    Ok(())
+}
+
+/// Has the next sync write these bytes, even if a failed one has marked them clean.
+fn write_again(disk: &dyn Disk, number: u64, bytes: Range<u64>) -> Result<(), LogError> {
+    let name = segment::name(number);
+    let write = || {
+        let file = disk.open(&name, Access::Write)?;
+        file.write(bytes.start, &file.read(bytes.start, (bytes.end - bytes.start) as usize)?)
+    };
+    write().map_err(disk.failed(&name))
 }
 
 /// Whatever copied the files may have left them in the page cache, and new records will rest on them.
 fn sync_all(disk: &dyn Disk) -> Result<(), LogError> {
-    for name in disk.list().map_err(disk.failed(""))? {
+    let is_own = |name: &String| {
+        [".log", ".audit", ".outbox", "owner", "copied"].iter().any(|it| name.ends_with(it))
+    };
+    for name in disk.list().map_err(disk.failed(""))?.into_iter().filter(is_own) {
         disk.open(&name, Access::Read).and_then(|file| file.sync()).map_err(disk.failed(&name))?;
     }
     disk.sync_names().map_err(disk.failed(""))

@@ -40,22 +40,43 @@ pub(super) fn name(number: u64) -> String {
     format!("{number:010}.log")
 }
 
-/// Its name once it is only an audit record.
-pub(super) fn retired_name(number: u64) -> String {
-    format!("{number:010}.audit")
+/// Its name once it is only an audit record. The log's id keeps it from that of any other log's segment,
+/// in an archive that they share.
+pub(super) fn retired_name(number: u64, log: LogId) -> String {
+    format!("{number:010}.{log}.audit")
 }
 
-/// The numbers of the files with one of these endings, in order.
-pub(super) fn numbers(disk: &dyn Disk, endings: &[&str]) -> Result<Vec<u64>, LogError> {
-    let number = |name: &String| {
-        let (number, ending) = name.split_once('.')?;
-        number.parse().ok().filter(|_| number.len() == 10 && endings.contains(&ending))
+/// A segment's file.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Listed {
+    pub number: u64,
+    pub is_retired: bool,
+    pub name: String,
+}
+
+impl Listed {
+    pub fn remembered(number: u64) -> Listed {
+        Listed { number, is_retired: false, name: name(number) }
+    }
+}
+
+/// The segments in a folder, in order.
+pub(super) fn list(disk: &dyn Disk) -> Result<Vec<Listed>, LogError> {
+    let read = |name: String| {
+        let (number, ending) = name.split_once('.').filter(|(it, _)| it.len() == 10)?;
+        let (number, is_retired) = (number.parse().ok()?, name.ends_with(".audit"));
+        (is_retired || ending == "log").then_some(Listed { number, is_retired, name })
     };
-    let mut numbers: Vec<u64> =
-        disk.list().map_err(disk.failed(""))?.iter().filter_map(number).collect();
-    numbers.sort_unstable();
-    numbers.dedup();
-    Ok(numbers)
+    let mut all: Vec<_> =
+        disk.list().map_err(disk.failed(""))?.into_iter().filter_map(read).collect();
+    all.sort_unstable();
+    all.dedup();
+    Ok(all)
+}
+
+/// The numbers of those whose keys are remembered.
+pub(super) fn numbers(disk: &dyn Disk) -> Result<Vec<u64>, LogError> {
+    Ok(list(disk)?.iter().filter(|it| !it.is_retired).map(|it| it.number).collect())
 }
 
 impl Header {
@@ -133,36 +154,31 @@ pub(super) struct Scan {
 }
 
 impl Scan {
-    /// Opens a segment under either of its names. `None` if it has gone.
-    pub fn open(disk: &dyn Disk, number: u64) -> Result<Option<Scan>, LogError> {
-        for name in [name(number), retired_name(number)] {
-            let file = if_found(disk.open(&name, Access::Read)).map_err(disk.failed(&name))?;
-            let Some(file) = file else { continue };
-            let bytes = file.read(0, HEADER_BYTES as usize).map_err(disk.failed(&name))?;
-            let path = disk.path().join(name);
-            let Some(header) = Header::decode(&bytes).filter(|it| it.number == number) else {
-                return Err(LogError::Damaged { file: path, at: 0 });
-            };
-            let (at, next, ahead) = (HEADER_BYTES, header.first, Bytes::new());
-            let (synced_before, read_bytes) = (next, READ_BYTES.0);
-            return Ok(Some(Scan {
-                header,
-                file,
-                path,
-                at,
-                next,
-                synced_before,
-                ahead,
-                read_bytes,
-            }));
-        }
-        Ok(None)
+    /// Opens a segment, which may have been retired since it was listed.
+    pub fn open(
+        disk: &dyn Disk,
+        Listed { number, is_retired, name }: &Listed,
+    ) -> Result<Scan, LogError> {
+        let path = disk.path().join(name);
+        let Some(file) = if_found(disk.open(name, Access::Read)).map_err(disk.failed(name))? else {
+            let is_it = |it: &Listed| it.number == *number && it.is_retired && !is_retired;
+            return Scan::open(
+                disk,
+                &list(disk)?.into_iter().find(is_it).ok_or(LogError::Gone(path))?,
+            );
+        };
+        let bytes = file.read(0, HEADER_BYTES as usize).map_err(disk.failed(name))?;
+        let Some(header) = Header::decode(&bytes).filter(|it| it.number == *number) else {
+            return Err(LogError::Damaged { file: path, at: 0 });
+        };
+        let (at, next, ahead) = (HEADER_BYTES, header.first, Bytes::new());
+        let (synced_before, read_bytes) = (next, READ_BYTES.0);
+        Ok(Scan { header, file, path, at, next, synced_before, ahead, read_bytes })
     }
 
-    /// Opens one that must be there.
+    /// Opens one of a log's own.
     pub fn of(disk: &dyn Disk, number: u64) -> Result<Scan, LogError> {
-        let gone = || LogError::Gone(disk.path().join(name(number)));
-        Scan::open(disk, number)?.ok_or_else(gone)
+        Scan::open(disk, &Listed::remembered(number))
     }
 
     /// The next record and where it starts, or `None` if no whole one follows.
@@ -198,6 +214,15 @@ impl Scan {
         match later.any(|frame| frame.begins_group && frame.seq > self.next) {
             true => self.next_synced().map(Some),
             false => Ok(None),
+        }
+    }
+
+    /// The next record of a segment that has ended, and so has no torn tail.
+    pub fn next_if_whole(&mut self) -> Result<Option<(u64, Stored)>, LogError> {
+        let found = self.next_or_end()?;
+        match found.is_none() && self.read(self.at, MAX_FRAME_BYTES)?.iter().any(|&it| it != 0) {
+            true => Err(self.damaged_at(self.at)),
+            false => Ok(found),
         }
     }
 

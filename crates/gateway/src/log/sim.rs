@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use fastrand::Rng;
 
 use super::disk::{Access, Disk, DiskFile, Stamp};
+use super::tag::Tag;
 
 /// What a disk writes whole or not at all. Real ones have 512 bytes; less tears more frames.
 const SECTOR: usize = 64;
@@ -25,7 +26,7 @@ struct State {
     names: Names,
     /// The names on the disk, and after each change since. A power cut leaves one of these.
     past_names: Vec<Names>,
-    tags: BTreeSet<String>,
+    tag: Option<Tag>,
     size: Option<u64>,
     failing_syncs: u32,
     calls_left: Option<u32>,
@@ -58,7 +59,7 @@ impl SimDisk {
             files: Vec::new(),
             names: Names::new(),
             past_names: vec![Names::new()],
-            tags: BTreeSet::new(),
+            tag: None,
             size: None,
             failing_syncs: 0,
             calls_left: None,
@@ -110,6 +111,7 @@ impl SimDisk {
         let mut copy = self.state().clone();
         (copy.birth, copy.past_names) = (copy.birth.wrapping_add(1), vec![copy.names.clone()]);
         (copy.size, copy.failing_syncs, copy.calls_left) = (None, 0, None);
+        copy.tag.iter_mut().for_each(|tag| tag.is_original = false);
         copy.files.iter_mut().for_each(|file| file.synced = file.cached.clone());
         SimDisk(Arc::new(Mutex::new(copy)))
     }
@@ -218,13 +220,14 @@ impl Disk for SimDisk {
         self.state().free_bytes()
     }
 
-    fn tags(&self) -> Vec<String> {
-        self.state().tags.iter().cloned().collect()
+    fn tags(&self) -> io::Result<Vec<Tag>> {
+        Ok(Vec::from_iter(self.state().tag.clone()))
     }
 
-    fn set_tag(&self, tag: &str, is_set: bool) {
-        let tags = &mut self.state().tags;
-        _ = if is_set { tags.insert(tag.to_owned()) } else { tags.remove(tag) };
+    fn set_tag(&self, text: &str) -> io::Result<()> {
+        let mut state = self.change()?;
+        state.tag = Some(Tag { text: text.to_owned(), is_original: true });
+        if state.sync_fails() { Err(io_error()) } else { Ok(()) }
     }
 
     fn sync_names(&self) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! The threads of a log on a real disk.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,6 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::disk::is_full;
 use super::keeper::Keeper;
 use super::writer::{Committer, RETRY};
 use super::{Log, LogError, Now, Shared, Writer};
@@ -30,17 +31,12 @@ pub(super) struct Running {
 }
 
 impl Writer {
-    /// Begins a segment, and goes on by itself until the log is [closed](Log::close). A full disk is
-    /// no reason not to start: recorded outcomes can still be told.
+    /// Begins a segment, and goes on by itself until the log is [closed](Log::close).
     pub fn start(self) -> Result<(), LogError> {
         let Writer { shared, mut committer, keeper } = self;
         // It does not count a suspend, during which nobody can ask for a key.
         let began = Instant::now();
         let now = move || Now { running: began.elapsed(), wall: SystemTime::now() };
-        let is_full = |error: &io::Error| {
-            use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
-            matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
-        };
         let start = || {
             committer.step(now()).or_else(|it| if is_full(&it) { Ok(()) } else { Err(it) })?;
             let steps = Arc::new(AtomicU64::new(0));

@@ -1,4 +1,4 @@
-//! Group commit: takes all the records that wait, writes them, and syncs once.
+//! Group commit: takes all the records that wait, writes and syncs them, and then moves the tag.
 //!
 //! A write or a sync that fails ends its segment. The same records then begin the next, so a caller
 //! only ever sees them late.
@@ -39,8 +39,6 @@ pub(super) struct Committer {
     group: Vec<Queued>,
     /// On a full disk, nothing is asked of it before.
     ask_at: Duration,
-    /// Those on the folder.
-    tags: Vec<String>,
 }
 
 struct Active {
@@ -57,8 +55,7 @@ struct Active {
 impl Committer {
     pub fn new(shared: Arc<Shared>, end: Option<u64>) -> Committer {
         let ended = shared.table().segments.back().map(|it| it.number).zip(end);
-        let tags = shared.disk.tags();
-        Committer { tags, shared, active: None, ended, group: Vec::new(), ask_at: Duration::ZERO }
+        Committer { shared, active: None, ended, group: Vec::new(), ask_at: Duration::ZERO }
     }
 
     /// Commits one group, or else does what an idle log needs.
@@ -72,21 +69,13 @@ impl Committer {
         let (next, needed) = (table.durable + 1, table.room_needed());
         drop(table);
 
-        let result = self.write(next, needed, now);
+        let result = self.write(next, needed, now).and_then(|offsets| self.tag().map(|()| offsets));
         if result.is_err()
             && let Some(active) = self.active.take()
         {
             self.ended = Some((active.header.number, active.len));
         }
         let shared = Arc::clone(&self.shared);
-        if let (Ok(_), Some(last)) = (&result, self.group.last()) {
-            let tag = head::tag(shared.id, last.seq);
-            shared.disk.set_tag(&tag, true);
-            let old = std::mem::replace(&mut self.tags, vec![tag]);
-            old.iter()
-                .filter(|it| **it != self.tags[0])
-                .for_each(|it| shared.disk.set_tag(it, false));
-        }
         let mut table = shared.table();
         table.failure = result.as_ref().err().map(io::Error::to_string);
         let offsets = result?;
@@ -113,6 +102,13 @@ impl Committer {
             (self.ask_at, shared.table().scarce_room) = (Duration::ZERO, None);
         }
         Ok(())
+    }
+
+    /// Nobody hears of a record before a backup that lacks it would be noticed. Nor may the tag go first,
+    /// since a crash would then look like a restore.
+    fn tag(&self) -> io::Result<()> {
+        let Some(last) = self.group.last() else { return Ok(()) };
+        self.shared.disk.set_tag(&head::tag(self.shared.id, last.seq))
     }
 
     /// Whether a step has work although no record waits.

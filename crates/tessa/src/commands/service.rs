@@ -61,26 +61,38 @@ impl ServiceArgs {
 }
 
 /// SIGHUP, SIGTERM and SIGINT. None is lost between catching them and waiting for them.
-pub struct Signals([Signal; 3]);
+pub struct Signals {
+    hangup: Signal,
+    stops: [Signal; 2],
+}
 
 impl Signals {
     pub fn catch() -> io::Result<Signals> {
         let kinds = [SignalKind::hangup(), SignalKind::terminate(), SignalKind::interrupt()];
         let [hangup, terminate, interrupt] = kinds.map(signal);
-        Ok(Signals([hangup?, terminate?, interrupt?]))
+        Ok(Signals { hangup: hangup?, stops: [terminate?, interrupt?] })
     }
 
-    /// Calls `reload` at each SIGHUP, also while the service stops, and returns at SIGTERM or SIGINT.
+    /// Returns at SIGTERM or SIGINT.
+    pub async fn stop(&mut self) {
+        either(&mut self.stops).await;
+    }
+
+    /// The same, and calls `reload` at each SIGHUP, also while the service stops.
     pub async fn until_stop(self, mut reload: impl FnMut() + Send + 'static) {
-        let [mut hangup, mut terminate, mut interrupt] = self.0;
+        let Signals { mut hangup, mut stops } = self;
         tokio::spawn(async move {
             while hangup.recv().await.is_some() {
                 reload();
             }
         });
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
+        either(&mut stops).await;
+    }
+}
+
+async fn either([one, other]: &mut [Signal; 2]) {
+    tokio::select! {
+        _ = one.recv() => {}
+        _ = other.recv() => {}
     }
 }

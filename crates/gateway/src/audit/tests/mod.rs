@@ -1,4 +1,5 @@
 mod releases;
+mod restores;
 mod sweep;
 
 use std::fs;

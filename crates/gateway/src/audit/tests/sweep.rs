@@ -231,3 +231,26 @@ fn no_fault_at_any_system_call_repeats_tears_or_loses_a_line() {
 fn nor_does_one_in_a_longer_history() {
     sweep(5);
 }
+
+/// The rotated file has the only record of the payments since the backup.
+#[test]
+fn no_fault_at_a_start_on_a_restored_log_cuts_a_rotated_file() {
+    for calls in 0..60 {
+        let (mut run, disk) = (Run::new(Fault::Errors(1), i32::MAX), SimDisk::new(1));
+        run.payer = Payer::on(disk.clone());
+        run.play(Event::Pay).unwrap();
+        let (backup, mark) =
+            (disk.backup(), MarkFile::open(&run.marks.disk).unwrap().read().unwrap());
+        [Event::Pay, Event::Sync, Event::Rename, Event::Kill]
+            .iter()
+            .for_each(|&it| run.play(it).unwrap());
+        let files: &dyn Disk = &run.files.disk.clone();
+        let before = files.read_whole("1").unwrap();
+
+        run.payer = Payer::restored(backup, 2);
+        MarkFile::open(&run.marks.disk).unwrap().write(&mark).unwrap();
+        run.files.calls_left.store(calls, Relaxed);
+        let _ = run.copy();
+        assert!(files.read_whole("1").unwrap() == before, "after {calls} calls");
+    }
+}

@@ -1,3 +1,5 @@
+mod releases;
+mod restores;
 mod retention;
 mod trials;
 
@@ -153,7 +155,8 @@ fn a_backup_is_noticed_when_it_is_written_over_the_real_files() {
     let mut rig = Rig::open(Folder::lock(folder.path()).unwrap(), setup()).unwrap();
     assert!(matches!(Folder::lock(folder.path()), Err(LogError::InUse(_))));
     rig.pay(0..2);
-    let files = std::fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path());
+    let files =
+        std::fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_file());
     let backup: Vec<_> = files.map(|it| (std::fs::read(&it).unwrap(), it)).collect();
     rig.pay(2..4);
     rig.run_for(MINUTE);

@@ -13,7 +13,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
 use tessa_endpoint::{EndpointOptions, Host, HostOptions, IsdAs};
 use tessa_gateway::audit::AuditFile;
-use tessa_gateway::log::{Disk, Folder, Limits, Log, LogError, Owner, Setup, take_folder};
+use tessa_gateway::log::{
+    Disk, Limits, Log, LogError, LogId, Owner, Setup, begin_folder, find_folder,
+};
 use tessa_gateway::{Gateway, Options, Station, Token};
 
 use super::host::block_on;
@@ -70,9 +72,10 @@ pub struct Serve {
     /// The folder of its log [default: one in NETDIR/data/payments, found again by --listen or --bind].
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
-    /// Take a log that was copied or restored, under a new id. Give it for one start only.
-    #[arg(long)]
-    new_id: bool,
+    /// Take a log that was copied or restored, under a new id. Give it for one start only; to give it for the next too, name the id to replace.
+    #[arg(long, value_name = "OLD", require_equals = true)]
+    #[expect(clippy::option_option, reason = "clap's way to say that the value may be left out")]
+    new_id: Option<Option<LogId>>,
     /// How long a final key is remembered past its deadline, 10m or more [default: 5d].
     #[arg(long, value_name = "DURATION", value_parser = tessa_clock::parse_duration)]
     keep: Option<Duration>,
@@ -113,32 +116,36 @@ impl Serve {
         tessa_ops::init_logs();
         let descriptors = tessa_ops::raise_file_limit()?;
         block_on(async {
-            let signals = Signals::catch()?;
-            let listener =
-                Gateway::listen(listen).with_context(|| format!("cannot listen on {listen}"))?;
-            let (host, options) = service.host(self.allow.clone())?;
-            let options = EndpointOptions { answers_calls: true, ..options };
-            let station = Station::open(host, options.clone()).await?;
-            let mut owner = Owner {
-                listen: listener.local_addr()?,
-                is_listen_fixed: listen.port() != 0,
-                bind: station.address().host,
-                is_bind_fixed: service.host.bind.is_some_and(|bind| bind.port() != 0),
+            let mut signals = Signals::catch()?;
+            let (net, state) = (&service.host.net, self.state.as_deref());
+            let mut owner = Owner::new(listen, service.host.bind, self.deliver_to.as_deref());
+            // First, since the last gateway has the sockets for as long as it has the log.
+            let found = tokio::select! {
+                found = find_folder(net, state, &owner) => found.map_err(|it| self.advise(it))?,
+                () = signals.stop() => return Ok(ExitCode::SUCCESS),
             };
+            let (folder, last) = found.map_or((None, None), |(folder, last)| (Some(folder), last));
+            let listener = once_free(|| Gateway::listen(listen)).await;
+            let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
+            let station = self.station(last.as_ref()).await?;
+            (owner.listen, owner.bind) = (listener.local_addr()?, station.address().host);
             // Last, so that a start which fails for another cause leaves the files as they are.
-            let taken = take_folder(&service.host.net, self.state.as_deref(), owner);
-            let (folder, last) = taken.map_err(|error| self.advise(error))?;
-            let is_wanted = |last: &SocketAddr| {
-                let is_allowed = |bind: SocketAddr| bind.port() == 0 && bind.ip() == last.ip();
-                *last != owner.bind && service.host.bind.is_none_or(is_allowed)
+            let folder = folder.map_or_else(|| begin_folder(net, state), Ok);
+            let folder = folder.map_err(|error| self.advise(error))?;
+            let path = folder.path().to_owned();
+            let (old_id, member) = (self.new_id.flatten(), Some(station.address().isd_as));
+            let setup = Setup { old_id, member, ..Setup::new(limits, self.new_id.is_some()) };
+            let (log, writer) = Log::open(folder, setup)?;
+            owner.claim(&path, last.as_ref()).map_err(|error| self.advise(error))?;
+            if self.audit.is_some() {
+                log.keep_for_copy(0);
+            }
+            writer.start()?;
+            tracing::info!(log = %log.id(), folder = %path.display(), "opened the log");
+            let open = |file: &PathBuf| {
+                AuditFile::open(&log, file).with_context(|| file.display().to_string())
             };
-            let station = match last.map(|last| last.bind).filter(is_wanted) {
-                Some(last) => self.station_at(last, options).await.unwrap_or(station),
-                None => station,
-            };
-            owner.bind = station.address().host;
-            owner.claim(&folder, last).map_err(|error| self.advise(error))?;
-            let (log, audit) = self.open_files(folder, limits)?;
+            let audit = self.audit.as_ref().map(open).transpose()?;
             let ledger = self.ledger.clone();
             let options = Options { application, token, tls, ledger, log, audit: audit.clone() };
             let gateway = Gateway::new(station, options).await?;
@@ -161,19 +168,25 @@ impl Serve {
     }
 
     /// Peers settle open keys at the address that they know, so a gateway keeps its log's last one.
-    async fn station_at(&self, bind: SocketAddr, options: EndpointOptions) -> Option<Station> {
-        let began = Instant::now();
-        let opened = loop {
-            let at_last = HostOptions { bind: Some(bind), ..Default::default() };
-            match Host::open_with(&self.service.host.net, at_last) {
-                Ok(host) => break Station::open(host, options).await.map_err(|it| it.to_string()),
-                Err(error) if began.elapsed() > LAST_BREATH => break Err(error.to_string()),
-                Err(_) => tokio::time::sleep(LAST_BREATH / 20).await,
-            }
+    async fn station(&self, last: Option<&Owner>) -> Result<Station> {
+        let args = &self.service.host;
+        let (host, options) = once_free(|| self.service.host(self.allow.clone())).await?;
+        let options = EndpointOptions { answers_calls: true, ..options };
+        let station = Station::open(host, options.clone()).await?;
+        let is_wanted = |last: &SocketAddr| {
+            let is_allowed = |bind: SocketAddr| bind.port() == 0 && bind.ip() == last.ip();
+            *last != station.address().host && args.bind.is_none_or(is_allowed)
         };
-        let warning =
-            "taking a new Tessa address; keys that peers have open at the last cannot settle";
-        opened.inspect_err(|error| tracing::warn!(last = %bind, error, "{warning}")).ok()
+        let Some(last) = last.map(|last| last.bind).filter(is_wanted) else { return Ok(station) };
+        let at_last = || HostOptions { bind: Some(last), ..Default::default() };
+        match once_free(|| Host::open_with(&args.net, at_last())).await {
+            Ok(host) => Ok(Station::open(host, options).await?),
+            Err(error) => {
+                let warning = "taking a new Tessa address; keys that peers have open at the last cannot settle";
+                tracing::warn!(%last, %error, "{warning}");
+                Ok(station)
+            }
+        }
     }
 
     fn advise(&self, error: LogError) -> anyhow::Error {
@@ -184,17 +197,16 @@ impl Serve {
             error => error.into(),
         }
     }
+}
 
-    fn open_files(&self, folder: Folder, limits: Limits) -> Result<(Log, Option<AuditFile>)> {
-        let path = folder.path().to_owned();
-        let (log, writer) = Log::open(folder, Setup::new(limits, self.new_id))?;
-        writer.start()?;
-        tracing::info!(log = %log.id(), folder = %path.display(), "opened the log");
-        let open = |file: &PathBuf| {
-            AuditFile::open(&log, file).with_context(|| file.display().to_string())
-        };
-        let audit = self.audit.as_ref().map(open).transpose()?;
-        Ok((log, audit))
+/// Opens a socket that the last gateway may still hold.
+async fn once_free<T, E>(open: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    let began = Instant::now();
+    loop {
+        match open() {
+            Err(_) if began.elapsed() < LAST_BREATH => tokio::time::sleep(LAST_BREATH / 20).await,
+            opened => return opened,
+        }
     }
 }
 

@@ -189,7 +189,13 @@ fn a_rotation_that_a_second_start_and_a_crash_interrupt_leaves_one_line_a_messag
     files.copied(&["before acknowledged"]);
     let rotated = files.rotate();
     for listen in [&alice.listen.to_string(), "127.0.0.1:0"] {
-        lab.at(ALICE, &["gateway", "--listen", listen]).args(files.args()).fails(2);
+        let (mut second, said) =
+            (lab.at(ALICE, &["gateway", "--listen", listen]), lab.scratch("said"));
+        let mut second =
+            second.args(files.args()).stderr(fs::File::create(&said).unwrap()).background();
+        eventually(30, "it waits", || fs::read_to_string(&said).unwrap().contains("waiting for"));
+        second.signal(Signal::SIGTERM);
+        assert_eq!(second.finish().1, "");
     }
     assert_eq!(alice.pay("between", &to).0, 200);
     drop(alice);

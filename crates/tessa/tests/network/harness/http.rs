@@ -2,6 +2,7 @@
 //! byte.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -38,11 +39,19 @@ pub struct Application {
 }
 
 impl Gateway {
-    /// Listens on a free port unless `args` name one.
+    /// Listens on a free port unless `args` name one. Nothing tells such gateways apart, so each is given
+    /// the first of its member's logs that is free.
     pub fn start(lab: &Lab, network: &str, args: &[&str]) -> Gateway {
         let listen: &[_] =
             if args.contains(&"--listen") { &[] } else { &["--listen", "127.0.0.1:0"] };
-        Gateway::of(lab.at(network, &[&["gateway"], listen, args].concat()).background())
+        let mut command = lab.at(network, &[&["gateway"], listen, args].concat());
+        if !["--listen", "--bind", "--state"].iter().any(|it| args.contains(it)) {
+            let is_free = |log: &_| File::open(log).ok().is_none_or(|it| it.try_lock().is_ok());
+            let mut logs =
+                (1..).map(|it| lab.net(network).join(format!("data/payments/loose-{it}")));
+            command.arg("--state").arg(logs.find(is_free).unwrap());
+        }
+        Gateway::of(command.background())
     }
 
     /// Waits until a gateway that has just been started says where it is.

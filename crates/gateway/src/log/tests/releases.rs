@@ -1,0 +1,76 @@
+//! Logs that gateways of commit 4f7809c1 wrote before they were killed, less the zeros after 4 KiB.
+//! `tries.jsonl` is what that commit's `tessa gateway audit` printed.
+
+use std::fs;
+use std::path::Path;
+
+use tempfile::TempDir;
+
+use super::*;
+use crate::audit::{print_tries, record_of};
+use crate::bodies::{self, Bodies};
+use crate::log::head::Head;
+use crate::settle::{Content, Record};
+
+/// A host's folder with that log, as if it had been written there. Returns its open keys.
+async fn upgrade(name: &str, host: &TempDir, port: u16) -> (Rig, Vec<Record>) {
+    let from = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/log/tests/4f7809c1").join(name);
+    let to = host.path().join("data/payments/1");
+    fs::create_dir_all(&to).unwrap();
+    for file in fs::read_dir(&from).unwrap().map(Result::unwrap) {
+        fs::write(to.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+    }
+    let disk = Folder::unlocked(&to).unwrap();
+    let head = Head::read(&disk).unwrap().unwrap();
+    head.write(&disk).unwrap();
+
+    let owner = Owner::new(([127, 0, 0, 1], port).into(), None, None);
+    let (folder, _) = find_folder(host.path(), None, &owner).await.unwrap().unwrap();
+    let setup = || Setup { member: Some(BANK), ..Setup::new(Limits::default(), false) };
+    drop(Log::open(folder, setup()).unwrap());
+    let (log, writer) = Log::open(disk, setup()).unwrap();
+    let mut rig = Rig { log, writer, now: Now { running: Duration::ZERO, wall: UNIX_EPOCH } };
+    rig.step();
+    assert_eq!((rig.log.id(), rig.log.inherited()), (head.id, 0));
+    let mut tries = Vec::new();
+    print_tries(&to, &mut tries).unwrap();
+    assert_eq!(
+        String::from_utf8(tries).unwrap(),
+        fs::read_to_string(from.join("tries.jsonl")).unwrap()
+    );
+    let open =
+        rig.log.open_entries().iter().map(|(it, seq)| record_of(*seq, it).unwrap()).collect();
+    (rig, open)
+}
+
+fn has_answers(rig: &Rig, from: Option<IsdAs>) -> bool {
+    ["paid", "rejected"].into_iter().all(|text| {
+        let (entry, seq) = rig.log.get(&Key { from, text: text.into() }).unwrap().unwrap();
+        record_of(seq, &entry).unwrap().answer.is_some()
+    })
+}
+
+#[tokio::test]
+async fn a_payers_log_opens_with_its_open_keys_and_stored_messages() {
+    let host = TempDir::new().unwrap();
+    let (rig, open) = upgrade("payer", &host, 22000).await;
+    assert!(open.iter().map(|it| &*it.key.name).eq(["open", "stored-1", "stored-2"]));
+    assert_eq!(open[2].awaited(), Some(&open[1].key));
+    assert!(has_answers(&rig, None));
+    let kept = open.iter().filter_map(|it| Some((BANK, it.kept()?.place)));
+    let bodies = Bodies::open(&rig.log, bodies::Limits::default(), kept).unwrap();
+    for record in &open[1..] {
+        let (kept, content) = (record.kept().unwrap(), record.content.unwrap());
+        let body = bodies.read(kept.place, content.bytes).unwrap();
+        assert_eq!(body, format!("body of {}", record.key.name));
+        assert_eq!(Content::of(&kept.kind, &body), content);
+    }
+}
+
+#[tokio::test]
+async fn a_payees_log_opens_with_its_open_key() {
+    let host = TempDir::new().unwrap();
+    let (rig, open) = upgrade("payee", &host, 22003).await;
+    assert!(open.iter().map(|it| &*it.key.name).eq(["open"]));
+    assert!(has_answers(&rig, open[0].key.member));
+}
