@@ -87,6 +87,7 @@ paths:
         - $ref: "#/components/parameters/RequiredLog"
         - {name: outcome, in: query, required: true, schema: {enum: [acknowledged, rejected, not_sent]}}
         - {name: from, in: query, description: "For a received key, the member that sent it.", schema: {type: string}}
+        - {name: deadline, in: query, description: That of the try that is meant. A second not_sent for one key needs it., schema: {type: string, format: date-time}}
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
         "409": {$ref: "#/components/responses/Refusal", description: The key is not the operator's to settle.}
@@ -181,7 +182,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Refusal"}}}
 
   schemas:
-    Key: {type: string, description: One line of up to 255 bytes of UTF-8., minLength: 1, maxLength: 255}
+    Key: {type: string, description: "One line of up to 255 bytes of UTF-8, not in quotes.", minLength: 1, maxLength: 255}
     Networks: {type: array, items: {type: string, examples: ["1-ff00:0:110"]}}
     Refusal:
       type: object

@@ -19,7 +19,8 @@ use crate::meter::Outcome;
 use crate::settle::receiver::{self, Action, Answer, Caller, JobId, Offered, Request};
 use crate::settle::wire::{Enclosed, Question, Why, Word};
 use crate::settle::{
-    Arbiter, Content, Key, NoOutcome, Route, SETTLE_WAIT, State, Told, deadline_at, deadline_text,
+    Arbiter, Content, Key, NoOutcome, Route, Ruling, SETTLE_WAIT, State, Told, deadline_at,
+    deadline_text,
 };
 
 /// How long an answer is waited for past its limit, once no earlier one comes. A stop waits for it.
@@ -102,8 +103,8 @@ pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
 }
 
 /// The operator's word for a key that was received.
-pub(super) async fn settle(gateway: &Arc<Gateway>, key: &Key, state: State) -> Told {
-    let (settled, actions) = gateway.receiver.feed(|receiver, _| receiver.settle(key, state));
+pub(super) async fn settle(gateway: &Arc<Gateway>, key: &Key, ruling: Ruling) -> Told {
+    let (settled, actions) = gateway.receiver.feed(|receiver, _| receiver.settle(key, ruling));
     act(gateway, actions);
     let (record, seq) = settled?;
     let late = |_| NoOutcome::NoRoom("the log has not reached the disk in time".to_owned());
@@ -138,7 +139,7 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
     let (Message { from, body, label, networks, .. }, permit) =
         (&pending.message, pending.permit());
     let (from, clock) = (*from, &gateway.receiver.clock);
-    let offered = |kind: String, is_bulk| {
+    let offered = |kind: String, is_bulk, until| {
         let content = Content::of(&kind, body);
         Offered {
             kind,
@@ -146,6 +147,7 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
             content,
             route: Route::new(Vec::new(), networks.to_vec()),
             is_bulk,
+            until,
         }
     };
     let request = |key, (arbiter, opened, deadline), fingerprint, message: Option<Offered>| {
@@ -158,13 +160,18 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
         let key = Key::plain(from.isd_as, &unique, label.key().unwrap_or_default());
         let deadline = deadline_at(permit.hand_over_by.wall_at_most()).unwrap_or_default();
         let terms = (Arbiter::Nobody, clock.now().wall, deadline);
-        return Ok(request(key, terms, None, Some(offered(label.kind().to_owned(), false))));
+        return Ok(request(
+            key,
+            terms,
+            None,
+            Some(offered(label.kind().to_owned(), false, deadline)),
+        ));
     }
     let (about, fingerprint, message) = match Question::parse(label) {
         None => return Err("its label is not a gateway's".to_owned()),
         Some(Question::Describe) => return Ok(None),
-        Some(Question::Offer { about, kind, is_bulk }) => {
-            (about, None, Some(offered(kind, is_bulk)))
+        Some(Question::Offer { about, kind, is_bulk, until }) => {
+            (about, None, Some(offered(kind, is_bulk, until)))
         }
         Some(Question::Void { about, fingerprint }) => (about, fingerprint, None),
     };

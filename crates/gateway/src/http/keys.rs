@@ -11,7 +11,7 @@ use super::label::Label;
 use super::reply::{Refusal, Reply, Told, json};
 use super::seats::Doing;
 use super::server::{Call, TESSA_LOG};
-use crate::settle::{Key, Record};
+use crate::settle::{Key, NoOutcome, Record, Ruling};
 
 /// How long a DELETE waits unless it says otherwise: as long as a POST is offered.
 const DELETE_WAIT: Duration = tessa_endpoint::DEFAULT_TIMEOUT;
@@ -44,6 +44,8 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
     call.seat.set(Doing::Busy(query.to.first().map(|to| to.isd_as)), call.began);
     let told = match call.check_log() {
         Ok(()) => {
+            check_quotes(call, &key).await?;
+            check_no_quoted_twin(call, &key).await?;
             call.waiting(wait, |wait| gateway.void(key.clone(), &query.to, query.deadline, wait))
                 .await
         }
@@ -61,10 +63,38 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
 /// The operator's word on a key that is unknown.
 pub(super) async fn put(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
     require_log(call)?;
-    let (key, query) = (key_in(key)?, call.query(&["outcome", "from"])?);
+    let (key, query) = (key_in(key)?, call.query(&["outcome", "from", "deadline"])?);
     let why = "outcome is missing; give acknowledged, rejected or not_sent";
     let state = query.outcome.ok_or_else(|| Refusal::bad(why))?;
-    Ok(tell(call, &*call.gateway.settle(Key { member: query.from, ..key }, state).await?))
+    let ruling = Ruling { state, deadline: query.deadline };
+    Ok(tell(call, &*call.gateway.settle(Key { member: query.from, ..key }, ruling).await?))
+}
+
+pub(super) async fn record_of(call: &Call<'_>, key: &Key) -> Result<Option<Arc<Record>>, Refusal> {
+    match call.gateway.read(key, Duration::ZERO).await {
+        Err(NoOutcome::NoRecord) => Ok(None),
+        read => Ok(Some(read?)),
+    }
+}
+
+/// Refuses a new key in quotes. The IETF's draft of `Idempotency-Key` makes the value a string of RFC 8941, whose
+/// quotes are no part of it. So its client may go on to name the key without them, which here is another.
+pub(super) async fn check_quotes(call: &Call<'_>, key: &Key) -> Result<(), Refusal> {
+    let rest = key.name.strip_prefix('"').unwrap_or_default();
+    let is_quoted = rest.ends_with('"') || rest.contains("\";");
+    match is_quoted && Box::pin(record_of(call, key)).await?.is_none() {
+        true => Err(Refusal::bad("the key is in quotes; give it without them")),
+        false => Ok(()),
+    }
+}
+
+/// An earlier release took such keys.
+async fn check_no_quoted_twin(call: &Call<'_>, key: &Key) -> Result<(), Refusal> {
+    let twin = Key::sent(&format!("\"{}\"", key.name));
+    match record_of(call, &twin).await?.is_some() && record_of(call, key).await?.is_none() {
+        true => Err(Refusal::bad("the log has this key in quotes; give it so, with %22 for each")),
+        false => Ok(()),
+    }
 }
 
 /// Another log would record a void of a key that it has never seen, and say "not sent".

@@ -25,18 +25,21 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const MAX_REPLY_BYTES: usize = 1 << 20;
 
 /// Has the gateway `at` a site record the `outcome` of an unknown key, which it has
-/// received `from` a member or else sent. Returns its reply.
+/// received `from` a member or else sent. A `deadline` names the try. Returns its reply.
 pub async fn settle_key(
     at: &Site,
     token: Option<&str>,
     from: Option<IsdAs>,
     key: &str,
     outcome: &str,
+    deadline: Option<&str>,
 ) -> io::Result<Value> {
     let log = ask(at, token, Request::get("/v1/log")).await?;
     let [key, outcome] = [key, outcome].map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
     let from = from.map(|member| format!("&from={member}")).unwrap_or_default();
-    let request = Request::put(format!("/v1/messages/{key}?outcome={outcome}{from}"));
+    let deadline = deadline.map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
+    let deadline = deadline.map(|it| format!("&deadline={it}")).unwrap_or_default();
+    let request = Request::put(format!("/v1/messages/{key}?outcome={outcome}{from}{deadline}"));
     ask(at, token, request.header(TESSA_LOG, log["log"].as_str().unwrap_or_default())).await
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hyper::StatusCode;
 use hyper::body::Incoming;
 
-use super::keys::with_answer;
+use super::keys::{check_quotes, record_of, with_answer};
 use super::label::Label;
 use super::query::{OF_POST, Query};
 use super::reply::{Refusal, Reply, Told, json};
@@ -84,6 +84,7 @@ async fn read_head(call: &Call<'_>) -> Result<(Query, Label, Key, Wishes), Refus
     let key = label.key().map(Key::sent).ok_or_else(|| {
         Refusal::bad("the header Idempotency-Key is missing; give each payment a key of its own")
     })?;
+    check_quotes(call, &key).await?;
     let after = query.after_key(&key).map_err(Refusal::bad)?;
     if let Some(name) = &query.name {
         query.to = Box::pin(super::names::instances(call, name, &key)).await?;
@@ -125,13 +126,6 @@ pub(super) async fn look_up_before(
     judge(refusal, call, &key).await
 }
 
-async fn record_of(call: &Call<'_>, key: &Key) -> Result<Option<std::sync::Arc<Record>>, Refusal> {
-    match call.gateway.read(key, Duration::ZERO).await {
-        Err(NoOutcome::NoRecord | NoOutcome::Forgotten) => Ok(None),
-        read => Ok(Some(read?)),
-    }
-}
-
 /// Gives a refused POST its key's outcome, if that is known to be its own. It opens no try.
 async fn judge(refusal: Refusal, call: &Call<'_>, key: &Key) -> Result<Reply, Refusal> {
     let Some(record) = record_of(call, key).await? else { return Err(refusal) };
@@ -139,22 +133,32 @@ async fn judge(refusal: Refusal, call: &Call<'_>, key: &Key) -> Result<Reply, Re
     let to = only("to").ok().filter(Query::has_receiver);
     let (Some(to), Ok(label), Some(body)) = (to, Label::of(&call.head.headers), &refusal.body)
     else {
-        if refusal.status.is_server_error() {
-            return Err(refusal);
-        }
-        let why =
-            format!("the log has this key, so ask for its outcome with GET; {}", refusal.reason);
-        return Err(Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, why));
+        return Err(without_outcome(refusal));
     };
     if !record.matches(&to.to, to.name.as_ref(), &Content::of(label.kind(), body)) {
         return Err(NoOutcome::Conflict.into());
     }
-    let is_covered = only("deadline").is_ok_and(|it| it.deadline <= Some(record.covers()));
-    // "Unknown" would pass for the promise to store it.
-    let is_unkept =
-        refusal.status.is_server_error() && record.state == State::Bound && record.kept().is_none();
-    if (record.state.outcome() == Outcome::NotSent || is_unkept) && !is_covered {
-        return Err(refusal);
+    let deadline = only("deadline").map(|query| query.deadline);
+    let is_covered = deadline.as_ref().is_ok_and(|&it| it <= Some(record.covers()));
+    match record.state {
+        State::Void if !is_covered => return Err(refusal),
+        // "Unknown" would pass for the promise to store it until that deadline.
+        State::Bound
+            if !is_covered && (refusal.status.is_server_error() || record.kept().is_some()) =>
+        {
+            return Err(without_outcome(refusal));
+        }
+        _ => {}
     }
+    let record = call.gateway.repeat(key, deadline.unwrap_or_default()).await?;
     tell(call, &record, only("wait").ok().and_then(|query| query.wait))
+}
+
+/// The refusal of a POST whose key may have been sent, with a status that nobody takes for "not sent".
+fn without_outcome(refusal: Refusal) -> Refusal {
+    if refusal.status.is_server_error() {
+        return refusal;
+    }
+    let why = format!("the log has this key, so ask for its outcome with GET; {}", refusal.reason);
+    Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, why)
 }

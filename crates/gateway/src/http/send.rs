@@ -25,7 +25,7 @@ use super::threads::Threads;
 use crate::settle::foreign::{self, Inquiry};
 use crate::settle::sender::{self, Action, Call, Claim, Claims, Heard, Outbox, Roll, Sent};
 use crate::settle::wire::{Enclosed, Question, Word};
-use crate::settle::{Arbiter, Book, Census, Key, NoOutcome, Order, Record, State, Told};
+use crate::settle::{Arbiter, Book, Census, Key, NoOutcome, Order, Record, Ruling, State, Told};
 
 /// The most keys that a thread wakes for each sync, so that very many which follow one key hold no payment up.
 const MAX_WAKES: usize = 64;
@@ -130,7 +130,13 @@ impl Gateway {
 
     /// A GET.
     pub(super) async fn read(self: &Arc<Self>, key: &Key, wait: Duration) -> Told {
-        self.request(key, |sender, who, now| sender.read(who, key, now.mono + wait, now)).await
+        self.request(key, |sender, who, now| sender.read(who, key, None, now.mono + wait, now))
+            .await
+    }
+
+    /// A POST with this `deadline` that is known to be a repeat, and may open no try.
+    pub(super) async fn repeat(self: &Arc<Self>, key: &Key, deadline: Option<Wall>) -> Told {
+        self.request(key, |sender, who, now| sender.read(who, key, deadline, now.mono, now)).await
     }
 
     /// A DELETE. `deadline` is the payment's own, if the client says.
@@ -149,12 +155,12 @@ impl Gateway {
     }
 
     /// The operator's word, for a key that was sent or received.
-    pub(super) async fn settle(self: &Arc<Self>, key: Key, state: State) -> Told {
+    pub(super) async fn settle(self: &Arc<Self>, key: Key, ruling: Ruling) -> Told {
         match key.member {
             None => {
-                self.request(&key, |sender, who, now| sender.settle(who, &key, state, now)).await
+                self.request(&key, |sender, who, now| sender.settle(who, &key, ruling, now)).await
             }
-            Some(_) => super::deliver::settle(self, &key, state).await,
+            Some(_) => super::deliver::settle(self, &key, ruling).await,
         }
     }
 

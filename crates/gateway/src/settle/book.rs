@@ -8,7 +8,7 @@ use tessa_clock::Wall;
 use tessa_endpoint::IsdAs;
 use tessa_endpoint::courier::{Answer, Missing};
 
-use super::{EVERY_TRY, Id, Key, MAX_OFFERING, Record, system_time};
+use super::{Id, Key, MAX_OFFERING, NoOutcome, Record, deadline_at, system_time};
 use crate::log::{self, Entry, Log, Seq, Stage};
 
 /// A key's last record, and its place in the log.
@@ -41,29 +41,27 @@ impl Book {
 
     /// Records become durable in order, and a crash loses only the last ones.
     pub(super) fn put(&self, record: &Record, stage: Stage) -> Seq {
-        // Forgetting a void makes no later answer wrong, and neither does a key that nobody can name.
-        let horizon = match record.key.member {
+        let is_sent_and_final = record.key.member.is_none() && stage != Stage::Open;
+        let is_decided = record.state.is_verdict() || record.marks.settled > Wall(0);
+        let horizon = match () {
             // For an open key the log wants to know when it is overdue, by this machine's clock.
-            _ if record.kept().is_some() => Entry::no_deadline(),
-            _ if stage == Stage::Open => {
+            () if record.kept().is_some() => Entry::no_deadline(),
+            () if stage == Stage::Open => {
                 system_time(record.time + (record.deadline - record.opened).min(MAX_OFFERING))
             }
-            // "Not sent" holds up to its deadline, so the log must not forget it before.
-            None if record.deadline != EVERY_TRY
-                && record.deadline > record.time + MAX_OFFERING =>
-            {
-                system_time(record.deadline)
-            }
-            _ if !record.state.is_verdict() || record.key.is_plain() => SystemTime::UNIX_EPOCH,
-            Some(_) => system_time(record.opened),
-            None => system_time(record.deadline),
+            () if is_sent_and_final => system_time(record.marks.latest),
+            () if is_decided && !record.key.is_plain() => system_time(record.opened),
+            // Forgetting a sender's void makes no later answer wrong, and neither does a key that nobody can name.
+            () => SystemTime::UNIX_EPOCH,
         };
+        // Counted from the try's start, since the clock may have been stepped past the deadline meanwhile.
+        let lasts = record.marks.latest - record.time;
         self.0.put(Entry {
             key: stored(&record.key),
             member: holder(record),
             deadline: horizon,
             stage,
-            kept_since: None,
+            kept_since: (is_sent_and_final && lasts > MAX_OFFERING).then(|| self.0.age() + lasts),
             record: record.encode(),
         })
     }
@@ -99,12 +97,30 @@ impl Book {
         answer
     }
 
-    /// Whether a verdict may have been forgotten: one of a received try that was opened at `time`, or of a
-    /// sent one with that deadline.
-    pub(super) fn may_have_forgotten(&self, key: &Key, time: Wall) -> bool {
-        let horizon = self.0.horizon(key.member);
-        // The log cuts it to milliseconds.
-        horizon > SystemTime::UNIX_EPOCH && system_time(time) < horizon + Duration::from_millis(1)
+    /// No key of this one's sender is forgotten that has a later time: a received try's `opened`, or the latest
+    /// deadline of a sent key. Zero if none is.
+    pub(super) fn horizon(&self, key: &Key) -> Wall {
+        match deadline_at(self.0.horizon(key.member)) {
+            Some(Wall(0)) => Wall(0),
+            // The log cuts it to milliseconds.
+            cut => cut.map_or(Wall::NEVER, |it| it + Duration::from_nanos(999_999)),
+        }
+    }
+
+    /// Checks that the log has all that ever became of a sent key's try with this `deadline`, given the key's
+    /// `last` record. Otherwise "not sent" would be a guess, and a new try might pay twice.
+    pub(super) fn check_complete(
+        &self,
+        key: &Key,
+        last: Option<&Record>,
+        deadline: Option<Wall>,
+    ) -> Result<(), NoOutcome> {
+        let Some(deadline) = deadline.filter(|_| !last.is_some_and(|it| it.state.is_verdict()))
+        else {
+            return Ok(());
+        };
+        let horizon = self.horizon(key).min(last.map_or(Wall::NEVER, |it| it.marks.horizon));
+        if deadline.max(Wall(1)) <= horizon { Err(NoOutcome::Forgotten) } else { Ok(()) }
     }
 
     /// The open keys that were received, or those that were sent.

@@ -18,6 +18,7 @@ pub(crate) struct Mark {
     pub member: IsdAs,
     second: u64,
     pub is_overdue: bool,
+    is_inherited: bool,
 }
 
 #[derive(Clone, Default)]
@@ -25,12 +26,13 @@ pub(crate) struct Census(BTreeMap<Mark, usize>);
 
 impl Mark {
     pub fn new(member: IsdAs, taken: Wall) -> Mark {
-        Mark { member, second: taken.0 / NANOS, is_overdue: false }
+        Mark { member, second: taken.0 / NANOS, is_overdue: false, is_inherited: false }
     }
 
     pub fn of(record: &Record) -> Mark {
         let member = record.key.member.or(record.to.first().map(|to| to.isd_as));
-        Mark::new(member.unwrap_or_default(), record.time)
+        let is_inherited = record.marks.is_inherited;
+        Mark { is_inherited, ..Mark::new(member.unwrap_or_default(), record.time) }
     }
 }
 
@@ -59,6 +61,13 @@ impl Census {
             keys.map(|(_, count)| *count).sum::<usize>() as f64
         };
         snapshot.gauge("tessa_gateway_open_keys", &[direction], total(&mut all.iter()));
+        let inherited = total(&mut all.iter().filter(|(mark, _)| mark.is_inherited));
+        if inherited > 0.0 {
+            snapshot.alarm(format!(
+                "{inherited} sent keys that were open when this log was copied are unknown, and are not offered again; \
+                 `tessa gateway audit` lists them last, and `tessa gateway settle` ends them"
+            ));
+        }
         for keys in all.chunk_by(|one, next| one.0.member == next.0.member) {
             let (oldest, member) = (keys[0].0.second, keys[0].0.member.to_string());
             let labels = [direction, ("member", &*member)];

@@ -24,11 +24,11 @@ use std::time::Duration;
 pub(crate) use self::agenda::Machine;
 pub(crate) use self::book::Book;
 pub(crate) use self::census::Census;
-pub(crate) use self::order::{NoOutcome, Order, Wishes};
+pub(crate) use self::order::{NoOutcome, Order, Ruling, Wishes};
 pub(crate) use self::plan::MAX_OFFERING;
 pub(crate) use self::record::{
-    Arbiter, Content, EVERY_TRY, Fingerprint, Id, Key, Record, State, deadline_at, deadline_text,
-    ledger_id, system_time,
+    Arbiter, Content, EVERY_TRY, Fingerprint, Id, Key, Marks, Record, State, deadline_at,
+    deadline_text, ledger_id, system_time,
 };
 pub(crate) use self::route::{Route, Trail};
 pub(crate) use self::sender::Told;

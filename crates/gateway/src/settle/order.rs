@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tessa_clock::Wall;
 use tessa_endpoint::{Address, Name};
 
-use super::{Content, Key};
+use super::{Content, Key, State};
 use crate::bodies::Written;
 
 /// A message to send.
@@ -38,12 +38,22 @@ pub(crate) struct Wishes {
     pub stored: Option<Arc<Written>>,
 }
 
+/// The operator's word.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ruling {
+    pub state: State,
+    /// That of the try that is meant, if the operator says.
+    pub deadline: Option<Wall>,
+}
+
 /// Why a request gets no outcome.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum NoOutcome {
     #[error("the log has no record of this key")]
     NoRecord,
-    #[error("the log has no record of this key, and has forgotten keys with deadlines as early")]
+    #[error(
+        "the log has forgotten keys with deadlines as early, so it may have forgotten this one"
+    )]
     Forgotten,
     #[error("the key was used for another receiving member or name, type or body")]
     Conflict,

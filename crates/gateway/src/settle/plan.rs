@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut};
 use tessa_clock::Wall;
 
-use super::stored::{option, put_option, put_text, text, wall};
+use super::stored::{flag, option, put_option, put_text, text, wall};
 use super::{Key, Record, deadline_at, system_time};
 use crate::bodies::Place;
 
@@ -74,6 +74,11 @@ impl Record {
         self.plan.as_ref().and_then(|plan| plan.round).unwrap_or(self.deadline)
     }
 
+    /// Notes that the arbiter has voided the last round, so that the next has a later deadline.
+    pub fn void_round(&mut self) {
+        self.voided = self.voided.max(self.round());
+    }
+
     /// Names a round that is offered for so long. No earlier one may be in doubt.
     pub fn begin_round(&mut self, now: Wall, lasts: Duration) {
         let ends = (now + lasts).min(self.deadline - RESERVE);
@@ -103,7 +108,6 @@ impl Plan {
     }
 
     pub(super) fn take(bytes: &mut &[u8]) -> Option<Box<Plan>> {
-        let flag = |bytes: &mut &[u8]| Some(option(bytes, |_| Some(()))?.is_some());
         let after = |it: &mut &[u8]| Some(After { key: Key::sent(text(it)?), is_met: flag(it)? });
         let kept = |bytes: &mut &[u8]| {
             let place =

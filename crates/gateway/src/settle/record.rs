@@ -11,7 +11,7 @@ use tessa_endpoint::courier::Answer;
 use tessa_endpoint::{Address, IsdAs, Name};
 
 use super::plan::Plan;
-use super::{NoOutcome, Route};
+use super::{NoOutcome, Route, Ruling};
 use crate::meter::Outcome;
 
 /// A void up to this deadline covers every try.
@@ -122,6 +122,11 @@ impl State {
         matches!(self, State::Acknowledged | State::Rejected(_) | State::Conflict)
     }
 
+    /// Whether both are one decision. A ledger may repeat a rejection with another status.
+    pub fn agrees_with(self, other: State) -> bool {
+        std::mem::discriminant(&self) == std::mem::discriminant(&other)
+    }
+
     pub fn outcome(self) -> Outcome {
         match self {
             State::Bound | State::Handed => Outcome::Unknown,
@@ -180,6 +185,21 @@ pub(crate) struct Record {
     pub plan: Option<Box<Plan>>,
     /// What the application said with its verdict, if anything.
     pub answer: Option<Arc<Answer>>,
+    pub marks: Marks,
+}
+
+/// What must stay known of a key for its outcomes to be true.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Marks {
+    /// Sender: the latest deadline that any reply has covered, by which the key is forgotten.
+    /// Receiver: the deadline of the whole try, of which the record's own may name a round.
+    pub latest: Wall,
+    /// Sender: the log's horizon as the key came into it. It may have forgotten a try up to this deadline.
+    pub horizon: Wall,
+    /// The operator has said "not sent" up to this deadline.
+    pub settled: Wall,
+    /// Sender: the try was open in a backup, so nothing tells where the original log went on to offer it.
+    pub is_inherited: bool,
 }
 
 impl Record {
@@ -201,7 +221,21 @@ impl Record {
             route: Some(Route::default()),
             plan: None,
             answer: None,
+            marks: Marks::default(),
         }
+    }
+
+    /// Checks that the operator means this open try. A "not sent" that is given twice must not end a later one.
+    pub(super) fn is_meant_by(&self, ruling: Ruling) -> Result<(), NoOutcome> {
+        let own = deadline_text(self.deadline);
+        let why = match ruling.deadline {
+            Some(named) if deadline_text(named) != own => "that is another try",
+            None if ruling.state == State::Void && self.marks.settled > Wall(0) => {
+                "an earlier try was settled as not_sent, so give this one's deadline"
+            }
+            _ => return Ok(()),
+        };
+        Err(NoOutcome::NotOpen(format!("{why}; the one that is open has the deadline {own}")))
     }
 
     /// Checks that the operator's word for a key that is not open is what it has already.

@@ -1,6 +1,6 @@
 //! A record's bytes in the log, which stores the key beside them. Every later release must read these.
 //!
-//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to name bound content reason route plan answer`,
+//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to name bound content reason route plan answer marks`,
 //! big-endian. A list starts with its length in two bytes, and so does text. An optional part starts
 //! with 0 or 1, and a route that is an estimate with 2.
 
@@ -13,9 +13,10 @@ use tessa_endpoint::courier::Answer;
 use tessa_endpoint::{Address, IsdAs};
 
 use super::plan::Plan;
-use super::{Arbiter, Content, Key, Record, Route, State};
+use super::{Arbiter, Content, EVERY_TRY, Key, Marks, Record, Route, State};
 
-const VERSION: u8 = 1;
+/// Version 1 has no marks.
+const VERSION: u8 = 2;
 /// A record may have 60 KiB. Reasons can quote what a peer says, and a message that is resent for a
 /// minute can take very many paths; its networks are all kept even then.
 const MAX_REASON_BYTES: usize = 2 << 10;
@@ -58,14 +59,19 @@ impl Record {
         }
         put_option(&mut out, &self.plan, |out, plan| Plan::put(out, plan));
         put_option(&mut out, &self.answer, |out, answer| answer.write(out));
+        let Marks { latest, horizon, settled, is_inherited } = self.marks;
+        for time in [latest, horizon, settled] {
+            out.put_u64(time.0);
+        }
+        out.put_u8(is_inherited.into());
         out.into()
     }
 
     /// `None` if the bytes are not a record of this or an earlier release.
     pub fn decode(key: Key, mut bytes: &[u8]) -> Option<Record> {
         let bytes = &mut bytes;
-        (bytes.try_get_u8().ok()? == VERSION).then_some(())?;
-        let record = Record {
+        let version = bytes.try_get_u8().ok().filter(|it| (1..=VERSION).contains(it))?;
+        let mut record = Record {
             key,
             state: state(bytes)?,
             time: wall(bytes)?,
@@ -84,9 +90,31 @@ impl Record {
             route: route(bytes)?,
             plan: option(bytes, Plan::take)?,
             answer: option(bytes, Answer::read)?.map(Arc::new),
+            marks: Marks::default(),
         };
+        record.marks = if version == 1 { record.marks_of_version_1() } else { marks(bytes)? };
         bytes.is_empty().then_some(record)
     }
+
+    /// Any try that was over before this one began may have been forgotten.
+    fn marks_of_version_1(&self) -> Marks {
+        let is_settled = self.reason.as_deref() == Some(super::BY_OPERATOR);
+        Marks {
+            latest: if self.deadline == EVERY_TRY { self.time } else { self.deadline },
+            horizon: self.time.min(Wall(self.deadline.0.saturating_sub(1))),
+            settled: if is_settled && self.state == State::Void { self.deadline } else { Wall(0) },
+            is_inherited: false,
+        }
+    }
+}
+
+fn marks(bytes: &mut &[u8]) -> Option<Marks> {
+    let (latest, horizon, settled) = (wall(bytes)?, wall(bytes)?, wall(bytes)?);
+    Some(Marks { latest, horizon, settled, is_inherited: flag(bytes)? })
+}
+
+pub(super) fn flag(bytes: &mut &[u8]) -> Option<bool> {
+    Some(option(bytes, |_| Some(()))?.is_some())
 }
 
 fn route(bytes: &mut &[u8]) -> Option<Option<Route>> {

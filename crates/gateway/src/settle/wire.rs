@@ -16,16 +16,17 @@ use super::{Arbiter, Fingerprint, State};
 const VERSION: u8 = 2;
 /// The longest key or type.
 pub(crate) const MAX_VALUE_BYTES: usize = 255;
-/// As many as fit a reply, after the decision and their number.
-const MAX_NETWORKS: usize = (MAX_ANSWERED_REPLY - 6) / 8;
+/// As many as fit a reply, beside the decision and their number.
+const MAX_NETWORKS: usize = (MAX_ANSWERED_REPLY - 7) / 8;
 
 /// A call's label.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Question {
     /// Who decides the keys that come here?
     Describe,
-    /// Take this try. The call's body is the message, and `kind` its type.
-    Offer { about: About, kind: String, is_bulk: bool },
+    /// Take this try. The call's body is the message, and `kind` its type. If it is a round of a stored message,
+    /// that is offered `until` a later deadline than the round's.
+    Offer { about: About, kind: String, is_bulk: bool, until: Wall },
     /// Take no try up to this one. The fingerprint is missing if the caller's log never had the key.
     Void { about: About, fingerprint: Option<Fingerprint> },
 }
@@ -45,6 +46,8 @@ pub(crate) struct About {
 pub(crate) enum Word {
     /// The arbiter's record: a verdict, or a void that covers the try.
     Decided(State),
+    /// A void that the receiver's operator has made, after which no round may follow.
+    Settled,
     /// The application may have it, and has not said.
     Open,
     /// The same, and another offer might be booked too, since it took this one as if it had no ledger.
@@ -106,10 +109,11 @@ impl Question {
         };
         match self {
             Question::Describe => out.extend([VERSION, 0]),
-            Question::Offer { about, kind, is_bulk } => {
+            Question::Offer { about, kind, is_bulk, until } => {
                 begin(1, about);
                 put_text(&mut out, kind);
                 out.put_u8((*is_bulk).into());
+                out.put_u64(until.0);
             }
             Question::Void { about, fingerprint } => {
                 begin(2, about);
@@ -129,11 +133,15 @@ impl Question {
         };
         match array(bytes)? {
             [VERSION, 0] => Some(Question::Describe),
-            [VERSION, 1] => Some(Question::Offer {
-                about: about(bytes)?,
-                kind: text(bytes).filter(|it| it.is_empty() || is_header_value(it))?.to_owned(),
-                is_bulk: bytes.try_get_u8().ok()? != 0,
-            }),
+            [VERSION, 1] => {
+                let about = about(bytes)?;
+                Some(Question::Offer {
+                    kind: text(bytes).filter(|it| it.is_empty() || is_header_value(it))?.to_owned(),
+                    is_bulk: bytes.try_get_u8().ok()? != 0,
+                    until: wall(bytes).unwrap_or_default().max(about.deadline),
+                    about,
+                })
+            }
             [VERSION, 2] => {
                 Some(Question::Void { about: about(bytes)?, fingerprint: option(bytes, array)? })
             }
@@ -153,6 +161,10 @@ impl Word {
                 let networks = if networks.len() > MAX_NETWORKS { &[] } else { networks };
                 put_networks(&mut out, networks);
             }
+            Word::Settled => {
+                out = Word::Decided(State::Void).to_bytes(networks);
+                out.put_u8(1);
+            }
             Word::Open => out.put_u8(2),
             Word::Forgotten => out.put_u8(3),
             Word::Taken => out.put_u8(6),
@@ -171,7 +183,12 @@ impl Word {
         let word = match bytes.try_get_u8().ok()? {
             1 => {
                 let state = state(bytes).filter(|it| it.is_verdict() || *it == State::Void)?;
-                return Some((Word::Decided(state), networks(bytes)?));
+                let networks = networks(bytes)?;
+                let is_settled = state == State::Void && bytes.first() == Some(&1);
+                return Some((
+                    if is_settled { Word::Settled } else { Word::Decided(state) },
+                    networks,
+                ));
             }
             2 => Some(Word::Open),
             3 => Some(Word::Forgotten),
@@ -214,8 +231,13 @@ mod tests {
         for (question, text) in [
             (Question::Describe, "0200".to_owned()),
             (
-                Question::Offer { about: about("k"), kind: "t".into(), is_bulk: true },
-                format!("0201{about_k}000174 01"),
+                Question::Offer {
+                    about: about("k"),
+                    kind: "t".into(),
+                    is_bulk: true,
+                    until: Wall(3),
+                },
+                format!("0201{about_k}000174 01 0000000000000003"),
             ),
             (Question::Void { about: about("k"), fingerprint: None }, format!("0202{about_k}00")),
             (
@@ -226,11 +248,15 @@ mod tests {
             assert_eq!(question.to_bytes(), bytes(&text));
             assert_eq!(Question::parse(&bytes(&format!("{text}ff"))), Some(question));
         }
+        let first_form =
+            Question::Offer { about: about("k"), kind: "t".into(), is_bulk: true, until: Wall(2) };
+        assert_eq!(Question::parse(&bytes(&format!("0201{about_k}000174 01"))), Some(first_form));
         for (word, text) in [
             (Word::Decided(State::Void), "01 04 0000 0000"),
             (Word::Decided(State::Acknowledged), "01 05 0000 0000"),
             (Word::Decided(State::Rejected(409)), "01 06 0199 0000"),
             (Word::Decided(State::Conflict), "01 07 01a6 0000"),
+            (Word::Settled, "01 04 0000 0000 01"),
             (Word::Open, "02"),
             (Word::Taken, "06"),
             (Word::Forgotten, "03"),
@@ -249,8 +275,13 @@ mod tests {
     #[test]
     fn a_peer_cannot_add_a_header_or_name_a_plain_message() {
         for key in ["k\r\nTessa-From: 1-11", " 1 k", ""] {
-            let label = Question::Offer { about: about(key), kind: String::new(), is_bulk: false }
-                .to_bytes();
+            let label = Question::Offer {
+                about: about(key),
+                kind: String::new(),
+                is_bulk: false,
+                until: Wall(2),
+            }
+            .to_bytes();
             assert_eq!(Question::parse(&label), None, "{key:?}");
         }
     }

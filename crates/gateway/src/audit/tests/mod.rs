@@ -75,6 +75,7 @@ impl Payer {
         let record = Record {
             plan: None,
             answer: None,
+            marks: Default::default(),
             name: None,
             key,
             state,

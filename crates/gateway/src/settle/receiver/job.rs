@@ -10,9 +10,10 @@ use super::queue::Ticket;
 use super::slots::Turn;
 use super::{Action, Answer, Caller, JobId, Receiver, Request, rules};
 use crate::log::{Seq, Stage};
+use crate::settle::book::Last;
 use crate::settle::census::Mark;
 use crate::settle::wire::{Why, Word};
-use crate::settle::{Record, State};
+use crate::settle::{Arbiter, Record, State};
 
 /// The longest wait for a slot, after which the sender may try another instance: the bound on a failover.
 const MAX_WAIT: Duration = Duration::from_secs(1);
@@ -107,6 +108,10 @@ impl<C: Caller> Receiver<C> {
         }
         match self.book.get(&request.key).map(|last| last.map(|(record, _)| record)) {
             Ok(last) if last.as_ref().is_none_or(|last| request.decided_by(last).is_none()) => {
+                // A ledger is asked whether its verdict is this message's. It can book nothing more.
+                if last.as_ref().is_some_and(|it| it.state.is_verdict()) {
+                    return self.ask(id, ticket, now);
+                }
                 let handed = last.as_ref().filter(|it| it.state == State::Handed);
                 job.is_repeat = handed.is_some_and(|it| it.deadline == request.deadline);
                 let record = request.record(last.as_ref(), State::Handed, self.address, now.wall);
@@ -147,7 +152,7 @@ impl<C: Caller> Receiver<C> {
     /// Ends a job that holds a slot.
     pub(super) fn finish(&mut self, id: JobId, answer: Answer, now: Now) {
         let Job { request, caller, came, phase, is_repeat, parked, .. } = self.remove(id);
-        let ((state, word), is_void) = (answer.meaning(), request.message.is_none());
+        let ((state, _), is_void) = (answer.meaning(), request.message.is_none());
         match answer {
             Answer::Taken(_) => self.lacks_ledger = true,
             Answer::Decided(..) => self.lacks_ledger = false,
@@ -162,57 +167,77 @@ impl<C: Caller> Receiver<C> {
             Phase::Waiting => unreachable!("only a job with a slot is finished"),
         };
         self.slots[usize::from(is_void)].release(request.holder(), ticket, sample, now.mono);
+        let has_ledger = matches!(self.arbiter, Some(Arbiter::Ledger(_)));
+        let answer = if has_ledger { answer.before_ledger() } else { answer };
+        let (state, word) = answer.meaning();
         if !is_void {
             let (from, outcome, took) = (request.from, state.outcome(), now.mono - came);
             self.actions.push(Action::Count { from, outcome, took, why: answer.reason() });
         }
-        // Where the log decides, the key is open, and so in memory. A ledger keeps its own marks.
-        let last = self.book.get(&request.key).ok().flatten();
+        match (word, self.note(&request, answer, is_repeat, now)) {
+            (Word::Decided(_), Some(last)) => self.reply_from(last, &request, caller, state),
+            (Word::Decided(_), None) => self.reply(caller, Word::Open),
+            _ => self.reply(caller, word),
+        }
+        self.take_all(parked, now);
+    }
+
+    /// Records what the answer adds, and returns the key's record. `None` if there is nothing to say, or it
+    /// cannot be read.
+    fn note(
+        &mut self,
+        request: &Request,
+        answer: Answer,
+        is_repeat: bool,
+        now: Now,
+    ) -> Option<Last> {
+        let (state, word) = answer.meaning();
         let is_decided = matches!(word, Word::Decided(_));
-        // A ledger may have answered another request for the key meanwhile.
-        let is_known = |it: &Record| match request.decided_by(it) {
-            _ if is_decided && it.state == state && request.is_about(it) => true,
-            decided => decided.is_some_and(|it| it == state || !is_decided),
+        (is_decided || request.message.is_some()).then_some(())?;
+        // Where the log decides, the key is open, and so in memory. A ledger can be asked again.
+        let last = self.book.get(&request.key).ok()?;
+        // A ledger may have answered another request for the key meanwhile. It gives a verdict to one message.
+        let is_known = |it: &Record| match (it.state, request.decided_by(it)) {
+            (State::Acknowledged | State::Rejected(_), _) if it.state.agrees_with(state) => true,
+            (own, _) if own.is_verdict() && !state.is_verdict() => true,
+            (own, _) if is_decided && own == state && request.is_about(it) => true,
+            (_, decided) => decided.is_some_and(|it| it == state || !is_decided),
         };
         let said = match &answer {
             Answer::Decided(_, said) => said.clone(),
             _ => None,
         };
-        let written = match last {
-            _ if is_void && !is_decided => None,
+        let (record, stage) = match last {
             // That may have been a DELETE, whose reply had no body.
             Some((mut record, _))
                 if is_known(&record)
                     && said.is_some()
-                    && record.state == state
+                    && record.state.agrees_with(state)
                     && record.answer.is_none() =>
             {
                 record.answer = self.book.to_keep(said, &record);
-                let seq = self.book.put(&record, Stage::Noted);
-                Some((record, seq))
+                (record, Stage::Noted)
             }
-            Some(last) if is_known(&last.0) => Some(last),
+            Some(last) if is_known(&last.0) => return Some(last),
             last => {
+                // This POST did nothing, but the earlier one may have.
+                let state =
+                    if is_repeat && state == State::Returned { State::Handed } else { state };
                 let last = last.as_ref().map(|(record, _)| record);
                 let mut record = request.record(last, state, self.address, now.wall);
                 record.reason = answer.reason();
                 record.answer = self.book.to_keep(said, &record);
-                let stage = match rules::stage_at_rest(&record) {
-                    Stage::Ended if is_repeat && state == State::Handed => Stage::Noted,
-                    stage => stage,
-                };
-                if stage == Stage::Open {
-                    self.unanswered.add(Mark::of(&record));
+                match rules::stage_at_rest(&record) {
+                    Stage::Ended if is_repeat && state == State::Handed => (record, Stage::Noted),
+                    stage => (record, stage),
                 }
-                let seq = self.book.put(&record, stage);
-                Some((record, seq))
             }
         };
-        match written.filter(|_| is_decided) {
-            Some(last) => self.reply_from(last, &request, caller, state),
-            None => self.reply(caller, word),
+        if stage == Stage::Open {
+            self.unanswered.add(Mark::of(&record));
         }
-        self.take_all(parked, now);
+        let seq = self.book.put(&record, stage);
+        Some((record, seq))
     }
 
     fn remove(&mut self, id: JobId) -> Job<C> {

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now};
+use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::Address;
 
 use self::job::Job;
@@ -30,7 +30,7 @@ use super::agenda::Agenda;
 use super::book::Last;
 use super::census::{Census, Mark};
 use super::wire::{Enclosed, Why, Word};
-use super::{Arbiter, Book, Id, Key, Machine, NoOutcome, Record, State};
+use super::{Arbiter, Book, Id, Key, Machine, NoOutcome, Record, Ruling, State};
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
 
@@ -135,24 +135,31 @@ impl<C: Caller> Receiver<C> {
     }
 
     /// Ends a key with the operator's word, which holds once the record is durable.
-    pub fn settle(&mut self, key: &Key, state: State) -> Result<(Record, Seq), NoOutcome> {
+    pub fn settle(&mut self, key: &Key, ruling: Ruling) -> Result<(Record, Seq), NoOutcome> {
         let last = self.book.get(key).map_err(NoOutcome::NoRoom)?;
         let (mut record, seq) = last.ok_or(NoOutcome::NoRecord)?;
         if self.busy.contains_key(&(key.clone(), false)) {
             return Err(NoOutcome::NotOpen("its POST is still running".to_owned()));
         }
-        if record.state != State::Handed {
+        // One that was returned may be offered again, so it has no outcome yet.
+        let (state, may_return) = (ruling.state, record.state == State::Returned);
+        if record.state != State::Handed && !may_return {
             return record.repeats(state).map(|()| (record, seq));
         }
         if matches!(record.bound, Some((_, Arbiter::Ledger(_)))) {
             return Err(NoOutcome::NotOpen("only the application's ledger decides it".to_owned()));
         }
+        if may_return && state != State::Void {
+            return Err(NoOutcome::NotOpen("the application has not taken it".to_owned()));
+        }
+        record.is_meant_by(ruling)?;
         if rules::stage_at_rest(&record) == Stage::Open {
             self.unanswered.remove(Mark::of(&record));
         }
         (record.state, record.reason) = (state, Some(super::BY_OPERATOR.to_owned()));
         if state == State::Void {
-            record.voided = record.deadline;
+            record.voided = record.marks.latest.max(record.deadline);
+            record.marks.settled = record.voided;
         }
         let seq = self.book.put(&record, Stage::Ended);
         Ok((record, seq))
@@ -232,7 +239,7 @@ impl<C: Caller> Receiver<C> {
         if request.message.is_none()
             && !request.is_for_ledger()
             && !last.as_ref().is_some_and(knows_try)
-            && self.book.may_have_forgotten(&request.key, request.opened)
+            && request.opened.max(Wall(1)) <= self.book.horizon(&request.key)
         {
             self.reply(caller, Word::Forgotten);
             return None;
@@ -264,8 +271,10 @@ impl<C: Caller> Receiver<C> {
         let is_wanted = request.message.is_none() && record.deadline == request.deadline;
         let networks = record.route.filter(|_| is_wanted).unwrap_or_default().networks().to_vec();
         // Another message under the same key does not get this one's answer.
-        let answer = record.answer.filter(|_| state == record.state);
-        let reply = Action::Reply(caller, Word::Decided(state), Enclosed { networks, answer });
+        let answer = record.answer.filter(|_| state.agrees_with(record.state));
+        let is_settled = state == State::Void && request.deadline <= record.marks.settled;
+        let word = if is_settled { Word::Settled } else { Word::Decided(state) };
+        let reply = Action::Reply(caller, word, Enclosed { networks, answer });
         match seq <= self.book.durable() {
             true => self.actions.push(reply),
             false => self.unsynced.entry(seq).or_default().push(reply),

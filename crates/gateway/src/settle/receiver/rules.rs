@@ -9,7 +9,7 @@ use tessa_endpoint::{Address, IsdAs, courier};
 use super::slots::Holder;
 use crate::log::Stage;
 use crate::settle::wire::{Why, Word};
-use crate::settle::{Arbiter, Content, Fingerprint, Key, Record, Route, State};
+use crate::settle::{Arbiter, Content, Fingerprint, Key, Marks, Record, Route, State};
 
 /// An offer or a void that has arrived.
 #[derive(Clone, Debug)]
@@ -34,6 +34,8 @@ pub(crate) struct Offered {
     pub content: Content,
     pub route: Route,
     pub is_bulk: bool,
+    /// The deadline of the whole try, of which this may be a round.
+    pub until: Wall,
 }
 
 /// What came of a request to the application.
@@ -112,11 +114,23 @@ impl Request {
             route: self.message.as_ref().map(route).or(same.and_then(|it| it.route.clone())),
             plan: None,
             answer: None,
+            marks: Marks {
+                latest: self.message.as_ref().map_or(self.deadline, |it| it.until),
+                ..last.map(|it| it.marks).unwrap_or_default()
+            },
         }
     }
 }
 
 impl Answer {
+    /// Before a ledger a status proves nothing, since a proxy may give it after the application has committed.
+    pub(super) fn before_ledger(self) -> Answer {
+        match self {
+            Answer::NotTaken(Why::NotTaken, why) => Answer::Unanswered(why),
+            answer => answer,
+        }
+    }
+
     /// The state that follows from it, and the reply.
     pub(super) fn meaning(&self) -> (State, Word) {
         match *self {

@@ -10,11 +10,11 @@ use bytes::Bytes;
 use tessa_clock::Mono;
 use tessa_endpoint::{Address, Name, Service};
 
-use super::instances::{Doubt, Instances};
+use super::instances::{Doubt, Instance, Instances};
 use super::roll::{PROBE_AFTER, Roll, Standing};
 use super::{Call, Heard, Sent};
 use crate::settle::plan::Kept;
-use crate::settle::wire::{About, Question, Word};
+use crate::settle::wire::{About, Question, Why, Word};
 use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Trail, Wishes};
 
 /// The pause from one void to the next doubles within these. The longest lets a key settle within 5 s of
@@ -30,6 +30,8 @@ pub(super) struct Attempt {
     /// Why its name does not lead to its member now.
     astray: Option<String>,
     is_in_doubt: bool,
+    /// Whether its ledger's application has answered an offer without deciding it.
+    is_deferred: bool,
     /// A describe or an offer that is under way.
     offering: Option<UnderWay>,
     /// When to look whether that offer's instance is out.
@@ -116,7 +118,7 @@ impl Attempt {
         let (mut instances, known) = (Instances::default(), Roll::default());
         instances.add(record.bound.map(|(to, _)| to).as_slice(), &known);
         instances.add(&record.to, &known);
-        let is_in_doubt = record.bound.is_some();
+        let is_in_doubt = record.bound.is_some() || record.marks.is_inherited;
         let route = record.route.clone().unwrap_or(Route::default().estimated(is_in_doubt));
         Attempt { is_in_doubt, route, ..Attempt::idle(instances) }
     }
@@ -128,6 +130,7 @@ impl Attempt {
             instances,
             astray: None,
             is_in_doubt: false,
+            is_deferred: false,
             offering: None,
             check_at: Mono::default(),
             voiding: None,
@@ -189,6 +192,10 @@ impl Attempt {
         self.offering.is_some_and(|call| !call.is_describe)
     }
 
+    pub fn may_have_arrived(&self) -> bool {
+        self.is_in_doubt || self.awaits_answer()
+    }
+
     /// Takes what came of [`Step::Load`].
     pub fn load(&mut self, body: Bytes) {
         self.message.iter_mut().for_each(|message| message.body = Body::Here(body.clone()));
@@ -227,6 +234,7 @@ impl Attempt {
 
     pub fn failures(&self, record: &Record) -> String {
         match record.bound.filter(|_| self.is_in_doubt || self.offering.is_some()) {
+            _ if record.marks.is_inherited => super::inherited::REASON.to_owned(),
             Some((to, _)) if self.instances.has_failed(to) => self.instances.failures(&[to]),
             Some((to, Arbiter::Nobody)) if !self.is_offering() => {
                 format!(
@@ -273,6 +281,14 @@ impl Attempt {
                 return Step::Wait(Some(self.ends.min(now + PROBE_AFTER)));
             }
             self.instances.rank(roll, now);
+            if self.voiding.is_some() {
+                return Step::Wait(Some(self.ends));
+            } else if self.is_deferred
+                && self.void_at <= now
+                && self.has_other_site(record, roll, now)
+            {
+                return Step::Void(self.instances.for_void(record.bound).address);
+            }
             match self.offer(record, is_durable, id, now) {
                 Some(step) => return step,
                 None => self.message = None,
@@ -287,11 +303,36 @@ impl Attempt {
             (_, Some((_, Arbiter::Nobody))) => Step::Wait(None),
             _ if self.voiding.is_some() => Step::Wait(None),
             _ if now < self.void_at => Step::Wait(Some(self.void_at)),
-            (_, bound) => {
+            _ => {
                 self.instances.rank(roll, now);
-                Step::Void(self.instances.for_void(bound).address)
+                self.to_void(record).map_or(Step::Wait(None), |it| Step::Void(it.address))
             }
         }
+    }
+
+    /// An inherited try is voided at each instance in turn, until none is left.
+    fn to_void(&self, record: &Record) -> Option<&Instance> {
+        match record.marks.is_inherited {
+            true => self.instances.unspent(),
+            false => Some(self.instances.for_void(record.bound)),
+        }
+    }
+
+    /// Whether another arbiter might take the message, once the bound one has voided it.
+    fn has_other_site(&self, record: &Record, roll: &Roll, now: Mono) -> bool {
+        let mut others = self.instances.elsewhere(record.bound, now, self.ends);
+        others.any(|it| roll.health_of(it).standing(now) == Standing::In)
+    }
+
+    /// Takes the arbiter's reply to a void of the try's own. Returns whether the try goes on at other arbiters.
+    pub fn pass_over(&mut self, record: &Record) -> bool {
+        let is_last_round = record.kept().is_some() && record.round() >= record.deadline;
+        let goes_on = self.message.is_some() && !is_last_round;
+        (self.is_in_doubt, self.is_deferred) = (false, false);
+        if goes_on {
+            self.instances.rule_out(record.bound);
+        }
+        goes_on
     }
 
     /// `None` if no instance is left to offer it to.
@@ -303,7 +344,9 @@ impl Attempt {
             return Some(Step::Wait(Some(instance.not_before)));
         }
         let (protected, is_bulk) = (message.protected, message.is_bulk);
-        let arbiter = doubt.map(|(_, arbiter)| arbiter).or(instance.arbiter);
+        // There is time to ask whether it shares the ledger, unless the bound instance has fallen silent.
+        let is_to_describe = self.is_deferred && instance.arbiter.is_none();
+        let arbiter = doubt.map(|(_, it)| it).or(instance.arbiter).filter(|_| !is_to_describe);
         let (deadline, sent) = match arbiter {
             None => (leave_by, Sent::Call(Question::Describe, Bytes::new())),
             Some(arbiter) if doubt.is_none() && record.bound != Some((to, arbiter)) => {
@@ -319,10 +362,13 @@ impl Attempt {
                     _ => return Some(Step::Wait(Some(self.ends))),
                 };
                 message.offers -= 1;
-                let about = about(record, arbiter);
+                let (about, until) = (about(record, arbiter), record.deadline);
                 match arbiter {
                     Arbiter::Nobody => (self.ends, Sent::Plain { key: about.key, kind, body }),
-                    _ => (self.ends, Sent::Call(Question::Offer { about, kind, is_bulk }, body)),
+                    _ => (
+                        self.ends,
+                        Sent::Call(Question::Offer { about, kind, is_bulk, until }, body),
+                    ),
                 }
             }
         };
@@ -366,8 +412,12 @@ impl Attempt {
 
     /// The call that [`Step::Void`] asked for.
     pub fn void(&mut self, record: &Record, id: u64, now: Mono) -> Call {
-        let (_, arbiter) = record.bound.expect("only a bound try is voided at its arbiter");
-        let instance = self.instances.for_void(record.bound);
+        let instance = self.to_void(record).expect("the step has found one");
+        // A call that names nobody does nothing, and is told who decides there.
+        let arbiter = match record.bound.filter(|_| !record.marks.is_inherited) {
+            Some((_, arbiter)) => arbiter,
+            None => instance.arbiter.unwrap_or(Arbiter::Nobody),
+        };
         let (to, deadline) = (instance.address, now + instance.patience);
         self.voiding =
             Some(UnderWay { id, to, began: now, leave_by: deadline, is_describe: false });
@@ -378,14 +428,8 @@ impl Attempt {
         Call::asking(question, record.key.clone(), id, to, deadline)
     }
 
-    /// Takes the end of a call, with an offer's way or what a void's reply says of that. Returns the arbiter's record, and who gave it, if that has come.
-    pub fn hear(
-        &mut self,
-        record: &Record,
-        id: u64,
-        heard: Heard,
-        route: &Route,
-    ) -> Option<(State, Address)> {
+    /// Takes the end of a call, with an offer's way or what a void's reply says of that. Returns the arbiter's record, if that has come.
+    pub fn hear(&mut self, record: &Record, id: u64, heard: Heard, route: &Route) -> Option<State> {
         let offer = self.offering.take_if(|call| call.id == id);
         let UnderWay { to, began, is_describe, .. } =
             offer.or_else(|| self.voiding.take_if(|call| call.id == id))?;
@@ -394,8 +438,15 @@ impl Attempt {
             self.route.add(route);
         }
         self.trail.take_if(|_| is_offer);
+        let is_ledger = matches!(record.bound, Some((_, Arbiter::Ledger(_))));
         let (why, may_pass, may_have_acted) = match heard {
-            Heard::Word(Word::Decided(state)) if !is_describe => return Some((state, to)),
+            Heard::Word(
+                Word::Decided(State::Void | State::Conflict)
+                | Word::Settled
+                | Word::Arbiter(Arbiter::Nobody),
+            ) if record.marks.is_inherited => ("it has no verdict".to_owned(), false, false),
+            Heard::Word(Word::Decided(state)) if !is_describe => return Some(state),
+            Heard::Word(Word::Settled) if !is_describe => return Some(State::Void),
             Heard::Word(Word::Arbiter(arbiter)) => {
                 self.instances.learn(to, arbiter);
                 if is_describe {
@@ -403,15 +454,19 @@ impl Attempt {
                 }
                 ("it has another log or ledger now".to_owned(), true, false)
             }
+            // An earlier release takes a status for proof of that, also before a ledger.
+            Heard::Word(Word::Open | Word::Declined(Why::NotTaken)) if is_ledger => {
+                self.is_deferred |= is_offer;
+                ("its application has given no final answer".to_owned(), true, true)
+            }
             Heard::Word(Word::Declined(why)) => (why.to_string(), why.may_pass(), false),
-            Heard::Unsent { why, may_pass } => (why, may_pass, false),
+            Heard::Unsent { why, may_pass } => (why, may_pass || offer.is_none(), false),
             Heard::Word(Word::Forgotten) => {
                 ("its log has forgotten so far back".into(), false, true)
             }
-            Heard::Word(Word::Open | Word::Decided(_)) => {
+            Heard::Word(Word::Open | Word::Settled | Word::Decided(_)) => {
                 // A log never hands a message over twice.
-                let is_ledger = matches!(record.bound, Some((_, Arbiter::Ledger(_))));
-                ("its application has given no final answer".to_owned(), is_ledger, true)
+                ("its application has given no final answer".to_owned(), offer.is_none(), true)
             }
             Heard::Word(Word::Taken) => {
                 self.message = None;

@@ -127,6 +127,24 @@ impl Instances {
         self.0.iter().find(|it| it.may_serve(doubt)).expect("the bound instance is among them")
     }
 
+    /// The next that has not been [ruled out](Self::fail).
+    pub fn unspent(&self) -> Option<&Instance> {
+        self.0.iter().find(|it| !it.is_spent)
+    }
+
+    /// Those of other arbiters that have yet to be tried, once each that may share the `bound` one has failed.
+    pub fn elsewhere(&self, bound: Doubt, now: Mono, ends: Mono) -> impl Iterator<Item = Address> {
+        let untried =
+            self.0.iter().filter(move |it| it.failure.is_none() && it.has_time(now, ends));
+        let has_deputy = untried.clone().any(|it| it.may_serve(bound));
+        untried.filter(move |_| !has_deputy).map(|it| it.address)
+    }
+
+    /// The `bound` arbiter has voided the try, so none of its instances can take it.
+    pub fn rule_out(&mut self, bound: Doubt) {
+        self.0.iter_mut().filter(|it| it.may_serve(bound)).for_each(|it| it.is_spent = true);
+    }
+
     pub fn learn(&mut self, address: Address, arbiter: Arbiter) {
         let at = self.place(address);
         self.0[at].arbiter = Some(arbiter);

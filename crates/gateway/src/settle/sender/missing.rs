@@ -38,7 +38,7 @@ impl<W> Sender<W> {
         let found = self.find(key, now).and_then(|it| it.ok_or(NoOutcome::NoRecord).map(drop));
         if let Some(payment) = self.payments.get_mut(key).filter(|it| it.record.lacks_answer())
             && let (Heard::Word(Word::Decided(state)), Enclosed { answer, .. }) = ended
-            && state == payment.record.state
+            && state.agrees_with(payment.record.state)
             && let Some(answer) = self.shared.book.to_keep(answer, &payment.record)
         {
             match *answer {

@@ -10,7 +10,7 @@ use tessa_endpoint::pacing::Seat;
 
 use super::attempt::Attempt;
 use super::{Claim, Claims, Told};
-use crate::log::Seq;
+use crate::log::{Seq, Stage};
 use crate::settle::census::Mark;
 use crate::settle::{Key, NoOutcome, Order, Record, State};
 
@@ -21,8 +21,8 @@ pub(super) struct Payment<W> {
     pub record: Arc<Record>,
     pub seq: Seq,
     _claim: Claim,
-    /// Whether the record may be told before it is durable, since its arbiter would repeat it.
-    pub is_repeatable: bool,
+    /// A record that may be told before it is durable, since its arbiter would repeat it.
+    pub repeatable: Option<Seq>,
     /// There is one while an open try is offered, or is in doubt.
     pub attempt: Option<Box<Attempt>>,
     /// That of a message which is not stored, while it waits to set off.
@@ -30,6 +30,10 @@ pub(super) struct Payment<W> {
     pub seat: Option<Seat<Key>>,
     /// Whether a round of it has been offered in vain.
     pub has_failed: bool,
+    /// What is wrong with the key that it waits for.
+    pub lead_trouble: Option<&'static str>,
+    /// The deadline of a repeat that was told the verdict while the log had no room.
+    pub unwritten: Option<Wall>,
     /// When the try began, and when it counts as unknown if it has not by now.
     pub began: Mono,
     pub overdue: Option<Mono>,
@@ -52,6 +56,8 @@ struct Waiter<W> {
     needs: Seq,
     /// A "not sent" must hold up to this deadline.
     deadline: Wall,
+    /// Whether the try had ended when it came, so that others may have been told so.
+    is_late: bool,
 }
 
 impl<W> Payment<W> {
@@ -63,11 +69,13 @@ impl<W> Payment<W> {
             mark: Mark::of(&record),
             record: Arc::new(record),
             seq,
-            is_repeatable: false,
+            repeatable: None,
             attempt: None,
             unsent: None,
             seat: None,
             has_failed: false,
+            lead_trouble: None,
+            unwritten: None,
             began: now,
             overdue: None,
             next: None,
@@ -92,10 +100,22 @@ impl<W> Payment<W> {
         self.record.state == State::Bound
     }
 
+    /// That of a record which ends no try.
+    pub fn stage(&self) -> Stage {
+        if self.is_open() { Stage::Open } else { Stage::Noted }
+    }
+
+    pub fn next_deadline(&self) -> Option<Wall> {
+        self.next.as_ref()?.0.deadline
+    }
+
     /// What an open try with no attempt is doing.
     pub fn hold_up(&self) -> String {
         match (self.record.awaited(), self.seat.as_ref().and_then(Seat::failure)) {
-            (Some(first), _) => format!("waiting for {:?} to be acknowledged", first.name),
+            (Some(first), _) => {
+                let trouble = self.lead_trouble.unwrap_or_default();
+                format!("waiting for {:?} to be acknowledged{trouble}", first.name)
+            }
             (None, Some(why)) => format!("waiting for its receiver; {why}"),
             (None, None) => "waiting for its turn".to_owned(),
         }
@@ -103,7 +123,8 @@ impl<W> Payment<W> {
 
     pub fn wait(&mut self, who: W, deadline: Wall, now: Mono, until: Mono) {
         let gives_up = until.max(now + SYNC_PATIENCE);
-        self.waiters.push(Waiter { who, until, gives_up, needs: self.seq, deadline });
+        let (needs, is_late) = (self.seq, !self.is_open());
+        self.waiters.push(Waiter { who, until, gives_up, needs, deadline, is_late });
     }
 
     /// The open try may stay unknown for days, so the next gives up its body once that could not be offered.
@@ -122,18 +143,20 @@ impl<W> Payment<W> {
 
     /// Answers the requests that need wait no longer, and returns when the next of the others does.
     pub fn tell(&mut self, durable: Seq, now: Mono, mut tell: impl FnMut(W, Told)) -> Option<Mono> {
-        let is_final = !self.is_open() && (self.seq <= durable || self.is_repeatable);
-        let due = |it: &Waiter<W>| if it.needs <= durable { it.until } else { it.gives_up };
+        let is_open = self.is_open();
+        let is_final = !is_open && (self.seq <= durable || self.repeatable == Some(self.seq));
+        let is_unknown = |it: &Waiter<W>| it.needs <= durable && (is_open || !it.is_late);
+        let due = |it: &Waiter<W>| if is_unknown(it) { it.until } else { it.gives_up };
         let ready: Vec<_> = self.waiters.extract_if(.., |it| is_final || due(it) <= now).collect();
-        for Waiter { who, needs, deadline, .. } in ready {
-            let is_short = self.record.state == State::Void && self.record.voided < deadline;
+        for waiter in ready {
+            let is_short = self.record.state == State::Void && self.record.voided < waiter.deadline;
             let told = match is_final {
                 true if is_short => Err("the log had no room for a new try"),
                 true => Ok(Arc::clone(&self.record)),
-                false if needs <= durable => Ok(Arc::new(self.unknown())),
+                false if is_unknown(&waiter) => Ok(Arc::new(self.unknown())),
                 false => Err("the log has not reached the disk in time"),
             };
-            tell(who, told.map_err(|why| NoOutcome::NoRoom(why.to_owned())));
+            tell(waiter.who, told.map_err(|why| NoOutcome::NoRoom(why.to_owned())));
         }
         // A stored message may stay for days.
         self.waiters.shrink_to_fit();

@@ -20,7 +20,8 @@ use crate::settle::agenda::Agenda;
 use crate::settle::census::{Census, Mark};
 use crate::settle::wire::Question;
 use crate::settle::{
-    Arbiter, Book, EVERY_TRY, Key, NoOutcome, Order, Record, Route, State, deadline_at, system_time,
+    Arbiter, Book, EVERY_TRY, Key, Marks, NoOutcome, Order, Record, Route, State, deadline_at,
+    system_time,
 };
 
 /// The most voids under way from one thread to one instance, so that a million keys in doubt leave the host to new
@@ -42,6 +43,16 @@ pub(super) struct Shared<W> {
     /// Where the last offer to each instance went.
     routes: HashMap<Address, Route>,
     last_call: u64,
+}
+
+/// The only grounds on which a try ends.
+#[derive(Clone, Copy)]
+pub(super) enum Proof {
+    /// This log opened it, and each of its offers, if any, is proven to have done nothing.
+    Untaken,
+    /// The record of the one arbiter that may have it.
+    Arbiter(State),
+    Operator(State),
 }
 
 #[derive(Default)]
@@ -87,12 +98,14 @@ impl<W> Shared<W> {
         }
         let tell = |who, told| self.actions.push(Action::Tell(who, told));
         let tell_at = payment.tell(durable, now.mono, tell);
-        let wake = [call_at, mind_at, tell_at, payment.overdue, payment.expire_next(now.mono)]
-            .into_iter()
-            .flatten()
-            .min();
+        let write_at = self.catch_up(payment, now.mono);
+        let wake =
+            [call_at, mind_at, write_at, tell_at, payment.overdue, payment.expire_next(now.mono)]
+                .into_iter()
+                .flatten()
+                .min();
         self.agenda.move_time(&key, &mut payment.wake, wake);
-        let is_in_use = payment.is_open() || payment.is_awaited();
+        let is_in_use = payment.is_open() || payment.is_awaited() || write_at.is_some();
         if is_in_use && payment.seq > durable {
             self.agenda.after_sync(payment.seq, &key);
         }
@@ -196,12 +209,6 @@ impl<W> Shared<W> {
         next
     }
 
-    /// "Not sent" would be a guess for a key that is not known, and whose deadline is so early.
-    pub fn check_horizon(&self, key: &Key, deadline: Option<Wall>) -> Result<(), NoOutcome> {
-        let is_behind = deadline.is_some_and(|it| self.book.may_have_forgotten(key, it));
-        if is_behind { Err(NoOutcome::Forgotten) } else { Ok(()) }
-    }
-
     /// Writes a try's first record, which follows the key's `last`. Only a message that is not stored has its attempt yet.
     pub fn open(
         &mut self,
@@ -213,13 +220,16 @@ impl<W> Shared<W> {
         let member = order.to.first().unwrap_or(&self.address).isd_as;
         self.book.admit(member).map_err(NoOutcome::NoRoom)?;
         let by_timeout = || deadline_at(system_time(now.wall + (ends - now.mono)));
+        // An arbiter's mark is zero while it has voided nothing.
+        let deadline = order.deadline.or_else(by_timeout).unwrap_or_default().max(Wall(1));
+        let first = || Marks { horizon: self.book.horizon(&order.key), ..Marks::default() };
+        let marks = last.map_or_else(first, |last| last.marks);
         let mut record = Record {
             key: order.key.clone(),
             state: State::Bound,
             time: now.wall,
             opened: now.wall,
-            // An arbiter's mark is zero while it has voided nothing.
-            deadline: order.deadline.or_else(by_timeout).unwrap_or_default().max(Wall(1)),
+            deadline,
             voided: last.map(|last| last.voided).unwrap_or_default(),
             from: self.address,
             to: order.to.clone(),
@@ -230,6 +240,7 @@ impl<W> Shared<W> {
             route: None,
             plan: None,
             answer: None,
+            marks: Marks { latest: marks.latest.max(deadline), is_inherited: false, ..marks },
         };
         if let Some(after) = last.and_then(Record::after) {
             record.plan_mut().after = Some(after.clone());
@@ -277,38 +288,55 @@ impl<W> Shared<W> {
                 "only a later try follows a void"
             );
             let (record, seq, attempt) = self.open(order, Some(&payment.record), ends, now)?;
-            (payment.record, payment.seq, payment.is_repeatable) = (Arc::new(record), seq, false);
+            (payment.record, payment.seq) = (Arc::new(record), seq);
             payment.begin(attempt, now.mono);
         }
         Ok(())
     }
 
-    /// Ends the try with its arbiter's record, which the instance `by` has given.
+    /// Ends the try with its arbiter's record, which the `call` has brought.
     pub fn decide(
         &mut self,
         payment: &mut Payment<W>,
         (state, answer): (State, Option<Arc<Answer>>),
-        by: Address,
+        call: &Call,
+        is_settled: bool,
         now: Now,
     ) {
-        let (_, arbiter) = payment.record.bound.expect("only a bound try hears a decision");
-        let record = Arc::make_mut(&mut payment.record);
-        record.bound = Some((by, arbiter));
+        let (record, by) = (Arc::make_mut(&mut payment.record), call.to);
+        record.bound = Some((by, call.arbiter()));
         record.answer = self.book.to_keep(answer.filter(|_| state.is_verdict()), record);
         let why = match state {
             State::Void if payment.record.voided == EVERY_TRY => {
                 Some(crate::settle::BY_DELETE.to_owned())
             }
+            State::Void if is_settled => Some(format!("{by}: its operator has settled it")),
             State::Void => Some(format!("{by}: it was voided there before it was taken")),
             _ => state.reason(),
         };
+        let is_repeatable = state.is_verdict()
+            && call.arbiter() != Arbiter::Nobody
+            && payment.seq <= self.book.durable();
         self.leave_line(payment, Fate::Answered, now);
-        self.end(payment, state, why, now);
-        payment.is_repeatable = state.is_verdict() && arbiter != Arbiter::Nobody;
+        self.end(payment, Proof::Arbiter(state), why, now);
+        payment.repeatable = is_repeatable.then_some(payment.seq);
     }
 
-    pub fn end(&mut self, payment: &mut Payment<W>, state: State, why: Option<String>, now: Now) {
+    pub fn end(&mut self, payment: &mut Payment<W>, proof: Proof, why: Option<String>, now: Now) {
         assert!(payment.is_open(), "only an open try ends");
+        let is_inherited = payment.record.marks.is_inherited;
+        let is_in_doubt = payment.attempt.as_ref().is_some_and(|it| it.may_have_arrived());
+        let (state, holds) = match proof {
+            Proof::Untaken => (State::Void, !is_in_doubt && !is_inherited),
+            Proof::Arbiter(state) => (state, state != State::Void || !is_inherited),
+            Proof::Operator(state) => (state, true),
+        };
+        assert!(holds, "a try that may have been taken is not called not sent");
+        // A try that waits behind this one must not set off as the operator is told "not sent".
+        let settled = matches!(proof, Proof::Operator(State::Void)).then(|| {
+            let next = payment.next.take().and_then(|next| next.0.deadline);
+            next.unwrap_or(payment.record.deadline)
+        });
         let record = &payment.record;
         let route = match payment.attempt.take().or(payment.unsent.take()) {
             Some(attempt) => attempt.route(),
@@ -321,7 +349,9 @@ impl<W> Shared<W> {
             kept = record.plan.as_mut().and_then(|plan| plan.kept.take());
             (record.state, record.reason, record.route) = (state, why, route);
             if state == State::Void {
-                (record.voided, record.bound) = (record.voided.max(record.deadline), None);
+                record.voided = record.voided.max(settled.unwrap_or(record.deadline));
+                (record.bound, record.marks.settled) =
+                    (None, settled.unwrap_or(record.marks.settled));
             }
         });
         kept.inspect(|kept| self.outbox.bodies.free(kept.place, payment.seq));

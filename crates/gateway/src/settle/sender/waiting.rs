@@ -4,7 +4,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now, Wall};
+use tessa_clock::{Mono, Now};
 use tessa_endpoint::MAX_LATENESS;
 use tessa_endpoint::pacing::{Fate, Seat};
 
@@ -12,7 +12,7 @@ use super::Action;
 use super::attempt::{Attempt, moved};
 use super::payment::Payment;
 use super::roll::Roll;
-use super::turn::Shared;
+use super::turn::{Proof, Shared};
 use crate::log::Stage;
 use crate::settle::plan::{After, Kept, MAX_OFFERING, MAX_STORING};
 use crate::settle::{Arbiter, BY_DELETE, EVERY_TRY, Key, Order, Record, State};
@@ -20,6 +20,11 @@ use crate::settle::{Arbiter, BY_DELETE, EVERY_TRY, Key, Order, Record, State};
 /// Stored messages that share a deadline end so far apart, unless somebody asks. The threads then write
 /// 20,000 records a second, which holds no other payment up.
 const EXPIRY_GAP: Duration = Duration::from_micros(200);
+
+/// From a failed read of the key that a message follows to the next.
+const READ_PAUSE: Duration = Duration::from_secs(1);
+const LEAD_UNREADABLE: &str = "; the log cannot read that key";
+const LEAD_ABSENT: &str = "; the log lacks that key, or has forgotten it";
 
 impl<W> Shared<W> {
     /// Gives the try an attempt, or ends it. Failing both, says when to look again at the latest.
@@ -48,13 +53,16 @@ impl<W> Shared<W> {
         let turn = match ready {
             Ok(is_ready) => is_ready.then(|| self.turn_in_line(payment, now)).flatten(),
             Err(why) => {
-                self.end(payment, State::Void, Some(why), now);
+                self.end(payment, Proof::Untaken, Some(why), now);
                 return Continue(());
             }
         };
         match turn.filter(|_| payment.unsent.is_some() || !self.outbox.is_stopping()) {
             Some(at) if at <= now.mono => {}
             Some(at) => return Break(at.min(ends)),
+            None if payment.lead_trouble == Some(LEAD_UNREADABLE) => {
+                return Break(ends.min(now.mono + READ_PAUSE));
+            }
             None if payment.is_awaited() || payment.unsent.is_some() => return Break(ends),
             None => {
                 return Break(
@@ -63,8 +71,10 @@ impl<W> Shared<W> {
             }
         }
         let (left, waited) = (ends - now.mono, now.mono - payment.began);
-        if payment.seat.as_ref().is_some_and(|seat| !seat.has_time(left, waited)) {
-            self.end(payment, State::Void, Some(too_late(payment)), now);
+        // A guess at the receiver's pace does not end a stored message.
+        let is_late = payment.seat.as_ref().is_some_and(|seat| !seat.has_time(left, waited));
+        if is_late && payment.record.kept().is_none() {
+            self.end(payment, Proof::Untaken, Some(too_late(payment)), now);
             return Continue(());
         }
         payment.attempt = payment.unsent.take().or_else(|| {
@@ -81,7 +91,12 @@ impl<W> Shared<W> {
     fn has_its_lead(&mut self, payment: &mut Payment<W>) -> Result<bool, String> {
         let Some(first) = payment.record.awaited().cloned() else { return Ok(true) };
         self.outbox.follow(&first, &payment.record.key);
-        let state = self.book.get(&first)?.map_or(State::Bound, |(record, _)| record.state);
+        let state;
+        (state, payment.lead_trouble) = match self.book.get(&first) {
+            Ok(Some((record, _))) => (record.state, None),
+            Ok(None) => (State::Bound, Some(LEAD_ABSENT)),
+            Err(_) => (State::Bound, Some(LEAD_UNREADABLE)),
+        };
         match state {
             State::Bound => return Ok(false),
             State::Acknowledged => self.outbox.unfollow(&first, &payment.record.key),
@@ -154,8 +169,7 @@ impl<W> Shared<W> {
 
     /// Takes the arbiter's word that a stored message's round is void.
     pub fn void_round(&mut self, payment: &mut Payment<W>, now: Now) {
-        let record = Arc::make_mut(&mut payment.record);
-        record.voided = record.voided.max(record.round());
+        Arc::make_mut(&mut payment.record).void_round();
         self.leave_line(payment, Fate::Withdrawn, now);
         self.end_round(payment, "its time was up before it was taken".to_owned(), now);
     }
@@ -163,7 +177,7 @@ impl<W> Shared<W> {
     /// Ends a round that has done nothing, and the try with it unless its message is still stored.
     pub fn end_round(&mut self, payment: &mut Payment<W>, why: String, now: Now) {
         if payment.record.kept().is_none_or(|kept| kept.until <= now.wall) {
-            return self.end(payment, State::Void, Some(why), now);
+            return self.end(payment, Proof::Untaken, Some(why), now);
         }
         let route = payment.attempt.take().expect("only an attempt has a round").route();
         // So a restart brings no doubt, and a DELETE needs no receiver.
@@ -178,34 +192,25 @@ impl<W> Shared<W> {
         self.wake(keys.into_iter().flatten());
     }
 
-    /// Gives an open try the later deadline of an `order` that is stored. What is under way becomes a round of it.
+    /// Gives an open try the later deadline of an `order`, if either is stored. What is under way becomes a round of it.
     pub fn prolong(&mut self, payment: &mut Payment<W>, order: &Order, now: Now) {
         payment.record.awaited().inspect(|first| self.outbox.unfollow(first, &order.key));
         payment.next = None;
         if payment.attempt.is_none() {
             self.leave_line(payment, Fate::Withdrawn, now);
         }
-        let old = payment.record.kept().map(|kept| kept.place);
+        let old =
+            payment.record.kept().filter(|_| order.wishes.stored.is_some()).map(|kept| kept.place);
         self.put(payment, Stage::Open, |record| {
             record.plan_mut().round = Some(record.round());
             record.deadline = order.deadline.expect("only a deadline stores a message");
+            record.marks.latest = record.marks.latest.max(record.deadline);
             follow_order(record, order, now);
         });
         old.into_iter().for_each(|place| self.outbox.bodies.free(place, payment.seq));
         self.open_tries.remove(payment.mark);
         payment.begin(None, now.mono);
         self.open_tries.add(payment.mark);
-    }
-
-    /// Keeps a verdict until the later `deadline` of a repeat, which its client may send again until then.
-    pub fn remember(&mut self, payment: &mut Payment<W>, deadline: Wall) {
-        if payment.record.state.is_verdict() && self.book.admit(payment.mark.member).is_ok() {
-            payment.is_repeatable |= payment.seq <= self.book.durable();
-            self.put(payment, Stage::Noted, |record| {
-                record.plan_mut().round = Some(record.round());
-                record.deadline = deadline;
-            });
-        }
     }
 
     pub fn wake(&mut self, keys: impl IntoIterator<Item = Key>) {
@@ -224,13 +229,16 @@ pub(super) fn follow_order(record: &mut Record, order: &Order, now: Now) {
     {
         record.plan_mut().after = first.clone().map(|key| After { key, is_met: false });
     }
+    let until = record.deadline.min(now.wall + MAX_STORING);
     if let Some(body) = &order.wishes.stored {
         record.plan_mut().kept = Some(Kept {
             place: body.take(),
-            until: record.deadline.min(now.wall + MAX_STORING),
+            until,
             kind: order.kind.as_str().into(),
             protected: order.protected,
             is_bulk: order.wishes.is_bulk,
         });
+    } else if let Some(kept) = record.plan.as_mut().and_then(|plan| plan.kept.as_mut()) {
+        kept.until = until;
     }
 }

@@ -2,19 +2,22 @@
 
 use std::collections::BTreeMap;
 
-use tessa_clock::Wall;
+use tessa_clock::{Mono, Wall};
 
-use crate::settle::{EVERY_TRY, Fingerprint, Record, State};
+use crate::settle::{EVERY_TRY, Fingerprint, Id, Record, State};
 
 /// A key, and which of two gateways of one member sends a message under it. Their messages differ.
 pub type Payment = (usize, usize);
+
+/// Void up to, and the verdict with its message.
+type Row = (Wall, Option<(State, Fingerprint)>);
 
 #[derive(Default)]
 pub struct Books {
     /// The tries that the application has decided: their deadlines, and its verdicts.
     decided: BTreeMap<Payment, Vec<(Wall, State)>>,
-    /// The ledger's row for each key: void up to, and the verdict with its message.
-    rows: BTreeMap<usize, (Wall, Option<(State, Fingerprint)>)>,
+    /// By ledger and key.
+    rows: BTreeMap<(Id, usize), Row>,
     told: BTreeMap<Payment, Vec<Statement>>,
     /// The deadlines that clients have named.
     named: BTreeMap<Payment, Vec<Wall>>,
@@ -22,6 +25,10 @@ pub struct Books {
     stored: BTreeMap<Payment, Wall>,
     /// The payment that each one follows.
     pub leads: BTreeMap<Payment, Payment>,
+    /// The deadline of the try that each round belongs to.
+    pub rounds: BTreeMap<(Payment, Wall), Wall>,
+    /// Until when the application may still act on a request.
+    pub busy_until: BTreeMap<Payment, Mono>,
     out_of_order: Option<Payment>,
 }
 
@@ -54,12 +61,13 @@ impl Books {
     /// A ledger's transaction: a POST if there is a `verdict` to give, or else a DELETE.
     pub fn transact(
         &mut self,
+        ledger: Id,
         payment: Payment,
         deadline: Wall,
         fingerprint: Option<Fingerprint>,
         verdict: Option<State>,
     ) -> State {
-        let (voided, outcome) = self.rows.entry(payment.0).or_default();
+        let (voided, outcome) = self.rows.entry((ledger, payment.0)).or_default();
         if outcome.is_none() && *voided < deadline {
             match verdict.zip(fingerprint) {
                 Some(decided) => {
@@ -69,7 +77,7 @@ impl Books {
                 None => *voided = deadline,
             }
         }
-        match self.rows[&payment.0].1 {
+        match self.rows[&(ledger, payment.0)].1 {
             Some((_, own)) if fingerprint.is_some_and(|it| it != own) => State::Conflict,
             Some((verdict, _)) => verdict,
             None => State::Void,
@@ -79,6 +87,11 @@ impl Books {
     /// What an operator finds in the books.
     pub fn look_up(&self, payment: Payment) -> State {
         self.decided.get(&payment).map_or(State::Void, |tries| tries[0].1)
+    }
+
+    /// The deadline of the try or round that the application has decided.
+    pub fn decided_in(&self, payment: Payment) -> Option<Wall> {
+        self.decided.get(&payment).map(|tries| tries[0].0)
     }
 
     pub fn name(&mut self, payment: Payment, deadline: Wall) {
@@ -122,7 +135,8 @@ impl Books {
         let other = (payment.0, 1 - payment.1);
         let truth = of(payment).or(of(other).filter(|_| it.asked == Asked::Foreign));
         let was_named = |deadline| {
-            self.named.get(&payment).is_some_and(|it| it.contains(&deadline))
+            let whole = self.rounds.get(&(payment, deadline)).unwrap_or(&deadline);
+            self.named.get(&payment).is_some_and(|it| it.contains(whole))
                 || Some(&deadline) <= self.stored.get(&payment)
         };
         let must_cover = match it.asked {

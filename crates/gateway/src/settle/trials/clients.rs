@@ -31,6 +31,12 @@ pub struct Client {
     pub is_promised: bool,
     pub is_bulk: bool,
     pub has_voided: bool,
+    /// The receiver's operator has said "not sent" of it.
+    pub is_settled: bool,
+    /// Those of its POSTs that have had an outcome.
+    pub answered: Vec<Wall>,
+    /// The one that it gives with a DELETE.
+    pub voids: Option<Wall>,
 }
 
 pub fn payment_of(key: &str, from: Address) -> Payment {
@@ -88,11 +94,11 @@ impl World {
         let Some(log) = self.senders[at].log_id() else { return };
         let (until, timeout) = (self.now + wait, self.delay(500) * 10);
         let client = self.clients.get_mut(&payment).unwrap();
-        let (to, who) = (client.to.clone(), (payment, asked));
+        let (to, who, voids) = (client.to.clone(), (payment, asked), client.voids);
         client.has_voided |= asked == Asked::Delete;
         match asked {
             // Anybody may read a restored log under its new id.
-            Asked::Get => self.send(at, |sender, now| sender.read(who, &key, until, now)),
+            Asked::Get => self.send(at, |sender, now| sender.read(who, &key, None, until, now)),
             _ if *client.log.get_or_insert(log) != log && asked == Asked::Delete => {
                 let (here, now) = (self.senders[at].address, self.senders[at].now(self.now));
                 self.inquire(payment, Inquiry::new(key, here, &to, now.wall), 10);
@@ -106,7 +112,7 @@ impl World {
                     sender.offer(who, order, now.mono + left, until, now);
                 });
             }
-            _ => self.send(at, |sender, now| sender.void(who, &key, None, until, now)),
+            _ => self.send(at, |sender, now| sender.void(who, &key, voids, until, now)),
         }
         let client = &self.clients[&payment];
         let has_no_record = matches!(client.last, Some(Err(NoOutcome::NoRecord)));

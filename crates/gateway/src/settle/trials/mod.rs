@@ -5,10 +5,12 @@
 
 mod books;
 mod clients;
+mod edges;
 mod load;
 mod node;
 mod outbox;
 mod plain;
+mod proofs;
 mod rollout;
 mod spread;
 mod voids;
@@ -20,7 +22,7 @@ use std::time::Duration;
 use self::books::Asked;
 use self::clients::payment_of;
 use self::world::{NODES, World, at_node};
-use super::{Arbiter, Book, NoOutcome, State};
+use super::{Arbiter, Book, NoOutcome, Ruling, State};
 use crate::log::sim::SimDisk;
 
 const KEYS: usize = 40;
@@ -103,9 +105,13 @@ fn operate(world: &mut World) {
     for at in 0..2 {
         let book = Book(world.receivers[at].process.as_ref().unwrap().log.clone());
         for (record, _) in book.open(true).unwrap() {
-            let state = world.books.look_up(payment_of(&record.key.name, record.from));
+            let payment = payment_of(&record.key.name, record.from);
+            let state = world.books.look_up(payment);
+            world.clients.get_mut(&payment).unwrap().is_settled |= state == State::Void;
             world.seen.insert("operator".to_owned());
-            world.receive(at, |receiver, _| _ = receiver.settle(&record.key, state));
+            world.receive(at, |receiver, _| {
+                _ = receiver.settle(&record.key, Ruling { state, deadline: None })
+            });
         }
     }
 }
@@ -149,11 +155,15 @@ fn nor_is_one_with_an_outbox_which_delivers_all_and_in_order() {
     trials(true);
 }
 
-fn trials(uses_outbox: bool) {
-    let seeds = std::env::var("TRIAL_SEEDS").unwrap_or_else(|_| "0..400".to_owned());
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    let Ok(seeds) = std::env::var("TRIAL_SEEDS") else { return 0..usual };
     let (first, end) = seeds.split_once("..").expect("TRIAL_SEEDS is FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn trials(uses_outbox: bool) {
     let (mut seen, mut failures) = (BTreeSet::new(), Vec::new());
-    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+    for seed in seeds(400) {
         match trial(seed, uses_outbox) {
             Ok(more) => seen.extend(more),
             Err(why) => failures.push(format!("seed {seed}: {why}")),

@@ -33,6 +33,7 @@ pub fn undelivered(world: &World, forgets: bool) -> Option<String> {
             (State::Bound, None, Some(_)) => {
                 world.record(world.books.leads[&payment]).is_none_or(|it| it.state == State::Bound)
             }
+            (State::Void, ..) if client.is_settled => true,
             (State::Void, _, Some(_)) => record.reason.as_ref()?.starts_with("it follows"),
             (state, ..) => state.is_verdict(),
         };
@@ -47,13 +48,13 @@ pub fn left_over(world: &World) -> Option<String> {
 }
 
 impl World {
-    fn record(&self, (key, at): Payment) -> Option<Record> {
+    pub fn record(&self, (key, at): Payment) -> Option<Record> {
         let book = Book(self.senders[at].process.as_ref()?.log.clone());
         Some(book.get(&Key::sent(&key.to_string())).unwrap()?.0)
     }
 
     /// One with no faults, whose application takes everything.
-    fn calm(workers: usize, service: fn(f64, usize) -> f64) -> World {
+    pub fn calm(workers: usize, service: fn(f64, usize) -> f64) -> World {
         let mut world = World::new(1, false, KEEP);
         (world.senders[0].keep, world.rejects) = (KEEP, false);
         world.workers = Some(Workers { free_at: vec![Mono::START; workers], service });
@@ -62,7 +63,7 @@ impl World {
         world
     }
 
-    fn store(&mut self, keys: Range<usize>, time: Duration, is_bulk: bool) {
+    pub fn store(&mut self, keys: Range<usize>, time: Duration, is_bulk: bool) {
         let (deadline, to) = (self.senders[0].now(self.now).wall + time, self.receivers[0].address);
         for key in keys {
             let client = self.clients.entry((key, 0)).or_default();
@@ -71,12 +72,12 @@ impl World {
         }
     }
 
-    fn restart_sender(&mut self) {
+    pub fn restart_sender(&mut self) {
         self.senders[0].crash(self.now, None, true);
         self.start(0).unwrap();
     }
 
-    fn count(&self, keys: Range<usize>, state: State) -> usize {
+    pub fn count(&self, keys: Range<usize>, state: State) -> usize {
         self.books.judge().unwrap();
         keys.filter(|&key| self.record((key, 0)).is_some_and(|it| it.state == state)).count()
     }

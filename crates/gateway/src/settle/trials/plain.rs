@@ -44,6 +44,7 @@ fn all_are_acknowledged(workers: usize, service: Duration, timeout: Duration) {
                 content: Content::of("", b""),
                 route,
                 is_bulk: false,
+                until: start.wall,
             }),
         };
         node.process.as_mut().unwrap().machine.call(request, CallId(n), start);

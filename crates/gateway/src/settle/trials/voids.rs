@@ -28,7 +28,14 @@ fn set_up() -> (Node<Receiver<CallId>>, [Request; 2]) {
         deadline: start.wall + second,
         answer_by: start.mono + second,
         fingerprint: Some(content.fingerprint),
-        message: Some(Offered { kind, body, content, route, is_bulk: false }),
+        message: Some(Offered {
+            kind,
+            body,
+            content,
+            route,
+            is_bulk: false,
+            until: start.wall + second,
+        }),
     };
     let void = Request { deadline: EVERY_TRY, fingerprint: None, message: None, ..offer.clone() };
     (node, [offer, void])

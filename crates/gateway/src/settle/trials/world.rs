@@ -32,6 +32,14 @@ pub struct World {
     pub rng: Rng,
     pub now: Mono,
     pub has_ledger: bool,
+    /// Whether each instance has a ledger of its own.
+    pub has_two_ledgers: bool,
+    /// Whether a proxy before the ledger says "not taken" of requests that it has passed on.
+    pub has_proxy: bool,
+    /// The instance to which there is no path.
+    pub unreachable: Option<usize>,
+    /// Whether the application at an instance answers a key's POSTs with 429.
+    pub defers: fn(usize, usize) -> bool,
     /// Whether the second instance takes no calls.
     pub has_old_peer: bool,
     /// Whether clients store messages, and give them an order and a priority.
@@ -98,6 +106,10 @@ impl World {
             rng,
             now,
             has_ledger,
+            has_two_ledgers: false,
+            has_proxy: false,
+            unreachable: None,
+            defers: |_, _| false,
             has_old_peer,
             rejects: true,
             uses_outbox: false,
@@ -147,6 +159,7 @@ impl World {
 
     pub fn start(&mut self, at: usize) -> Result<(), String> {
         let (seed, now, ledger) = (self.rng.u64(..), self.now, self.has_ledger.then_some([1; 16]));
+        let ledger = ledger.map(|it| if self.has_two_ledgers { [at as u8; 16] } else { it });
         match at {
             _ if at_node!(self, at, |node| node.process.is_some()) => return Ok(()),
             ..2 => self.senders[at].start(seed, now, |book, address, now| {
@@ -260,6 +273,12 @@ impl World {
         self.seen.insert(format!("told {}", variant(told.as_ref().map(|record| record.state))));
         told.iter().for_each(|record| self.books.note(payment, asked, record));
         let client = self.clients.get_mut(&payment).unwrap();
+        if let (Ok(record), Asked::Post(Some(deadline))) = (&told, asked) {
+            client.answered.push(deadline);
+            if record.kept().is_some() && record.deadline < deadline {
+                self.fault = Some(format!("stored for less than was asked: {record:?}"));
+            }
+        }
         let is_for_days =
             |it: &Record| it.kept().is_some() && it.deadline - it.time > MAX_STORING / 2;
         client.is_promised |= told.as_deref().is_ok_and(is_for_days);
@@ -269,11 +288,15 @@ impl World {
     fn place(&mut self, at: usize, call: Box<Call>) {
         let (run, from) = (self.senders[at].run, self.senders[at].address);
         let (to, sent, deadline) = (call.to, call.sent.clone(), call.deadline);
-        if let Sent::Plain { key, .. } = &sent {
-            // The message does not name its try, but the judge must know it.
+        if call.trail.is_some() {
+            // A plain message does not name its try, but the judge must know it.
             let book = Book(self.senders[at].process.as_ref().unwrap().log.clone());
             let (record, _) = book.get(&call.key).unwrap().unwrap();
-            self.clients.get_mut(&payment_of(key, from)).unwrap().plain_try = record.round();
+            let payment = payment_of(&call.key.name, from);
+            self.books.rounds.entry((payment, record.round())).or_insert(record.deadline);
+            if let Sent::Plain { .. } = sent {
+                self.clients.get_mut(&payment).unwrap().plain_try = record.round();
+            }
         }
         let ending = move |world: &mut World, heard| {
             if world.senders[at].run == run {
@@ -292,7 +315,10 @@ impl World {
         let fault = self.is_faulty().then(|| self.rng.u8(..3));
         let is_down = self.receivers[at].process.is_none() && self.rng.bool();
         let (time, left) = (self.transit(), deadline - self.now);
-        if fault == Some(0) || is_down {
+        if self.unreachable == Some(at) {
+            let heard = Heard::Unsent { why: "no path".to_owned(), may_pass: true };
+            return self.after(time.min(left), move |world| world.end(id, heard));
+        } else if fault == Some(0) || is_down {
             let heard = Heard::Unsent { why: "no path".to_owned(), may_pass: self.rng.u8(..8) > 0 };
             return self.after(time.min(left), move |world| world.end(id, heard));
         }
@@ -327,9 +353,10 @@ impl World {
         let (about, fingerprint, message) = match Question::parse(&question.to_bytes()).unwrap() {
             Question::Describe => return self.reply(id, process.machine.describe()),
             Question::Void { about, fingerprint } => (about, fingerprint, None),
-            Question::Offer { about, kind, is_bulk } => {
+            Question::Offer { about, kind, is_bulk, until } => {
                 let content = Content::of(&kind, &body);
-                let message = Offered { kind, body, content, route: Route::default(), is_bulk };
+                let message =
+                    Offered { kind, body, content, route: Route::default(), is_bulk, until };
                 (about, Some(content.fingerprint), Some(message))
             }
         };
@@ -371,22 +398,28 @@ impl World {
             });
         };
         let fault = self.is_faulty().then(|| self.rng.u8(..4));
-        match fault {
+        let is_deferred = (self.defers)(at, payment_of(&request.key.name, request.from).0);
+        match fault.or((is_deferred && request.message.is_some()).then_some(0)) {
             Some(0 | 1) => return answer(self, Answer::NotTaken(Why::NotTaken, "429".to_owned())),
+            Some(_) if self.has_proxy => {
+                answer(self, Answer::NotTaken(Why::NotTaken, "503".into()))
+            }
             Some(_) => answer(self, Answer::Unanswered("500".to_owned())),
             None => {}
         }
         let payment = payment_of(&request.key.name, request.from);
         let (now, random, transit) = (self.now, self.rng.f64(), self.transit());
         let time = self.workers.as_mut().map_or(transit, |it| it.take(now, random, payment.1));
+        let busy_until = self.books.busy_until.entry(payment).or_default();
+        *busy_until = (now + time).max(*busy_until);
         self.after(time, move |world| {
             let is_rejected = world.rng.usize(..5) == 0 && world.rejects;
             let verdict = if is_rejected { State::Rejected(409) } else { State::Acknowledged };
             let (deadline, verdict) = (request.deadline, request.message.as_ref().map(|_| verdict));
             let state = match verdict {
                 _ if fault == Some(2) => return,
-                _ if matches!(request.arbiter, Arbiter::Ledger(_)) => {
-                    world.books.transact(payment, deadline, request.fingerprint, verdict)
+                _ if let Arbiter::Ledger(ledger) = request.arbiter => {
+                    world.books.transact(ledger, payment, deadline, request.fingerprint, verdict)
                 }
                 Some(verdict) => {
                     world.books.decide(payment, deadline, verdict);

@@ -54,6 +54,9 @@ pub struct Settle {
     /// The member from which it received the key [default: it sent the key].
     #[arg(long, value_name = "ISD-AS")]
     from: Option<IsdAs>,
+    /// The deadline of the try that is meant. A second not_sent for one key needs it.
+    #[arg(long, value_name = "TIME")]
+    deadline: Option<String>,
     /// The payment's Idempotency-Key.
     key: String,
     /// What the receiving application did with it.
@@ -84,11 +87,18 @@ fn audit(Audit { net, state, refused }: Audit) -> Result<()> {
 }
 
 fn settle(args: Settle) -> Result<()> {
-    let Settle { at, tls_ca, tls_cert, tls_key, token_file, from, key, outcome } = args;
+    let Settle { at, tls_ca, tls_cert, tls_key, token_file, from, deadline, key, outcome } = args;
     let url = if at.contains("://") { at.clone() } else { format!("http://{at}") };
     let site = Site::new(&url, tls_ca, identity(&tls_cert, &tls_key)).context("--at")?;
     let token = token_file.as_deref().map(tessa_config::read_text).transpose()?;
-    let settling = tessa_gateway::settle_key(&site, token.as_deref(), from, &key, &outcome);
+    let settling = tessa_gateway::settle_key(
+        &site,
+        token.as_deref(),
+        from,
+        &key,
+        &outcome,
+        deadline.as_deref(),
+    );
     let reply = block_on(async { settling.await.with_context(|| format!("the gateway at {at}")) })?;
     Ok(writeln!(tessa_ops::stdout(), "{reply}")?)
 }

@@ -1,0 +1,196 @@
+//! What clients and the operator ask of a key.
+//!
+//! A request that names a deadline gets an outcome only if the log is complete for that deadline, and only once the
+//! key's record has it, so that the key is remembered for as long as the request may be repeated.
+
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now, Wall};
+use tessa_endpoint::Address;
+
+use super::payment::Payment;
+use super::turn::{Proof, Shared};
+use super::{Action, Sender};
+use crate::log::Stage;
+use crate::settle::plan::{MAX_OFFERING, MAX_STORING};
+use crate::settle::{BY_OPERATOR, EVERY_TRY, Key, NoOutcome, Order, Record, Ruling, SETTLE_WAIT};
+
+/// With so many keys waiting in one thread, in about 1 GB, no further one waits for room in the log.
+const MAX_UNWRITTEN: usize = 600_000;
+/// How often such a key looks for room.
+const ROOM_PAUSE: Duration = Duration::from_secs(1);
+
+impl<W> Shared<W> {
+    /// Records a deadline for which the log had no room. Returns when to try again.
+    pub fn catch_up(&self, payment: &mut Payment<W>, now: Mono) -> Option<Mono> {
+        let later = payment.unwritten?.max(payment.record.marks.latest);
+        if self.book.admit(payment.mark.member).is_err() {
+            return Some(now + ROOM_PAUSE);
+        }
+        self.put(payment, Stage::Noted, |record| record.marks.latest = later);
+        payment.unwritten = None;
+        None
+    }
+}
+
+impl<W> Sender<W> {
+    /// Opens a try that is offered until `ends`, unless the key has one that this request repeats.
+    pub fn offer(&mut self, who: W, order: Order, ends: Mono, until: Mono, now: Now) {
+        let (key, deadline) = (order.key.clone(), order.deadline);
+        let taken =
+            self.take_order(order, ends, now).and_then(|()| self.cover(&key, deadline, now));
+        self.answer(who, &key, taken.map(|()| deadline.unwrap_or_default()), until, now);
+    }
+
+    /// Opens nothing. `deadline` is that of a POST which is to be told the outcome.
+    pub fn read(&mut self, who: W, key: &Key, deadline: Option<Wall>, until: Mono, now: Now) {
+        let found = self.cover(key, deadline, now);
+        self.answer(who, key, found.map(|()| deadline.unwrap_or_default()), until, now);
+    }
+
+    /// Voids every try of the key, if it still can. `deadline` is the payment's own, if the client says.
+    pub fn void(&mut self, who: W, key: &Key, deadline: Option<Wall>, until: Mono, now: Now) {
+        let taken =
+            self.take_void(key, deadline, now).and_then(|()| self.cover(key, deadline, now));
+        self.answer(who, key, taken.map(|()| EVERY_TRY), until, now);
+    }
+
+    /// Names further instances through which the key's open try may settle.
+    pub fn widen(&mut self, key: &Key, to: &[Address], now: Now) {
+        self.payments.get_mut(key).into_iter().for_each(|it| self.shared.widen(it, to, now));
+    }
+
+    /// Ends a try with the operator's word.
+    pub fn settle(&mut self, who: W, key: &Key, ruling: Ruling, now: Now) {
+        let settled = self.take_ruling(key, ruling, now).map(|()| Wall::default());
+        self.answer(who, key, settled, now.mono + SETTLE_WAIT, now);
+    }
+
+    /// The key's state, which stays in memory until [`advance`](Self::advance) finds no use for it.
+    pub(super) fn find(
+        &mut self,
+        key: &Key,
+        now: Now,
+    ) -> Result<Option<&mut Payment<W>>, NoOutcome> {
+        if !self.payments.contains_key(key)
+            && let Some((record, seq)) = self.shared.book.get(key).map_err(NoOutcome::NoRoom)?
+        {
+            let payment = Payment::new(record, seq, &self.claims, now.mono);
+            assert!(!payment.is_open(), "an open try stays in memory");
+            self.payments.insert(key.clone(), payment);
+        }
+        Ok(self.payments.get_mut(key))
+    }
+
+    /// Makes a known key's outcome good for a request's `deadline`.
+    fn cover(&mut self, key: &Key, deadline: Option<Wall>, now: Now) -> Result<(), NoOutcome> {
+        self.find(key, now)?;
+        let payment = self.payments.get_mut(key).ok_or(NoOutcome::NoRecord)?;
+        self.shared.book.check_complete(key, Some(&payment.record), deadline)?;
+        let Some(later) = deadline.filter(|&it| it > payment.record.marks.latest) else {
+            return Ok(());
+        };
+        if !payment.is_open()
+            && let Err(why) = self.shared.book.admit(payment.mark.member)
+        {
+            // A full disk must not hide a verdict from a client that gives each repeat a fresh deadline.
+            let may_wait = payment.record.state.is_verdict() && later <= now.wall + MAX_OFFERING;
+            if !may_wait || self.shared.agenda.timers() >= MAX_UNWRITTEN {
+                return Err(NoOutcome::NoRoom(why));
+            }
+            payment.unwritten = payment.unwritten.max(Some(later));
+        } else {
+            self.shared.put(payment, payment.stage(), |record| record.marks.latest = later);
+        }
+        Ok(())
+    }
+
+    fn take_order(&mut self, order: Order, ends: Mono, now: Now) -> Result<(), NoOutcome> {
+        self.find(&order.key, now)?;
+        let (shared, key) = (&mut self.shared, order.key.clone());
+        let payment = self.payments.get_mut(&key);
+        shared.book.check_complete(&key, payment.as_ref().map(|it| &*it.record), order.deadline)?;
+        let Some(payment) = payment else {
+            let (record, seq, attempt) = shared.open(order, None, ends, now)?;
+            let mut payment = Payment::new(record, seq, &self.claims, now.mono);
+            payment.begin(attempt, now.mono);
+            self.payments.insert(key, payment);
+            return Ok(());
+        };
+        if !payment.record.matches(&order.to, order.name.as_ref(), &order.content) {
+            return Err(NoOutcome::Conflict);
+        }
+        shared.widen(payment, &order.to, now);
+        let (record, waiting) = (&payment.record, payment.next_deadline());
+        let latest = waiting.max(Some(record.deadline.max(record.voided)));
+        if order.deadline <= latest || record.state.is_verdict() {
+            return Ok(());
+        }
+        // One whose name did not resolve has no member to be stored for.
+        let may_be_stored =
+            payment.is_open() && !record.to.is_empty() && !record.marks.is_inherited;
+        if record.kept().is_some() || may_be_stored && order.wishes.stored.is_some() {
+            shared.prolong(payment, &order, now);
+            return Ok(());
+        }
+        payment.next = Some(Box::new((order, ends)));
+        shared.open_next(payment, now)
+    }
+
+    fn take_void(&mut self, key: &Key, deadline: Option<Wall>, now: Now) -> Result<(), NoOutcome> {
+        self.find(key, now)?;
+        // A POST that is still on its way may be one to be stored.
+        let (shared, latest) =
+            (&mut self.shared, deadline.unwrap_or_default().max(now.wall + MAX_STORING));
+        let Some(payment) = self.payments.get_mut(key) else {
+            shared.book.check_complete(key, None, deadline)?;
+            shared.book.admit(shared.address.isd_as).map_err(NoOutcome::NoRoom)?;
+            let mut record = Record::deleted(key.clone(), shared.address, now.wall);
+            (record.marks.latest, record.marks.horizon) = (latest, shared.book.horizon(key));
+            let seq = shared.book.put(&record, Stage::Ended);
+            self.payments.insert(key.clone(), Payment::new(record, seq, &self.claims, now.mono));
+            return Ok(());
+        };
+        payment.next = None;
+        if payment.record.voided != EVERY_TRY && !payment.record.state.is_verdict() {
+            shared.put(payment, payment.stage(), |record| {
+                (record.voided, record.marks.latest) = (EVERY_TRY, latest.max(record.marks.latest));
+            });
+        }
+        Ok(())
+    }
+
+    fn take_ruling(&mut self, key: &Key, ruling: Ruling, now: Now) -> Result<(), NoOutcome> {
+        self.find(key, now)?;
+        let payment = self.payments.get_mut(key).ok_or(NoOutcome::NoRecord)?;
+        match &payment.attempt {
+            _ if !payment.is_open() => payment.record.repeats(ruling.state),
+            Some(attempt) if !attempt.is_offering() => {
+                payment.record.is_meant_by(ruling)?;
+                let proof = Proof::Operator(ruling.state);
+                self.shared.end(payment, proof, Some(BY_OPERATOR.to_owned()), now);
+                Ok(())
+            }
+            _ => Err(NoOutcome::NotOpen("it is still being offered".to_owned())),
+        }
+    }
+
+    /// Lets a request wait for the outcome of a try with the deadline in `taken`, or refuses it.
+    pub(super) fn answer(
+        &mut self,
+        who: W,
+        key: &Key,
+        taken: Result<Wall, NoOutcome>,
+        until: Mono,
+        now: Now,
+    ) {
+        match taken {
+            Ok(deadline) => {
+                let payment = self.payments.get_mut(key).expect("a request's key is in memory");
+                payment.wait(who, deadline, now.mono, until);
+            }
+            Err(why) => self.shared.actions.push(Action::Tell(who, Err(why))),
+        }
+        self.advance(key, now);
+    }
+}
