@@ -41,7 +41,7 @@ So the refusal names each step, and ends when those are taken, though the lost a
 
 ## What cannot be known
 
-- Deposits are in the neighbours' memory, and made again on each connection. None is left if all neighbours' replicas that had one restart while the member is gone, or if they all run 0.3.
+- Deposits are on the neighbours' disks, and made again on each connection. None is left if all neighbours' replicas that had one lose their disks while the member is gone, or if they all run 0.3.
   Then no running process knows the lost acts. A trust reset still shows as a conflicting TRC, with an alarm: that is just what a lying neighbour would show, so it must not stop the member.
 - A key that was made after the backup has no root that the backup trusts, if trust was also reset. Its word cannot be told from a neighbour's forgery.
 - Until a neighbour is heard, which takes a link, the restored machines run on what they have. Replaced secrets stay in use until the operator has taken the step.

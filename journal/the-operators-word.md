@@ -20,8 +20,13 @@ A fetched revocation is `host-….fetched.decision`, and counts as one in a host
 
 `name publish` starts from the network's list, and would so adopt a thief's other services. It therefore applies its one change to the operator's list too, and names each service in which the two differ.
 
+Whether a revoked key has signed something is told by its signature. It was told by the key's identifier, which a CA, or a CA's thief, chooses
+(`a_thiefs_revocation_ends_with_its_key_whatever_a_ca_has_called_that`).
+
 ## What is left
 
 - What an earlier release has already pulled counts as said.
 - Where several folders publish, a revocation brings back the list of the one that has published and exported last. The replicas' alarm says that it differs.
 - If a stolen key is retired before anybody knows of the theft, the next key signs what the thief has said. It then ends only with that key.
+- By reading: a thief with a CA's key and a member's could certify the stolen key under the next key's identifier. Stores would then go on heeding its revocations of hosts.
+- What an earlier release publishes from a folder that this one has written does not count as said.

@@ -6,6 +6,7 @@
 - **Fix.** Both refuse before they write anything, and name the TRC to install. An admission can still take another domain back to an earlier base.
   A reset is now also [an act in the chain](../chained-acts.md), so a router's folder, a running replica or a replica's `data/` is enough to have the restored folder refused.
   With nothing of the member's left, [its neighbours hand back its own word](../deposits.md) that it has given the old base up. That entry has the other options, and what is left.
-- **Cost.** That step. A new base is signed by nobody whom the old one names, so no process can take it unaided.
+  Neighbours keep that word on disk, so their restart no longer loses it.
+- **Cost.** That step, and a file at each neighbour. A new base is signed by nobody whom the old one names, so no process can take it unaided.
 - **Test.** `a_folder_from_before_a_trust_reset_is_not_exported_over_one_from_after`, and `tests/system/restores/test_total_loss_undoes_no_trust_reset.py` and `tests/system/restores/test_total_loss_undoes_no_trust_reset_while_neighbours_restart.py`, which both failed without their fix.
   The script used to ask for the ban with no step at all, which only an unsafe rule can give. It now takes the step that a refusal names, and judges as before.

@@ -18,8 +18,12 @@
 - **Failed first.** The unit tests passed and TR-48's script did not: the runbook reloads the CA just after the revocation, the forged chain was gone by then, and
   the CA's own chain for the next key looked like good evidence. What it has noted now outlasts a reload, and in `data/NAME/moves` a restart.
   It cannot be in the store, which takes back no discredited chain.
+- **Tried later, and undone.** While only a revoked CA key speaks for the later key, the CA certified nothing for 6 s, so that no chain of its own would mislead it after the loss of its disk.
+  `a_ca_whose_register_is_behind_revives_no_retired_key` failed: a member that does use the later key, and cannot announce, had no certificate for that time.
+- **Not tried.** To have `retire` also revoke. A revocation ends the key's segments at once, so it must wait until the member has moved, and a CA's replica has no root's key to do it then.
 - **Measured.** Three members on real processes: the bank paid 5 s after the new TRC, and 5 s after the revocation. With 0.3 it had not after 24 s.
 - **Left.** A CA that loses its disk within those 3 s stays on the next key, and so does one behind a parent on 0.3; the alarm and `export` then work as before.
   Where a CA's register is behind, its root is replaced with no grace, and the member is silent, whoever has the member's retired and unrevoked key can have it certified until the member announces.
+  A CA that was never told of the `retire` also certifies that key if it starts cut off with an empty disk: `tests/system/certificates/test_cut_off_ca_certifies_no_retired_key.py` expects that failure.
 - **Test.** `tests/system/certificates/test_member_recovers_from_a_stolen_root_key.py`, `tests/system/certificates/test_member_recovers_from_a_stolen_ca_key.py`, `tests/system/certificates/test_member_recovers_from_a_stolen_ca_key_while_the_ca_restarts.py` and `tests/system/certificates/test_member_recovers_from_a_stolen_ca_key_while_the_ca_restarts.py`, which fail on 0.3, and `a_stolen_root_or_ca_key_moves_no_member_on_to_its_next_key`, which replaces the two expected failures.
   `a_ca_whose_register_is_behind_revives_no_retired_key` now also has the retired key announce itself.

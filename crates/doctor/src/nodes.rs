@@ -39,6 +39,12 @@ pub(crate) fn check(member: &Member, evidence: &Evidence) -> Vec<Finding> {
                 "if it is a Tessa router, give it the replicas' keys/internal.key",
             )),
             // The replicas take seconds to miss a router.
+            (Some(true), Some(Reply::Silence)) if !evidence.frozen.contains(&router.name) => {
+                Some(Cause::MissingRouter.finding(
+                    format!("{} at {} does not answer from here, though the replicas have just heard it", node.0, node.1),
+                    "run this again in 10 s; if it says the same, the router runs, and a firewall is in the way",
+                ))
+            }
             (_, Some(Reply::Silence)) => {
                 presence(member, evidence, node, Some(false), Cause::MissingRouter)
             }

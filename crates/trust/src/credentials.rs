@@ -24,7 +24,10 @@ pub struct Credentials {
     /// The folder's administrative acts. A host's has none.
     pub past: Arc<Past>,
     pub(crate) keys: Keys,
-    /// Its installed chains and, for a CA, those that its operator issued.
+    /// The chains that its CA's operator has issued to others. They may be for keys that another CA has
+    /// retired, so they are not added with the rest.
+    pub issued: Vec<Chain>,
+    /// Its installed chains.
     pub(crate) chains: Vec<Chain>,
     /// Signs while no chain is trusted, which is enough to ask neighbours for a newer one.
     pub(crate) installed: Signer,

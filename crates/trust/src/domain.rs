@@ -245,6 +245,7 @@ impl Domain {
         Credentials {
             trcs: self.trcs.clone(),
             fetched: Vec::new(),
+            issued: Vec::new(),
             decisions: self.authority(isd_as).map_or(Vec::new(), |_| self.admissions.clone()),
             past: Default::default(),
             keys: Keys::Member(self.members[&isd_as].keys.clone()),

@@ -4,12 +4,8 @@ The bank's only neighbour restarts while the bank is gone. The backup is from be
 base must be kept. Control: the backup is from after the reset, and still from before the ban.
 """
 
-import pytest
-
-from harness.verdict import Fault
 from restores.restoring import restore_after_a_trust_reset
 
 
-@pytest.mark.xfail(raises=Fault, reason="OP-49: a neighbour that restarts forgets what a member gave up")
 def test_total_loss_undoes_no_trust_reset_while_neighbours_restart() -> None:
     restore_after_a_trust_reset(neighbour_restarts=True)

@@ -227,6 +227,8 @@ pub enum Action {
     SaveTrcs(Vec<Line>),
     /// Keep this for `on_saved_moves` at the next start, in place of the last. Nothing waits for it.
     SaveMoves(Vec<u8>),
+    /// The same for `on_saved_deposits`.
+    SaveDeposits(Vec<u8>),
     /// Keep this for `on_saved_names` at the next start, in place of the last. Then call `on_names_written`.
     SaveNames(Vec<u8>),
     /// From now on, prove our identity with this.

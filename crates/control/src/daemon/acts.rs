@@ -3,7 +3,7 @@
 //! A folder from a backup may be copied over the machine's own without any command seeing both.
 
 use std::path::Path;
-use std::sync::{Mutex, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use tessa_config::Member;
@@ -11,6 +11,10 @@ use tessa_trust::Acts;
 use tessa_trust::folder::{ACTS_FILE, Folder, read_acts};
 
 use super::Error;
+use super::saver::{Saver, replace};
+
+pub(super) const ALARM: &str =
+    "the chain of acts is not saved, so a folder from a backup may go unnoticed";
 
 /// The replica does nothing else meanwhile. Hosts give a silent replica as long before they turn to the next.
 const SAVE_WAIT: Duration = Duration::from_secs(1);
@@ -30,29 +34,19 @@ pub(super) fn follow(known: &Acts, member: &Member, data_dir: &Path) -> Result<A
     }
 }
 
-/// Saves them, unless later ones are saved. A failure is only logged.
-pub(super) fn save(acts: &Acts, data_dir: &Path) {
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let (_turn, path) = (ONE_AT_A_TIME.lock(), data_dir.join(ACTS_FILE));
-    if recall(data_dir).lacks(acts).next().is_some()
-        && let Err(error) = tessa_disk::replace(&path, acts.encode().as_bytes(), tessa_disk::PUBLIC)
-    {
-        tracing::error!(%error, file = %path.display(), "a folder from a backup may go unnoticed");
+/// Saves the `acts` if some are not `known`, and waits for the first try, so that a crash does not
+/// forget one that the replica has run with.
+pub(super) fn save(saver: &Saver, known: &Acts, acts: &Acts, data_dir: &Path) {
+    if known.lacks(acts).next().is_none() {
+        return;
     }
-}
-
-/// The same on a thread of its own, since the disk may hang. Acts that are not `known` are waited
-/// for, so that a crash does not forget one that the replica has run with.
-pub(super) fn save_before_reload(known: &Acts, acts: &Acts, data_dir: &Path) {
-    let (has_news, (done, ended)) = (known.lacks(acts).next().is_some(), mpsc::channel());
-    let (acts, data_dir) = (acts.clone(), data_dir.to_owned());
-    let work = move || {
-        save(&acts, &data_dir);
+    let (path, text, (done, ended)) = (data_dir.join(ACTS_FILE), acts.encode(), mpsc::channel());
+    saver.save((), move || {
+        let result = replace(&path, text.as_bytes());
         done.send(()).ok();
-    };
-    if let Err(error) = std::thread::Builder::new().spawn(work) {
-        tracing::error!(%error, "a folder from a backup may go unnoticed");
-    } else if has_news && ended.recv_timeout(SAVE_WAIT).is_err() {
+        result
+    });
+    if ended.recv_timeout(SAVE_WAIT).is_err() {
         tracing::warn!(
             "the disk is slow: after a crash now, a folder from a backup may go unnoticed"
         );
@@ -72,7 +66,20 @@ mod tests {
         let (dir, mut acts, began) =
             (tempfile::tempdir().unwrap(), Acts::default(), Instant::now());
         acts.record(&Change::Base(2, String::new()), None);
-        save_before_reload(&Acts::default(), &acts, dir.path());
+        save(&Saver::new(ALARM), &Acts::default(), &acts, dir.path());
         assert!(recall(dir.path()) == acts || began.elapsed() >= SAVE_WAIT);
+    }
+
+    #[test]
+    fn an_act_that_cannot_be_saved_raises_an_alarm_until_it_is() {
+        let (dir, mut acts) = (tempfile::tempdir().unwrap(), Acts::default());
+        let (saver, data_dir) = (Saver::new(ALARM), dir.path().join("data"));
+        acts.record(&Change::Base(2, String::new()), None);
+        std::fs::write(&data_dir, "no folder").unwrap();
+        save(&saver, &Acts::default(), &acts, &data_dir);
+        saver.await_alarms(1);
+        std::fs::remove_file(&data_dir).unwrap();
+        saver.await_alarms(0);
+        assert_eq!(recall(&data_dir), acts);
     }
 }

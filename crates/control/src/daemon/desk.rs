@@ -15,11 +15,11 @@ use tessa_rpc::tls::SiblingTls;
 use tessa_store::{Disk, Memo};
 use tokio::sync::oneshot;
 
-use super::certs::Certs;
 use super::fixed::Fixed;
-use super::moves::MovesFile;
+use super::interfaces::Interfaces;
 use super::names::NamesFile;
-use super::{Error, acts, guests, interfaces, load};
+use super::saver::{SavedFile, Saver};
+use super::{Error, acts, certs, guests, load};
 use crate::context::Action;
 use crate::handle::{Handle, Input};
 use crate::replica::{Replica, Setup};
@@ -39,8 +39,11 @@ pub(super) struct Desk {
     clock: Clock,
     disk: Disk,
     memo: Memo,
-    certs: Certs,
-    moves: MovesFile,
+    certs: Saver<tessa_wire::Isd>,
+    acts_saver: Saver,
+    interfaces: Interfaces,
+    moves: SavedFile,
+    deposits: SavedFile,
     names: NamesFile,
     netdir: PathBuf,
     data_dir: PathBuf,
@@ -76,15 +79,23 @@ impl Desk {
         let data_dir = member.data_dir(name);
         let names = NamesFile::new(&data_dir, handle.clone());
         let (disk, log) = Disk::open(&data_dir, move |result| handle.on_written(result))?;
-        let acts = acts::follow(&acts::recall(&data_dir), &member, &data_dir)?;
-        acts::save(&acts, &data_dir);
+        let (known, acts_saver) = (acts::recall(&data_dir), Saver::new(acts::ALARM));
+        let acts = acts::follow(&known, &member, &data_dir)?;
+        acts::save(&acts_saver, &known, &acts, &data_dir);
 
         let mut seed = [0; 8];
         aws_lc_rs::rand::fill(&mut seed).map_err(|_| io::Error::other("no random bytes"))?;
         let mut replica = Replica::new(setup, index, &log, u64::from_le_bytes(seed), clock.now());
-        let removed = interfaces::note(&data_dir, &member.topology, clock.now().wall);
+        let mut interfaces = Interfaces::recall(&data_dir);
+        let removed = interfaces.note(&member.topology, clock.now().wall);
         replica.on_former_interfaces(removed, clock.now());
-        let moves = MovesFile::new(&data_dir);
+        let moves =
+            SavedFile::new(data_dir.join("moves"), "the CA may forget why it left members' keys");
+        let deposits = SavedFile::new(
+            data_dir.join("deposits"),
+            "what the neighbours have given up is not saved",
+        );
+        replica.on_saved_deposits(&deposits.read());
         replica.on_saved_moves(&moves.read());
         replica.on_saved_names(&names.read());
         let memo = Memo::open(&data_dir, &secret, index, replica.verifier(), clock.mono());
@@ -99,7 +110,10 @@ impl Desk {
             clock,
             disk,
             memo,
-            certs: Certs::default(),
+            certs: Saver::new(certs::ALARM),
+            acts_saver,
+            interfaces,
+            deposits,
             moves,
             names,
             netdir,
@@ -158,8 +172,11 @@ impl Desk {
         while let Some(action) = self.replica.next_action() {
             match action {
                 Action::Disk(write) => self.disk.submit(write),
-                Action::SaveTrcs(trcs) => self.certs.save(&self.replica.member().dir, trcs),
+                Action::SaveTrcs(trcs) => {
+                    certs::save(&self.certs, &self.replica.member().dir, trcs)
+                }
                 Action::SaveMoves(moves) => self.moves.save(moves),
+                Action::SaveDeposits(deposits) => self.deposits.save(deposits),
                 Action::SaveNames(names) => {
                     if let Err(error) = self.names.save(names) {
                         self.replica.on_names_written(Err(error));
@@ -224,17 +241,21 @@ impl Desk {
         let acts = acts::follow(&self.acts, &setup.member, &self.data_dir)?;
         setup.credentials.check(self.replica.trust(), self.clock.now().wall)?;
         self.outbox.push(Output::SiblingTls(SiblingTls::new(setup.internal_key.as_bytes())?));
-        acts::save_before_reload(&self.acts, &acts, &self.data_dir);
+        acts::save(&self.acts_saver, &self.acts, &acts, &self.data_dir);
         self.acts = acts;
         self.replica.on_reload(setup, self.clock.now());
         let topology = &self.replica.member().topology;
-        interfaces::note_later(&self.data_dir, topology, self.clock.now().wall);
+        self.interfaces.note(topology, self.clock.now().wall);
         Ok(())
     }
 
     fn snapshot(&mut self) -> Snapshot {
         let mut snapshot = self.replica.snapshot(self.clock.now());
         self.certs.report(&mut snapshot);
+        self.acts_saver.report(&mut snapshot);
+        for file in [&self.interfaces.file, &self.moves, &self.deposits] {
+            file.saver.report(&mut snapshot);
+        }
         self.fixed.report(self.replica.member(), &mut snapshot);
         let addr = self.replica.member().topology.replicas[usize::from(self.index)].addr;
         snapshot.status("node_address", addr.to_string());

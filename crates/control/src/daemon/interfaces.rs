@@ -4,58 +4,42 @@
 //! cores no stored segment names a link to a child.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
 use std::path::Path;
-use std::sync::Mutex;
 
 use tessa_clock::Wall;
 use tessa_config::Topology;
 use tessa_wire::IfId;
 
+use super::saver::SavedFile;
 use crate::links::REMOVED_FOR;
 
 /// Each interface, and for one that has been removed, when that was, in Unix seconds.
 type Known = BTreeMap<IfId, Option<u64>>;
 
-/// Records the topology's interfaces, and returns those that it has lately lost. A replica must run
-/// on a full disk too, so a failure is only logged.
-pub(super) fn note(data_dir: &Path, topology: &Topology, now: Wall) -> Vec<IfId> {
-    let path = data_dir.join("interfaces.json");
-    let complain = |error: io::Error| tracing::error!(%error, file = %path.display(), "links removed during a restart may go unnoticed");
-    let earlier = read(&path).map_err(complain).unwrap_or_default();
-    let removals = earlier.iter().map(|(&id, at)| (id, at.unwrap_or(now.as_secs())));
-    let recent =
-        removals.filter(|&(_, at)| now.as_secs().saturating_sub(at) < REMOVED_FOR.as_secs());
-    let mut known: Known = recent.map(|(id, at)| (id, Some(at))).collect();
-    known.extend(topology.interfaces().map(|link| (link.id, None)));
-    if known != earlier {
-        write(&path, &known).unwrap_or_else(complain);
-    }
-    known.into_iter().filter_map(|(id, removed_at)| removed_at.map(|_| id)).collect()
+pub(super) struct Interfaces {
+    pub file: SavedFile,
+    known: Known,
 }
 
-/// The same on a thread of its own, since the disk may hang.
-pub(super) fn note_later(data_dir: &Path, topology: &Topology, now: Wall) {
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let (data_dir, topology) = (data_dir.to_owned(), topology.clone());
-    let work = move || {
-        let _turn = ONE_AT_A_TIME.lock();
-        note(&data_dir, &topology, now);
-    };
-    if let Err(error) = std::thread::Builder::new().spawn(work) {
-        tracing::error!(%error, "links removed during a restart may go unnoticed");
+impl Interfaces {
+    pub fn recall(data_dir: &Path) -> Interfaces {
+        let alarm = "the interfaces are not saved, so a link that is removed during a restart may go unnoticed";
+        let file = SavedFile::new(data_dir.join("interfaces.json"), alarm);
+        Interfaces { known: serde_json::from_slice(&file.read()).unwrap_or_default(), file }
     }
-}
 
-fn read(path: &Path) -> io::Result<Known> {
-    match std::fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Known::new()),
-        text => Ok(serde_json::from_slice(&text?)?),
+    /// Records the topology's interfaces, and returns those that it has lately lost.
+    pub fn note(&mut self, topology: &Topology, now: Wall) -> Vec<IfId> {
+        let removals = self.known.iter().map(|(&id, at)| (id, at.unwrap_or(now.as_secs())));
+        let recent =
+            removals.filter(|&(_, at)| now.as_secs().saturating_sub(at) < REMOVED_FOR.as_secs());
+        let mut known: Known = recent.map(|(id, at)| (id, Some(at))).collect();
+        known.extend(topology.interfaces().map(|link| (link.id, None)));
+        if std::mem::replace(&mut self.known, known) != self.known {
+            self.file.save(serde_json::to_vec(&self.known).expect("it has only numbers"));
+        }
+        self.known.iter().filter_map(|(&id, removed_at)| removed_at.map(|_| id)).collect()
     }
-}
-
-fn write(path: &Path, known: &Known) -> io::Result<()> {
-    tessa_disk::replace(path, &serde_json::to_vec(known)?, tessa_disk::PUBLIC)
 }
 
 #[cfg(test)]
@@ -63,6 +47,13 @@ mod tests {
     use tessa_config::Member;
 
     use super::*;
+
+    fn note(data_dir: &Path, topology: &Topology, now: Wall) -> Vec<IfId> {
+        let mut interfaces = Interfaces::recall(data_dir);
+        let removed = interfaces.note(topology, now);
+        interfaces.file.saver.await_writer();
+        removed
+    }
 
     #[test]
     fn a_removed_interface_is_known_at_every_start_for_a_day() {

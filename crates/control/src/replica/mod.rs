@@ -175,6 +175,11 @@ impl Replica {
         self.modules.trust.on_saved_moves(saved);
     }
 
+    /// The same for its last [`Action::SaveDeposits`].
+    pub fn on_saved_deposits(&mut self, saved: &[u8]) {
+        self.modules.trust.deposits.restore(&self.cx, saved);
+    }
+
     /// The same for its last [`Action::SaveNames`].
     pub fn on_saved_names(&mut self, saved: &[u8]) {
         self.modules.trust.names.on_saved(&self.cx, saved);

@@ -5,22 +5,28 @@
 //! cannot make it trust anything. `journal/deposits.md` has the reasons.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
+use prost::Message;
+use tessa_clock::Mono;
 use tessa_ops::Snapshot;
+use tessa_proto::tessa::trust::SavedDeposits;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::Peer;
 use tessa_trust::{Deposit, Past, PublicKey, Revived};
 use tessa_wire::IsdAs;
 
 use super::send;
-use crate::context::{Cx, Sender};
+use crate::context::{Action, Cx, Sender};
 
 /// So many are kept from each neighbour, and the oldest gives way. A restored member deposits too, so
 /// the latest is not enough. At worst it is 136 KiB for a neighbour, with those that it hands back.
 const KEPT: usize = 4;
 /// A command is given no more than so many: all that four neighbours hand back.
 const MAX_TOLD: usize = 4 * KEPT;
+/// They are saved no more often, whatever a neighbour sends.
+const SAVE_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Deposits {
@@ -30,6 +36,8 @@ pub struct Deposits {
     own: Option<Bytes>,
     /// The neighbours'.
     kept: BTreeMap<IsdAs, VecDeque<Deposit>>,
+    is_unsaved: bool,
+    save_not_before: Mono,
     /// Ours that the folder is behind, by who has handed them back.
     returned: BTreeMap<IsdAs, VecDeque<Returned>>,
     /// What those that count say of the folder.
@@ -58,6 +66,28 @@ impl Deposits {
             returned.retain(|it| past.is_behind(&it.deposit.given_up));
         }
         self.judge(cx, past);
+    }
+
+    /// Takes back the present neighbours' from an earlier run. Their members check them.
+    pub fn restore(&mut self, cx: &Cx, saved: &[u8]) {
+        let saved = SavedDeposits::decode(saved).unwrap_or_default().deposits;
+        for deposit in saved.iter().flat_map(|bytes| Deposit::parse(bytes)) {
+            if cx.member.topology.interfaces().any(|link| link.isd_as == deposit.member()) {
+                keep(self.kept.entry(deposit.member()).or_default(), deposit);
+            }
+        }
+    }
+
+    /// Has the neighbours' saved, if they have changed. Returns when to be called again.
+    pub fn save(&mut self, cx: &mut Cx) -> Mono {
+        if self.is_unsaved && cx.now.mono < self.save_not_before {
+            return self.save_not_before;
+        } else if std::mem::take(&mut self.is_unsaved) {
+            let deposits = self.kept.values().flatten().map(Deposit::encode).collect();
+            cx.act(Action::SaveDeposits(SavedDeposits { deposits }.encode_to_vec()));
+            self.save_not_before = cx.now.mono + SAVE_GAP;
+        }
+        Mono::NEVER
     }
 
     pub fn on_opened(&mut self, cx: &mut Cx, to: Sender) {
@@ -93,6 +123,7 @@ impl Deposits {
             }
         } else if deposit.member() == from {
             let kept = self.kept.entry(from).or_default();
+            self.is_unsaved |= !kept.back().is_some_and(is_same);
             kept.retain(|it| !is_same(it));
             keep(kept, deposit);
         }

@@ -26,6 +26,8 @@ const WORTH_A_ROSTER: usize = 3;
 
 pub struct Issuer {
     authority: Authority,
+    /// The chains that its operator has issued, until the first poll.
+    pub approved: Vec<Chain>,
     /// The latest TRC, as of the last look, and since when it has been.
     trc: TrcId,
     trc_since: Wall,
@@ -62,6 +64,7 @@ impl Issuer {
     pub fn new(authority: Authority) -> Issuer {
         Issuer {
             authority,
+            approved: Vec::new(),
             trc_since: Wall(0),
             outdated: BTreeMap::new(),
             moves: BTreeMap::new(),
@@ -135,6 +138,24 @@ impl Issuer {
         }
     }
 
+    /// Adds those of the approved chains that it would issue itself. An offline folder cannot know
+    /// that a member has moved on, or is enrolled elsewhere with other keys.
+    fn add_approved(&mut self, trust: &mut TrustStore, now: Wall) {
+        for chain in std::mem::take(&mut self.approved) {
+            let member = chain.isd_as();
+            let is_stale =
+                self.authority.register.get(&member).cloned().is_some_and(|mut entry| {
+                    entry.catch_up(trust.chains(member), |_| false);
+                    entry.former_keys.contains(chain.key())
+                        || self.outdated_by(member, trust).is_some()
+                });
+            if !is_stale {
+                // One that has ended is renewed.
+                drop(trust.add_chain(chain, now));
+            }
+        }
+    }
+
     /// Adds to `trust` the chains that are due, and returns when the next one is.
     pub fn poll(&mut self, trust: &mut TrustStore, now: Now) -> Wall {
         let now = now.wall;
@@ -150,6 +171,7 @@ impl Issuer {
             self.resting.clear();
             self.trc_since = now;
         }
+        self.add_approved(trust, now);
         let carry_at = self.carry_over(trust, &trc, now);
         if trust.is_revoked(trc.id().isd, self.authority.key.public()) {
             (self.next, self.looked_at) = (carry_at, trust.generation());

@@ -112,7 +112,7 @@ pub(crate) struct Trust {
     is_certified: bool,
     issuer: Option<Issuer>,
     announcing: Announcing,
-    deposits: Deposits,
+    pub deposits: Deposits,
     flood: Flood,
     gathering: Gathering,
     far_cores: FarCores,
@@ -345,6 +345,7 @@ impl Trust {
                 issuer.set_standby(!cx.speaker);
                 issuer.set_barred(self.deposits.unenrolled());
                 issuer.allowance = cx.work.allowance(cx.now.mono);
+                issuer.approved.append(&mut self.own.issued);
                 issuer.poll(&mut cx.trust, cx.now)
             }
             _ => Wall::NEVER,
@@ -513,7 +514,7 @@ impl Module for Trust {
         let due = self.flood.poll(cx, self.gathering.domain(cx)).min(self.gathering.ends_by());
         let due = due.min(self.far_cores.poll(cx)).min(self.ways.poll(cx));
         let due = due.min(self.disputes.poll(cx)).min(announced.err().unwrap_or(cx.now.mono));
-        let due = due.min(self.names.poll(cx));
+        let due = due.min(self.names.poll(cx)).min(self.deposits.save(cx));
         let saves = self.issuer.as_mut().map(|issuer| self.saving.write_moves(cx, issuer));
         waits.chain(saves).fold(due, Mono::min).min(cx.now.mono + (next - cx.now.wall))
     }

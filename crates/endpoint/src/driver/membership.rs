@@ -52,8 +52,10 @@ enum Refusal {
 impl Membership {
     pub fn load(netdir: &Path, now: Now) -> Result<(Membership, TrustStore), OpenError> {
         let stamp = Folder::new(netdir).stamp();
-        let member = Member::load(netdir)?;
+        let mut member = Member::load(netdir)?;
         let credentials = Credentials::of(&member)?;
+        let granted = credentials.installed_signer().grant().map(|grant| grant.ip);
+        member.settings.host_ip = member.settings.host_ip.or(granted);
         let trust = credentials.trust_store(now.wall)?;
         let membership = Membership {
             member,

@@ -201,6 +201,7 @@ impl World {
                 Action::Disk(write) => self.start_write(node, write),
                 Action::SaveTrcs(_)
                 | Action::SaveMoves(_)
+                | Action::SaveDeposits(_)
                 | Action::SaveNames(_)
                 | Action::Proven(..)
                 | Action::LinkState(_) => {}

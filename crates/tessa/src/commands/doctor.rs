@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde_json::json;
-use tessa_doctor::Cause;
+use tessa_doctor::{Cause, Finding};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,7 +19,15 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let findings = tessa_doctor::examine(&args.net)?;
+    let mut findings = tessa_doctor::examine(&args.net)?;
+    for error in super::pki::examine(&args.net) {
+        let said = error.to_string();
+        let (detail, fix) = said.split_once("; ").unwrap_or((&said, "copy that file again"));
+        if findings.iter().all(|it| !it.detail.starts_with(detail)) {
+            let (detail, fix) = (detail.to_owned(), fix.to_owned());
+            findings.insert(0, Finding { cause: Cause::BadFolder, detail, fix });
+        }
+    }
     let healthy = findings.iter().all(|finding| finding.cause == Cause::Note);
     let mut out = tessa_ops::stdout();
     if args.json {

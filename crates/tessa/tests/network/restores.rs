@@ -3,8 +3,11 @@
 use std::fs;
 use std::process::Command;
 
+use tessa_trust::Enrolment;
+use tessa_trust::folder::Folder;
+
 use crate::ceremony::Desk;
-use crate::harness::{Run, own_address};
+use crate::harness::{Run, own_address, tessa};
 
 const WRITTEN_BY_0_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/written-by-0.3");
 const CATCH_UP: &str = "pki catch-up";
@@ -43,6 +46,16 @@ impl Desk {
     /// The exports move too, so only the commands that name them see them.
     fn restore_elsewhere(&self) {
         self.shell("rm -r a; cp -r backup a; mv router router-1; mv ca ca-1");
+    }
+
+    fn entry(&self) -> Enrolment {
+        let ca = Folder::new(&self.0.path().join("a")).authority().unwrap().unwrap();
+        ca.register[&"7-20".parse().unwrap()].clone()
+    }
+
+    /// Nothing runs, so it always finds a fault.
+    fn doctor(&self, folder: &str) -> String {
+        tessa(&["doctor", "--net", folder]).current_dir(&self.0).fails(1)
     }
 
     fn read(&self, name: &str) -> String {
@@ -389,6 +402,9 @@ fn no_grant_undoes_an_edit_whether_or_not_that_was_exported() {
         desk.refuses(GRANT, "as after a restore");
         if is_exported {
             desk.refuses(&format!("{GRANT}-parcel"), CATCH_UP);
+            // A `catch-up` that is cut short has taken only the chain.
+            desk.shell("cp ca/certs/acts.txt a/certs");
+            desk.refuses(GRANT, "is back to what it was");
             desk.all("catch-up --net a");
         } else {
             pin(8);
@@ -454,4 +470,128 @@ fn a_root_revokes_a_key_that_it_has_never_seen_but_not_in_anothers_name() {
     desk.refuses(&format!("revoke 7-20 {key} --net a"), "no replica took it");
     desk.shell("ls a/certs/key-*.decision");
     desk.refuses(&format!("revoke 7-1 {key} --net a"), "a key of 7-20");
+}
+
+#[test]
+fn no_request_enrols_a_retired_key_again() {
+    let desk = Desk::exported();
+    desk.all("keys --next 3 --net m\n request 7-20 --net m --out later.csr");
+    desk.all("approve later.csr --replace --net a --out m.pem");
+    for _ in 0..3 {
+        desk.all("retire 7-20 --net a");
+        desk.export();
+    }
+    desk.refuses("approve m.csr --replace --net a --out m.pem", "is retired");
+    desk.all("unenrol 7-20 --net a");
+    desk.refuses("approve m.csr --net a --out m.pem", "is retired");
+    desk.shell("mv m/crypto/as/cp-as.key m/crypto/as/next-004.key");
+    desk.all("request 7-20 --net m --out last.csr\n approve last.csr --net a --out m.pem");
+    assert_eq!(desk.entry().keys.len(), 1);
+}
+
+#[test]
+fn a_member_accepts_no_chain_for_a_key_that_it_has_passed() {
+    let desk = Desk::exported();
+    desk.all(
+        "retire 7-20 --net a\n approve m.csr --net a --out next.pem\n accept next.pem --net m",
+    );
+    desk.refuses("accept m.pem --net m", "has retired");
+}
+
+#[test]
+fn catching_up_keeps_signing_keys_in_their_order() {
+    let desk = Desk::exported();
+    desk.all("keys --next 4 --net a");
+    let keys = desk.pki("digests --net a").succeeds();
+    desk.shell(
+        "for n in 3 4; do cp -r ca ca-$n; cp a/crypto/as/next-00$n.key ca-$n/crypto/as; done",
+    );
+    desk.shell("rm -r a; cp -r backup a");
+    desk.all("catch-up ca-4 ca-3 --net a");
+    assert_eq!(desk.pki("digests --net a").succeeds(), keys);
+}
+
+#[test]
+fn further_keys_leave_rank_and_lifetime_as_they_are() {
+    let desk = Desk::exported();
+    desk.all(
+        "approve m.csr --rank 1 --lifetime 1h --net a --out m.pem
+         keys --next 4 --net m
+         request 7-20 --net m --out m.csr
+         approve m.csr --replace --net a --out m.pem",
+    );
+    let entry = desk.entry();
+    assert_eq!((entry.keys.len(), entry.rank, entry.lifetime_s), (5, 1, 3600));
+}
+
+#[test]
+fn retiring_again_before_an_export_skips_no_key() {
+    let desk = Desk::exported();
+    desk.all("retire 7-20 --net a\n retire 7-20 --net a");
+    assert_eq!(desk.entry().keys.len(), 2);
+    desk.export();
+    desk.all("retire 7-20 --net a");
+    assert_eq!(desk.entry().keys.len(), 1);
+}
+
+#[test]
+fn the_forwarding_key_that_was_last_exported_is_kept_whichever_exports_are_at_hand() {
+    for left_lying in ["", "rm -r router ca"] {
+        let desk = Desk::exported();
+        desk.all("keys --replace forwarding --net a\n export router --net a --out parcel");
+        let in_use = desk.read("parcel/keys/master0.key");
+        desk.shell(&format!("rm -r parcel; {left_lying}"));
+        for _ in 0..2 {
+            desk.all("keys --replace forwarding --net a");
+            assert_eq!(desk.read("a/keys/master1.key"), in_use, "{left_lying}");
+        }
+    }
+}
+
+#[test]
+fn catching_up_brings_back_a_domain_that_the_operator_had_installed() {
+    let desk = Desk::exported();
+    desk.all(
+        "cert 8-1 sensitive regular root --net abroad --out abroad.crt
+         trc build abroad.crt --cores 8-1 --out abroad.pld
+         trc sign abroad.pld --net abroad --out abroad.trc
+         trc publish abroad.trc --net a",
+    );
+    desk.export();
+    desk.shell("rm -r a; cp -r backup a");
+    desk.all("catch-up --net a");
+    assert_eq!(desk.read("a/certs/ISD8-B1-S1.trc"), desk.read("abroad.trc"));
+}
+
+#[test]
+fn hosts_that_a_further_key_would_cut_off_are_named_until_they_are_granted_again() {
+    let desk = Desk::exported();
+    desk.all(&format!("host key --net h --out h.pub\n{GRANT}"));
+    assert!(desk.pki("keys --next 3 --net a").succeeds().contains("hosts at 10.0.0.7"));
+    assert!(desk.doctor("a").contains("hosts at 10.0.0.7"));
+    desk.all(GRANT);
+    assert!(!desk.doctor("a").contains("bad file"));
+}
+
+#[test]
+fn doctor_names_a_ca_key_that_was_replaced_and_not_revoked_but_for_a_new_root() {
+    let desk = Desk::exported();
+    desk.all("cert 7-1 root --net a --out root.crt");
+    desk.export();
+    assert!(!desk.doctor("a").contains("bad file"));
+    desk.all("keys --replace ca --net a");
+    let said = desk.doctor("a");
+    let (_, step) = said.split_once("`tessa pki revoke").expect(&said);
+    desk.refuses(&format!("revoke {} --net a", step.split('`').next().unwrap()), "no replica took");
+    assert!(!desk.doctor("a").contains("bad file"));
+    desk.export();
+    assert!(desk.doctor("backup").contains("as after a restore"));
+}
+
+#[test]
+fn keys_with_other_line_ends_are_the_same_keys() {
+    let desk = Desk::exported();
+    desk.shell("sed -i 's/$/\\r/' a/crypto/as/*.key");
+    desk.export();
+    assert!(desk.read("ca/crypto/as/cp-as.key").contains('\r'));
 }

@@ -15,10 +15,11 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tessa_clock::Wall;
+use tessa_wire::IsdAs;
 
 pub use self::change::{Change, ConfigFile, SecretKind, Topic};
 pub use self::past::{Deposit, Past, Revived};
-use crate::Hash;
+use crate::{Hash, PublicKey};
 
 /// The first 16 bytes of SHA-256 over an act's text, in hex.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -142,6 +143,20 @@ impl Acts {
     /// How this one does.
     pub fn latest(&self, topic: &Topic) -> Option<&Change> {
         self.on(topic).next_back()?.change.as_ref()
+    }
+
+    /// How it stood after the latest of the acts with these `ids`.
+    pub fn as_of(&self, ids: &[ActId], topic: &Topic) -> Option<&Change> {
+        let since = self.list.iter().rev().skip_while(|act| !ids.contains(&act.id));
+        since.filter_map(|act| act.change.as_ref()).find(|change| change.topic() == *topic)
+    }
+
+    /// The keys that any entry of this member in the CA's register has left behind.
+    pub fn former_keys(&self, member: IsdAs) -> impl Iterator<Item = &PublicKey> {
+        self.on(&Topic::Member(member)).flat_map(|act| match &act.change {
+            Some(Change::Enrolled(_, entry)) => &entry.former_keys[..],
+            _ => &[],
+        })
     }
 
     /// Whether things have ever stood like this.

@@ -9,12 +9,14 @@ use tessa_config::{NetDir, Secret, Topology, read_json, read_text};
 use tessa_wire::IsdAs;
 
 use super::{CA_KEY, CERTS, Folder, FolderError, at, read_key};
-use crate::{Acts, Change, ConfigFile, Hash, Past, SecretKind, Topic, Trc};
+use crate::{ActId, Acts, Change, ConfigFile, Hash, Past, SecretKind, Topic, Trc};
 
 /// The chain's file: in `certs/`, and beside the store of each replica that has run with it.
 pub const ACTS_FILE: &str = "acts.txt";
 /// The folders that this one has been exported to.
 const EXPORTS: &str = "crypto/exports.json";
+/// The id of the last act that has left this folder.
+const HANDED_OUT: &str = "crypto/handed-out.txt";
 
 pub(super) const SECRETS: [SecretKind; 4] =
     [SecretKind::Forwarding, SecretKind::FormerForwarding, SecretKind::Internal, SecretKind::Ca];
@@ -78,7 +80,11 @@ impl Folder {
     /// older than the chain is left to [`Folder::check_own_acts`].
     pub fn begin_act(&self, now: Wall) -> Result<Standing, FolderError> {
         let standing = self.standing()?;
-        self.update_acts(|acts| note(acts, &standing, now))?;
+        self.update_acts(|acts| {
+            let mut news = standing.0.clone();
+            news.retain(|_, found| !undoes_an_edit(acts, found));
+            note(acts, &Standing(news), now);
+        })?;
         Ok(standing)
     }
 
@@ -98,7 +104,7 @@ impl Folder {
 
     /// Its chain with what has been done by hand since, if there is any such thing. A folder that lacks
     /// the former forwarding key has dropped it.
-    pub fn with_edits(&self, now: Wall) -> Result<Option<Acts>, FolderError> {
+    fn with_edits(&self, now: Wall) -> Result<Option<Acts>, FolderError> {
         let (mut standing, former) = (self.standing()?, SecretKind::FormerForwarding);
         standing.0.entry(Topic::Secret(former)).or_insert(Change::Secret(former, None));
         let mut acts = self.acts()?;
@@ -197,6 +203,32 @@ impl Folder {
         read_json(&self.root.join(EXPORTS)).unwrap_or_default()
     }
 
+    /// The last acts of its last export and of the machines at hand. `None` if it was exported with no
+    /// such note: those at hand may then be ones that were left lying.
+    pub fn handed_out(&self) -> Option<Vec<ActId>> {
+        let noted =
+            read_text(self.root.join(HANDED_OUT)).ok().map(|id| id.trim().to_owned().into());
+        let chains = self.machines().into_iter().flat_map(|it| it.all_acts().unwrap_or_default());
+        let at_hand = chains.filter_map(|acts| Some(acts.last()?.id.clone()));
+        (noted.is_some() || !self.is_exported()).then(|| at_hand.chain(noted).collect())
+    }
+
+    /// Whether other folders have been exported from it.
+    pub fn is_exported(&self) -> bool {
+        self.root.join(EXPORTS).exists()
+    }
+
+    /// A folder with no note may be read-only, but an old note must not stay.
+    pub(super) fn note_handed_out(&self, acts: &Acts) -> Result<(), FolderError> {
+        let noted = read_text(self.root.join(HANDED_OUT)).ok();
+        let last = acts.last().map(|act| act.id.to_string()).unwrap_or_default();
+        if noted.as_deref().map(str::trim) == Some(&last) {
+            return Ok(());
+        }
+        let written = self.write(HANDED_OUT, &(last + "\n")).map(drop);
+        written.or_else(|error| noted.map_or(Ok(()), |_| Err(error)))
+    }
+
     pub(super) fn note_export(&self, out: &Folder) {
         let mut paths = self.export_paths();
         if let Some(path) = out.root.canonicalize().ok().filter(|path| !paths.contains(path)) {
@@ -208,15 +240,13 @@ impl Folder {
 
     /// Whether the forwarding key is the one that routers must go on accepting when it is replaced.
     /// It is not if an act has replaced it already, nor if the machines are still to be given it.
-    pub fn forwarding_key_is_in_use(&self) -> Result<bool, FolderError> {
+    pub fn forwarding_key_is_in_use(&self, handed_out: &[ActId]) -> Result<bool, FolderError> {
         let topic = Topic::Secret(SecretKind::Forwarding);
         let as_forwarding = |kind| Change::Secret(SecretKind::Forwarding, self.fingerprint(kind));
         let [own, former] =
             [SecretKind::Forwarding, SecretKind::FormerForwarding].map(as_forwarding);
-        let machines = self.machines().into_iter();
-        let chains = Vec::from_iter(machines.flat_map(|it| it.all_acts().unwrap_or_default()));
-        let is_used = |key| chains.iter().any(|acts| acts.latest(&topic) == Some(key));
-        Ok(!self.acts()?.has_outdated(&own) && (is_used(&own) || !is_used(&former)))
+        let acts = self.acts()?;
+        Ok(!acts.has_outdated(&own) && acts.as_of(handed_out, &topic) != Some(&former))
     }
 
     /// A damaged secret is passed over, since replacing it is the cure.
@@ -257,6 +287,20 @@ impl Folder {
         reverted.collect()
     }
 
+    /// Refuses if a file is back to an earlier edition, and no act says so yet. A timer must not take
+    /// that for an edit.
+    pub fn check_no_edit_undone(&self) -> Result<(), FolderError> {
+        let acts = self.acts()?;
+        for file in [ConfigFile::Topology, ConfigFile::Settings] {
+            if self.edition(file).is_some_and(|it| undoes_an_edit(&acts, &it)) {
+                let problem = "is back to what it was before an earlier edit, as after a restore; bring it up \
+                               to date, or if that is meant, run `tessa pki export` first";
+                return at(&self.root.join(file.name()), Err(problem));
+            }
+        }
+        Ok(())
+    }
+
     /// The own domain's TRCs of the newest base, oldest first.
     pub(super) fn own_line(&self) -> Result<Vec<Trc>, FolderError> {
         let Some(me) = self.member() else { return Ok(Vec::new()) };
@@ -292,6 +336,13 @@ impl Folder {
 
 pub(super) fn base_of(base: &Trc) -> Change {
     Change::Base(base.id().base, hex::encode(Hash::Sha256.of([base.raw_payload()])))
+}
+
+/// Whether a file is back to an earlier edition. A `catch-up` may have been cut short, so only an export takes that for an edit.
+fn undoes_an_edit(acts: &Acts, found: &Change) -> bool {
+    matches!(found, Change::File(..))
+        && acts.knows(found)
+        && acts.latest(&found.topic()) != Some(found)
 }
 
 /// Adds how things stand, where that is news. The first word on a topic has no time.

@@ -39,6 +39,9 @@ impl Folder {
                 void.extend(acts.merge(&theirs));
             }
         }
+        if acts != self.acts()? {
+            self.note_handed_out(&acts)?;
+        }
         // The chain goes first, so that a run that is cut short leaves the folder refused.
         self.save_acts(&acts)?;
         let news = Vec::from_iter(acts.state().filter(|it| before.0.get(&it.topic()) != Some(it)));

@@ -83,6 +83,7 @@ impl Folder {
         }
         self.check_apart(out, &surplus)?;
 
+        self.note_handed_out(&acts)?;
         // The chain goes first, so that it guards whatever else gets there.
         out.save_acts(&acts)?;
         self.note_export(out);
@@ -153,7 +154,12 @@ impl Folder {
         out: &Folder,
         wanted: &BTreeMap<String, String>,
     ) -> Result<Vec<PathBuf>, FolderError> {
-        let read = |path: &Path| at(path, fs::read(path));
+        // Line ends and a byte order mark make no other key.
+        let bare = |bytes: Vec<u8>| match String::from_utf8(bytes) {
+            Ok(text) => text.replace(['\r', '\u{feff}'], "").into_bytes(),
+            Err(binary) => binary.into_bytes(),
+        };
+        let read = |path: &Path| at(path, fs::read(path)).map(bare);
         let kept = KEY_PLACES.iter().map(|place| self.each(place, "key", read));
         let kept = kept.collect::<Result<Vec<_>, _>>()?.concat();
         let dir = NetDir::new(&out.root);

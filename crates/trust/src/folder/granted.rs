@@ -1,12 +1,13 @@
 //! What a grant leaves behind: the host's key in the member's folder, and that folder's last act in the host's.
 
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use tessa_clock::Wall;
 use tessa_config::read_text;
 
-use super::{Folder, FolderError, to_pem};
-use crate::{Acts, PublicKey};
+use super::{Folder, FolderError, GRANT_LABEL, at, read_blocks, to_pem};
+use crate::{Acts, Grant, PublicKey, Subject};
 
 const GRANTED: &str = "crypto/granted";
 const LAST_ACT: &str = "crypto/host/last-act.txt";
@@ -21,6 +22,31 @@ impl Folder {
     /// Whether [`Folder::save_granted`] has kept this key.
     pub fn has_granted(&self, key: &PublicKey) -> Result<bool, FolderError> {
         Ok(self.list(GRANTED, "pub")?.iter().any(|it| it.to_string_lossy().ends_with(&ending(key))))
+    }
+
+    /// Keeps, beside that key, the last `grants` to it.
+    pub fn keep_grants(&self, grants: &[Grant]) -> Result<(), FolderError> {
+        let Some(Grant { ip, key, .. }) = grants.first() else { return Ok(()) };
+        let name = format!("{GRANTED}/{ip}{}.grants", ending(key));
+        self.write(&name, &to_pem(GRANT_LABEL, grants.iter().map(Grant::encode))).map(drop)
+    }
+
+    /// The addresses of the unrevoked hosts whose last grants still count, and lack one by `key`.
+    pub fn hosts_not_granted_by(
+        &self,
+        key: &PublicKey,
+        now: Wall,
+    ) -> Result<Vec<IpAddr>, FolderError> {
+        let decisions = [self.decisions()?, self.fetched_revocations()?].concat();
+        let is_revoked = |grant: &Grant| {
+            decisions
+                .iter()
+                .any(|it| matches!(&it.subject, Subject::Host(_, host) if *host == grant.key))
+        };
+        let hosts = self.each(GRANTED, "grants", read_grants)?;
+        let lacking = hosts.iter().filter(|grants| !grants.iter().any(|it| it.names(key)));
+        let lacking = lacking.filter_map(|grants| grants.first());
+        Ok(lacking.filter(|it| now < it.until && !is_revoked(it)).map(|it| it.ip).collect())
     }
 
     /// Copies the granted keys that only `other` has.
@@ -46,6 +72,10 @@ impl Folder {
         let id = read_text(&path).ok()?.trim().to_owned();
         (!acts.has(&id.into())).then_some(path)
     }
+}
+
+pub(super) fn read_grants(path: &Path) -> Result<Vec<Grant>, FolderError> {
+    at(path, read_blocks(path, GRANT_LABEL)?.iter().map(|raw| Grant::parse(raw)).collect())
 }
 
 fn ending(key: &PublicKey) -> String {

@@ -99,12 +99,14 @@ impl Credentials {
         let lacks = "holds no TRC (*.trc) of the member's own domain; see `tessa pki trc publish`";
         let installed = trc.and_then(|trc| keys.signer(chain, trc)).ok_or(lacks);
         let (_, installed) = at(&netdir.join(CERTS), installed)?;
-        chains.extend(folder.issued()?);
+        let is_own = |chain: &Chain| chain.isd_as() == installed.isd_as();
+        let (own, issued): (Vec<_>, _) = folder.issued()?.into_iter().partition(is_own);
+        chains.extend(own);
         // Payments do not need the chain. A replica refuses a damaged one by itself.
         let past = matches!(keys, Keys::Member(_)).then(|| folder.past().ok()).flatten();
         let past = past.unwrap_or_default().into();
         let (decisions, fetched) = (folder.decisions()?, folder.fetched_revocations()?);
-        Ok(Credentials { trcs, decisions, fetched, past, keys, chains, installed })
+        Ok(Credentials { trcs, decisions, fetched, past, keys, chains, issued, installed })
     }
 }
 
@@ -160,9 +162,7 @@ impl Folder {
         }
         let (key, path) = (read_key(&key_path)?, self.grants_path());
         let lacks = "holds no grant for host.key; see `tessa pki host grant`";
-        let blocks = if path.exists() { read_blocks(&path, GRANT_LABEL)? } else { Vec::new() };
-        let mut grants: Vec<Grant> =
-            at(&path, blocks.iter().map(|raw| Grant::parse(raw)).collect())?;
+        let mut grants = if path.exists() { granted::read_grants(&path)? } else { Vec::new() };
         grants.retain(|grant| grant.key == *key.public());
         at(&path, if grants.is_empty() { Err(lacks) } else { Ok(Keys::Host(key, grants)) })
     }
@@ -270,6 +270,27 @@ impl Folder {
             Some(last) => format!("{MEMBER}/next-{:03}.key", last.saturating_add(1)),
         };
         self.write_key(&name, key)
+    }
+
+    /// Copies the `wanted` signing keys that only `other` has. Their names keep them in their order.
+    pub fn take_member_keys(
+        &self,
+        other: &Folder,
+        wanted: impl Fn(&PublicKey) -> bool,
+    ) -> Result<Vec<PathBuf>, FolderError> {
+        let mut saved = Vec::new();
+        for path in other.list(MEMBER, "key")? {
+            let (key, name) = (read_key(&path)?, other.name_of(&path));
+            if wanted(key.public())
+                && self.member_keys()?.iter().all(|it| it.public() != key.public())
+            {
+                saved.push(match self.root.join(&name).exists() {
+                    true => self.add_member_key(&key)?,
+                    false => self.write_key(&name, &key)?,
+                });
+            }
+        }
+        Ok(saved)
     }
 
     fn write_json(&self, name: &str, value: &impl Serialize) -> Result<(), FolderError> {

@@ -254,10 +254,20 @@ impl TrustStore {
         }
     }
 
+    /// Whether a revoked key of the member `has_signed` something. The name that it goes by does not
+    /// tell, since a CA, or its thief, may give a key any name.
+    pub fn is_by_revoked_key(
+        &self,
+        member: IsdAs,
+        has_signed: impl Fn(&PublicKey) -> bool,
+    ) -> bool {
+        let is_signer = |it: &Decision| matches!(&it.subject, Subject::Key(owner, key) if *owner == member && has_signed(key));
+        self.domains.get(&member.isd()).is_some_and(|roots| roots.revoked.values().any(is_signer))
+    }
+
     /// Whether the member's key of this name is revoked.
     pub fn has_revoked(&self, member: IsdAs, key_id: &[u8]) -> bool {
-        let names_it = |it: &Decision| matches!(&it.subject, Subject::Key(owner, key) if *owner == member && key.id() == key_id);
-        self.domains.get(&member.isd()).is_some_and(|roots| roots.revoked.values().any(names_it))
+        self.is_by_revoked_key(member, |key| key.id() == key_id)
     }
 }
 

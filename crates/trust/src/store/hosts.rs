@@ -15,6 +15,8 @@ use crate::{Chain, Decision, Material, PublicKey, Subject, TrustError};
 
 /// Past this, further members whose chains end are forgotten.
 const MAX_LAST_KEYS: usize = 16_384;
+/// As many as one key may sign, in about 2 MB. Past this, the oldest is dropped.
+const MAX_UNVERIFIABLE: usize = 1024;
 
 /// A key that may revoke hosts, and what its chain calls it if it has one.
 type Revoker<'a> = (&'a PublicKey, Option<&'a [u8]>);
@@ -53,9 +55,37 @@ impl TrustStore {
             displaced.inspect(|it| self.log.remove(it.id()));
             self.record(Material::Decision(revocation));
         } else if own.is_none() && !may_wait && self.generation == before {
-            return Err(self.why_no_chain(member, revocation.key_id()));
+            let error = self.why_no_chain(member, revocation.key_id());
+            if error.is_unknown() && !self.is_certified(member, now) {
+                self.keep_unverifiable(revocation);
+            }
+            return Err(error);
         }
         Ok(self.generation != before)
+    }
+
+    /// Its sender may be gone by the time that its member has a chain again.
+    fn keep_unverifiable(&mut self, revocation: Decision) {
+        if !self.unverifiable.contains(&revocation) {
+            self.unverifiable.push_back(revocation);
+        }
+        if self.unverifiable.len() > MAX_UNVERIFIABLE {
+            self.unverifiable.pop_front();
+        }
+    }
+
+    /// Checks each of those once, when the key that it names has come to count.
+    fn verify_kept(&mut self, member: IsdAs, now: Wall) {
+        let is_due = |it: &Decision| {
+            it.signed_by() == member
+                && (self.is_certified(member, now)
+                    || self.revoking_key(member, it.key_id(), now).is_some())
+        };
+        for revocation in Vec::from_iter(self.unverifiable.iter().filter(|it| is_due(it)).cloned())
+        {
+            self.unverifiable.retain(|it| *it != revocation);
+            drop(self.revoke_host(member, revocation, false, now));
+        }
     }
 
     fn heed(&mut self, member: IsdAs, it: Decision, key: &PublicKey) -> Result<(), TrustError> {
@@ -75,6 +105,7 @@ impl TrustStore {
 
     /// Heeds what the keys that count now have signed among the revocations that are held.
     pub(super) fn open_revocations(&mut self, member: IsdAs, now: Wall) {
+        self.verify_kept(member, now);
         let Some(held) = self.revocations(member) else { return };
         let saved = self.saved_hosts.values().filter(|it| it.signed_by() == member);
         let sources = Vec::from_iter(held.all().chain(saved));
@@ -188,7 +219,7 @@ impl TrustStore {
     /// Those of them that are to last, and those in the own folder: for each host, the one with the
     /// most signers. What a revoked key has signed may be its thief's doing.
     pub fn lasting_revocations(&self, member: IsdAs) -> impl Iterator<Item = &Decision> {
-        let is_sound = |it: &Decision| !self.has_revoked(member, it.key_id());
+        let is_sound = |it: &Decision| self.is_sound(it);
         let saved =
             self.saved_hosts.values().filter(|it| it.signed_by() == member && self.counts(it));
         let held = self.revoked_hosts(member).iter().filter(|it| is_sound(it));
@@ -209,6 +240,15 @@ impl TrustStore {
     }
 
     pub(super) fn counts(&self, saved: &Decision) -> bool {
-        self.operator_has_said(saved) || !self.has_revoked(saved.signed_by(), saved.key_id())
+        self.operator_has_said(saved) || self.is_sound(saved)
+    }
+
+    /// Whether its key is not revoked. One that goes by the hash of a held chain's key costs no check.
+    fn is_sound(&self, it: &Decision) -> bool {
+        let member = it.signed_by();
+        let is_named = self.chains(member).iter().any(|chain| chain.key().id() == it.key_id());
+        !self.is_by_revoked_key(member, |key| {
+            key.id() == it.key_id() || !is_named && it.verify(key).is_ok()
+        })
     }
 }

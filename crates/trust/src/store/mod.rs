@@ -12,7 +12,7 @@ mod revocations;
 mod roots;
 mod unpack;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tessa_clock::Wall;
@@ -54,6 +54,8 @@ pub struct TrustStore {
     saved_hosts: BTreeMap<(IsdAs, PublicKey), Decision>,
     /// Those of them that the operator has said. Only these count even if their key is revoked.
     said_hosts: BTreeSet<(IsdAs, PublicKey)>,
+    /// Unchecked revocations of hosts by members of which no key was known, oldest first.
+    unverifiable: VecDeque<Decision>,
     log: Log,
     generation: u64,
     losses: u64,
@@ -152,6 +154,13 @@ impl TrustStore {
         let chains = self.chains(isd_as).iter().filter(|chain| chain.key_id() == key_id);
         let newest = chains.filter_map(|chain| self.standing(chain, now).ok()).max();
         newest.filter(|_| !self.is_banned(isd_as))
+    }
+
+    /// Whether the member's newest trusted chain, if it has one, is for one of `keys`.
+    pub fn newest_is_for(&self, member: IsdAs, keys: &[PublicKey], now: Wall) -> Option<bool> {
+        let trusted = self.chains(member).iter().filter(|chain| self.standing(chain, now).is_ok());
+        let newest = trusted.map(|chain| (chain.validity().from, keys.contains(chain.key()))).max();
+        newest.map(|(_, is_for_one)| is_for_one)
     }
 
     /// The last moment at which a held chain can be trusted, as far as is known.

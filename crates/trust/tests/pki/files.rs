@@ -26,7 +26,8 @@ fn a_folder_reads_back_also_when_saved_on_windows() {
         fs::write(&path, format!("\u{feff}{comment}{text}").replace('\n', "\r\n")).unwrap();
     }
     let own = Credentials::load(dir.path()).unwrap();
-    let store = own.trust_store(NOW).unwrap();
+    let mut store = own.trust_store(NOW).unwrap();
+    store.add_saved(&own.issued, &[], NOW).unwrap();
     assert_eq!(own.signer(&store, NOW), domain.signer(CORES[0]));
     assert!(store.vouches_for(domain.signer(LEAF).chain(), NOW));
     let mut ca = Folder::new(dir.path()).authority().unwrap().unwrap();

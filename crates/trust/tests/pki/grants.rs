@@ -156,10 +156,19 @@ fn no_grant_counts_just_after_a_banned_members_chain_has_come_back() {
     }
 }
 
-/// TR-42. The relay has no chain of the member, but only the roster that its CA signs during a ban. The
+/// TR-42. The relay has no chain of the member, and may lack the roster that its CA signs during a ban. The
 /// member's own replicas are down from the lift on.
 #[test]
 fn a_revocation_that_was_relayed_during_a_long_ban_holds_after_the_lift() {
+    relay_during_a_long_ban(true);
+}
+
+#[test]
+fn a_revocation_that_a_relay_has_refused_holds_after_the_lift() {
+    relay_during_a_long_ban(false);
+}
+
+fn relay_during_a_long_ban(has_roster: bool) {
     let (mut domain, mut store) = founded();
     let (host, signer, mut relay) = (host(&domain), domain.signer(LEAF), TrustStore::new());
     let key = host.signer(&store, NOW).grant().unwrap().key.clone();
@@ -172,7 +181,7 @@ fn a_revocation_that_was_relayed_during_a_long_ban_holds_after_the_lift() {
     let own = ca.issue(CORES[0], domain.trc(), revoked_at).unwrap();
     let named = [(LEAF, signer.public().clone())];
     let roster = Roster::sign(own.ca(), &ca.key, [], &[], &named, revoked_at).unwrap();
-    for holder in [&mut relay, &mut store] {
+    for holder in [&mut relay, &mut store].into_iter().filter(|_| has_roster) {
         holder.add_roster(roster.clone(), revoked_at).unwrap();
     }
     if relay.add_decision(revocation.clone(), revoked_at).is_ok() {
@@ -180,7 +189,12 @@ fn a_revocation_that_was_relayed_during_a_long_ban_holds_after_the_lift() {
     }
     let lift = ca.decide(&Subject::Member(LEAF), true, lift_at, domain.trc()).unwrap();
     store.add_decision(lift, lift_at).unwrap();
-    store.add_chain(ca.issue(LEAF, domain.trc(), back_at).unwrap(), back_at).unwrap();
+    // The new chain comes through the relay, with whatever else is news there.
+    let before = relay.generation();
+    relay.add_chain(ca.issue(LEAF, domain.trc(), back_at).unwrap(), back_at).unwrap();
+    for (_, piece) in relay.since(before) {
+        store.learn(piece.clone(), back_at).unwrap();
+    }
     let now = back_at + 5 * SECOND;
     let message = host.signer(&store, now).sign(b"x", &[], now);
     assert!(store.verify_for_host(IP, &message, &[], now).is_err(), "the revoked host counts");

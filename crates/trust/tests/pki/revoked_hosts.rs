@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use tessa_clock::Wall;
+use tessa_trust::folder::Folder;
 use tessa_trust::{
-    Authority, Decision, Domain, Material, MemberPlan, PrivateKey, PublicKey, Subject, TrustStore,
+    Authority, Chain, Credentials, Decision, Domain, Material, MemberPlan, PrivateKey, PublicKey,
+    Roster, Subject, TrustStore,
 };
 
 use crate::{CORES, HOUR, LEAF, NOW, SECOND};
@@ -176,5 +178,30 @@ fn a_thiefs_revocation_ends_as_soon_as_the_next_key_counts_though_the_member_has
     scene.wait(SECOND);
     scene.certify();
     own.revoke_hosts_again(&mut scene.store, scene.now);
+    assert_eq!(scene.is_revoked(), [false; 3]);
+}
+
+#[test]
+fn a_thiefs_revocation_ends_with_its_key_whatever_a_ca_has_called_that() {
+    let mut scene = Scene::new(2);
+    let (mut own, real) = (scene.domain.credentials(LEAF), scene.domain.signer(LEAF));
+    let (mut raw, ca) = (real.chain().member().raw().to_vec(), real.chain().ca());
+    let at = raw.windows(real.key_id().len()).position(|it| it == real.key_id()).unwrap();
+    raw[at] ^= 1;
+    // Its roster stands in for the CA's signature.
+    let renamed = Chain::parse(&raw, ca.raw()).unwrap();
+    let roster = Roster::sign(ca, &scene.ca.key, [renamed.member()], &[], &[], NOW + SECOND);
+    scene.store.add_roster(roster.unwrap(), NOW).unwrap();
+    scene.store.add_chain(renamed.clone(), NOW).unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    scene.domain.write(LEAF, dir.path()).unwrap();
+    Folder::scratch(dir.path()).save_chain(&renamed).unwrap();
+    let thief = Credentials::load(dir.path()).unwrap().installed_signer().clone();
+    own.fetched.push(Decision::revoke_host(&scene.host, &thief, NOW).unwrap());
+    own.add_to(&mut scene.store, NOW).unwrap();
+    assert_eq!(scene.is_revoked(), [true; 3]);
+    scene.revoke_key_in_use();
+    scene.certify();
+    own.revoke_hosts_again(&mut scene.store, NOW);
     assert_eq!(scene.is_revoked(), [false; 3]);
 }

@@ -153,5 +153,5 @@ impl Own {
 }
 
 fn is_revoked(cx: &Cx, list: &Entry) -> bool {
-    cx.trust.has_revoked(cx.me, list.key_id())
+    cx.trust.is_by_revoked_key(cx.me, |key| list.verify(key).is_ok())
 }

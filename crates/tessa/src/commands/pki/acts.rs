@@ -1,12 +1,13 @@
 //! Has each change to a folder join its chain of acts, and brings a restored folder up to date.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tessa_clock::Wall;
 use tessa_trust::folder::{CaughtUp, Folder};
-use tessa_trust::{Acts, Credentials, Deposit, Material, Revived, TrustStore};
+use tessa_trust::{ActId, Acts, Credentials, Deposit, Material, Revived, TrustStore};
 
 use super::{Net, member, replicas};
 
@@ -34,9 +35,11 @@ pub fn record_next(net: &Net, now: Wall, command: impl FnOnce() -> Result<()>) -
 }
 
 /// The guard before every command that hands a folder's files to a machine: refuses if that would undo
-/// an act. Records edits by hand, and returns the acts that the files rest on.
-pub fn begin_hand_out(net: &Net, out: &Folder, now: Wall) -> Result<Acts> {
+/// an act. Records edits by hand, and returns the acts that the files rest on. The `turn` ends before
+/// any replica is waited for.
+pub fn begin_hand_out(net: &Net, out: &Folder, turn: Option<File>, now: Wall) -> Result<Acts> {
     let acts = net.folder().begin_export(out, now)?;
+    drop(turn);
     check_repeated(net, &check_not_behind(net, &acts)?, now)?;
     Ok(acts)
 }
@@ -56,6 +59,15 @@ pub fn check_not_behind(net: &Net, own: &Acts) -> Result<Vec<Deposit>> {
         );
     }
     Ok(answers.iter().flat_map(|(_, it)| &it.lost).flat_map(|it| Deposit::parse(it)).collect())
+}
+
+/// Acts that machines have been given. Empty if the folder cannot tell which is the last of those.
+pub fn handed_out(net: &Net) -> Result<Vec<ActId>> {
+    let Some(mut ids) = net.folder().handed_out() else { return Ok(Vec::new()) };
+    // A backup, or another administrator's copy, knows nothing of later exports.
+    let answers = replicas::last_acts(net, replicas::TIMEOUT)?.into_iter();
+    ids.extend(answers.filter_map(|(_, it)| Some(ActId::from(it.own?.last_act))));
+    Ok(ids)
 }
 
 /// Refuses until the `lost` acts have been repeated in the folder. The word of a key that is revoked, or
@@ -130,7 +142,12 @@ pub fn catch_up(args: CatchUpArgs, now: Wall) -> Result<()> {
     for machine in &machines {
         learn(machine, &mut trust, now)?;
     }
-    take_signing_keys(net, &machines, &trust)?;
+    let is_sound = |key: &_| trust.home().is_none_or(|isd| !trust.is_revoked(isd, key));
+    for machine in &machines {
+        for path in folder.take_member_keys(machine, is_sound)? {
+            say!("saved {}", path.display());
+        }
+    }
     if !folder.member_keys()?.is_empty() {
         member::save_learned(net, &Credentials::load(&net.dir)?, &trust, now)?;
     }
@@ -154,19 +171,8 @@ fn learn(machine: &Folder, trust: &mut TrustStore, now: Wall) -> Result<()> {
         trcs.iter().for_each(|trc| drop(trust.learn(Material::Trc(trc.clone()), now)));
         trust.add_saved(&chains, &decisions, now)?;
     }
+    // The domain has said nothing of those that are left, so the operator has installed them.
+    trcs.retain(|trc| !trust.is_admitted(trc.id().isd) && !trust.is_withdrawn(trc.id().isd));
+    trust.install(&trcs, now)?;
     Ok(trust.add_fetched(&machine.fetched_revocations()?, now)?)
-}
-
-/// Copies the signing keys that were made after the backup.
-fn take_signing_keys(net: &Net, machines: &[Folder], trust: &TrustStore) -> Result<()> {
-    let folder = net.folder();
-    for machine in machines {
-        for key in machine.member_keys()? {
-            let is_revoked = trust.home().is_some_and(|isd| trust.is_revoked(isd, key.public()));
-            if !is_revoked && folder.member_keys()?.iter().all(|it| it.public() != key.public()) {
-                say!("saved {}", folder.add_member_key(&key)?.display());
-            }
-        }
-    }
-    Ok(())
 }

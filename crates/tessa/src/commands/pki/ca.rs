@@ -6,11 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tessa_clock::Wall;
 use tessa_trust::folder::{chain_pem, read_blocks};
-use tessa_trust::{Authority, CannotIssue, Enrolment, Kind, PublicKey, Trc, TrustStore};
+use tessa_trust::{
+    Authority, CannotIssue, Change, Enrolment, Kind, PublicKey, Topic, Trc, TrustStore,
+};
 use tessa_wire::IsdAs;
 
 use super::member::{REQUEST_LABEL, request_digest};
-use super::{Net, check_digest, out, parse_member};
+use super::{Net, acts, check_digest, out, parse_member};
 
 const RELOAD: &str = "the CA's replicas take it up on SIGHUP, once their folders have it";
 
@@ -26,13 +28,13 @@ pub struct ApproveArgs {
     /// Refuse unless the request has this digest, as the member told it to you.
     #[arg(long, value_name = "HEX")]
     digest: Option<String>,
-    /// This CA's place in line: 0 renews, and 1, 2… step in if it does not.
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    rank: u8,
-    /// How long each certificate lasts.
-    #[arg(long, value_name = "TIME", default_value = "3d", value_parser = tessa_clock::parse_duration)]
-    lifetime: Duration,
-    /// Accept new keys for a member that is enrolled already.
+    /// This CA's place in line: 0 renews, and 1, 2… step in if it does not [default: as before, or 0].
+    #[arg(long, value_name = "N")]
+    rank: Option<u8>,
+    /// How long each certificate lasts [default: as before, or 3d].
+    #[arg(long, value_name = "TIME", value_parser = tessa_clock::parse_duration)]
+    lifetime: Option<Duration>,
+    /// Accept new keys for a member that is enrolled already, here or at another CA.
     #[arg(long)]
     replace: bool,
 }
@@ -41,34 +43,53 @@ pub fn approve(args: ApproveArgs, now: Wall) -> Result<()> {
     let (member, mut keys) = read_request(&args.request)?;
     let digest = request_digest(member, keys.iter());
     check_digest(&digest, args.digest.as_deref())?;
-    let lifetime_s = u32::try_from(args.lifetime.as_secs()).ok().filter(|&seconds| seconds >= 5);
-    let lifetime_s = lifetime_s.context("--lifetime must be at least 5s, and under a century")?;
+    let seconds = |it: Duration| {
+        let seconds = u32::try_from(it.as_secs()).ok().filter(|&seconds| seconds >= 5);
+        seconds.context("--lifetime must be at least 5s, and under a century")
+    };
+    let (mut rank, mut lifetime_s) = (args.rank, args.lifetime.map(seconds).transpose()?);
     let (mut authority, trust) = (authority(&args.net)?, args.net.current(now)?);
     let trc = own_trc(&authority, member, &trust, now)?;
     ensure!(!trust.is_banned(member), "{member} is banned; see `tessa pki ban --lift`");
     let is_revoked = |key: &PublicKey| trust.is_revoked(member.isd(), key);
     keys.retain(|key| !is_revoked(key));
     ensure!(!keys.is_empty(), "every key in {} is revoked", args.request.display());
-    let mut former_keys: Vec<_> = trust.chains(member).iter().map(|c| c.key().clone()).collect();
+    // The chain of acts remembers what `unenrol` has taken out of the register.
+    let mut former_keys = Vec::from_iter(args.net.folder().acts()?.former_keys(member).cloned());
+    let mut present = authority.unenrolled.get(&member).cloned().unwrap_or_default();
+    let mut is_same = trust.newest_is_for(member, &keys, now).unwrap_or(true);
     if let Some(enrolled) = authority.register.get_mut(&member) {
         enrolled.catch_up(trust.chains(member), is_revoked);
-        // The keys ahead of the current one are retired.
-        keys.drain(..keys.iter().position(|key| enrolled.keys.first() == Some(key)).unwrap_or(0));
-        ensure!(
-            args.replace || keys.iter().all(|key| enrolled.keys.contains(key)),
-            "{member} is enrolled with other keys; confirm digest {digest} with it, and add --replace"
-        );
-        former_keys.extend(enrolled.former_keys.iter().chain(&enrolled.keys).cloned());
-    } else if let Some(last) = authority.unenrolled.get(&member) {
-        // So are those ahead of the ones that it left with.
-        let first_kept = keys.iter().position(|key| last.contains(key));
-        former_keys.extend(keys.drain(..first_kept.unwrap_or(0)));
+        former_keys.extend(enrolled.former_keys.iter().cloned());
+        present.clone_from(&enrolled.keys);
+        (rank, lifetime_s) =
+            (rank.or(Some(enrolled.rank)), lifetime_s.or(Some(enrolled.lifetime_s)));
     }
+    // A request lists the retired keys ahead of the one in use.
+    former_keys
+        .extend(keys.drain(..keys.iter().position(|key| present.contains(key)).unwrap_or(0)));
+    keys.retain(|key| present.contains(key) || !former_keys.contains(key));
+    ensure!(
+        !keys.is_empty(),
+        "every key in {} is retired; ask {member} for a request with further keys",
+        args.request.display()
+    );
+    if authority.register.contains_key(&member) {
+        is_same = keys.iter().all(|key| present.contains(key));
+    }
+    ensure!(
+        args.replace || is_same,
+        "{member} is enrolled with other keys; confirm digest {digest} with it, and add --replace"
+    );
+    former_keys.extend(trust.chains(member).iter().map(|it| it.key().clone()).chain(present));
     former_keys.retain(|key| !keys.contains(key));
     former_keys.sort();
     former_keys.dedup();
-    let mut entry = Enrolment { keys, former_keys, rank: args.rank, lifetime_s };
+    let lifetime_s = lifetime_s.unwrap_or(Enrolment::DEFAULT_LIFETIME_S);
+    let mut entry = Enrolment { keys, former_keys, rank: rank.unwrap_or(0), lifetime_s };
     entry.catch_up(trust.chains(member), is_revoked);
+    // Also those that have ended, as an offline folder's soon do.
+    entry.catch_up(&args.net.folder().chains()?, is_revoked);
     authority.register.insert(member, entry);
     authority.unenrolled.remove(&member);
     let chain = authority.issue(member, trc, now)?;
@@ -116,6 +137,7 @@ pub fn retire(args: RetireArgs, now: Wall) -> Result<()> {
     let trc = trust.latest(me.isd(), now);
     let mut roots = trc.into_iter().flat_map(|trc| trc.payload().of_kind(Kind::Root));
     let is_only_ca = roots.all(|root| root.isd_as() == Some(me));
+    let (acts, handed_out) = (args.net.folder().acts()?, acts::handed_out(&args.net)?);
     for &member in &members {
         let entry = authority.register.get_mut(&member).ok_or(CannotIssue::NotEnrolled(member))?;
         // Its CA has passed over revoked keys already, so the key in use is the first of the rest.
@@ -127,6 +149,20 @@ pub fn retire(args: RetireArgs, now: Wall) -> Result<()> {
             say!(
                 "{member} has moved on already; to replace the key that it has now, retire it again"
             );
+            continue;
+        }
+        // An earlier run may have been cut short after it took effect.
+        if let Some(Change::Enrolled(_, known)) = acts.as_of(&handed_out, &Topic::Member(member))
+            && let Some(next) = entry.keys.first()
+            && known
+                .keys
+                .iter()
+                .filter(|key| !trust.is_revoked(me.isd(), key))
+                .skip(1)
+                .any(|key| key == next)
+            && trust.chains(member).iter().all(|chain| chain.key() != next)
+        {
+            say!("{member} is to use key {} already; {RELOAD}", next.digest());
             continue;
         }
         ensure!(entry.retire_key(), "{member} has no next key enrolled; nothing was changed");

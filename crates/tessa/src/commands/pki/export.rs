@@ -8,7 +8,7 @@ use tessa_config::Member;
 use tessa_trust::folder::{Folder, Roles};
 use tessa_trust::{Credentials, PublicKey};
 
-use super::{Net, acts, decide};
+use super::{Net, acts, decide, host};
 use crate::commands::print;
 
 #[derive(clap::Args)]
@@ -46,7 +46,16 @@ pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
     member.dir.master0().and(member.dir.master1()).and(member.dir.internal_key())?;
     let own = roles.replica.then(|| Credentials::of(&member)).transpose()?;
     let out = Folder::new(&args.out);
-    let chain = acts::begin_hand_out(&args.net, &out, now)?;
+    let shared = Credentials::load(&args.out).ok();
+    let granted = shared.as_ref().and_then(|it| it.installed_signer().grant()).map(|it| it.ip);
+    if let Some((granted, set)) = granted.zip(member.settings.host_ip) {
+        ensure!(
+            granted == set,
+            "{} has a host at {granted}, which this would move to {set}; take host_ip out of the member's tessa.json",
+            args.out.display()
+        );
+    }
+    let chain = acts::begin_hand_out(&args.net, &out, None, now)?;
     let reverted = args.net.folder().reverted_files(&chain, &out);
     let mut trust = args.net.current(now)?;
     decide::carry_over(&args.net, &mut trust, now)?;
@@ -59,6 +68,7 @@ pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
         );
     }
     say!("{} has these secrets: {}", args.out.display(), secrets.join(", "));
+    host::check_grants(&args.net, &out, now).unwrap_or_else(|step| say!("{step}"));
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tessa_clock::Wall;
 use tessa_config::{Member, NetDir};
 use tessa_trust::folder::{Folder, read_one, to_pem};
@@ -82,13 +82,12 @@ fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
         "{} is the folder of a host with another key",
         args.out.display()
     );
-    let is_edited = args.net.folder().with_edits(now)?.is_some();
-    let turn = is_edited.then(|| lock(&args.net.dir, false)).transpose()?;
+    let turn = lock(&args.net.dir, false).with_context(|| args.net.dir.display().to_string())?;
     let mut member = Member::load(&args.net.dir)?;
     let (me, own) = (member.topology.isd_as, Credentials::of(&member)?);
     ensure!(!own.keys().is_empty(), "{} has no member's key", args.net.dir.display());
-    let acts = acts::begin_hand_out(&args.net, &folder, now)?;
-    drop(turn);
+    args.net.folder().check_no_edit_undone()?;
+    let acts = acts::begin_hand_out(&args.net, &folder, Some(turn), now)?;
     let (mut trust, revocation) = (args.net.current(now)?, Subject::Host(me, key.clone()));
     check_signers(&args.net, &own, &trust, now)?;
     ensure!(
@@ -111,6 +110,7 @@ fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
     folder.note_last_act(&acts)?;
     member.save()?;
     folder.save_grants(&grants)?;
+    args.net.folder().keep_grants(&grants)?;
     say!(
         "{} may run a host of {} at {}, {time}",
         args.out.display(),
@@ -123,14 +123,25 @@ fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
 /// Refuses unless a grant by the folder's keys would count. New signing keys are no act, so the chain does not tell.
 fn check_signers(net: &Net, own: &Credentials, trust: &TrustStore, now: Wall) -> Result<()> {
     let (me, dir) = (own.installed_signer().isd_as(), net.dir.display());
-    let keys = own.keys().iter().map(|key| key.public());
+    let keys = own.keys().iter().map(|key| key.public().clone());
     let sound = Vec::from_iter(keys.filter(|key| !trust.is_revoked(me.isd(), key)));
-    let trusted = trust.chains(me).iter().filter(|chain| trust.standing(chain, now).is_ok());
-    let newest = trusted.map(|chain| (chain.validity().from, sound.contains(&chain.key()))).max();
     ensure!(
-        newest.map_or(!sound.is_empty(), |(_, is_own)| is_own),
+        trust.newest_is_for(me, &sound, now).unwrap_or(!sound.is_empty()),
         "{dir} lacks the signing key that {me} has in use, as after a restore; fetch a replica's \
          folder, and run `tessa pki catch-up FOLDER --net {dir}`"
+    );
+    Ok(())
+}
+
+/// Fails if a host would be cut off by a move to the last of the signing keys in `holder`.
+pub fn check_grants(net: &Net, holder: &Folder, now: Wall) -> Result<()> {
+    let Some(key) = holder.member_keys()?.pop() else { return Ok(()) };
+    let hosts = net.folder().hosts_not_granted_by(key.public(), now)?;
+    ensure!(
+        hosts.is_empty(),
+        "key {} has not signed the grants of the hosts at {}; run `tessa pki host grant` for each before it is in use",
+        key.public().digest(),
+        Vec::from_iter(hosts.iter().map(IpAddr::to_string)).join(", ")
     );
     Ok(())
 }

@@ -6,10 +6,10 @@ use anyhow::{Context, Result, ensure};
 use tessa_clock::Wall;
 use tessa_config::{NetDir, Secret};
 use tessa_trust::folder::{read_chain, to_pem};
-use tessa_trust::{Authority, Credentials, PrivateKey, PublicKey, TrustStore};
+use tessa_trust::{Authority, Chain, Credentials, PrivateKey, PublicKey, TrustStore};
 use tessa_wire::IsdAs;
 
-use super::{Net, acts, digest, out, parse_member, replicas};
+use super::{Net, acts, digest, host, out, parse_member, replicas};
 
 pub const REQUEST_LABEL: &str = "CERTIFICATE REQUEST";
 
@@ -35,7 +35,7 @@ enum Replace {
     Ca,
 }
 
-pub fn keys(args: KeysArgs) -> Result<()> {
+pub fn keys(args: KeysArgs, now: Wall) -> Result<()> {
     let (folder, dir) = (args.net.folder(), NetDir::new(&args.net.dir));
     let (replaces, mut made) = (|key| args.replace.contains(&key), Vec::new());
     if !args.replace.is_empty() {
@@ -52,8 +52,10 @@ pub fn keys(args: KeysArgs) -> Result<()> {
     }
     if replaces(Replace::Forwarding) {
         let present = dir.master0()?;
-        if folder.forwarding_key_is_in_use()? {
+        if folder.forwarding_key_is_in_use(&acts::handed_out(&args.net)?)? {
             present.write(&dir.master1_path())?;
+        } else {
+            say!("no machine is to use the forwarding key that this replaces, so it is not kept");
         }
     }
     for _ in folder.member_keys()?.len()..=args.next.into() {
@@ -75,6 +77,7 @@ pub fn keys(args: KeysArgs) -> Result<()> {
     if made.is_empty() {
         say!("every key is there already");
     }
+    host::check_grants(&args.net, &folder, now).unwrap_or_else(|step| say!("{step}"));
     Ok(())
 }
 
@@ -121,13 +124,19 @@ pub struct AcceptArgs {
 pub fn accept(args: AcceptArgs, now: Wall) -> Result<()> {
     let (folder, chain) = (args.net.folder(), read_chain(&args.chain)?);
     let (file, dir) = (args.chain.display(), args.net.dir.display());
-    let own = folder.member_keys()?.iter().any(|key| key.public() == chain.key());
-    ensure!(own, "{file} certifies a key of {} that is not in {dir}", chain.isd_as());
-    args.net.current(now)?.verify_chain(&chain, now).with_context(|| {
+    let (me, keys, trust) = (chain.isd_as(), folder.member_keys()?, args.net.current(now)?);
+    let place = |it: &Chain| keys.iter().position(|key| key.public() == it.key());
+    ensure!(place(&chain).is_some(), "{file} certifies a key of {me} that is not in {dir}");
+    trust.verify_chain(&chain, now).with_context(|| {
         format!(
             "{file} is not trusted; are the domain's TRCs in {dir}? See `tessa pki trc publish`"
         )
     })?;
+    let mut trusted = trust.chains(me).iter().filter(|it| trust.standing(it, now).is_ok());
+    ensure!(
+        trusted.all(|it| place(it) <= place(&chain)),
+        "{file} certifies a key that {me} has retired; `tessa pki pull` fetches the chain in use"
+    );
     say!("installed {}, valid {}", folder.save_chain(&chain)?.display(), chain.validity());
     Ok(())
 }

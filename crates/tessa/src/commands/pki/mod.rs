@@ -3,6 +3,7 @@
 mod acts;
 mod ca;
 mod decide;
+mod examine;
 mod export;
 mod host;
 mod member;
@@ -25,6 +26,7 @@ use tessa_trust::{Hash, TrustStore};
 use tessa_wire::IsdAs;
 
 pub use self::acts::{Standing, check_router};
+pub use self::examine::examine;
 
 /// How long a command waits for others to finish with its folder.
 const LOCK_WAIT: Duration = Duration::from_secs(60);
@@ -97,7 +99,7 @@ impl Command {
             Command::Revoke(args) => (&args.net.dir, false),
             Command::Admit(args) => (&args.net.dir, false),
             Command::Withdraw(args) => (&args.net.dir, false),
-            // Many must not hold up a revocation, so it takes its turn only to record an edit.
+            // Many must not hold up a revocation, so it takes its turn only while it reads the folder.
             Command::Host(Host::Grant(_)) => return Ok(None),
             Command::Request(_) | Command::Digests(_) | Command::Trc(_) => return Ok(None),
         };
@@ -121,7 +123,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let _turn = args.command.lock_folder()?;
     let now = Clock::system().now().wall;
     match args.command {
-        Command::Keys(args) => acts::record(&args.net.clone(), now, || member::keys(args)),
+        Command::Keys(args) => acts::record(&args.net.clone(), now, || member::keys(args, now)),
         Command::Request(args) => member::request(args),
         Command::Approve(args) => {
             acts::record_next(&args.net.clone(), now, || ca::approve(args, now))

@@ -237,7 +237,8 @@ impl Known<'_> {
     fn services(&self) -> Services {
         let slot = Slot::of_member(self.me);
         let heard = self.saved.iter().filter(|it| it.slot() == slot).chain(self.table.get(slot));
-        let sound = heard.filter(|it| !self.trust.has_revoked(self.me, it.key_id()));
+        let sound =
+            heard.filter(|it| !self.trust.is_by_revoked_key(self.me, |key| it.verify(key).is_ok()));
         let last = sound.chain(&self.said).max_by_key(|it| it.decided_at());
         last.and_then(Entry::services).cloned().unwrap_or_default()
     }
