@@ -1,10 +1,8 @@
-//! Whether the application would answer one more request in time, going by its answers so far.
+//! Whether the application would answer one more request in time.
 //!
-//! A server with W workers that each take S answers the Nth request at once in `max(S, N * S / W)`. An
-//! answer that took T, with N open at its start, shows that S / W is at most T / N. That bound is safe, but takes
-//! all slowness for a queue. So there is one rule beside it: **only requests that take longer than they do by
-//! themselves show a queue,** and while none shows, refusing a message would help no other.
-//! `journal/handing-over-in-time.md` has the figures.
+//! **It has no more requests open than it has just finished in as much time as the next one has left,** but for
+//! a first window. That is a count of answers, and however quick one is, it vouches for [`ROUNDS`] at most. Signs
+//! of a queue only lower it. `journal/handing-over-in-time.md` has the figures.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,32 +10,24 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_endpoint::DEFAULT_TIMEOUT;
 
+use super::MAX_REQUESTS;
 use super::queue::{Queue, Ticket};
 
 /// Enough that a few odd answers do not decide, and few enough to forget a stall at once.
 const SAMPLES: usize = 9;
-/// What is handed over at once before any answer, to messages with the usual timeout: TCP's initial window
-/// (RFC 6928).
+/// What an application that has shown nothing may have open: TCP's initial window (RFC 6928).
 const FIRST_WINDOW: u32 = 10;
+/// One answer vouches for so many requests at most.
+const ROUNDS: u32 = 4;
 /// A queue within the application is not shared out by member, so it stays short enough for a message with
 /// the usual timeout, however long its own messages may wait.
 const MOST_QUEUE: Duration = Duration::from_millis(DEFAULT_TIMEOUT.as_millis() as u64 / 2);
-/// An application that is quicker than this raises the safe bound over fourfold with each answer's time, and
-/// so reaches a member's whole share within the second that a message waits.
-const SLOW: Duration = Duration::from_millis(500);
-/// Time alone can give a message its turn, so those that wait are looked at this often.
-pub(super) const GLANCE: Duration = Duration::from_millis(SLOW.as_millis() as u64 / 10);
-/// A slow application is tried with at least so many times the workers that it has shown. From the first window, that
-/// reaches a member's whole share in four rounds, and if it has no more, the last is answered within three.
-const TRIAL: u32 = 3;
-/// A request may take longer than any before it by so much, by chance. A message's last chance has twice that in hand.
+/// A request may take longer than any before it by so much, by chance.
 const CHANCE: f64 = 0.1;
 /// An answer that takes under this part of a slow one may have needed no worker, as if refused at the door.
 const TRIFLE: u32 = 3;
-/// What a request takes by itself is forgotten once all open requests have been replaced so often without it.
+/// What answers have shown is forgotten once all open requests have been replaced so often without it.
 const MEMORY: f64 = 10.0;
-/// An application that answers a smaller share in time gets only what is safe.
-const HOPE: f64 = 0.1;
 
 /// One answer.
 #[derive(Clone, Copy)]
@@ -53,43 +43,29 @@ pub(super) struct Sample {
 #[derive(Default)]
 pub(super) struct Pace {
     queue: Queue,
+    /// When the latest answers came and how long they took, but for those that skipped a queue.
+    finished: VecDeque<(Mono, Duration)>,
     /// The answers whose requests began last. Under load they are the quick ones.
     begun: VecDeque<Sample>,
-    quickest: Duration,
-    /// The least that this has been since a request was alone. A queue holds up even the quickest.
+    /// The quickest answer since a request was alone. A queue holds up even the quickest.
     floor: Duration,
     answered_at: Mono,
     /// When the last silence ended that no message could have outlasted.
     stalled_until: Mono,
-    /// Of the answers' seconds, open requests and number. They fade over as many answers as are open. In the
-    /// second, each counts by its time, so those that skip a queue do not speak for those in it.
-    sums: [[f64; 3]; 2],
-    /// The share of them that were late, stalls aside.
-    late: f64,
-    workers: Workers,
-}
-
-/// What the answers have shown of the application's.
-#[derive(Default)]
-struct Workers {
-    /// The longest that a request has had one.
+    /// Of the answers' number, their seconds and the squares of those. They fade over as many answers as are open.
+    sums: [f64; 3],
+    /// The longest that a request has had a worker.
     own_time: Duration,
     /// The longest answer of late, and for how much of the [`MEMORY`] that has been noted.
     longest: (Duration, f64),
-    /// It has at least so many, or about so many if it has shown a queue.
-    count: f64,
-    /// How long the open requests took when they last showed one.
-    queued: Option<Duration>,
+    /// How long the open requests took when they showed a queue, and until when that counts.
+    queued: (Duration, Mono),
 }
 
 impl Sample {
-    /// Whether this answer alone vouches for a request behind `open` others.
+    /// Whether this answer alone vouches for one request behind `open` others.
     pub fn has_time(&self, open: usize, left: Duration) -> bool {
-        self.took.max(self.each() * (open as u32 + 1)) <= left / 2
-    }
-
-    fn each(&self) -> Duration {
-        self.took / self.open as u32
+        self.took.max(self.took / self.open as u32 * (open as u32 + 1)) <= left / 2
     }
 }
 
@@ -98,8 +74,8 @@ impl Pace {
         self.queue.len()
     }
 
-    pub fn begin(&mut self, now: Mono) -> Ticket {
-        self.queue.begin(now)
+    pub fn begin(&mut self, answer_by: Mono, now: Mono) -> Ticket {
+        self.queue.begin(answer_by, now)
     }
 
     /// There is a `sample` if the application has worked on it.
@@ -110,30 +86,35 @@ impl Pace {
         if self.begun.len() > SAMPLES {
             self.begun.pop_front();
         }
-        self.quickest = self.begun.iter().map(|it| it.took).fold(Duration::MAX, Duration::min);
-        let is_fresh = open == 1 || self.begun.len() == 1;
-        self.floor = if is_fresh { self.quickest } else { self.floor.min(took) };
-        let weight = 1.0 / open.max(SAMPLES) as f64;
-        let terms = [took.as_secs_f64(), open as f64, 1.0];
-        for (sums, by) in self.sums.iter_mut().zip([1.0, terms[0]]) {
-            sums.iter_mut().zip(terms).for_each(|(sum, term)| *sum += term * by - *sum * weight);
+        self.floor = match open == 1 || self.begun.len() == 1 {
+            true => self.begun.iter().map(|it| it.took).fold(took, Duration::min),
+            false => self.floor.min(took),
+        };
+        let (weight, seconds) = (1.0 / open.max(SAMPLES) as f64, took.as_secs_f64());
+        for (sum, term) in self.sums.iter_mut().zip([1.0, seconds, seconds * seconds]) {
+            *sum += term - *sum * weight;
         }
         if now - std::mem::replace(&mut self.answered_at, now).max(began) > had.max(MOST_QUEUE) {
             self.stalled_until = now;
         }
         if began >= self.stalled_until {
-            self.late += (f64::from(took > had) - self.late) * weight;
-            let served = served.min(now - self.stalled_until);
-            if let Some(least) = self.workers.observe(sample, served, self.open_time(), weight) {
+            self.look_for_queue(took, served.min(now - self.stalled_until), weight, now);
+            let least = self.own_time / TRIFLE;
+            if took >= least {
                 self.queue.note_served(ticket, now - least.max(self.least()));
+            }
+        }
+        if !self.shows_queue(now) || took >= self.open_time() / TRIFLE {
+            self.finished.push_back((now, took));
+            if self.finished.len() > MAX_REQUESTS[0] {
+                self.finished.pop_front();
             }
         }
     }
 
-    /// When the open requests should all have been answered.
+    /// When the open requests should all have been answered, even one by one.
     pub fn drained_in(&self) -> Duration {
-        let usual = Duration::from_secs_f64(self.sums[0][0] / self.sums[0][2].max(1.0));
-        if self.open() == 0 { Duration::ZERO } else { usual.max(self.each() * self.open() as u32) }
+        self.usual_time() * self.open() as u32
     }
 
     /// What even a request that is alone takes. One slow answer may be chance, so it goes by two.
@@ -141,76 +122,73 @@ impl Pace {
         if self.begun.len() < 2 { Duration::ZERO } else { self.floor }
     }
 
-    /// Whether a message with so much time `left` is handed over now. Those behind it have `least_left`.
-    pub fn admits(&self, left: Duration, least_left: impl Fn() -> Duration, now: Mono) -> bool {
-        let (open, floor) = (self.open() as u32, self.floor);
-        // Half of the time to spare is kept for what the estimate misses.
-        let budget = ((left + floor) / 2).min(MOST_QUEUE.max(2 * floor));
-        if self.each() * (open + 1) <= budget && self.quickest <= left {
-            return true;
-        } else if left < floor || self.shows_queue(now) {
-            return false;
+    /// Whether a message with so much time `left` is handed over now.
+    pub fn admits(&self, left: Duration, now: Mono) -> bool {
+        let (open, floor, usual) = (self.open(), self.floor, self.usual_time());
+        let few = FIRST_WINDOW as usize;
+        if left < floor {
+            false
+        } else if self.shows_queue(now) {
+            // Half of the time to spare is kept for what the count misses.
+            let budget = ((left + floor) / 2).min(MOST_QUEUE.max(2 * floor));
+            open < few && usual * (open as u32 + 1) <= budget
+                || self.has_finished(open + 1, budget, now)
+        } else if open < few || self.has_finished(open + 1, left, now) {
+            true
+        } else {
+            // With no queue, those that have been overtaken are slow by themselves. They leave the first window
+            // to others while answers vouch for them, and no longer count once they are overdue.
+            let (overtaken, rest) = self.queue.overtaken_and_rest(now);
+            self.has_finished(overtaken + if rest < few { 0 } else { rest + 1 }, left, now)
         }
-        // Before the first answer, the wait for it is as likely past half way as not.
-        let longest = self.workers.own_time.max(self.queue.longest_served(now));
-        let (own, spread) = match self.begun.is_empty() {
-            true => (2 * longest, Duration::ZERO),
-            false => (longest, longest.saturating_sub(floor)),
-        };
-        // Messages wait for what a trial shows, while they can. The more that answers differ, the sooner they cannot.
-        let rounds =
-            left.saturating_sub(own).min(MOST_QUEUE.max(TRIAL * own)).div_duration_f64(own);
-        own >= SLOW && (open < FIRST_WINDOW || f64::from(open) < rounds * self.workers.count)
-            || least_left() <= own.mul_f64(1.0 + 2.0 * CHANCE) + spread + GLANCE
     }
 
+    /// Whether its answers have just come at a rate of `count` in `time`. Each is spread over as long as it took.
+    fn has_finished(&self, count: usize, time: Duration, now: Mono) -> bool {
+        let mut shown = 0.0;
+        self.finished.iter().rev().any(|&(at, took)| {
+            let span = took.max(time.min(DEFAULT_TIMEOUT) / ROUNDS);
+            // It must have ceased to count when its worker's next answer comes.
+            if now - at < span.mul_f64(1.0 - CHANCE) {
+                shown += time.div_duration_f64(span).min(ROUNDS.into());
+            }
+            shown >= count as f64
+        })
+    }
+
+    /// Only requests that take longer than they do by themselves show a queue.
     fn shows_queue(&self, now: Mono) -> bool {
-        self.workers.queued.is_some()
-            || !self.begun.is_empty() && self.queue.standing(now) > self.workers.unqueued()
-            || self.quickest > 2 * self.floor + SLOW / 2
-            || self.late > 1.0 - HOPE
+        let (took, until) = self.queued;
+        now < until && took > self.unqueued()
+            || !self.begun.is_empty() && self.queue.standing(now) > self.unqueued()
     }
 
-    /// The mean time of the requests that are open at any moment, among which the slow ones are.
-    fn open_time(&self) -> Duration {
-        Duration::try_from_secs_f64(self.sums[1][0] / self.sums[1][2]).unwrap_or_default()
+    /// An answer `took` so long, and some request has been `served` for so long.
+    fn look_for_queue(&mut self, took: Duration, served: Duration, weight: f64, now: Mono) {
+        self.longest = (self.longest.0.max(took).max(served), self.longest.1 + weight);
+        if self.longest.1 >= MEMORY {
+            self.own_time = self.own_time.min(std::mem::take(&mut self.longest).0);
+        }
+        self.own_time = self.own_time.max(served);
+        let took = took.min(self.open_time());
+        if took > self.unqueued() {
+            self.queued = (took, self.queued.1.max(now + took.mul_f64(MEMORY)));
+        }
     }
 
-    /// What each open request adds to an answer's time at most, by Little's law.
-    fn each(&self) -> Duration {
-        let [seconds, open, _] = self.sums[usize::from(self.open_time() > self.workers.unqueued())];
-        Duration::try_from_secs_f64(seconds / open).unwrap_or(MOST_QUEUE / FIRST_WINDOW)
-    }
-}
-
-impl Workers {
     /// The longest that an answer takes with no queue.
     fn unqueued(&self) -> Duration {
         self.own_time.mul_f64(1.0 + CHANCE)
     }
 
-    /// Some request has been `served` for so long. Returns for how long this one was at least, if it needed a worker.
-    fn observe(
-        &mut self,
-        sample: Sample,
-        served: Duration,
-        open_time: Duration,
-        weight: f64,
-    ) -> Option<Duration> {
-        self.longest = (self.longest.0.max(sample.took).max(served), self.longest.1 + weight);
-        if self.longest.1 >= MEMORY {
-            self.own_time = self.own_time.min(std::mem::take(&mut self.longest).0);
-        }
-        self.own_time = self.own_time.max(served);
-        let (open, unqueued) = (sample.open as f64, self.unqueued());
-        self.queued.take_if(|it| *it <= unqueued);
-        let least = Some(self.own_time.max(SLOW) / TRIFLE).filter(|&least| least <= sample.took)?;
-        if sample.took.min(open_time) > unqueued {
-            self.count = open * self.own_time.div_duration_f64(sample.took);
-            self.queued = Some(open_time);
-        } else if sample.took <= unqueued && (self.queued.is_none() || open >= 2.0 * self.count) {
-            (self.count, self.queued) = (self.count.max(open), None);
-        }
-        Some(least)
+    /// The mean time of an answer.
+    fn usual_time(&self) -> Duration {
+        Duration::try_from_secs_f64(self.sums[1] / self.sums[0])
+            .unwrap_or(MOST_QUEUE / FIRST_WINDOW)
+    }
+
+    /// The mean time of the requests that are open at any moment, among which the slow ones are.
+    fn open_time(&self) -> Duration {
+        Duration::try_from_secs_f64(self.sums[2] / self.sums[1]).unwrap_or_default()
     }
 }

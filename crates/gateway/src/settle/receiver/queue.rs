@@ -19,6 +19,7 @@ pub(super) struct Queue {
 
 struct Request {
     began: Mono,
+    answer_by: Mono,
     /// Since when it has had a worker at the latest.
     served: Option<Mono>,
 }
@@ -41,15 +42,17 @@ impl Queue {
         now - self.requests.range(self.last_answered..).next().map_or(now, |(_, it)| it.began)
     }
 
-    /// For how long the oldest has had a worker.
-    pub fn longest_served(&self, now: Mono) -> Duration {
-        now - self.requests.values().next().and_then(|it| it.served).unwrap_or(now)
+    /// How many have been overtaken and are not overdue, and how many have not been overtaken.
+    pub fn overtaken_and_rest(&self, now: Mono) -> (usize, usize) {
+        let overtaken = self.requests.range(..self.last_answered);
+        let rest = self.requests.range(self.last_answered..);
+        (overtaken.filter(|(_, it)| now <= it.answer_by).count(), rest.count())
     }
 
-    pub fn begin(&mut self, now: Mono) -> Ticket {
+    pub fn begin(&mut self, answer_by: Mono, now: Mono) -> Ticket {
         self.last_begun += 1;
         let served = self.requests.is_empty().then_some(now);
-        self.requests.insert(self.last_begun, Request { began: now, served });
+        self.requests.insert(self.last_begun, Request { began: now, answer_by, served });
         Ticket { number: self.last_begun, open: self.len() }
     }
 

@@ -4,13 +4,17 @@
 //! other, so none starves.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_endpoint::IsdAs;
 
 use super::JobId;
-use super::pace::{GLANCE, Pace, Sample};
+use super::pace::{Pace, Sample};
 use super::queue::Ticket;
+
+/// Time alone can give a message its turn, so those that wait are looked at this often.
+const GLANCE: Duration = Duration::from_millis(50);
 
 pub(super) struct Slots {
     /// One member gets a quarter.
@@ -60,31 +64,27 @@ impl Slots {
     /// The member that holds least goes first, and nobody passes it.
     pub fn next(&mut self, now: Mono) -> Option<Turn> {
         let &(yields, own, job, holder @ (member, is_bulk)) = self.turns.first()?;
-        let waiting = &self.shares[&member][usize::from(is_bulk)].waiting;
-        let left = waiting[&job] - now;
+        let answer_by = self.shares[&member][usize::from(is_bulk)].waiting[&job];
+        let left = answer_by - now;
         let (pace, quiet) = (&self.pace, now - self.last_taken);
         // Only an answer can correct an estimate, so now and then a request goes whatever that says.
         if left < pace.least() && quiet < 2 * pace.least() {
             self.leave(holder, job);
             return Some(Turn::TooLate(job));
         }
-        // One that comes again is behind later ones.
-        let least_left =
-            || waiting.values().take(self.most / 4).fold(left, |it, &by| it.min(by - now));
         let open = pace.open();
         let is_idle = quiet >= 2 * pace.drained_in();
         // The application may hang on some members' messages only, which must not shut the others out.
         let last = self.last_answers.get(&member).filter(|_| own == 0);
-        let has_time = is_idle
-            || pace.admits(left, least_left, now)
-            || last.is_some_and(|it| it.has_time(open, left));
+        let has_time =
+            is_idle || pace.admits(left, now) || last.is_some_and(|it| it.has_time(open, left));
         (has_time && open < if yields { self.most / 2 } else { self.most }).then(|| {
             self.last_taken = now;
             self.change(holder, |share| {
                 share.waiting.remove(&job);
                 share.held += 1;
             });
-            Turn::Go(job, self.pace.begin(now))
+            Turn::Go(job, self.pace.begin(answer_by, now))
         })
     }
 

@@ -125,9 +125,21 @@ fn one_with_many_workers_gets_a_members_whole_share() {
 
 #[test]
 fn a_slow_one_with_workers_to_spare_gets_all_from_the_start() {
-    let services: [fn(_, _) -> _; 3] = [|_, _| 1.0, |_, _| 3.0, |random, _| 1.0 + 2.0 * random];
-    for service in services {
-        let ends = &run((1000, service), &[usual(50.0)], 0.0..20.0, None)[0];
+    let ends = &run((1000, |_, _| 1.0), &[usual(50.0)], 0.0..20.0, None)[0];
+    assert_eq!(ends, &Ends { in_time: 50 * 20, ..Ends::default() });
+}
+
+/// Until its first answers it looks like one with few workers, and a payment cannot wait for those.
+#[test]
+fn one_that_takes_much_of_the_timeout_gets_all_once_it_has_shown_its_workers() {
+    let services: [fn(_, _) -> _; 2] = [|_, _| 3.0, |random, _| 1.0 + 2.0 * random];
+    for (service, shown_by) in services.into_iter().zip([40.0, 10.0]) {
+        let first = &run((1000, service), &[usual(50.0)], 0.0..shown_by, None)[0];
+        assert_eq!(first.unknown, 0, "{first:?}");
+        let ends = &run((1000, service), &[usual(50.0)], shown_by..shown_by + 20.0, None)[0];
+        assert_eq!(ends, &Ends { in_time: 50 * 20, ..Ends::default() });
+        let patient = [Flow { timeout: 15.0, ..usual(50.0) }];
+        let ends = &run((1000, service), &patient, 0.0..20.0, None)[0];
         assert_eq!(ends, &Ends { in_time: 50 * 20, ..Ends::default() });
     }
 }
@@ -162,12 +174,23 @@ fn nor_one_that_takes_two_fifths_of_the_timeout() {
     assert!(ends.unknown <= 5, "{ends:?}");
 }
 
-/// A batch that waited for its first answers would be late even with a worker for each.
 #[test]
-#[should_panic(expected = "it is handed the whole batch")]
-fn known_issue_nor_one_that_takes_over_half_of_the_timeout() {
+fn nor_one_that_takes_over_half_of_the_timeout() {
     let ends = &run((4, |_, _| 3.0), &[Flow { batch: 250, ..usual(0.3) }], 20.0..20.1, None)[0];
-    assert!(ends.unknown <= 5, "it is handed the whole batch");
+    assert!(ends.unknown <= 5, "{ends:?}");
+}
+
+#[test]
+fn whatever_its_workers_and_times_a_batch_leaves_no_more_unknown_than_the_first_window() {
+    let services: [fn(_, _) -> _; 5] =
+        [|_, _| 1.0, |_, _| 2.0, |_, _| 1000.0, |random, _| 0.5 + random, |random, _| 1.5 + random];
+    for (at, service) in services.into_iter().enumerate() {
+        for (workers, start) in [(2, 20.0), (4, 0.0), (4, 20.0), (16, 20.0), (30, 0.0)] {
+            let batch = [Flow { batch: 250, ..usual(0.3) }];
+            let ends = &run((workers, service), &batch, start..start + 0.1, None)[0];
+            assert!(ends.unknown <= 10, "{workers} workers, service {at}: {ends:?}");
+        }
+    }
 }
 
 #[test]
