@@ -136,3 +136,31 @@ The last three are overloaded applications whose times vary widely: there a queu
 On real processes, 800 a second to a 500 ms application for 60 s gave 505 booked a second and none unknown while a slow application was trusted at once,
 and 494 with trials of three times (475 on an overloaded machine, which misses 480). Trials may now also fill 2.5 s, which is a round fewer at 500 ms. A member's 256 slots allow 512.
 With the present rule it was 496, against 494 just before it (one run each). The last half second is never booked within the 60, so 507 is the most that the test can show.
+
+## Counting answers in place of trust
+
+All of the above inferred workers, and trusted the application when time ran out. That gave GW-91, 93, 97 and 98, and the test of GW-97 still failed 2 runs of 24, with 86 of 100 unknown.
+By reading, one request that overtook nine others passed for ten workers. **The rules of trials and of the last chance are deleted, and so is the estimate of workers.** The sections above are their history.
+
+The rule now is a count: no more open than the application has just finished in the time that is left, but for the first ten. An answer vouches for four at most, however quick. What a request takes by itself is kept,
+but only to show a queue, and a queue only lowers the count.
+
+| Tried | Result |
+| --- | --- |
+| A proof by rounds: N were open, and all were answered within T | Not built. One slow payment in a hundred spoils every round, and the window decays to ten |
+| Count the answers of the last mean answer's time | After a lull the slow ones had ended last, so the span was too long: 159 of 3,000 refused where a third is slow |
+| Spread each answer over its own time | 123. And one worker of 3 s got two at once, since an answer still counted when the next came: 30 late or unknown of 100 |
+| An answer stops counting a tenth early; spans of 1.25 s at least | That worker passes. 71 refused: the first ten filled with slow ones before the count reached ten |
+| Overtaken requests leave the first ten to others | 46 |
+| That, with spans of a quarter of the time left | None. Kept |
+
+| Workers × time, and load (in time / late / not sent / unknown) | Before | Now |
+| --- | --- | --- |
+| 4 × 3 s, a batch of 250 | The whole batch was handed over | 5 unknown at most |
+| 2 to 30 workers × 0.5 to 2.5 s or hanging, the same, 25 cases | Up to 239 unknown | 10 at most |
+| Many × 1 s, 50/s from cold, or a batch of 200 | All in time | All in time |
+| **Worse:** many × 3 s, 50/s from cold, the first 40 s | All in time | About half refused, and none after that |
+| **Worse:** many × 1 to 3 s, the first 10 s | All in time | About a third refused, and none after that |
+
+The last two are the price, and cannot be avoided: until its first answers such an application looks like one with four workers, and a payment with 5 s cannot wait for those. With timeouts of 15 s none is refused.
+Two tests demanded that trust, and now ask for the longer timeout: `a_slow_one_with_workers_to_spare_gets_all_from_the_start` and `test_slow_application_with_many_workers_gets_all.py`.

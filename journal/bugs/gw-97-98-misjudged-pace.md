@@ -5,7 +5,7 @@
 - **Cause.** Only answers were evidence, and every open request counted as a queue.
 - **Fix.** [The order of answers](../handing-over-in-time.md#what-is-in-the-queue-and-when-to-trust) says which requests stand in one, and a slow application is tried before it is trusted.
 - **Second fix.** With a third slow, 87% were still refused. [What a request takes by itself](../handing-over-in-time.md#what-a-request-takes-by-itself) replaced the count of overtakers, and also shows the queue of an application that takes two fifths of the timeout.
-- **Left.** One whose slowest answers take half of the timeout, or that passes each trial there was time for, looks like one with many workers until the batch can wait no longer.
-  `known_issue_nor_one_that_takes_over_half_of_the_timeout` is expected to fail.
+- **Third fix.** The first test below still failed 2 runs of 24. The gateway now [counts answers, and trusts nothing](../handing-over-in-time.md#counting-answers-in-place-of-trust).
+  `nor_one_that_takes_over_half_of_the_timeout` was an expected failure until then.
 - **Test.** `tests/system/gateway_load/test_slow_application_is_not_handed_a_whole_batch.py` and `tests/system/gateway_load/test_slow_answers_have_no_quick_ones_refused.py`, `nor_does_a_first_batch_swamp_a_slow_one`, `a_tenth_that_takes_several_timeouts_has_no_other_refused`, `nor_has_a_third_that_takes_several_timeouts` and
   `nor_one_that_takes_two_fifths_of_the_timeout`, which failed before.
