@@ -10,21 +10,22 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use rustls::client::WebPkiServerVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::ServerName;
 use rustls::sign::SingleCertAndKey;
 use rustls::{AlertDescription, ClientConfig, ClientConnection};
-use tokio::io::AsyncReadExt;
+use tessa_clock::Deadline;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-use super::files::Authorities;
-use super::{Edition, Identity, Reloadable, TlsError, explain};
+use super::authorities::Authorities;
+use super::{CHECK_HOLDS, Edition, Expiry, Identity, Reloadable, TlsError, explain};
 
 /// How long a server has to hang up, besides as long as its handshake took: a few of a busy machine's time slices.
 const JUDGING: Duration = Duration::from_millis(50);
@@ -37,6 +38,8 @@ pub struct ClientTls {
 
 struct Settings {
     connector: TlsConnector,
+    authorities: Authorities,
+    expiry: Option<Expiry>,
     /// Whether the server answered on the last new connection that has shown either way.
     is_welcome: AtomicBool,
 }
@@ -45,6 +48,7 @@ struct Settings {
 pub(in crate::http) struct Session {
     tls: ClientConnection,
     files: Arc<Edition<Settings>>,
+    checked_until: Deadline,
     was_answered: bool,
     was_refused: bool,
 }
@@ -61,7 +65,8 @@ impl ClientTls {
             .map_err(|_| TlsError(format!("no certificate can have the name {server}")))?;
         let files = Reloadable::new(move || {
             let (own, expiry) = identity.as_ref().map(Identity::read).transpose()?.unzip();
-            Ok((Settings::read(ca.as_deref(), own)?, expiry.flatten()))
+            let expiry = expiry.flatten();
+            Ok((Settings::read(ca.as_deref(), own, expiry.clone())?, expiry))
         })?;
         Ok(ClientTls { server, files })
     }
@@ -78,20 +83,13 @@ impl ClientTls {
         &self,
         socket: TcpStream,
     ) -> io::Result<TlsStream<TcpStream>> {
-        self.files
-            .current()
-            .settings
-            .connector
-            .connect(self.server.clone(), socket)
-            .await
-            .map_err(explain)
+        self.files.current().settings.connect(&self.server, socket).await
     }
 
     /// Makes a connection fit for payments.
     pub(in crate::http) async fn begin(&self, socket: &mut TcpStream) -> io::Result<Session> {
         let (files, began) = (self.files.current(), Instant::now());
-        let connecting = files.settings.connector.connect(self.server.clone(), socket);
-        let mut stream = connecting.await.map_err(explain)?;
+        let mut stream = files.settings.connect(&self.server, socket).await?;
         if !files.settings.is_welcome.load(Relaxed)
             && let Ok(read) = timeout(JUDGING + began.elapsed(), stream.read(&mut [0])).await
         {
@@ -99,37 +97,59 @@ impl ClientTls {
             let why = "it hangs up after the TLS handshake, as if it wanted another certificate";
             return Err(alert.unwrap_or_else(|| io::Error::other(why)));
         }
-        Ok(Session { tls: stream.into_inner().1, files, was_answered: false, was_refused: false })
+        let (tls, checked_until) = (stream.into_inner().1, Deadline::after(CHECK_HOLDS));
+        Ok(Session { tls, files, checked_until, was_answered: false, was_refused: false })
     }
 }
 
 impl Settings {
-    fn read(ca: Option<&Path>, own: Option<Arc<SingleCertAndKey>>) -> Result<Settings, TlsError> {
-        let Authorities { roots, revoked } =
-            ca.map_or_else(|| Ok(Authorities::of_system()), Authorities::read)?;
+    fn read(
+        ca: Option<&Path>,
+        own: Option<Arc<SingleCertAndKey>>,
+        expiry: Option<Expiry>,
+    ) -> Result<Settings, TlsError> {
+        let authorities = ca.map_or_else(|| Ok(Authorities::of_system()), Authorities::read)?;
         let source = ca.unwrap_or(Path::new("this machine's certificate authorities"));
-        let verifier =
-            (WebPkiServerVerifier::builder_with_provider(roots, default_provider().into())
-                .with_crls(revoked))
-            .allow_unknown_revocation_status()
-            .build()
-            .map_err(|error| TlsError::of(source, error))?;
+        let verifier = WebPkiServerVerifier::builder_with_provider(
+            authorities.roots.clone(),
+            default_provider().into(),
+        )
+        .build()
+        .map_err(|error| TlsError::of(source, error))?;
         let builder = ClientConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()
             .expect("the provider has both versions")
             .with_webpki_verifier(verifier);
-        let config = match own {
+        let mut config = match own {
             Some(own) => builder.with_client_cert_resolver(own),
             None => builder.with_no_client_auth(),
         };
-        Ok(Settings { connector: Arc::new(config).into(), is_welcome: false.into() })
+        // A handshake that resumes a session checks no certificate, at either end.
+        config.resumption = Resumption::disabled();
+        let connector = Arc::new(config).into();
+        Ok(Settings { connector, authorities, expiry, is_welcome: false.into() })
+    }
+
+    async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        server: &ServerName<'static>,
+        socket: S,
+    ) -> io::Result<TlsStream<S>> {
+        // Some servers refuse a certificate with a 400 to each request, which would pass for a verdict.
+        if let Some(why) = self.expiry.as_ref().and_then(|it| it.why_unfit(SystemTime::now())) {
+            return Err(io::Error::other(why));
+        }
+        let stream = self.connector.connect(server.clone(), socket).await.map_err(explain)?;
+        let shown = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        self.authorities.check(shown).map_err(io::Error::other)?;
+        Ok(stream)
     }
 }
 
 impl Session {
-    /// Whether the files have been read again since it began.
+    /// Whether the files have been read again since it began, or its certificates must be checked again.
     pub fn is_outdated(&self) -> bool {
-        self.files.is_replaced.load(Relaxed)
+        self.files.is_replaced.load(Relaxed) || self.checked_until.has_passed()
     }
 
     /// Encrypts a part of `slices` for the next [`flush`](Self::flush), and says how much.
@@ -185,11 +205,14 @@ fn refuses_certificate(error: &rustls::Error) -> bool {
     matches!(
         error,
         rustls::Error::AlertReceived(
-            BadCertificate
+            AccessDenied
+                | BadCertificate
                 | CertificateExpired
                 | CertificateRequired
                 | CertificateRevoked
                 | CertificateUnknown
+                | DecryptError
+                | HandshakeFailure
                 | UnknownCA
                 | UnsupportedCertificate
         )

@@ -1,15 +1,17 @@
 //! TLS towards applications: for the clients that pay, and to the server that receives.
 
+mod authorities;
 mod client;
 mod expiry;
 mod files;
 mod server;
+mod signed;
 
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 pub use self::client::ClientTls;
 pub(super) use self::client::Session;
@@ -17,6 +19,9 @@ use self::expiry::Expiry;
 pub use self::files::{Identity, TlsError};
 pub(super) use self::server::Caller;
 pub use self::server::ServerTls;
+
+/// For how long a check of a peer's certificate holds. A busy connection could outlast its expiry.
+const CHECK_HOLDS: Duration = Duration::from_secs(60);
 
 /// Settings, and the end of the certificate that they show.
 type Reading<T> = Result<(T, Option<Expiry>), TlsError>;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -19,12 +19,9 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use super::files::Authorities;
-use super::{Edition, Identity, Reloadable, TlsError, explain};
+use super::authorities::Authorities;
+use super::{CHECK_HOLDS, Edition, Identity, Reloadable, TlsError, explain};
 use crate::http::seldom::Seldom;
-
-/// For how long a check of a client's certificate holds. A busy connection could outlast its expiry.
-const CHECK_HOLDS: Duration = Duration::from_secs(60);
 
 /// What a gateway shows its clients, and asks of them.
 pub struct ServerTls {
@@ -36,13 +33,14 @@ pub struct ServerTls {
 struct Settings {
     acceptor: TlsAcceptor,
     verifier: Arc<dyn ClientCertVerifier>,
+    authorities: Option<Authorities>,
 }
 
 /// A client that has shown a certificate.
 pub(in crate::http) struct Caller<'a> {
     tls: &'a ServerTls,
-    certificate: CertificateDer<'static>,
-    intermediates: Vec<CertificateDer<'static>>,
+    /// Its own is the first.
+    chain: Vec<CertificateDer<'static>>,
     /// The files by which it was last checked, and until when that holds.
     checked: Mutex<Option<(Arc<Edition<Settings>>, Deadline)>>,
 }
@@ -77,12 +75,11 @@ impl ServerTls {
                 }
             }
         })?;
-        let chain = stream.get_ref().1.peer_certificates().and_then(<[_]>::split_first);
-        let caller = chain.map(|(certificate, intermediates)| Caller {
+        let chain = stream.get_ref().1.peer_certificates().filter(|it| !it.is_empty());
+        let caller = chain.map(|chain| Caller {
             tls: self,
-            certificate: certificate.clone(),
-            intermediates: intermediates.to_vec(),
-            // A handshake that resumes a session has checked nothing.
+            chain: chain.to_vec(),
+            // A handshake looks at no revocation list, and one that resumes a session at nothing.
             checked: Mutex::default(),
         });
         Ok((stream, caller))
@@ -97,15 +94,14 @@ impl ServerTls {
 
 impl Settings {
     fn read(own: Arc<SingleCertAndKey>, client_ca: Option<&Path>) -> Result<Settings, TlsError> {
-        let verifier = match client_ca {
-            Some(file) => {
-                let Authorities { roots, revoked } = Authorities::read(file)?;
-                (WebPkiClientVerifier::builder_with_provider(roots, default_provider().into())
-                    .with_crls(revoked))
-                .allow_unknown_revocation_status()
-                .build()
-                .map_err(|error| TlsError::of(file, error))?
-            }
+        let authorities = client_ca.map(Authorities::read).transpose()?;
+        let verifier = match client_ca.zip(authorities.as_ref()) {
+            Some((file, Authorities { roots, .. })) => WebPkiClientVerifier::builder_with_provider(
+                roots.clone(),
+                default_provider().into(),
+            )
+            .build()
+            .map_err(|error| TlsError::of(file, error))?,
             None => WebPkiClientVerifier::no_client_auth(),
         };
         let config = (ServerConfig::builder_with_provider(default_provider().into())
@@ -113,7 +109,7 @@ impl Settings {
             .expect("the provider has both versions")
             .with_client_cert_verifier(Arc::clone(&verifier)))
         .with_cert_resolver(own);
-        Ok(Settings { acceptor: Arc::new(config).into(), verifier })
+        Ok(Settings { acceptor: Arc::new(config).into(), verifier, authorities })
     }
 }
 
@@ -126,8 +122,9 @@ impl Caller<'_> {
         };
         if !checked.as_ref().is_some_and(holds) {
             let files = self.tls.files.current();
-            let verifier = &files.settings.verifier;
-            verifier.verify_client_cert(&self.certificate, &self.intermediates, UnixTime::now())?;
+            let Settings { verifier, authorities, .. } = &files.settings;
+            verifier.verify_client_cert(&self.chain[0], &self.chain[1..], UnixTime::now())?;
+            authorities.iter().try_for_each(|it| it.check(&self.chain))?;
             *checked = Some((files, Deadline::after(CHECK_HOLDS)));
         }
         Ok(())

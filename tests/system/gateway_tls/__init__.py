@@ -1,0 +1,1 @@
+"""TLS between a gateway and its clients and application."""
