@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
+use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, Builder, SendRequest};
 use hyper::header::{CONTENT_LENGTH, HOST};
@@ -34,6 +34,8 @@ pub(super) const KEEP_IDLE: Duration = Duration::from_secs(1);
 const MAX_REPLY_TIME: Duration = Duration::from_secs(60);
 /// The most replies whose bodies are being read. Past it, a reply's connection is closed.
 const MAX_FINISHING: usize = 1024;
+/// A reply with more is none.
+const MAX_REPLY_HEADERS: usize = 1000;
 /// The most connections that are not idle.
 pub(super) const MAX_CONNECTIONS: usize = MAX_REQUESTS[0] + MAX_REQUESTS[1] + MAX_FINISHING;
 /// How often the kernel is asked whether it still holds a part of a request. It has no event for that.
@@ -56,13 +58,13 @@ pub struct Application {
 
 /// It has no task of its own, and works only within [`drive`]. Dropping it closes it.
 struct Connection {
-    sender: SendRequest<Full<Bytes>>,
+    sender: SendRequest<Empty<Bytes>>,
     gate: Gate,
     io: Io,
 }
 
 /// `None` once the connection has ended.
-type Io = Option<Box<http1::Connection<TokioIo<Gate>, Full<Bytes>>>>;
+type Io = Option<Box<http1::Connection<TokioIo<Gate>, Empty<Bytes>>>>;
 
 /// The application's answer.
 pub(super) struct Answer {
@@ -114,13 +116,12 @@ impl Application {
         Times { permit, begin_by, late }: &Times,
     ) -> Result<Answer, Failure> {
         cutoff::prepare().map_err(|error| Failure::Unseen(error.to_string()))?;
-        // The library leaves out a length of 0, which a POST should have (RFC 9110, section 8.6).
         headers
             .extend([(HOST, self.site.host_header.clone()), (CONTENT_LENGTH, body.len().into())]);
-        let mut request = Request::new(Full::new(body.clone()));
-        let len = head_len(&method, &self.site.path, &headers) + body.len();
-        (*request.method_mut(), *request.uri_mut()) = (method, self.site.path.clone());
-        *request.headers_mut() = headers;
+        let head = head(&method, &self.site.path, &headers);
+        // The gate writes the real one.
+        let mut request = Request::new(Empty::new());
+        *request.method_mut() = method;
         let limit = Instant::from_std(permit.hand_over_by.instant());
         loop {
             lapse(permit).map_or(Ok(()), Err)?;
@@ -141,13 +142,13 @@ impl Application {
             if drive(&mut connection.io, connection.sender.ready()).await.is_err() && !is_new {
                 continue;
             }
-            connection.gate.open(permit.clone());
+            connection.gate.open(permit.clone(), head.clone(), body.clone());
             let (began, mut is_written) = (Instant::now(), false);
             let sending = drive(&mut connection.io, connection.sender.try_send_request(request));
             let answered = async {
                 let mut sending = pin!(sending);
                 match timeout_at(limit, &mut sending).await {
-                    Err(_) if connection.gate.close_after(len).is_ok_and(|it| it) => {
+                    Err(_) if connection.gate.close_if_arrived().is_ok_and(|it| it) => {
                         is_written = true;
                         self.wait_on(sending, began, limit, *late).await
                     }
@@ -155,7 +156,7 @@ impl Application {
                 }
             };
             let (unwritten, why) = match answered.await {
-                Ok(Ok(reply)) => return connection.conclude(reply, len, &body, limit).await,
+                Ok(Ok(reply)) => return connection.conclude(reply, limit).await,
                 Ok(Err(mut error)) => {
                     let (unwritten, why) = (error.take_message(), error.into_error());
                     (unwritten, format!("the application gave no answer: {why}"))
@@ -240,7 +241,10 @@ impl Application {
     async fn connect(&self, patience: Duration) -> Result<Connection, String> {
         let connecting = async {
             let gate = Box::pin(Gate::to(&self.site, patience)).await?;
-            let (sender, io) = (Builder::new().title_case_headers(true))
+            let (sender, io) = Builder::new()
+                .max_headers(MAX_REPLY_HEADERS)
+                .allow_obsolete_multiline_headers_in_responses(true)
+                .allow_spaces_after_header_name_in_responses(true)
                 .handshake(TokioIo::new(gate.clone()))
                 .await
                 .map_err(io::Error::other)?;
@@ -266,18 +270,16 @@ impl Answer {
 }
 
 impl Connection {
-    /// An application may answer before it has read the request, of `len` bytes with its `body`.
+    /// An application may answer before it has read the request.
     async fn conclude(
         mut self,
         reply: Response<Incoming>,
-        len: usize,
-        body: &[u8],
         limit: Instant,
     ) -> Result<Answer, Failure> {
         let (Parts { status, headers, .. }, reply) = reply.into_parts();
         let mut reply = Reading::new(reply);
         if !status.is_success() {
-            let has_arrived = self.gate.close_after(len).is_ok_and(|it| it);
+            let has_arrived = self.gate.close_if_arrived().is_ok_and(|it| it);
             return Ok(Answer {
                 status,
                 headers,
@@ -287,10 +289,10 @@ impl Connection {
             });
         }
         let completing = async {
-            while !self.gate.close_after(len)? {
+            while !self.gate.close_if_arrived()? {
                 if self.io.is_none() {
                     // The library is done with a connection whose reply says to close it.
-                    self.gate.write_rest(len, body).await?;
+                    self.gate.write_rest().await?;
                 }
                 let reading = async {
                     while reply.more().await {}
@@ -317,10 +319,18 @@ fn lapse(permit: &Permit) -> Option<Failure> {
     })
 }
 
-/// The length of a request's head (RFC 9112, section 2.1). The library adds no header to these.
-fn head_len(method: &Method, path: &Uri, headers: &HeaderMap) -> usize {
-    let fields = headers.iter().map(|(name, value)| name.as_str().len() + value.len() + 4);
-    format!("{method} {path} HTTP/1.1\r\n\r\n").len() + fields.sum::<usize>()
+/// A request's head (RFC 9112, section 2.1). Names are in title case, for applications that mind.
+fn head(method: &Method, path: &Uri, headers: &HeaderMap) -> Bytes {
+    let mut head = format!("{method} {path} HTTP/1.1\r\n").into_bytes();
+    for (name, value) in headers {
+        for word in name.as_str().split_inclusive('-').map(str::as_bytes) {
+            head.push(word[0].to_ascii_uppercase());
+            head.extend(&word[1..]);
+        }
+        head.extend([b": ", value.as_bytes(), b"\r\n"].into_iter().flatten());
+    }
+    head.extend(b"\r\n");
+    head.into()
 }
 
 /// Reads and writes a connection until `work` is done. If it ends first, `work` learns of that.

@@ -1,4 +1,7 @@
 //! A socket that writes a message only while that may be handed over, and knows how much of a request has arrived.
+//!
+//! It writes the request's bytes itself, since only so is their number known. The HTTP library reads the reply,
+//! and what it writes only tells the gate to begin.
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice, Write};
@@ -7,6 +10,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::buf::Chain;
+use bytes::{Buf, Bytes};
 use socket2::SockRef;
 use tessa_endpoint::Permit;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
@@ -37,7 +42,11 @@ struct Shared {
 /// The passage of one request.
 struct Opening {
     permit: Permit,
-    written: usize,
+    /// Of its head and its body.
+    rest: Chain<Bytes, Bytes>,
+    /// Whether the library awaits a reply. It does not if it has found the connection closed.
+    is_awaited: bool,
+    has_begun: bool,
 }
 
 impl Gate {
@@ -54,76 +63,76 @@ impl Gate {
         Ok(Gate(Arc::new(Shared { socket, tls, opening: Mutex::default() })))
     }
 
-    /// Whether it trusts the application by TLS files that have been replaced.
+    /// Whether it trusts the application by TLS files that have been replaced, or by an old check.
     pub fn is_outdated(&self) -> bool {
         self.0.tls().is_some_and(|tls| tls.is_outdated())
     }
 
-    pub fn open(&self, permit: Permit) {
-        *self.0.opening() = Some(Opening { permit, written: 0 });
+    pub fn open(&self, permit: Permit, head: Bytes, body: Bytes) {
+        let rest = head.chain(body);
+        *self.0.opening() = Some(Opening { permit, rest, is_awaited: false, has_begun: false });
     }
 
     /// Whether the application can have seen a part of the request, which has failed.
     pub fn may_have_been_read(&self) -> bool {
         let socket = SockRef::from(&self.0.socket);
-        self.written() > 0 && !self.0.tls().is_some_and(|mut tls| tls.was_refused(&mut &*socket))
+        self.0.opening().as_ref().is_some_and(|it| it.has_begun)
+            && !self.0.tls().is_some_and(|mut tls| tls.was_refused(&mut &*socket))
     }
 
-    /// How many bytes have passed since it was opened.
-    fn written(&self) -> usize {
-        self.0.opening().as_ref().map_or(0, |opening| opening.written)
+    fn has_more(&self) -> bool {
+        self.0.opening().as_ref().is_some_and(|it| it.rest.has_remaining())
     }
 
-    /// Closes the gate if the request's `len` bytes have all reached the application's machine, and says
-    /// whether it is closed.
-    pub fn close_after(&self, len: usize) -> io::Result<bool> {
+    /// Closes the gate if all of the request has reached the application's machine, and says whether it is closed.
+    pub fn close_if_arrived(&self) -> io::Result<bool> {
         let has_arrived = self.0.opening().is_none()
-            || self.written() == len
+            || !self.has_more()
                 && self.0.tls().is_none_or(|tls| tls.is_flushed())
                 && tcp::unacknowledged(&self.0.socket)? == 0;
         self.0.opening().take_if(|_| has_arrived);
         Ok(has_arrived)
     }
 
-    /// Writes what is left of a request of `len` bytes that ends with `body`. Fails if the connection has.
-    pub async fn write_rest(&self, len: usize, body: &[u8]) -> io::Result<()> {
-        while self.written() != len {
-            let start = (body.len() + self.written()).checked_sub(len);
-            let rest = start.and_then(|at| body.get(at..)).ok_or(ErrorKind::WriteZero)?;
-            poll_fn(|cx| self.poll_send(cx, &[IoSlice::new(rest)])).await?;
-        }
-        poll_fn(|cx| self.poll_encrypted(cx)).await?;
+    /// Writes what is left of the request. Fails if the connection has.
+    pub async fn write_rest(&self) -> io::Result<()> {
+        poll_fn(|cx| self.poll_rest(cx)).await?;
         self.0.socket.peer_addr().map(drop)
     }
 
-    fn poll_send(&self, cx: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
-        ready!(self.poll_encrypted(cx))?;
-        self.poll_permitted(cx, |socket| match self.0.tls() {
-            None => socket.write_vectored(slices),
-            Some(mut tls) => {
-                let len = tls.write(slices)?;
-                match tls.flush(socket) {
-                    Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
-                    _ => Ok(len),
-                }
+    fn poll_rest(&self, cx: &mut Context) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.poll_encrypted(cx))?;
+            if !self.has_more() {
+                return Poll::Ready(Ok(()));
             }
-        })
+            ready!(self.poll_permitted(cx, |socket, rest| match self.0.tls() {
+                None => socket.write_vectored(rest),
+                Some(mut tls) => {
+                    let len = tls.write(rest)?;
+                    match tls.flush(socket) {
+                        Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
+                        _ => Ok(len),
+                    }
+                }
+            }))?;
+        }
     }
 
     /// Writes what has been encrypted, and found no room in the socket.
     fn poll_encrypted(&self, cx: &mut Context) -> Poll<io::Result<()>> {
         while let Some(mut tls) = self.0.tls().filter(|tls| !tls.is_flushed()) {
-            ready!(self.poll_permitted(cx, |socket| tls.flush(socket).map(|_| 0)))?;
+            ready!(self.poll_permitted(cx, |socket, _| tls.flush(socket).map(|_| 0)))?;
         }
         Poll::Ready(Ok(()))
     }
 
-    /// Has `write` use the socket, if the permit holds. It returns how much of the request it took.
+    /// Has `write` use the socket, if the permit holds. It returns how much of the request's rest it took.
     fn poll_permitted(
         &self,
         cx: &mut Context,
-        mut write: impl FnMut(&mut dyn Write) -> io::Result<usize>,
-    ) -> Poll<io::Result<usize>> {
+        mut write: impl FnMut(&mut dyn Write, &[IoSlice]) -> io::Result<usize>,
+    ) -> Poll<io::Result<()>> {
         let socket = &self.0.socket;
         loop {
             ready!(socket.poll_write_ready(cx))?;
@@ -134,10 +143,17 @@ impl Gate {
             // The kernel resends by itself, also while this process is paused.
             let patience = limit.left().clamp(USER_TIMEOUTS.0, USER_TIMEOUTS.1);
             SockRef::from(socket).set_tcp_user_timeout(Some(patience))?;
-            let write = || cutoff::before(limit, socket, |fd| write(&mut &*SockRef::from(&fd)));
+            let rest =
+                [opening.rest.first_ref(), opening.rest.last_ref()].map(|it| IoSlice::new(it));
+            let write =
+                || cutoff::before(limit, socket, |fd| write(&mut &*SockRef::from(&fd), &rest));
             match socket.try_io(Interest::WRITABLE, write) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                written => return Poll::Ready(written.inspect(|len| opening.written += len)),
+                written => {
+                    opening.rest.advance(written?);
+                    opening.has_begun = true;
+                    return Poll::Ready(Ok(()));
+                }
             }
         }
     }
@@ -193,24 +209,20 @@ impl io::Read for Ready<'_> {
 }
 
 impl AsyncWrite for Gate {
-    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_send(cx, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        cx: &mut Context,
-        slices: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_send(cx, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.0.opening().iter_mut().for_each(|it| it.is_awaited = true);
+        Poll::Ready(Ok(bytes.len()))
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        self.poll_encrypted(cx)
+        if !self.0.opening().as_ref().is_some_and(|it| it.is_awaited) {
+            return Poll::Ready(Ok(()));
+        }
+        // A server may answer early and hang up (RFC 9112, section 9.5), so only the read ends the exchange then.
+        Poll::Ready(ready!(self.poll_rest(cx)).or_else(|error| match error.kind() {
+            ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => Ok(()),
+            _ => Err(error),
+        }))
     }
 
     /// The socket stays open, since a request may have to be completed.
