@@ -1,12 +1,15 @@
 //! Reaches the server behind a tunnel or a gateway.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use nix::libc;
 use socket2::{Domain, Socket, Type};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -15,11 +18,17 @@ use crate::tcp;
 /// How long an address has before the next is tried beside it (RFC 8305, section 5).
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
+/// What the name server has said, once it has.
+type Lookup = watch::Receiver<Option<io::Result<Vec<SocketAddr>>>>;
+
+/// The latest for each target, of which a process has as many as its options name.
+static LOOKUPS: Mutex<BTreeMap<String, Lookup>> = Mutex::new(BTreeMap::new());
+
 /// Connects to whichever address of `target` answers first. The socket lingers for zero seconds from
 /// its start, so dropping it resets it.
 pub(crate) async fn reach(target: &str, patience: Duration) -> io::Result<TcpStream> {
     timeout(patience, async {
-        let (mut addresses, mut attempts) = (lookup_host(target).await?, JoinSet::new());
+        let (mut addresses, mut attempts) = (look_up(target).await?.into_iter(), JoinSet::new());
         let mut failure = io::ErrorKind::AddrNotAvailable.into();
         loop {
             let began = addresses.next().map(|address| attempts.spawn(connect(address)));
@@ -34,6 +43,26 @@ pub(crate) async fn reach(target: &str, patience: Duration) -> io::Result<TcpStr
         }
     })
     .await?
+}
+
+/// No timeout ends a lookup. So all who wait share one, on a thread that nothing else needs.
+async fn look_up(target: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = target.parse() {
+        return Ok(vec![address]);
+    }
+    let mut lookup = {
+        let mut all = LOOKUPS.lock().expect("nothing panics while it holds the lookups");
+        if all.get(target).is_none_or(|it| it.borrow().is_some()) {
+            let ((tell, lookup), name) = (watch::channel(None), target.to_owned());
+            let ask = move || tell.send_replace(Some(name.to_socket_addrs().map(Vec::from_iter)));
+            std::thread::Builder::new().name("lookup".into()).spawn(ask)?;
+            all.insert(target.to_owned(), lookup);
+        }
+        all[target].clone()
+    };
+    let found = lookup.wait_for(Option::is_some).await.map_err(io::Error::other)?;
+    let found = found.as_ref().expect("it was waited for").as_ref();
+    found.cloned().map_err(|error| io::Error::new(error.kind(), error.to_string()))
 }
 
 async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
