@@ -131,7 +131,11 @@ impl Handle {
     pub fn snapshot(&self) -> Snapshot {
         let (reply, result) = oneshot::channel();
         self.send_blocking(Input::Snapshot(reply));
-        result.blocking_recv().unwrap_or_default()
+        result.blocking_recv().unwrap_or_else(|_| {
+            let mut snapshot = Snapshot::default();
+            snapshot.alarm("the replica is stopping");
+            snapshot
+        })
     }
 
     /// For the disk's thread.

@@ -14,6 +14,7 @@ use tessa_underlay::{Bundling, HostSocket};
 use tessa_wire::ScionAddr;
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc::Receiver;
 use tokio::task::yield_now;
 
 use super::alarm::Alarm;
@@ -61,11 +62,20 @@ pub(super) async fn run(
     witness: impl Witness,
     is_isolated: IsIsolated,
 ) -> Result<(), Error> {
-    let (handle, mut knocks) = Handle::new();
+    let (handle, knocks) = Handle::new();
     handle.pass_on(signal(SignalKind::hangup())?, || Knock::Input(Input::Reload));
     handle.pass_on(signal(SignalKind::terminate())?, || Knock::Stop);
     handle.pass_on(signal(SignalKind::interrupt())?, || Knock::Stop);
     let mut driver = Driver::start(netdir, name, clock, handle, witness, is_isolated).await?;
+    let served = serve(&mut driver, knocks).await;
+    served.and(driver.worker.stop(HUNG_AFTER).map_err(Error::from))
+}
+
+/// Runs until a stop or an error. That closes the `knocks`, so no thread still waits for room among them.
+async fn serve(
+    driver: &mut Driver<impl Witness>,
+    mut knocks: Receiver<Knock>,
+) -> Result<(), Error> {
     let (mut alarm, mut batch, mut deadline) = (Alarm::new()?, Vec::new(), Instant::now());
     loop {
         let (cause, sockets) = (driver.cause(), &mut driver.sockets);

@@ -3,8 +3,8 @@
 use std::io;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError, mpsc};
-use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, oneshot};
 
@@ -20,7 +20,9 @@ const NICENESS: i32 = 10;
 pub(super) struct Worker {
     desk: Arc<Mutex<Desk>>,
     has_ended_turn: Arc<Notify>,
-    thread: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+    calls: mpsc::Sender<()>,
+    /// It closes once the thread has cleared the desk.
+    running: mpsc::Receiver<()>,
 }
 
 impl Worker {
@@ -31,6 +33,7 @@ impl Worker {
         let ((calls, called), (tell, opened)) = (mpsc::channel(), oneshot::channel());
         let has_ended_turn = Arc::new(Notify::new());
         let (ended, door) = (has_ended_turn.clone(), thread::current());
+        let (runs, running) = mpsc::channel();
         let work = move || {
             // On Linux, each thread has a niceness of its own.
             if let Err(error) = rustix::process::nice(NICENESS) {
@@ -46,10 +49,12 @@ impl Worker {
                 ended.notify_one();
                 door.unpark();
             }
+            drop(desk);
+            drop(runs);
         };
-        let thread = thread::Builder::new().name("worker".into()).spawn(work)?;
+        thread::Builder::new().name("worker".into()).spawn(work)?;
         let (desk, rest) = opened.await.map_err(io::Error::other)??;
-        Ok((Worker { desk, has_ended_turn, thread: Some((calls, thread)) }, rest))
+        Ok((Worker { desk, has_ended_turn, calls, running }, rest))
     }
 
     /// The desk, unless the worker is at it.
@@ -64,8 +69,8 @@ impl Worker {
     pub fn call(&self, mut desk: MutexGuard<'_, Desk>) {
         let is_called = std::mem::replace(&mut desk.awaits_worker, true);
         drop(desk);
-        if let Some((calls, _)) = self.thread.as_ref().filter(|_| !is_called) {
-            calls.send(()).expect("the worker has not panicked");
+        if !is_called {
+            self.calls.send(()).expect("the worker has not panicked");
         }
     }
 
@@ -81,13 +86,16 @@ impl Worker {
             thread::park_timeout(left);
         }
     }
-}
 
-impl Drop for Worker {
-    fn drop(&mut self) {
-        if let Some((calls, thread)) = self.thread.take() {
-            drop(calls);
-            thread.join().ok();
+    /// Has the thread end its turn and the writes under way. Close all that they may wait for first.
+    pub fn stop(self, patience: Duration) -> io::Result<()> {
+        drop(self.desk);
+        drop(self.calls);
+        match self.running.recv_timeout(patience) {
+            Err(mpsc::RecvTimeoutError::Timeout) => Err(io::Error::other(format!(
+                "stopped with a write unfinished after {patience:?}; nothing that it holds was acknowledged"
+            ))),
+            _ => Ok(()),
         }
     }
 }
