@@ -12,7 +12,7 @@ use tessa_ops::Snapshot;
 use tessa_path::{LinkState, Segment};
 use tessa_proto::tessa::{Hearing, Heartbeat};
 use tessa_rpc::Peer;
-use tessa_store::{Record, Shelf, State};
+use tessa_store::{Record, State};
 use tessa_wire::IfId;
 use tessa_wire::status::InterfaceState;
 
@@ -24,8 +24,6 @@ use crate::context::{Cx, Event};
 
 /// How long a link may be in an unknown state before it counts as down.
 const UNKNOWN_FOR: Duration = Duration::from_millis(1_500);
-/// The same for a link that has never been up, in a member that has no segments yet.
-const FIRST_START_GRACE: Duration = Duration::from_secs(30);
 /// Segments may name a removed interface for as long as SCION lets them live.
 pub(crate) const REMOVED_FOR: Duration = Duration::from_secs(24 * 3_600);
 /// "Up" is signed only if it is this recent. An older one may precede a router's death.
@@ -46,8 +44,6 @@ pub(super) struct OwnLinks {
     links: BTreeMap<IfId, Link>,
     /// Interfaces that the topology no longer has, and until when they are listed as down.
     removed: BTreeMap<IfId, Mono>,
-    /// Until then, links that have never been up are merely starting.
-    starting_until: Mono,
     judge_at: Mono,
     probes: Probes,
     bad_news_since: Option<Mono>,
@@ -59,7 +55,6 @@ pub(super) struct OwnLinks {
 #[derive(Default)]
 struct Link {
     damping: Damping,
-    has_been_up: bool,
     unknown_since: Option<Mono>,
     /// When the newest answered probe was sent.
     probed_at: Option<Mono>,
@@ -100,8 +95,6 @@ enum Finding {
     Silent,
     /// Its router has yet to say.
     Pending,
-    /// It has never been up, so no segment names it.
-    Starting,
 }
 
 impl OwnLinks {
@@ -112,7 +105,6 @@ impl OwnLinks {
             siblings: Siblings::default(),
             links: BTreeMap::new(),
             removed: BTreeMap::new(),
-            starting_until: cx.now.mono + FIRST_START_GRACE,
             judge_at: cx.now.mono,
             probes: Probes::default(),
             bad_news_since: None,
@@ -129,16 +121,6 @@ impl OwnLinks {
         self.confirmed
     }
 
-    /// With segments, some link has been up, whether or not this replica saw it.
-    fn end_grace_if_started(&mut self, cx: &Cx) {
-        if [Shelf::Up, Shelf::Core, Shelf::Down]
-            .iter()
-            .any(|&shelf| cx.store.segments(shelf).next().is_some())
-        {
-            self.starting_until = Mono(0);
-        }
-    }
-
     pub fn on_reloaded(&mut self, cx: &mut Cx) {
         let topology = &cx.member.topology;
         let gone = self.links.extract_if(.., |&id, _| topology.interface(id).is_none());
@@ -153,7 +135,6 @@ impl OwnLinks {
     }
 
     pub fn on_speaker_changed(&mut self, cx: &Cx) {
-        self.end_grace_if_started(cx);
         for link in self.links.values_mut() {
             (link.missed_since, link.back_since, link.is_held) = (None, None, false);
         }
@@ -284,7 +265,7 @@ impl OwnLinks {
         let (now, mut hearing) = (cx.now.mono, Hearing::default());
         for (id, router) in with_routers(cx, &self.routers) {
             let link = self.links.entry(id).or_default();
-            match link.find(id, router, false, now) {
+            match link.find(id, router, now) {
                 _ if link.is_unheard(router, now) => hearing.unheard.push(id.into()),
                 Finding::Up(at) if now < at + UP_COUNTS_FOR => hearing.up.push(id.into()),
                 Finding::Down => hearing.down.push(id.into()),
@@ -352,7 +333,7 @@ impl OwnLinks {
             if now < gone_from {
                 self.judge_at = self.judge_at.min(gone_from);
             }
-            let found = match (hearsay, link.find(id, router, now < self.starting_until, now)) {
+            let found = match (hearsay, link.find(id, router, now)) {
                 _ if cx.links.disputed.contains(&id) => Finding::Down,
                 (Some(true), _) => Finding::Up(now),
                 (Some(false), _) => Finding::Down,
@@ -385,7 +366,6 @@ impl OwnLinks {
                     survey.seen_down.extend(first_hand);
                 }
                 _ if listed_down => drop(survey.down.insert(id)),
-                Finding::Starting => {}
                 Finding::Down | Finding::Silent | Finding::Pending => {
                     // Nothing changes on a mere doubt, but nothing is vouched for either.
                     survey.up.extend(cx.links.is_up(id).then_some(id));
@@ -517,7 +497,7 @@ impl Link {
         router.is_missed() && self.probed_at.is_none_or(|at| now >= at + UNKNOWN_FOR)
     }
 
-    fn find(&mut self, id: IfId, router: &Router, member_is_starting: bool, now: Mono) -> Finding {
+    fn find(&mut self, id: IfId, router: &Router, now: Mono) -> Finding {
         let state = match self.probed_at {
             // A probe finds a dead link as quickly as a router would, so it vouches for the present.
             Some(at) if router.is_doubted() && now < at + UNKNOWN_FOR => {
@@ -527,11 +507,10 @@ impl Link {
         };
         match state {
             Some((InterfaceState::Up, at)) => {
-                (self.has_been_up, self.unknown_since) = (true, None);
+                self.unknown_since = None;
                 Finding::Up(at)
             }
             Some((InterfaceState::Down, _)) => Finding::Down,
-            _ if member_is_starting && !self.has_been_up => Finding::Starting,
             Some((InterfaceState::Unknown, at))
                 if at >= *self.unknown_since.get_or_insert(now) + UNKNOWN_FOR =>
             {
