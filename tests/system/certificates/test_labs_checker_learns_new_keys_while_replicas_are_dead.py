@@ -5,11 +5,9 @@ Ten members that have no endpoints lose their replicas, and then the domain repl
 
 import json
 
-import pytest
-
 from harness.commands import tessa
 from harness.setting import CONTROL, WORK, write
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 EVERYONE = [f"1-ff00:0:{number}" for number in range(10, 22)]
 # The checker's fixed draw takes no replica of these two.
@@ -17,7 +15,6 @@ CORE, BANK = EVERYONE[4:6]
 CHILDREN = [it for it in EVERYONE if it != CORE]
 
 
-@pytest.mark.xfail(raises=Fault, reason="STO-91: the lab's checker follows five fixed replicas")
 def test_labs_checker_learns_new_keys_while_replicas_are_dead() -> None:
     members = {it: {"cert_issuer": CORE, "endpoints": 0} for it in EVERYONE}
     members |= {CORE: {"core": True}, BANK: {"cert_issuer": CORE}}

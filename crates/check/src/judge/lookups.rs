@@ -46,15 +46,11 @@ pub(crate) fn check_lookup(world: &World, t: Nanos, lookup: &Lookup, tally: &mut
         .faults_in(period)
         .any(|fault| fault.stopped.contains(replica) || host_stopped(fault));
     if running && (*outcome != Outcome::Unanswered || took >= SILENCE) {
-        tally.check(
-            lookup.never_silent || *outcome != Outcome::Unanswered && took <= SILENCE,
-            || {
-                format!(
-                    "{replica} gave no reply in 2 s ({outcome:?} after {} ms)",
-                    took / 1_000_000
-                )
-            },
-        );
+        // The asker's own word can excuse a reply that it took late, but not one that it never had.
+        let is_held = *outcome != Outcome::Unanswered && (took <= SILENCE || lookup.never_silent);
+        tally.check(is_held, || {
+            format!("{replica} gave no reply in 2 s ({outcome:?} after {} ms)", took / 1_000_000)
+        });
     }
     if lookup.last && lookup.by != Asker::Checker {
         let calm =

@@ -102,6 +102,7 @@ fn a_reply_that_is_taken_late_counts_against_the_replica_unless_it_was_in_the_so
     let late = |lookup| History::new().lookup(1000, 4000, lookup);
     late(json!({"outcome": "busy"})).breaks("busy_when_overloaded");
     late(json!({"outcome": "busy", "never_silent": true})).keeps("busy_when_overloaded");
+    late(json!({"outcome": "unanswered", "never_silent": true})).breaks("busy_when_overloaded");
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::iter::Cycle;
 use std::net::SocketAddr;
+use std::vec::IntoIter;
 
 use bytes::Bytes;
 use tessa_check::Name;
@@ -19,8 +21,10 @@ use crate::time::now;
 /// Subscriptions at replicas of different networks, so that one that is paused or cut off hides
 /// nothing.
 pub struct Feed {
-    /// Each replica, the connection, and when to connect again.
-    sources: Vec<(SocketAddr, Option<HostLink>, Nanos)>,
+    /// Each connection, and when to connect again.
+    sources: Vec<(Option<HostLink>, Nanos)>,
+    /// All replicas, in a random order. Each new connection is to the next, since the last may be dead.
+    replicas: Cycle<IntoIter<SocketAddr>>,
     news: News,
 }
 
@@ -35,21 +39,22 @@ const RETRY: Nanos = SECOND / 2;
 impl Feed {
     pub fn new(layout: &Layout, machine: usize) -> Feed {
         let all = layout.nodes.iter().filter(|node| node.role == Role::Control);
-        let all: Vec<_> = all.map(|node| (node.addr, None, 0)).collect();
-        let places = fastrand::Rng::with_seed(machine as u64).choose_multiple(all, SOURCES);
-        Feed { sources: places, news: News::default() }
+        let mut all: Vec<_> = all.map(|node| node.addr).collect();
+        fastrand::Rng::with_seed(machine as u64).shuffle(&mut all);
+        let sources = all.iter().take(SOURCES).map(|_| (None, 0)).collect();
+        Feed { sources, replicas: all.into_iter().cycle(), news: News::default() }
     }
 
     pub fn links(&self) -> impl Iterator<Item = &HostLink> {
-        self.sources.iter().filter_map(|(_, link, _)| link.as_ref())
+        self.sources.iter().filter_map(|(link, _)| link.as_ref())
     }
 
     /// Adds what is new to `facts`.
     pub fn drive(&mut self, facts: &mut Vec<(Nanos, Fact)>) {
-        for (addr, link, retry) in &mut self.sources {
+        for (link, retry) in &mut self.sources {
             if link.is_none() && *retry <= now() {
                 *retry = now() + RETRY;
-                *link = subscribe(*addr).ok();
+                *link = self.replicas.next().and_then(|replica| subscribe(replica).ok());
             }
             link.take_if(|link| self.news.read(link, facts).is_err());
         }
