@@ -163,4 +163,4 @@ but only to show a queue, and a queue only lowers the count.
 | **Worse:** many × 1 to 3 s, the first 10 s | All in time | About a third refused, and none after that |
 
 The last two are the price, and cannot be avoided: until its first answers such an application looks like one with four workers, and a payment with 5 s cannot wait for those. With timeouts of 15 s none is refused.
-Two tests demanded that trust, and now ask for the longer timeout: `a_slow_one_with_workers_to_spare_gets_all_from_the_start` and `test_slow_application_with_many_workers_gets_all.py`.
+Three tests demanded that trust, and now give a timeout of five answers' time: `and_while_one_shows_that_it_has_workers`, `a_slow_one_with_workers_to_spare_gets_all_from_the_start` and `test_slow_application_with_many_workers_gets_all.py`.

@@ -20,7 +20,8 @@ fn a_burst_waits_for_a_slow_application_while_it_has_time() {
 #[test]
 fn and_while_one_shows_that_it_has_workers() {
     for millis in [600, 1000, 1500, 2000, 3000] {
-        all_are_acknowledged(200, Duration::from_millis(millis), Duration::from_secs(5));
+        let [service, timeout] = [millis, 5 * millis.max(1000)].map(Duration::from_millis);
+        all_are_acknowledged(200, service, timeout);
     }
 }
 
