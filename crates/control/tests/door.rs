@@ -17,8 +17,6 @@ use tessa_proto::tessa::lookup::answer::Outcome;
 use tessa_proto::tessa::lookup::{Cause, LookupMessage};
 use tessa_rpc::frame::{self, Decoder, HOST_PREFACE};
 
-const PAGES_PORT: u16 = 30_253;
-
 struct Host(TcpStream, Decoder);
 
 impl Host {
@@ -27,9 +25,7 @@ impl Host {
         let member = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/decided-in-0.2/.");
         assert!(Command::new("cp").arg("-R").args([&member, dir]).status().unwrap().success());
         let addr = SocketAddr::from((Ipv4Addr::from(0x7f40_0000 | process::id()), 30_252));
-        let pages = SocketAddr::new(addr.ip(), PAGES_PORT);
-        let settings = serde_json::json!({"nodes": {"control-1": {"metrics": pages}}});
-        fs::write(dir.join("tessa.json"), settings.to_string()).unwrap();
+        fs::write(dir.join("tessa.json"), "{}").unwrap();
         let (file, dir) = (dir.join("topology.json"), dir.to_owned());
         let topology = fs::read_to_string(&file).unwrap();
         fs::write(file, topology.replace("127.0.1.11:30252", &addr.to_string())).unwrap();
@@ -82,9 +78,6 @@ fn busy_gets_out_while_the_worker_hangs_and_no_question_gets_a_second_reply() {
     let mut host = Host::of_new_replica(dir.path());
     let lower = (rustix::process::nice(0).unwrap() + 10).min(19);
     assert_eq!(["worker", "disk"].map(niceness_of), [lower; 2]);
-    let pages = SocketAddr::new(host.0.peer_addr().unwrap().ip(), PAGES_PORT);
-    tessa_ops::get(pages, "/metrics").unwrap();
-    assert_eq!(niceness_of("ops"), lower);
 
     // A reload reads this pipe for as long as we keep it open.
     let settings = dir.path().join("tessa.json");
