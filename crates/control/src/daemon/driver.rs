@@ -170,7 +170,7 @@ impl<W: Witness> Driver<W> {
             sockets.on_turn_ended();
         }
         sockets.front.handle.note_place(&desk.replica, clock.now());
-        desk.replica.on_stalls(sockets.owed.stalls());
+        desk.replica.on_stalls(sockets.owed.stalls(), clock.mono());
         let due = loop {
             sockets.hand_in(&mut desk);
             let links_due = desk.replica.poll_links(clock.now());

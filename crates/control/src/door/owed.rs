@@ -27,6 +27,8 @@ pub struct Owed {
     /// No question's time is up before this.
     next_due: Mono,
     stalls: Waits,
+    /// The longest of which the replica has not been told.
+    untold_stall: Duration,
     rng: fastrand::Rng,
     overdue: u64,
     unread: u64,
@@ -45,6 +47,7 @@ impl Owed {
             clients: BTreeMap::new(),
             next_due: Mono::NEVER,
             stalls: Waits::default(),
+            untold_stall: Duration::ZERO,
             rng: fastrand::Rng::with_seed(seed),
             overdue: 0,
             unread: 0,
@@ -54,11 +57,12 @@ impl Owed {
     /// The thread that owns the sockets was itself run this much later than it asked to be.
     pub fn on_late(&mut self, late: Duration, now: Mono) {
         self.stalls.note(late, now);
+        self.untold_stall = self.untold_stall.max(late);
     }
 
-    /// What it remembers of that.
-    pub fn stalls(&self) -> Waits {
-        self.stalls
+    /// What it remembers of that, and the longest stall since the last call.
+    pub fn stalls(&mut self) -> (Waits, Duration) {
+        (self.stalls, std::mem::take(&mut self.untold_stall))
     }
 
     /// These questions have just been read, and go to the replica.

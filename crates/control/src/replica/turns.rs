@@ -60,8 +60,11 @@ impl Replica {
     }
 
     /// How late the thread that owns the sockets has lately been run. "Busy" is said that much sooner.
-    pub fn on_stalls(&mut self, stalls: Waits) {
+    ///
+    /// Only that thread's stalls make a replica give way. A worker is late for its load, which would follow to a sibling.
+    pub fn on_stalls(&mut self, (stalls, latest): (Waits, Duration), now: Mono) {
         self.cx.stalls = stalls;
+        self.modules.links.on_late(latest, now);
     }
 
     /// The driver has input for a full turn, and has asked for a processor to make it.
@@ -153,7 +156,6 @@ impl Replica {
     fn begin_turn(&mut self, due: Mono, now: Now) {
         self.cx.now = now;
         self.cx.work.on_late(now.mono - due, now.mono);
-        self.modules.links.on_late(now.mono - due, now.mono);
         if self.cx.work.is_starved(now.mono) {
             self.speaker.on_starved(now.mono);
         }
