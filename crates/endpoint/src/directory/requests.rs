@@ -173,8 +173,11 @@ impl RouteState {
             it.failures = 0;
         }
 
-        let has_path = it.granted.iter().any(|(path, _)| host.is_up(path));
-        let longest = if has_path { WayRequest::LIFE } else { PATIENCE[1] };
+        let ends = it.granted.iter().filter(|it| host.is_up(&it.0)).map(|it| it.0.expiry()).max();
+        let has_path = ends.is_some();
+        // No wait uses up the time that is left for further tries.
+        let longest = ends
+            .map_or(PATIENCE[1], |it| ((it - now.wall) / 4).clamp(PATIENCE[0], WayRequest::LIFE));
         let fails_at = now.mono + backoff(PATIENCE[0], 2, it.failures, longest);
         let lacking = ways.len();
         ways.retain(|way| {
