@@ -7,6 +7,7 @@
 mod window;
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -40,11 +41,18 @@ struct Line<T> {
     answered_at: Mono,
     /// Since when no turn has succeeded, and why the last has not.
     failure: Option<(Mono, String)>,
+    /// Whether that was about its message alone.
+    is_deferral: bool,
     not_before: Mono,
+    /// The last to have another turn. While the line fails, those go round.
+    last_again: Ticket,
+    resting: u32,
 }
 
 /// Whether it has had a turn, since when it waits, and a number of its own.
 type Ticket = (bool, Wall, u64);
+/// It comes before that of any message that has had a turn.
+const FIRST_AGAIN: Ticket = (true, Wall(0), 0);
 
 /// A message's place, from joining the line until what it sent is settled. It must [`leave`](Self::leave).
 pub struct Seat<T> {
@@ -56,12 +64,21 @@ pub struct Seat<T> {
     since: Option<Mono>,
 }
 
+/// The pause of a message that was [deferred](Fate::Deferred), for which it stays out of its line.
+pub struct Rest<T> {
+    line: Arc<Mutex<Line<T>>>,
+    /// When it may join again.
+    pub until: Mono,
+}
+
 /// What came of a turn.
 pub enum Fate {
     /// The receiver has dealt with the message.
     Answered,
     /// It has not, for this reason, so the line pauses.
     Failed(String),
+    /// It has put this message off. It may take others, so those that have had no turn do not pause.
+    Deferred(String),
     /// Nothing that says anything about the receiver.
     Withdrawn,
 }
@@ -100,7 +117,7 @@ impl<T> Seat<T> {
     pub fn turn(&mut self) -> Option<Mono> {
         let line = lock(&self.line);
         self.epoch = line.going.get(&self.ticket)?.1;
-        Some(line.not_before)
+        Some(if line.is_deferral && !self.ticket.0 { Mono::default() } else { line.not_before })
     }
 
     /// Why the line's last turn has failed, if it has.
@@ -145,11 +162,25 @@ impl<T> Seat<T> {
                 line.window.fail(self.epoch);
                 let began = line.failure.take().map_or(now, |(began, _)| began);
                 line.not_before = now + ((now - began) / 8).clamp(PAUSES.0, PAUSES.1);
-                line.failure = Some((began, why));
+                (line.failure, line.is_deferral) = (Some((began, why)), false);
+            }
+            (Fate::Deferred(why), _) => {
+                line.window.fail(self.epoch);
+                line.not_before = now + PAUSES.0;
+                (line.failure, line.is_deferral) = (Some((now, why)), true);
             }
             _ => {}
         }
         line.step_aside(self.ticket, now)
+    }
+
+    /// The pause of a deferred message that has `waited` so long, and has so much time `left`. However many rest,
+    /// in the end they are offered only as often as one.
+    pub fn rest(&self, waited: Duration, left: Duration, now: Mono) -> Rest<T> {
+        let mut line = lock(&self.line);
+        line.resting += 1;
+        let pause = (waited / 8).min(PAUSES.1 * line.resting).min(left / 2);
+        Rest { line: Arc::clone(&self.line), until: now + pause }
     }
 
     /// Whether it has begun to leave, and is not [finished](Self::finish).
@@ -167,6 +198,12 @@ impl<T> Seat<T> {
     }
 }
 
+impl<T> Drop for Rest<T> {
+    fn drop(&mut self) {
+        lock(&self.line).resting -= 1;
+    }
+}
+
 impl<T> Line<T> {
     fn new(is_bulk: bool) -> Line<T> {
         Line {
@@ -178,7 +215,10 @@ impl<T> Line<T> {
             window: Window::new(is_bulk),
             answered_at: Mono::default(),
             failure: None,
+            is_deferral: false,
             not_before: Mono::default(),
+            last_again: FIRST_AGAIN,
+            resting: 0,
         }
     }
 
@@ -211,11 +251,16 @@ impl<T> Line<T> {
     /// The oldest. But an application may turn down some messages only, so after a failure one that is untried.
     fn next(&mut self) -> Option<(Ticket, (T, usize))> {
         let first = *self.waiting.keys().next()?;
-        let tried = self.waiting.range((true, Wall(0), 0)..).next().map(|(&ticket, _)| ticket);
-        let older = tried.filter(|tried| tried.1 < first.1 && self.failure.is_none());
-        let next = older.unwrap_or(first);
+        let after =
+            |ticket| self.waiting.range((Excluded(ticket), Unbounded)).next().map(|it| *it.0);
+        let next = match self.failure {
+            None => after(FIRST_AGAIN).filter(|tried| tried.1 < first.1),
+            Some(_) => after(self.last_again).filter(|_| first.0),
+        };
+        let next = next.unwrap_or(first);
         // That is half of a session's room.
         (self.going_bytes + self.waiting[&next].1 <= MAX_MESSAGE).then_some(())?;
+        self.last_again = if next.0 { next } else { self.last_again };
         self.waiting.remove_entry(&next)
     }
 }

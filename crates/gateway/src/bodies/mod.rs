@@ -60,7 +60,7 @@ struct Files {
     bytes: Shares,
     messages: Shares,
     /// Why the last body was refused, and for whom.
-    refusal: Option<(IsdAs, String)>,
+    refusal: Option<(IsdAs, usize, String)>,
     /// The last file in which a body was damaged, which stays until a restart.
     damaged: Option<u64>,
 }
@@ -122,11 +122,8 @@ impl Bodies {
 
     /// Puts each body on the disk for its member, or says why not. Only one call may run at a time.
     pub fn write(&self, bodies: &[(IsdAs, Bytes)]) -> Vec<Result<Written, String>> {
-        let free_bytes = self.log.disk().free_bytes().unwrap_or(u64::MAX);
+        let limits = self.present_limits();
         let mut files = self.files();
-        // The other half is the log's, without which nothing can be paid.
-        let limit = self.limits.bytes.min(free_bytes.saturating_add(files.bytes.total) / 2);
-        let limits = Limits { bytes: limit, ..self.limits };
         let place = |(member, body): &(IsdAs, Bytes)| files.place(*member, body.len(), limits);
         let places: Vec<_> = bodies.iter().map(place).collect();
         drop(files);
@@ -150,13 +147,31 @@ impl Bodies {
         };
         let results: Vec<_> = places.into_iter().map(written).collect();
         let refusal = &mut self.files().refusal;
-        for ((member, _), result) in bodies.iter().zip(&results) {
+        for ((member, body), result) in bodies.iter().zip(&results) {
             match result {
-                Ok(_) => drop(refusal.take_if(|(refused, _)| refused == member)),
-                Err(why) => *refusal = Some((*member, why.clone())),
+                Ok(_) => drop(refusal.take_if(|(refused, ..)| refused == member)),
+                Err(why) => *refusal = Some((*member, body.len(), why.clone())),
             }
         }
         results
+    }
+
+    fn present_limits(&self) -> Limits {
+        let free_bytes = self.log.disk().free_bytes().unwrap_or(u64::MAX);
+        // The other half is the log's, without which nothing can be paid.
+        let half = free_bytes.saturating_add(self.files().bytes.total) / 2;
+        Limits { bytes: self.limits.bytes.min(half), ..self.limits }
+    }
+
+    /// Ends the alarm of a refusal whose cause is gone, since a client that goes by the alarm stores nothing more.
+    fn review_refusal(&self) {
+        let Some((member, len, _)) = self.files().refusal.clone() else { return };
+        let limits = self.present_limits();
+        let has_room = self.files().admit(member, len, limits).is_ok();
+        if has_room {
+            self.write(&[(member, Bytes::from_static(&[0]))]);
+            self.remove_spent();
+        }
     }
 
     fn append(&self, number: u64, at: u32, bytes: &[u8]) -> io::Result<()> {
@@ -186,8 +201,14 @@ impl Bodies {
         messages.remove(file.member, 1);
     }
 
-    /// Removes the files that nothing needs. One that resists is tried again the next time.
+    /// The upkeep. It may not run beside [`write`](Self::write).
     pub fn tidy(&self) {
+        self.remove_spent();
+        self.review_refusal();
+    }
+
+    /// Removes the files that nothing needs. One that resists is tried again the next time.
+    fn remove_spent(&self) {
         let (durable, mut files) = (self.log.durable(), self.files());
         let spent =
             files.all.iter().filter(|(_, it)| it.messages == 0 && it.needed_until <= durable);
@@ -198,7 +219,6 @@ impl Bodies {
             if if_found(self.log.disk().remove(&name(number))).is_ok() {
                 let mut files = self.files();
                 let File { member, bytes, .. } = files.all.remove(&number).unwrap_or_default();
-                files.refusal.take_if(|(refused, _)| *refused == member);
                 if bytes > 0 {
                     files.bytes.remove(member, bytes);
                 }
@@ -215,7 +235,7 @@ impl Bodies {
             snapshot
                 .alarm(format!("stored messages are not sent, since {name} is damaged or gone"));
         }
-        if let Some((_, why)) = &files.refusal {
+        if let Some((.., why)) = &files.refusal {
             snapshot.alarm(format!("messages to be stored are refused, since {why}"));
         }
     }
@@ -226,7 +246,7 @@ impl Bodies {
 }
 
 impl Files {
-    fn place(&mut self, member: IsdAs, len: usize, limits: Limits) -> Result<Place, String> {
+    fn admit(&self, member: IsdAs, len: usize, limits: Limits) -> Result<(), String> {
         let (len, full) = (len as u64, |what| format!("the outbox is full for {member}: {what}"));
         if !self.messages.has_room_for(member, limits.messages) {
             return Err(full(format!("it holds {} messages at most", limits.messages)));
@@ -234,15 +254,20 @@ impl Files {
         if !self.bytes.has_room_for(member, limits.bytes.saturating_sub(len)) {
             return Err(full(format!("it may take {} MiB of this disk", limits.bytes >> 20)));
         }
+        Ok(())
+    }
+
+    fn place(&mut self, member: IsdAs, len: usize, limits: Limits) -> Result<Place, String> {
+        self.admit(member, len, limits)?;
         let number = *self.growing.entry(member).or_insert(self.last + 1);
         let file = self.all.entry(number).or_insert(File { member, ..File::default() });
         let offset = file.bytes.try_into().expect("a file ends long before 4 GiB");
-        (file.bytes, file.messages) = (file.bytes + len, file.messages + 1);
+        (file.bytes, file.messages) = (file.bytes + len as u64, file.messages + 1);
         if file.bytes >= limits.file_bytes {
             self.growing.remove(&member);
         }
         self.last = self.last.max(number);
-        self.bytes.add(member, len);
+        self.bytes.add(member, len as u64);
         self.messages.add(member, 1);
         Ok(Place { file: number, offset })
     }

@@ -206,7 +206,7 @@ impl Gateway {
                     deliveries.await
                 }
             };
-            self.senders.outbox.stop();
+            send::stop(self);
             result = ended.unwrap_or(Err(HostError::Stopped));
         };
         let kept_back = (application::MAX_CONNECTIONS + OWN_FILES).min(max_files / 2);

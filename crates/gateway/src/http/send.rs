@@ -85,7 +85,7 @@ impl Senders {
     }
 
     pub fn are_quiet(&self) -> bool {
-        self.each.iter().all(|it| it.look(Sender::is_quiet))
+        self.each.iter().all(|it| it.look(|sender| sender.is_quiet(self.clock.mono())))
     }
 
     pub fn open_keys(&self) -> Census {
@@ -268,6 +268,11 @@ impl Gateway {
 
 fn inquiry_patience(question: &Question) -> Duration {
     if *question == Question::Describe { foreign::PATIENCE } else { 4 * foreign::PATIENCE }
+}
+
+/// Begins a stop of the outbox.
+pub(super) fn stop(gateway: &Arc<Gateway>) {
+    (0..gateway.senders.count()).for_each(|thread| feed(gateway, thread, Sender::stop));
 }
 
 /// Keeps a thread's sending side going.

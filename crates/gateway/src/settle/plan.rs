@@ -2,7 +2,7 @@
 //!
 //! A stored message is offered in **rounds**. To its arbiter each is a try like any other, with a deadline of
 //! its own, and the next begins only once it is known that the last did nothing. So no offer leaves over a
-//! minute after one that may have been taken, and a receiver need not remember a key for as long as it is stored.
+//! round's time after one that may have been taken, and a receiver need not remember a key for as long as it is stored.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,10 +14,13 @@ use super::stored::{flag, option, put_option, put_text, text, wall};
 use super::{Key, Record, deadline_at, system_time};
 use crate::bodies::Place;
 
-/// The longest that one try or round is offered. A later deadline stores the message.
+/// The longest that one try is offered. A later deadline stores the message.
 pub(crate) const MAX_OFFERING: Duration = Duration::from_secs(60);
 /// The longest that a message is stored, which outlasts any run of holidays.
 pub(crate) const MAX_STORING: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A round has time for its body at so many bytes a second. The longest then takes 512 s, which is within the 10
+/// minutes for which any receiver remembers a key.
+const THINNEST_LINE: u32 = 32 << 10;
 /// Deadlines are told in these.
 const STEP: Duration = Duration::from_millis(1);
 /// A round's deadline stays so far before its message's, which leaves room for a thousand more.
@@ -72,6 +75,12 @@ impl Record {
     /// The deadline that its offers and voids carry.
     pub fn round(&self) -> Wall {
         self.plan.as_ref().and_then(|plan| plan.round).unwrap_or(self.deadline)
+    }
+
+    /// For how long a round is offered. The next sends the body from its start.
+    pub fn round_time(&self) -> Duration {
+        let bytes = self.content.map_or(0, |content| content.bytes);
+        MAX_OFFERING.max(Duration::from_secs((bytes / THINNEST_LINE).into()))
     }
 
     /// Notes that the arbiter has voided the last round, so that the next has a later deadline.

@@ -106,8 +106,10 @@ impl<C: Caller> Receiver<C> {
         if request.message.is_none() {
             return self.ask(id, ticket, now);
         }
+        let is_free =
+            |last: &Record| request.decided_by(last).is_none() && !request.is_held_by(last);
         match self.book.get(&request.key).map(|last| last.map(|(record, _)| record)) {
-            Ok(last) if last.as_ref().is_none_or(|last| request.decided_by(last).is_none()) => {
+            Ok(last) if last.as_ref().is_none_or(is_free) => {
                 // A ledger is asked whether its verdict is this message's. It can book nothing more.
                 if last.as_ref().is_some_and(|it| it.state.is_verdict()) {
                     return self.ask(id, ticket, now);
@@ -115,13 +117,14 @@ impl<C: Caller> Receiver<C> {
                 let handed = last.as_ref().filter(|it| it.state == State::Handed);
                 job.is_repeat = handed.is_some_and(|it| it.deadline == request.deadline);
                 let record = request.record(last.as_ref(), State::Handed, self.address, now.wall);
-                let seq = self.book.put(&record, Stage::Open);
+                let seq = self.put(&record, Stage::Open);
+                let job = self.jobs.get_mut(&id).expect("it is still a job");
                 job.phase = Phase::Recording { seq, ticket };
                 let expires = request.answer_by.max(now.mono + LEAST_WAIT);
                 self.agenda.move_time(&id, &mut job.expires, Some(expires));
                 self.agenda.after_sync(seq, &id);
             }
-            // A void has overtaken it.
+            // A void has overtaken it, or a plain message with its key.
             _ => {
                 self.slots[0].release(request.holder(), ticket, None, now.mono);
                 let Job { caller, parked, .. } = self.remove(id);
@@ -236,7 +239,7 @@ impl<C: Caller> Receiver<C> {
         if stage == Stage::Open {
             self.unanswered.add(Mark::of(&record));
         }
-        let seq = self.book.put(&record, stage);
+        let seq = self.put(&record, stage);
         Some((record, seq))
     }
 

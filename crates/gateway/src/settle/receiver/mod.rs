@@ -12,6 +12,7 @@
 
 mod job;
 mod pace;
+mod plain;
 mod queue;
 mod rules;
 mod slots;
@@ -193,6 +194,9 @@ impl<C: Caller> Receiver<C> {
             || is_void && request.arbiter == Arbiter::Log(self.book.id())
             || request.key.is_plain() && self.arbiter.is_some();
         if !is_ours {
+            if let Some((last, state)) = self.decided_under_former_id(&request) {
+                return self.reply_from(last, &request, caller, state);
+            }
             return match self.describe() {
                 Word::Declined(why) => self.refuse(&request, caller, why, why.to_string()),
                 other => self.reply(caller, other),
@@ -208,8 +212,7 @@ impl<C: Caller> Receiver<C> {
             let gone = job.park(request, caller, now.mono);
             return gone.into_iter().for_each(|caller| self.reply(caller, Word::Open));
         }
-        let handed = last.as_ref().filter(|it| it.state == State::Handed);
-        if handed.is_some_and(|it| !request.is_for_ledger() || rules::is_of_log(it)) {
+        if last.as_ref().is_some_and(|it| request.is_held_by(it)) {
             return self.reply(caller, Word::Open);
         }
         if (last.is_none() || !is_void)
@@ -223,6 +226,20 @@ impl<C: Caller> Receiver<C> {
         let record = request.record(last.as_ref(), State::Void, self.address, now.wall);
         let seq = self.book.put(&record, Stage::Ended);
         self.reply_from((record, seq), &request, caller, State::Void);
+    }
+
+    /// A verdict stays true in a copy of the log that recorded it, and so does the operator's word for one try.
+    fn decided_under_former_id(&self, request: &Request) -> Option<(Last, State)> {
+        let last = self.book.get(&request.key).ok()??;
+        let (record, state) = (&last.0, request.decided_by(&last.0)?);
+        let holds = match state {
+            State::Void => {
+                record.deadline == request.deadline && record.deadline <= record.marks.settled
+            }
+            state => state != State::Conflict,
+        };
+        let is_named = record.bound.is_some_and(|(_, arbiter)| arbiter == request.arbiter);
+        (holds && is_named && rules::is_of_log(record)).then_some((last, state))
     }
 
     /// Replies if the key's record decides the call. Otherwise it gives the caller back, with that record.

@@ -69,14 +69,28 @@ impl Request {
         record.deadline == self.deadline || self.fingerprint.is_none() && record.state.is_verdict()
     }
 
+    pub(super) fn is_of_try(&self, record: &Record) -> bool {
+        (record.from, record.opened, record.deadline) == (self.from, self.opened, self.deadline)
+    }
+
+    /// Whether the application may have the key, and no ledger would know a repeat.
+    pub(super) fn is_held_by(&self, last: &Record) -> bool {
+        let is_of_ledger = matches!(last.bound, Some((_, Arbiter::Ledger(_))));
+        last.state == State::Handed && !(self.is_for_ledger() && is_of_ledger)
+    }
+
     /// The answer that the key's `last` record gives for good, if any.
     pub(super) fn decided_by(&self, last: &Record) -> Option<State> {
         let recorded = last.content.map(|content| content.fingerprint);
         match last.state.is_verdict() {
             true if recorded.is_some() && recorded == self.fingerprint => Some(last.state),
+            // A void's verdict has no content. The ledger may take longer to repeat it than any void waits.
+            true if self.message.is_none() && recorded.is_none() && self.is_of_try(last) => {
+                Some(last.state)
+            }
+            true if self.fingerprint.is_none() && last.state != State::Conflict => Some(last.state),
             // A ledger's verdicts are only copied here, and it knows which message it decided.
             true if self.is_for_ledger() && !is_of_log(last) => None,
-            true if self.fingerprint.is_none() => Some(last.state),
             true => Some(State::Conflict),
             false => (self.deadline <= last.voided).then_some(State::Void),
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::Mono;
+use tessa_endpoint::pacing::Fate;
 use tessa_endpoint::{Address, Name, Service};
 
 use super::instances::{Doubt, Instance, Instances};
@@ -30,7 +31,7 @@ pub(super) struct Attempt {
     /// Why its name does not lead to its member now.
     astray: Option<String>,
     is_in_doubt: bool,
-    /// Whether its ledger's application has answered an offer without deciding it.
+    /// Whether an application has answered an offer by putting it off. Before a ledger, that leaves doubt.
     is_deferred: bool,
     /// A describe or an offer that is under way.
     offering: Option<UnderWay>,
@@ -250,6 +251,11 @@ impl Attempt {
         }
     }
 
+    /// What its line learns from a round that was not taken.
+    pub fn fate(&self, record: &Record) -> Fate {
+        (if self.is_deferred { Fate::Deferred } else { Fate::Failed })(self.failures(record))
+    }
+
     /// `record` is the try's last, and `id` is for a call that may begin.
     pub fn step(
         &mut self,
@@ -284,6 +290,7 @@ impl Attempt {
             if self.voiding.is_some() {
                 return Step::Wait(Some(self.ends));
             } else if self.is_deferred
+                && self.is_in_doubt
                 && self.void_at <= now
                 && self.has_other_site(record, roll, now)
             {
@@ -328,7 +335,7 @@ impl Attempt {
     pub fn pass_over(&mut self, record: &Record) -> bool {
         let is_last_round = record.kept().is_some() && record.round() >= record.deadline;
         let goes_on = self.message.is_some() && !is_last_round;
-        (self.is_in_doubt, self.is_deferred) = (false, false);
+        (self.is_in_doubt, self.is_deferred) = (false, self.is_deferred && !goes_on);
         if goes_on {
             self.instances.rule_out(record.bound);
         }
@@ -459,7 +466,10 @@ impl Attempt {
                 self.is_deferred |= is_offer;
                 ("its application has given no final answer".to_owned(), true, true)
             }
-            Heard::Word(Word::Declined(why)) => (why.to_string(), why.may_pass(), false),
+            Heard::Word(Word::Declined(why)) => {
+                self.is_deferred |= why == Why::NotTaken;
+                (why.to_string(), why.may_pass(), false)
+            }
             Heard::Unsent { why, may_pass } => (why, may_pass || offer.is_none(), false),
             Heard::Word(Word::Forgotten) => {
                 ("its log has forgotten so far back".into(), false, true)
@@ -472,7 +482,10 @@ impl Attempt {
                 self.message = None;
                 ("its application answers as if it had no ledger".to_owned(), false, true)
             }
-            Heard::Lost(why) => (why, true, true),
+            Heard::Lost(why) => {
+                self.is_deferred &= !is_offer;
+                (why, true, true)
+            }
         };
         self.instances.fail(to, why, may_pass, began);
         if is_offer && may_have_acted {

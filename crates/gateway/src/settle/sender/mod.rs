@@ -218,7 +218,8 @@ impl<W> Sender<W> {
                 Ok(body) => attempt.load(body),
                 Err(why) => attempt.give_up(payment.record.bound, why.to_string(), now.mono),
             }
-            if is_lost {
+            if let Some(kept) = record.kept().filter(|_| is_lost) {
+                self.shared.outbox.bodies.note_damage(kept.place);
                 self.shared.leave_line(payment, Fate::Withdrawn, now);
                 self.shared.unstore(payment, now);
             }
@@ -231,11 +232,22 @@ impl<W> Sender<W> {
         &self.shared.open_tries
     }
 
-    /// Whether a stop would cut no try short.
-    pub fn is_quiet(&self) -> bool {
-        self.payments.values().all(|payment| {
-            payment.overdue.is_none()
-                && payment.attempt.as_ref().is_none_or(|it| !it.awaits_answer())
+    /// Stored messages begin no further round, and those who wait for one are soon told that it is stored.
+    pub fn stop(&mut self, now: Now) {
+        self.shared.outbox.stop(now.mono);
+        let awaited = self.payments.iter().filter(|(_, payment)| payment.is_awaited());
+        for key in Vec::from_iter(awaited.map(|(key, _)| key.clone())) {
+            self.advance(&key, now);
+        }
+    }
+
+    /// Whether a stop would cut no try short. A round is not cut short if the next start can ask its arbiter.
+    pub fn is_quiet(&self, now: Mono) -> bool {
+        let is_time = self.shared.outbox.stops_at().is_some_and(|at| at <= now);
+        self.payments.values().all(|Payment { record, overdue, attempt, .. }| {
+            let can_ask = !matches!(record.bound, Some((_, Arbiter::Nobody)));
+            is_time && can_ask && record.kept().is_some()
+                || overdue.is_none() && attempt.as_ref().is_none_or(|it| !it.awaits_answer())
         })
     }
 

@@ -3,13 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
+use tessa_clock::Mono;
 use tessa_endpoint::{Address, pacing};
 
 use crate::bodies::{Bodies, Limits};
 use crate::settle::{Book, Content, Key, Record};
+
+/// How long a stop gives the rounds that are under way: a failover, and an answer.
+const LAST_ANSWERS: Duration = Duration::from_secs(2);
 
 /// Clones share it. The log's open keys bound it.
 #[derive(Clone)]
@@ -19,7 +24,7 @@ pub(crate) struct Outbox {
     followers: Arc<Mutex<Followers>>,
     /// Spares other payments that lock.
     has_followers: Arc<AtomicBool>,
-    is_stopping: Arc<AtomicBool>,
+    stops_at: Arc<OnceLock<Mono>>,
 }
 
 /// Why a stored body is not to be had.
@@ -43,8 +48,8 @@ impl Outbox {
             open.iter().filter_map(|(it, _)| Some((it.to.first()?.isd_as, it.kept()?.place)));
         let bodies = Bodies::open(&book.0, limits, kept)
             .map_err(|error| format!("the outbox cannot be read: {error}"))?;
-        let (lines, followers, has_followers, is_stopping) = Default::default();
-        Ok(Outbox { bodies, lines, followers, has_followers, is_stopping })
+        let (lines, followers, has_followers, stops_at) = Default::default();
+        Ok(Outbox { bodies, lines, followers, has_followers, stops_at })
     }
 
     /// The body of a stored message. It waits for the disk.
@@ -53,19 +58,19 @@ impl Outbox {
         let failed = |error| Unread::ForNow(format!("the outbox cannot be read: {error}"));
         let body = self.bodies.read(kept.place, content.bytes).map_err(failed)?;
         if Content::of(&kept.kind, &body) != content {
-            self.bodies.note_damage(kept.place);
             return Err(Unread::Damaged);
         }
         Ok(body)
     }
 
     /// Stored messages begin no further round.
-    pub fn stop(&self) {
-        self.is_stopping.store(true, SeqCst);
+    pub(super) fn stop(&self, now: Mono) {
+        self.stops_at.get_or_init(|| now + LAST_ANSWERS);
     }
 
-    pub(super) fn is_stopping(&self) -> bool {
-        self.is_stopping.load(SeqCst)
+    /// From when a stop no longer waits for a stored message, which the next start takes up.
+    pub(super) fn stops_at(&self) -> Option<Mono> {
+        self.stops_at.get().copied()
     }
 
     pub(super) fn lines(&self) -> MutexGuard<'_, Lines> {

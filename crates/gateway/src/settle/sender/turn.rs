@@ -96,6 +96,9 @@ impl<W> Shared<W> {
                 now.mono - payment.began,
             ));
         }
+        if let Some(until) = self.outbox.stops_at().filter(|_| payment.record.kept().is_some()) {
+            payment.hasten(until);
+        }
         let tell = |who, told| self.actions.push(Action::Tell(who, told));
         let tell_at = payment.tell(durable, now.mono, tell);
         let write_at = self.catch_up(payment, now.mono);
@@ -162,10 +165,9 @@ impl<W> Shared<W> {
                         _ if payment.record.voided == EVERY_TRY => {
                             (crate::settle::BY_DELETE.to_owned(), Fate::Withdrawn)
                         }
-                        why => (why.clone(), Fate::Failed(why)),
+                        why => (why, attempt.fate(&payment.record)),
                     };
-                    self.leave_line(payment, fate, now);
-                    self.end_round(payment, why, now);
+                    self.end_round(payment, fate, why, now);
                 }
             }
         }

@@ -14,7 +14,7 @@ use super::payment::Payment;
 use super::roll::Roll;
 use super::turn::{Proof, Shared};
 use crate::log::Stage;
-use crate::settle::plan::{After, Kept, MAX_OFFERING, MAX_STORING};
+use crate::settle::plan::{After, Kept, MAX_STORING};
 use crate::settle::{Arbiter, BY_DELETE, EVERY_TRY, Key, Order, Record, State};
 
 /// Stored messages that share a deadline end so far apart, unless somebody asks. The threads then write
@@ -57,7 +57,7 @@ impl<W> Shared<W> {
                 return Continue(());
             }
         };
-        match turn.filter(|_| payment.unsent.is_some() || !self.outbox.is_stopping()) {
+        match turn.filter(|_| payment.unsent.is_some() || self.outbox.stops_at().is_none()) {
             Some(at) if at <= now.mono => {}
             Some(at) => return Break(at.min(ends)),
             None if payment.lead_trouble == Some(LEAD_UNREADABLE) => {
@@ -81,7 +81,7 @@ impl<W> Shared<W> {
             // A receiver that has failed is first asked whether it is there, which needs no record and no body.
             let has_failed = payment.seat.as_ref().and_then(Seat::failure).is_some();
             let known = if has_failed { &Roll::default() } else { &self.watch.roll };
-            let ends = ends.min(now.mono + MAX_OFFERING);
+            let ends = ends.min(now.mono + payment.record.round_time());
             Some(Box::new(Attempt::of_round(&payment.record, ends, known)))
         });
         Continue(())
@@ -119,6 +119,9 @@ impl<W> Shared<W> {
     /// From when it may go, if its turn has come.
     fn turn_in_line(&mut self, payment: &mut Payment<W>, now: Now) -> Option<Mono> {
         if payment.seat.is_none() {
+            if let Some(rest) = payment.rest.as_ref().filter(|rest| now.mono < rest.until) {
+                return Some(rest.until);
+            }
             let record = &payment.record;
             let is_bulk = match (record.kept(), &payment.unsent) {
                 (Some(kept), _) => kept.is_bulk,
@@ -126,7 +129,7 @@ impl<W> Shared<W> {
                 (None, _) => return Some(now.mono),
             };
             // One that is turned down again and again must not hold the others up.
-            let since = if payment.has_failed { now.wall } else { record.time };
+            let since = if payment.rest.is_some() { now.wall } else { record.time };
             let to = record.to.iter().copied().collect();
             let mut seat = self.outbox.lines().seat(to, is_bulk, payment.has_failed, since);
             let bytes = record.content.map_or(0, |content| content.bytes as usize);
@@ -141,10 +144,9 @@ impl<W> Shared<W> {
     pub fn mind(&mut self, payment: &mut Payment<W>, now: Now) -> Option<Mono> {
         let attempt = payment.attempt.as_ref()?;
         let passed = payment.seat.as_mut().filter(|seat| seat.is_out()).map(|seat| {
-            let failed = || Fate::Failed(attempt.failures(&payment.record));
             match attempt.is_offering() {
                 true => seat.lapse(now.mono),
-                false => Ok(seat.finish(failed(), now.mono)),
+                false => Ok(seat.finish(attempt.fate(&payment.record), now.mono)),
             }
         });
         let lapses_at = passed.and_then(|passed| passed.map(|keys| self.wake(keys)).err());
@@ -169,14 +171,29 @@ impl<W> Shared<W> {
 
     /// Takes the arbiter's word that a stored message's round is void.
     pub fn void_round(&mut self, payment: &mut Payment<W>, now: Now) {
-        Arc::make_mut(&mut payment.record).void_round();
-        self.leave_line(payment, Fate::Withdrawn, now);
-        self.end_round(payment, "its time was up before it was taken".to_owned(), now);
+        let record = Arc::make_mut(&mut payment.record);
+        record.void_round();
+        // An instance whose application hangs would use up the next round too.
+        let bound = record.bound.map(|(to, _)| to);
+        record.to.sort_by_key(|&to| Some(to) == bound);
+        self.end_round(
+            payment,
+            Fate::Withdrawn,
+            "its time was up before it was taken".to_owned(),
+            now,
+        );
     }
 
     /// Ends a round that has done nothing, and the try with it unless its message is still stored.
-    pub fn end_round(&mut self, payment: &mut Payment<W>, why: String, now: Now) {
-        if payment.record.kept().is_none_or(|kept| kept.until <= now.wall) {
+    pub fn end_round(&mut self, payment: &mut Payment<W>, fate: Fate, why: String, now: Now) {
+        let left =
+            payment.record.kept().map(|kept| kept.until - now.wall).filter(|it| !it.is_zero());
+        let own = payment.attempt.as_ref().map(|attempt| attempt.fate(&payment.record));
+        let seat = payment.seat.as_ref().filter(|_| matches!(own, Some(Fate::Deferred(_))));
+        payment.rest =
+            seat.zip(left).map(|(it, left)| it.rest(now.mono - payment.began, left, now.mono));
+        self.leave_line(payment, fate, now);
+        if left.is_none() {
             return self.end(payment, Proof::Untaken, Some(why), now);
         }
         let route = payment.attempt.take().expect("only an attempt has a round").route();

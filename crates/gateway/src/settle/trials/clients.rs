@@ -129,7 +129,8 @@ impl World {
     /// `None` if its body was to be stored, and could not be.
     fn order(&mut self, payment: Payment, deadline: Option<Wall>) -> Option<Order> {
         let (client, key) = (&self.clients[&payment], |it: Payment| Key::sent(&it.0.to_string()));
-        let body = Bytes::from(vec![(2 * payment.0 + payment.1) as u8; 1 + payment.0 * 7 % 300]);
+        let len = self.body_bytes.unwrap_or(1 + payment.0 * 7 % 300);
+        let body = Bytes::from(vec![(2 * payment.0 + payment.1) as u8; len]);
         let mut order = Order { deadline, ..order(key(payment), client.to.clone(), body) };
         order.wishes.is_bulk = client.is_bulk;
         // Once the log has the key, it must know what that follows.

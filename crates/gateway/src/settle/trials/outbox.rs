@@ -231,3 +231,79 @@ fn bulk_keeps_an_application_busy_and_at_most_doubles_the_time_of_other_payments
         assert!(busy <= 2 * idle && done >= 25 * capacity / 2);
     }
 }
+
+#[test]
+fn messages_that_the_application_puts_off_hold_no_other_up_and_are_offered_ever_less() {
+    for has_ledger in [false, true] {
+        let mut world = World::calm(10, |_, _| 0.01);
+        (world.has_ledger, world.receivers[0].process) = (has_ledger, None);
+        world.start(2).unwrap();
+        world.defers = |_, key| key < 200;
+        world.store(0..200, 24 * HOUR, false);
+        world.run_for(60 * SECOND);
+        world.store(200..201, HOUR, false);
+        world.run_for(2 * SECOND);
+        assert_eq!(world.count(200..201, State::Acknowledged), 1);
+        world.run_for(900 * SECOND);
+        world.calls = 0;
+        world.run_for(100 * SECOND);
+        assert!(world.calls < 4 * 200, "{} calls", world.calls);
+        world.defers = |_, _| false;
+        world.run_for(150 * SECOND);
+        assert_eq!(world.count(0..200, State::Acknowledged), 200);
+    }
+}
+
+#[test]
+fn after_an_outage_of_the_application_the_oldest_go_first() {
+    let mut world = World::calm(10, |_, _| 0.01);
+    world.is_application_down = true;
+    for key in 0..400 {
+        world.store(key..key + 1, HOUR, false);
+        world.run_for(SECOND / 1000);
+    }
+    world.run_for(60 * SECOND);
+    world.is_application_down = false;
+    while world.count(0..400, State::Acknowledged) < 100 {
+        world.run_for(SECOND / 10);
+    }
+    assert_eq!(world.count(0..30, State::Acknowledged), 30);
+}
+
+#[test]
+fn one_slow_answer_ends_no_stored_message_early() {
+    let mut world = World::calm(10, |_, _| 15.0);
+    world.store(0..1, HOUR, false);
+    world.run_for(20 * SECOND);
+    (world.is_application_down, world.workers) = (true, None);
+    world.store(1..20, 80 * SECOND, false);
+    world.run_for(60 * SECOND);
+    world.is_application_down = false;
+    world.run_for(20 * SECOND);
+    assert_eq!(world.count(0..20, State::Acknowledged), 20);
+}
+
+#[test]
+fn a_body_that_takes_minutes_to_cross_its_line_arrives() {
+    let mut world = World::calm(10, |_, _| 0.01);
+    (world.line_rate, world.body_bytes) = (Some(40_000), Some(4 << 20));
+    world.store(0..1, HOUR, false);
+    world.run_for(120 * SECOND);
+    assert_eq!(world.count(0..1, State::Acknowledged), 1);
+}
+
+#[test]
+fn a_stop_waits_only_a_moment_for_a_stored_message_and_its_client() {
+    let mut world = World::calm(10, |_, _| 50.0);
+    world.store(0..1, HOUR, false);
+    world.run_for(SECOND);
+    world.request((0, 0), Asked::Get, 60 * SECOND);
+    let began = world.now;
+    world.send(0, |sender, now| sender.stop(now));
+    world.run_for(3 * SECOND);
+    assert!(world.clients[&(0, 0)].told_at > began);
+    assert!(world.senders[0].process.as_ref().unwrap().machine.is_quiet(world.now));
+    world.restart_sender();
+    world.run_for(60 * SECOND);
+    assert_eq!(world.count(0..1, State::Acknowledged), 1);
+}

@@ -8,9 +8,10 @@ use tessa_endpoint::courier;
 
 use super::node::Node;
 use super::world::CallId;
+use crate::log::{History, Item, Stage};
 use crate::settle::receiver::{Action, Answer, Offered, Receiver, Request};
-use crate::settle::wire::Word;
-use crate::settle::{Arbiter, Book, Content, EVERY_TRY, Key, Machine, State, ledger_id};
+use crate::settle::wire::{Why, Word};
+use crate::settle::{Arbiter, Book, Content, EVERY_TRY, Key, Machine, Ruling, State, ledger_id};
 
 /// A receiver with a ledger, an offer, and a void of every try of its key.
 fn set_up() -> (Node<Receiver<CallId>>, [Request; 2]) {
@@ -88,4 +89,111 @@ fn a_void_of_a_paid_key_is_told_so_and_adds_no_record() {
         book.get(&key).unwrap().expect("the key has a record").1
     });
     assert_eq!(paid, voided);
+}
+
+/// The reply to a call, and whether the application was asked, which gives this `answer`.
+fn ask(node: &mut Node<Receiver<CallId>>, request: &Request, answer: Answer) -> (Word, bool) {
+    let (now, mut was_asked) = (node.now(Mono::START), false);
+    node.process.as_mut().unwrap().machine.call(request.clone(), CallId(0), now);
+    for _ in 0..10 {
+        node.sync(now.mono);
+        let receiver = &mut node.process.as_mut().unwrap().machine;
+        receiver.poll(now);
+        for action in receiver.actions() {
+            match action {
+                Action::Ask(job, ..) => {
+                    was_asked = true;
+                    receiver.hear(job, answer.clone(), now);
+                }
+                Action::Reply(_, word, _) => return (word, was_asked),
+                Action::Count { .. } => {}
+            }
+        }
+    }
+    panic!("no reply");
+}
+
+const PAID: Answer = Answer::Decided(State::Acknowledged, None);
+const ACKNOWLEDGED: Word = Word::Decided(State::Acknowledged);
+
+/// The same as [`set_up`], but the log decides.
+fn set_up_without_ledger() -> (Node<Receiver<CallId>>, [Request; 2]) {
+    let (mut node, requests) = set_up();
+    node.process = None;
+    node.start(0, Mono::START, |book, here, _| Receiver::new(book, here, true, None)).unwrap();
+    let arbiter = Arbiter::Log(node.log_id().unwrap());
+    (node, requests.map(|request| Request { arbiter, ..request }))
+}
+
+#[test]
+fn an_offer_that_its_void_has_overtaken_adds_no_line() {
+    let (mut node, [offer, void]) = set_up();
+    let void = Request { deadline: offer.deadline, fingerprint: offer.fingerprint, ..void };
+    ask(&mut node, &void, Answer::Decided(State::Rejected(422), None));
+    ask(&mut node, &offer, Answer::Unanswered("500".to_owned()));
+    ask(&mut node, &offer, Answer::Decided(State::Rejected(409), None));
+    let mut history = History::after(&node.process.as_ref().unwrap().log, 0).unwrap();
+    let items = std::iter::from_fn(|| history.read().unwrap()).map(|it| it.1.item);
+    assert_eq!(
+        items.filter(|it| matches!(it, Item::Entry(it, _) if it.stage == Stage::Ended)).count(),
+        1
+    );
+}
+
+/// A ledger may take longer than any void waits.
+#[test]
+fn a_void_is_told_the_verdict_that_came_too_late_for_the_last() {
+    for is_of_one_try in [true, false] {
+        let (mut node, [offer, mut void]) = set_up();
+        if is_of_one_try {
+            void = Request { message: None, ..offer };
+        }
+        assert_eq!(ask(&mut node, &void, PAID), (ACKNOWLEDGED, true));
+        assert_eq!(ask(&mut node, &void, PAID), (ACKNOWLEDGED, false));
+    }
+}
+
+#[test]
+fn a_key_that_came_as_a_plain_message_is_not_handed_over_for_an_offer() {
+    for (first, expected) in [
+        (PAID, (ACKNOWLEDGED, false)),
+        (Answer::Unanswered("500".to_owned()), (Word::Open, false)),
+        (Answer::NotTaken(Why::NotTaken, "429".to_owned()), (ACKNOWLEDGED, true)),
+    ] {
+        let (mut node, [offer, _]) = set_up_without_ledger();
+        let key = Key::plain(offer.from.isd_as, "unique", "paid");
+        ask(&mut node, &Request { key, arbiter: Arbiter::Nobody, ..offer.clone() }, first);
+        assert_eq!(ask(&mut node, &offer, PAID), expected);
+    }
+}
+
+#[test]
+fn a_moved_log_repeats_its_verdicts_but_voids_nothing_under_its_former_id() {
+    let (mut node, [offer, void]) = set_up_without_ledger();
+    ask(&mut node, &offer, PAID);
+    (node.process, node.disk, node.is_restored) = (None, node.disk.backup(), true);
+    node.start(1, Mono::START, |book, here, _| Receiver::new(book, here, true, None)).unwrap();
+    assert_eq!(ask(&mut node, &void, PAID), (ACKNOWLEDGED, false));
+    let other = Request { key: Key::received(void.from.isd_as, "other"), ..void };
+    assert!(matches!(ask(&mut node, &other, PAID), (Word::Arbiter(_), false)));
+}
+
+#[test]
+fn a_not_sent_that_the_operator_gives_twice_ends_no_later_try() {
+    let (mut node, [mut offer, _]) = set_up_without_ledger();
+    let settle = |node: &mut Node<Receiver<CallId>>, offer: &Request, deadline| {
+        let ruling = Ruling { state: State::Void, deadline };
+        node.process.as_mut().unwrap().machine.settle(&offer.key, ruling).is_ok()
+    };
+    for is_first in [true, false] {
+        let earlier = offer.deadline;
+        offer.deadline += Duration::from_secs(1);
+        assert_eq!(
+            ask(&mut node, &offer, Answer::Unanswered("500".to_owned())),
+            (Word::Open, true)
+        );
+        assert!(!settle(&mut node, &offer, Some(earlier)));
+        assert_eq!(settle(&mut node, &offer, None), is_first);
+        assert!(settle(&mut node, &offer, Some(offer.deadline)));
+    }
 }

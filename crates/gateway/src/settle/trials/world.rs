@@ -40,6 +40,11 @@ pub struct World {
     pub unreachable: Option<usize>,
     /// Whether the application at an instance answers a key's POSTs with 429.
     pub defers: fn(usize, usize) -> bool,
+    pub is_application_down: bool,
+    /// The bytes a second at which bodies travel, if that takes time.
+    pub line_rate: Option<u32>,
+    /// The length of clients' bodies, unless they are short.
+    pub body_bytes: Option<usize>,
     /// Whether the second instance takes no calls.
     pub has_old_peer: bool,
     /// Whether clients store messages, and give them an order and a priority.
@@ -109,6 +114,9 @@ impl World {
             has_two_ledgers: false,
             has_proxy: false,
             unreachable: None,
+            is_application_down: false,
+            line_rate: None,
+            body_bytes: None,
             defers: |_, _| false,
             has_old_peer,
             rejects: true,
@@ -331,7 +339,10 @@ impl World {
             _ => vec![id],
         };
         for id in copies {
-            let (sent, time) = (sent.clone(), self.transit());
+            let (sent, mut time) = (sent.clone(), self.transit());
+            if let (Sent::Call(_, body), Some(rate)) = (&sent, self.line_rate) {
+                time += Duration::from_secs(body.len() as u64) / rate;
+            }
             self.after(time, move |world| match sent {
                 Sent::Call(..) if is_old => world.reply(id, Word::Arbiter(Arbiter::Nobody)),
                 Sent::Call(question, body) => world.arrive(at, id, from, deadline, question, body),
@@ -398,6 +409,9 @@ impl World {
             });
         };
         let fault = self.is_faulty().then(|| self.rng.u8(..4));
+        if self.is_application_down {
+            return answer(self, Answer::NotTaken(Why::Unreachable, "refused".to_owned()));
+        }
         let is_deferred = (self.defers)(at, payment_of(&request.key.name, request.from).0);
         match fault.or((is_deferred && request.message.is_some()).then_some(0)) {
             Some(0 | 1) => return answer(self, Answer::NotTaken(Why::NotTaken, "429".to_owned())),
