@@ -18,10 +18,10 @@ const MAX_OPEN: usize = 65_536;
 /// A lookup is not tried again once it is this old.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 
-/// After a try in vain, a lookup waits at least half as long as it has been open, up to this.
-const LONGEST_PAUSE: Duration = Duration::from_millis(800);
-/// The least pause after "busy", and after no reply.
-const LEAST_PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(100)];
+/// After a try that got no reply, a lookup waits half as long as it has been open, within these
+/// bounds. The least pause after any other.
+const NO_REPLY_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(800)];
+const LEAST_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Uncached {
@@ -80,12 +80,13 @@ impl Uncached {
 
     /// Plans the next try, if the outcome calls for one.
     fn follow_up(&mut self, mut attempt: Attempt, now: Mono) -> Attempt {
-        let least = match attempt.outcome {
-            Outcome::Busy { retry } => retry.max(LEAST_PAUSES[0]),
-            Outcome::NoReply => LEAST_PAUSES[1],
+        let pause = match attempt.outcome {
+            Outcome::Busy { retry } => retry.max(LEAST_PAUSE),
+            Outcome::NoReply => {
+                ((now - attempt.wish.1) / 2).clamp(NO_REPLY_PAUSES[0], NO_REPLY_PAUSES[1])
+            }
             Outcome::Answered { .. } | Outcome::Refused(_) => return attempt,
         };
-        let pause = ((now - attempt.wish.1) / 2).min(LONGEST_PAUSE).max(least);
         attempt.last = now - attempt.wish.1 >= GIVE_UP_AFTER;
         if !attempt.last {
             self.open.insert(attempt.id, attempt.wish);

@@ -138,16 +138,13 @@ impl World {
     /// The door's turn, and then the worker's if that is due.
     pub(super) fn poll_replica(&mut self, node: NodeId) {
         let now = self.now(node);
-        let Node { process, backlog, owed, door_due, worker_turns, worker_lag, .. } =
-            &mut self.nodes[node];
+        let Node { process, backlog, owed, door_due, worker_turns, .. } = &mut self.nodes[node];
         owed.on_late(now.mono - *door_due, now.mono);
         let mut deadline = Mono::NEVER;
         if let (Process::Replica(replica), None) = (process, backlog) {
             replica.on_stalls(owed.stalls(), now.mono);
-            let links_due = replica.poll_links(now);
-            let work_due = replica.work_due() + *worker_lag;
-            deadline = links_due.min(work_due);
-            if work_due <= now.mono {
+            deadline = replica.poll_links(now).min(replica.work_due());
+            if replica.work_due() <= now.mono {
                 *worker_turns += 1;
                 deadline = replica.poll(now);
             }

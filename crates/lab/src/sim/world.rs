@@ -92,8 +92,6 @@ pub(super) struct Node {
     pub door_due: Mono,
     /// How often its worker has been woken.
     pub worker_turns: u64,
-    /// How late each of those is.
-    pub worker_lag: Duration,
     pub wake_at: Duration,
     pub disk: Disk,
     pub identity: Option<Chain>,
@@ -278,7 +276,6 @@ impl World {
             owed: Owed::new(self.seed),
             door_due: Mono::NEVER,
             worker_turns: 0,
-            worker_lag: Duration::ZERO,
             wake_at: Duration::MAX,
             disk: Disk::default(),
             identity: None,

@@ -317,8 +317,7 @@ fn a_cores_speaker_that_loses_packets_leaves_its_members_to_a_sibling() {
 fn a_speaker_whose_worker_is_late_does_not_give_way_to_an_idle_sibling() {
     let mut script = Script::new();
     let first = script.replica(A, 0);
-    script.world.nodes[first].worker_lag = Duration::from_millis(600);
-    share_lost(&mut script, &[], |_| false);
+    share_lost(&mut script, &[Fault::Starve(first)], |millis| millis % 700 >= 50);
     assert_eq!((script.speakers(A), script.alarms(first)), (vec![0], String::new()));
 }
 
