@@ -82,7 +82,8 @@ impl Dial {
         allowance: Duration,
         now: Instant,
     ) -> Option<(ControlPath, u16)> {
-        if !self.attempts.is_empty() {
+        // A refusal proves no more of a route than silence, since any network on it can forge one.
+        if self.has_tried() || !self.attempts.is_empty() {
             self.doubt(Failure::Silent, now);
         }
         let Some(route) = self.choose(peer, routes, now) else {
