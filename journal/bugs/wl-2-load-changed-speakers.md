@@ -1,0 +1,16 @@
+# WL-2: A trunk's cut starves hosts, and load changed speakers (open in part)
+
+- **Found by** a model tester, with the workload `trunk-stampede` at full size.
+- **Showed as** up to 1,640 breaks of the second at 60,000 messages a second. In bad runs nearly every core changed its speaker, and answers went stale.
+- **Cause.** A speaker counted its worker's late turns as stalls, and gave way to a sibling that was steady only because it was idle. Before that, the link state makes all routes combine and verify at once, which starves hosts on a full machine.
+- **Fix.** Only the door's stalls count. The door ranks with routers and does no heavy work, so load alone does not stall it.
+- **Tried, and undone.** A pause after "busy" that grows with the lookup's age. It delayed lookups that a replica had told to come back soon, which three tests forbid, and the runs below show no gain from it.
+- **Measured,** in turn on 32 cores, with both changes. The one collapse was on the old build, but three runs do not prove a cure.
+
+  | | Breaks of the second | Refused | Lookups told busy |
+  | --- | --- | --- | --- |
+  | 4f7809c1 | 2,363; 14; 8 | 4,009; 0; 0 | 26,438; 536; 114 |
+  | With both | 31; 49; 5 | 39; 82; 0 | 358; 220; 174 |
+
+- **Left.** The burst of work after the link state. It should be spread while a route still has paths.
+- **Test.** `a_speaker_whose_worker_is_late_does_not_give_way_to_an_idle_sibling`.
