@@ -21,7 +21,7 @@ from harness.segments import isd_as_number
 from harness.setting import CONTROL
 from harness.stand_ins import udp_socket
 from harness.timing import Later, wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 TO_DIALLER = 0x18
 
