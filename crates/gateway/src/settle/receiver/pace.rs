@@ -139,7 +139,10 @@ impl Pace {
             // With no queue, those that have been overtaken are slow by themselves. They leave the first window
             // to others while answers vouch for them, and no longer count once they are overdue.
             let (overtaken, rest) = self.queue.overtaken_and_rest(now);
-            self.has_finished(overtaken + if rest < few { 0 } else { rest + 1 }, left, now)
+            match rest < few {
+                true => self.has_finished(overtaken, left.max(DEFAULT_TIMEOUT), now),
+                false => self.has_finished(overtaken + rest + 1, left, now),
+            }
         }
     }
 

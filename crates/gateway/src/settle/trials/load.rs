@@ -32,6 +32,9 @@ impl Workers {
     }
 }
 
+/// How many workers it has, and their `service`.
+type Application = (usize, fn(f64, usize) -> f64);
+
 /// One member's payments.
 struct Flow {
     rate: f64,
@@ -53,13 +56,23 @@ struct Ends {
 
 /// Offers the flows for the `seconds`, and counts by flow how those ended that began within them.
 fn run(
-    (workers, service): (usize, fn(f64, usize) -> f64),
+    application: Application,
+    flows: &[Flow],
+    seconds: Range<f64>,
+    stall: Option<Range<f64>>,
+) -> Vec<Ends> {
+    run_seed(1, application, flows, seconds, stall)
+}
+
+fn run_seed(
+    seed: u64,
+    (workers, service): Application,
     flows: &[Flow],
     seconds: Range<f64>,
     stall: Option<Range<f64>>,
 ) -> Vec<Ends> {
     let (mut world, time) =
-        (World::new(1, false, Duration::from_secs(86_400)), Duration::from_secs_f64);
+        (World::new(seed, false, Duration::from_secs(86_400)), Duration::from_secs_f64);
     world.senders[1].address.isd_as = "1-3".parse().unwrap();
     world.workers = Some(Workers { free_at: vec![Mono::START; workers], service });
     (0..NODES).try_for_each(|at| world.start(at)).unwrap();
@@ -205,8 +218,10 @@ fn a_tenth_that_takes_several_timeouts_has_no_other_refused() {
 fn nor_has_a_third_that_takes_several_timeouts() {
     let screening = |random, _| if random < 0.67 { 0.002 } else { 3.0 };
     let flow = [Flow { lull: 5.0, timeout: 1.0, ..usual(100.0) }];
-    let ends = &run((1000, screening), &flow, 0.0..40.0, None)[0];
-    assert_eq!(ends.not_sent, 0, "some are refused beside idle workers");
+    for seed in 1..=8 {
+        let ends = &run_seed(seed, (1000, screening), &flow, 0.0..40.0, None)[0];
+        assert_eq!(ends.not_sent, 0, "seed {seed}: some are refused beside idle workers");
+    }
 }
 
 #[test]
