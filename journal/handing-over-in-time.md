@@ -152,7 +152,8 @@ but only to show a queue, and a queue only lowers the count.
 | Spread each answer over its own time | 123. And one worker of 3 s got two at once, since an answer still counted when the next came: 30 late or unknown of 100 |
 | An answer stops counting a tenth early; spans of 1.25 s at least | That worker passes. 71 refused: the first ten filled with slow ones before the count reached ten |
 | Overtaken requests leave the first ten to others | 46 |
-| That, with spans of a quarter of the time left | None. Kept |
+| That, with spans of a quarter of the time left | None, but only on the one seed of the test: 10 of 12 others refused some. I had repeated the mistake of the last section |
+| Answers vouch for overtaken requests as if 5 s were left | None in 24 seeds. Kept. Three of those seeds miss another trial, by 9 or 11 unknown of 2,400 where a fifth skip the queue, or by refusals |
 
 | Workers × time, and load (in time / late / not sent / unknown) | Before | Now |
 | --- | --- | --- |
