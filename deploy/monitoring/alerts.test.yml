@@ -109,8 +109,8 @@ tests:
             exp_annotations: {summary: "Packets queue for a link of ill."}
   - interval: 1m
     input_series:
-      - {series: 'tessa_store_partial{instance="well"}', values: "0x10"}
-      - {series: 'tessa_store_partial{instance="ill"}', values: "1x10"}
+      - {series: 'tessa_store_majority{instance="well"}', values: "1x10"}
+      - {series: 'tessa_store_majority{instance="ill"}', values: "0x10"}
     alert_rule_test:
       - alertname: TessaMajorityLost
         eval_time: 10m

@@ -67,7 +67,7 @@ groups:
         annotations:
           summary: "Packets queue for a link of {{ $labels.instance }}."
       - alert: TessaMajorityLost
-        expr: tessa_store_partial == 1
+        expr: tessa_store_majority == 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -55,6 +55,8 @@ pub struct RouteStatus {
     pub dst: IsdAs,
     /// Its cached paths.
     pub paths: usize,
+    /// Those that cross no link which it avoids.
+    pub usable: usize,
     /// Those that it could move to at once, besides the one in use.
     pub spares: usize,
 }

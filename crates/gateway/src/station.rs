@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tessa_endpoint::policies::OpenError;
 use tessa_endpoint::{
-    Address, AvoidedLink, Courier, Endpoint, EndpointOptions, Host, HostError, Policy, PolicyError,
-    Status,
+    Address, AvoidedLink, Courier, Endpoint, EndpointOptions, Host, HostError, IsdAs, Policy,
+    PolicyError, Status,
 };
 use tessa_ops::Snapshot;
 
@@ -64,7 +64,7 @@ impl Station {
         snapshot.status("address", self.address().to_string());
         self.sent.report("tessa_messages_sent_total", "tessa_send_delay_seconds", &mut snapshot);
         match self.host.status().await {
-            Ok(status) => report(&status, &mut snapshot),
+            Ok(status) => report(&status, self.address().isd_as, &mut snapshot),
             Err(error) => snapshot.alarm(error.to_string()),
         }
         if let Some(error) = &*self.refused.lock().expect("nothing panics while it holds this") {
@@ -76,7 +76,7 @@ impl Station {
     }
 }
 
-fn report(status: &Status, snapshot: &mut Snapshot) {
+fn report(status: &Status, member: IsdAs, snapshot: &mut Snapshot) {
     snapshot.counter("tessa_host_packets_total", &[], status.stats.packets_sent);
     snapshot.counter("tessa_host_timeouts_total", &[], status.stats.timeouts);
     snapshot.counter("tessa_host_rejected_packets_total", &[], status.stats.rejected);
@@ -89,6 +89,14 @@ fn report(status: &Status, snapshot: &mut Snapshot) {
         let labels = [("to", &*dst.to_string())];
         snapshot.gauge("tessa_paths", &labels, route.paths as f64);
         snapshot.gauge("tessa_spare_paths", &labels, route.spares as f64);
+    }
+    let is_own = |it: &AvoidedLink| it.declared_down && it.link.0.iter().any(|end| end.0 == member);
+    if status.routes.iter().map(|it| it.usable).max() == Some(0)
+        && status.avoided.iter().any(is_own)
+    {
+        snapshot.alarm(
+            "links of this member are down, and no path is left to any that this host sends to",
+        );
     }
     status.alarms.iter().for_each(|alarm| snapshot.alarm(alarm.clone()));
     for link in &status.avoided {

@@ -13,7 +13,7 @@ mod forward;
 mod table;
 mod watch;
 
-pub use daemon::{Error, run};
+pub use daemon::{Error, Reloader, run};
 pub use forward::{DropReason, Forwarder};
 pub use table::{Keys, Table};
 pub use watch::{LanePorts, Lanes, Thread, Watch};

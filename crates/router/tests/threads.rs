@@ -79,7 +79,15 @@ fn shows(member: &Member, line: &str) -> bool {
 fn a_heavy_link_gets_a_lane_for_each_thread_and_reloads_lose_no_packet() {
     let (folder, master) = (tempfile::tempdir().unwrap(), Secret::generate());
     let both @ [parent, child] = &members(folder.path(), &master);
-    let run = |member| tessa_router::run(member, NAME, Clock::system(), None);
+    let run = |member| {
+        tessa_router::run(
+            member,
+            NAME,
+            Clock::system(),
+            tessa_router::Reloader::new().unwrap(),
+            None,
+        )
+    };
     for member in both.clone() {
         std::thread::spawn(move || run(member).unwrap());
     }

@@ -77,17 +77,20 @@ pub(super) fn peers(cx: &Cx, clock: &ClockGuard, snapshot: &mut Snapshot) {
             .alarm("links are up, but no other member can be reached; check this member's clocks");
     }
 
-    let mut siblings = Vec::new();
+    let (mut siblings, mut heard) = (Vec::new(), 1);
     for (index, replica) in
         (0..).zip(&cx.member.topology.replicas).filter(|&(index, _)| index != cx.index)
     {
         let connected = cx.is_connected(Peer::Sibling(index));
+        heard += usize::from(connected);
         if !connected {
             snapshot.alarm(format!("replica {} at {} does not answer", replica.name, replica.addr));
         }
         let clock_offset_ms = clock.lead_ms(Witness::Sibling(index));
         siblings.push(json!({"name": replica.name, "connected": connected, "clock_offset_ms": clock_offset_ms}));
     }
+    let has_majority = 2 * heard > cx.member.topology.replicas.len();
+    snapshot.gauge("tessa_store_majority", &[], f64::from(has_majority));
     snapshot.status("siblings", siblings);
 
     let clocks = cx.member.topology.interfaces().map(|link| {

@@ -282,6 +282,12 @@ impl Driver {
     /// See [`Engine::status`].
     pub fn status(&self) -> Status {
         let now = self.clock.now();
+        let port = self.socket.local_addr().port();
+        let deaf = (!self.membership.member.topology.dispatched_ports.contains(port)).then(|| {
+            format!(
+                "no packet reaches this host, since dispatched_ports now leave out its port {port}"
+            )
+        });
         let alarms = self
             .directory
             .alarms(now)
@@ -290,6 +296,7 @@ impl Driver {
                 self.socket.local_addr().ip(),
                 now,
             ))
+            .chain(deaf)
             .collect();
         Status { alarms, ..self.engine.status(now) }
     }

@@ -33,6 +33,7 @@ const BODY_WAIT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_
 
 const FROM: HeaderName = HeaderName::from_static("tessa-from");
 const DEADLINE: HeaderName = HeaderName::from_static("tessa-deadline");
+const ACT_BY: HeaderName = HeaderName::from_static("tessa-act-by");
 const FINGERPRINT: HeaderName = HeaderName::from_static("tessa-fingerprint");
 const OUTCOME: HeaderName = HeaderName::from_static("tessa-outcome");
 
@@ -271,6 +272,10 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
                 let patience = (times.permit.answer_by.left() / 2).clamp(BODY_WAIT.0, BODY_WAIT.1);
                 Answer::Decided(state, reply.read(patience).await.map(Arc::new))
             }
+            Answer::Decided(State::Conflict, _) if request.fingerprint.is_none() => {
+                let why = "the ledger answered `conflict` to a request that has no fingerprint";
+                Answer::Unanswered(why.to_owned())
+            }
             answer => answer,
         },
         Err(Failure::Unseen(why)) => Answer::NotTaken(Why::Unreachable, why.clone()),
@@ -283,16 +288,18 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
     }
 }
 
-/// A ledger needs a key, and the deadline that names the try. Any other application is told its `limit`.
+/// A ledger needs a key, and the deadline that names the try. Any other application's is its `limit`.
 fn headers(request: &Request, has_ledger: bool, limit: Deadline) -> HeaderMap {
+    let limit = deadline_at(limit.wall_at_most()).unwrap_or_default();
     let (key, deadline) = match has_ledger {
         true => (request.key.given().or(Some(request.key.name.trim())), request.deadline),
-        false => (request.key.given(), deadline_at(limit.wall_at_most()).unwrap_or_default()),
+        false => (request.key.given(), limit),
     };
     let kind = request.message.as_ref().map(|it| &it.kind).filter(|kind| !kind.is_empty());
     let values = [
         (FROM, Some(request.from.to_string())),
         (DEADLINE, Some(deadline_text(deadline))),
+        (ACT_BY, request.message.as_ref().map(|_| deadline_text(limit))),
         (CONTENT_TYPE, kind.cloned()),
         (KEY, key.map(str::to_owned)),
         (FINGERPRINT, request.fingerprint.map(hex::encode)),

@@ -37,6 +37,8 @@ mod tls;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tessa_clock::Clock;
@@ -119,6 +121,8 @@ pub struct Gateway {
     received: Meter,
     delivery_warnings: seldom::Seldom,
     server: server::State,
+    /// From the signal on, it takes no message. Clients are served for a while yet.
+    is_stopping: AtomicBool,
     threads: Threads,
 }
 
@@ -148,6 +152,7 @@ impl Gateway {
             received: Meter::default(),
             delivery_warnings: Default::default(),
             server: server::State::default(),
+            is_stopping: AtomicBool::default(),
             threads,
         }))
     }
@@ -202,6 +207,7 @@ impl Gateway {
                 ended = &mut deliveries => ended,
                 () = stop => {
                     tracing::info!("stopping once the messages under way have ended");
+                    self.is_stopping.store(true, Relaxed);
                     self.station.endpoint.stop_receiving().await;
                     deliveries.await
                 }
@@ -252,6 +258,9 @@ impl Gateway {
                 "the application answers 2xx with no Tessa-Outcome, so no payment to it settles; \
                  give --ledger only to one that keeps a ledger",
             );
+        }
+        if self.is_stopping.load(Relaxed) {
+            snapshot.alarm("the gateway is stopping");
         }
         self.server.report(&mut snapshot);
         self.senders.report_instances(&mut snapshot);

@@ -52,9 +52,6 @@ impl State {
         snapshot.counter("tessa_gateway_turned_away_total", &[], self.turned_away.load(Relaxed));
         snapshot.counter("tessa_gateway_bad_requests_total", &[], self.bad_requests.load(Relaxed));
         snapshot.counter("tessa_gateway_unserved_total", &[], self.unserved.load(Relaxed));
-        if self.is_stopping.load(Relaxed) {
-            snapshot.alarm("the gateway is stopping");
-        }
     }
 }
 

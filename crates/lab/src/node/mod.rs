@@ -39,7 +39,13 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
                 &member.topology,
                 Some(Box::new(Tap::open(dir, &spec.node)?)),
             );
-            tessa_router::run(member, spec.node.local_name(), clock, Some(Box::new(links)))?;
+            tessa_router::run(
+                member,
+                spec.node.local_name(),
+                clock,
+                tessa_router::Reloader::new()?,
+                Some(Box::new(links)),
+            )?;
         }
         Role::Control => {
             let liar = Liar::new(netdir.clone(), clock.clone());

@@ -22,7 +22,8 @@ use tessa_ops::Pages;
 use tessa_underlay::Seam;
 
 use self::crew::{Crew, Shift};
-use self::reloader::{Change, Reloader};
+use self::reloader::Change;
+pub use self::reloader::Reloader;
 use self::report::Board;
 use self::setup::Setup;
 use crate::watch::Watch;
@@ -68,9 +69,9 @@ pub fn run(
     member: Member,
     name: &str,
     clock: Clock,
+    reloader: Reloader,
     mut seam: Option<Box<dyn Seam>>,
 ) -> Result<(), Error> {
-    let reloader = Reloader::new()?;
     let mut setup = Setup::read(&member, name)?;
     let mut sockets = setup.open(&mut Vec::new())?;
     let watch = Watch::new(setup.table.clone(), clock.now(), fastrand::u64(..));

@@ -37,14 +37,14 @@ pub struct Changes {
 }
 
 impl Reloader {
-    /// No SIGHUP is lost from here on.
+    /// No SIGHUP is lost, or ends the process, from here on.
     pub fn new() -> io::Result<Reloader> {
         let (hangups, handler) = UnixStream::pair()?;
         signal_hook::low_level::pipe::register(SIGHUP, handler)?;
         Ok(Reloader { hangups, devices: Vec::new() })
     }
 
-    pub fn start(mut self, first: Setup, clock: Clock) -> io::Result<Changes> {
+    pub(super) fn start(mut self, first: Setup, clock: Clock) -> io::Result<Changes> {
         let (ready, mut bell) = UnixStream::pair()?;
         let ((offers, changes), (in_force, setups)) = (channel(), channel());
         let work = move || {

@@ -23,6 +23,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let reloader = tessa_router::Reloader::new()?;
     tessa_ops::init_logs();
     match check_router(&args.net)? {
         Standing::Current => {}
@@ -32,7 +33,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             thread::Builder::new().name("standing".into()).spawn(move || await_standing(&net))?;
         }
     }
-    tessa_router::run(Member::load(&args.net)?, &args.name, Clock::system(), None)?;
+    tessa_router::run(Member::load(&args.net)?, &args.name, Clock::system(), reloader, None)?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result};
 use tessa_endpoint::{EndpointOptions, Host, IsdAs, Policy};
@@ -37,14 +38,15 @@ impl ServiceArgs {
     }
 
     /// Starts the operator's pages, and then prints `addresses` and theirs, one a line.
-    pub fn announce(
+    pub fn announce<S: Send + Sync + 'static, F: Future<Output = Snapshot> + Send + 'static>(
         &self,
         addresses: &[String],
-        snapshot: impl AsyncFn() -> Snapshot + Send + 'static,
+        service: &Arc<S>,
+        snapshot: impl Fn(Arc<S>) -> F + Send + 'static,
     ) -> Result<()> {
-        let runtime = Handle::current();
+        let (runtime, service) = (Handle::current(), Arc::clone(service));
         let pages = self.metrics.map(|addr| {
-            tessa_ops::serve(addr, move || runtime.block_on(snapshot()))
+            tessa_ops::serve(addr, move || take_on(&runtime, snapshot(Arc::clone(&service))))
                 .with_context(|| format!("cannot listen on {addr}"))
         });
         let pages = pages.transpose()?.map(|addr| addr.to_string());
@@ -58,6 +60,20 @@ impl ServiceArgs {
         let file = self.policy.clone();
         move || read_policy(file.as_deref()).map_err(|it| format!("{it:#}"))
     }
+}
+
+/// Has the runtime take the snapshot. Another thread that polled it would panic if the runtime ended meanwhile.
+fn take_on(
+    runtime: &Handle,
+    snapshot: impl Future<Output = Snapshot> + Send + 'static,
+) -> Snapshot {
+    let (give, taken) = mpsc::channel();
+    runtime.spawn(async move { drop(give.send(snapshot.await)) });
+    taken.recv().unwrap_or_else(|_| {
+        let mut last = Snapshot::default();
+        last.alarm("the process is stopping");
+        last
+    })
 }
 
 /// SIGHUP, SIGTERM and SIGINT. None is lost between catching them and waiting for them.
@@ -94,5 +110,27 @@ async fn either([one, other]: &mut [Signal; 2]) {
     tokio::select! {
         _ = one.recv() => {}
         _ = other.recv() => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_page_outlasts_the_runtime() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (handle, (begin, begun)) = (runtime.handle().clone(), tokio::sync::oneshot::channel());
+        let slow = async {
+            begin.send(()).unwrap();
+            tokio::time::sleep(Duration::from_secs(3600)).await;
+            Snapshot::default()
+        };
+        let page = std::thread::spawn(move || take_on(&handle, slow));
+        runtime.block_on(begun).unwrap();
+        drop(runtime);
+        assert!(page.join().is_ok());
     }
 }

@@ -57,21 +57,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
         };
         let (host, options) = common.host(allow)?;
         let tunnel = Tunnel::open(host, options, args.allow_unbound).await?;
-        let watched = Arc::clone(&tunnel);
-        let snapshot = async move || watched.snapshot().await;
+        let snapshot = |it: Arc<Tunnel>| async move { it.snapshot().await };
         let (reloaded, read_policy) = (Arc::clone(&tunnel), common.policy_reader());
         let stop = signals.until_stop(move || reloaded.reload(read_policy()));
         match &args.side {
             Side::Serve { to, .. } => {
                 let _ =
                     lookup_host(to).await.with_context(|| format!("--to {to} is no HOST:PORT"))?;
-                common.announce(&[tunnel.station().address().to_string()], snapshot)?;
+                common.announce(&[tunnel.station().address().to_string()], &tunnel, snapshot)?;
                 tunnel.serve(to.clone(), stop).await?;
             }
             Side::Connect { address, listen, .. } => {
                 let listener = Listener::bind(listen).await;
                 let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
-                common.announce(&[listener.local_addr()?.to_string()], snapshot)?;
+                common.announce(&[listener.local_addr()?.to_string()], &tunnel, snapshot)?;
                 tunnel.connect(*address, listener, stop).await?;
             }
         }

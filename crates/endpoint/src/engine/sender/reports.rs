@@ -136,6 +136,7 @@ impl Sender {
             RouteStatus {
                 dst: route.dst,
                 paths: route.candidates.len(),
+                usable: sound,
                 spares: sound.saturating_sub(1),
             }
         });

@@ -149,10 +149,9 @@ impl Serve {
             let ledger = self.ledger.clone();
             let options = Options { application, token, tls, ledger, log, audit: audit.clone() };
             let gateway = Gateway::new(station, options).await?;
-            let watched = Arc::clone(&gateway);
             let addresses = [gateway.station().address().to_string(), owner.listen.to_string()];
-            let snapshot = async move || watched.snapshot().await;
-            if let Err(error) = service.announce(&addresses, snapshot) {
+            let snapshot = |it: Arc<Gateway>| async move { it.snapshot().await };
+            if let Err(error) = service.announce(&addresses, &gateway, snapshot) {
                 gateway.close().await?;
                 return Err(error);
             }

@@ -1,0 +1,7 @@
+# EX-9: A burst to the Java receiver left payments to the operator
+
+- **Found by** an independent model tester.
+- **Showed as** 7 of 1,500 payments `unknown`, without `--ledger`.
+- **Cause.** The JDK's server closes a kept connection without notice once 200 are idle.
+- **Fix.** The example lifts that limit.
+- **Test.** The tester's script: none of 15,000 now. It is a race under 500 clients, so the suite does not have it.
