@@ -6,4 +6,4 @@
 - **Fix.** Only `init` makes one, and only in an empty folder. `receive` refuses a folder without `.lock`. Every older ledger that has decided a key has that file. A copy by `cp ledger/*`, which leaves the voids behind, lacks it too.
 - **Cost.** One more command at the first start.
 - **Left.** A gateway cannot tell that a bank's own application has come up on an empty database. That needs an id of the ledger in its replies.
-- **Test.** `python_keeps_a_ledger` and `java_keeps_a_ledger`. Other tests, and the tester's scripts, now run `init` for a new ledger.
+- **Test.** `python_keeps_a_ledger` and `java_keeps_a_ledger`. Other tests now run `init` for a new ledger. The tester's scripts lack that step, so those that start a receiver end unsure as they stand. With it added, they held.

@@ -9,7 +9,7 @@ import time
 from harness.applications import Application
 from harness.domains import cut
 from harness.gateways import Gateway, start_network
-from harness.setting import CONTROL
+from harness.setting import CONTROL, PORTS
 from harness.timing import Later, comes_true, wait_for
 from harness.verdict import judge_faults
 
@@ -27,6 +27,7 @@ def test_gateway_that_passes_no_payment_says_so() -> None:
         payer.post(payee, f"meanwhile-{time.time()}", timeout=1)
         return payer.health()
 
+    expect("cannot be reached", Gateway("bob", books if CONTROL else next(PORTS)).health)
     Later(payer.post, stopping, "slow", timeout=30)
     wait_for(lambda: books.got("slow"), 20, "the slow payment")
     if not CONTROL:

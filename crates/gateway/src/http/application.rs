@@ -42,6 +42,8 @@ pub(super) const MAX_CONNECTIONS: usize = MAX_REQUESTS[0] + MAX_REQUESTS[1] + MA
 const RECHECK: Duration = Duration::from_millis(5);
 /// How long a health check tries to reach the application, and at least a message that has the time.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+/// For so long a connection vouches for the application, which spares it one for each look at `/health`.
+const CHECK_AFTER: Duration = Duration::from_secs(5);
 
 /// The HTTP server that messages are delivered to.
 pub struct Application {
@@ -52,8 +54,8 @@ pub struct Application {
     last_late: Mutex<Option<(Instant, Instant)>>,
     /// For each reply whose body is still being read.
     finishing: Semaphore,
-    /// Why the last attempt to connect failed, if it did.
-    failure: Mutex<Option<String>>,
+    /// When the last connection was made, unless a later try has failed.
+    reached_at: Mutex<Option<Instant>>,
 }
 
 /// It has no task of its own, and works only within [`drive`]. Dropping it closes it.
@@ -100,7 +102,7 @@ impl From<Site> for Application {
             idle: Default::default(),
             last_late: Mutex::default(),
             finishing: Semaphore::new(MAX_FINISHING),
-            failure: Mutex::default(),
+            reached_at: Mutex::default(),
         }
     }
 }
@@ -228,11 +230,11 @@ impl Application {
         }
     }
 
-    /// What keeps messages from it, or soon will. It is tried again here, so that the alarm ends without a message.
+    /// What keeps messages from it, or soon will. It is tried here, so that the alarm begins and ends without a message.
     pub(super) async fn trouble(&self) -> Vec<String> {
         let mut all = Vec::from_iter(cutoff::prepare().err().map(|error| error.to_string()));
         all.extend(self.site.tls.iter().flat_map(|tls| tls.trouble()));
-        if lock(&self.failure).is_some() {
+        if lock(&self.reached_at).is_none_or(|at| at.elapsed() > CHECK_AFTER) {
             all.extend(self.connect(CHECK_TIMEOUT).await.err());
         }
         all
@@ -253,7 +255,7 @@ impl Application {
         let result = (connecting.await).map_err(|error| {
             format!("the application at {} cannot be reached: {error}", self.site.server)
         });
-        *lock(&self.failure) = result.as_ref().err().cloned();
+        *lock(&self.reached_at) = result.is_ok().then(Instant::now);
         result
     }
 }
