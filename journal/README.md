@@ -11,6 +11,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [The peak on many machines, with the new sender](the-peak-on-many-machines.md)
 - [Circles of imports, and what stays hand-written](the-tree.md)
 - [Keys that settle](keys-that-settle.md)
+- [What `not_sent` rests on, and how long a reply holds](proofs-of-not-sent.md)
 - [Names and instances](names.md)
 - [Names across partitions](names-across-partitions.md)
 - [One limit for each queue, in place of windows](limits.md)

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use tessa_clock::Wall;
+use tessa_endpoint::courier::{Answer, Missing};
 
 use super::books::{Asked, Payment};
 use super::world::World;
-use crate::log::Disk;
-use crate::settle::{Key, NoOutcome, State};
+use crate::log::{Disk, Stage};
+use crate::settle::sender::Heard;
+use crate::settle::wire::{Enclosed, Word};
+use crate::settle::{Book, Key, NoOutcome, State};
 
 const PAYMENT: Payment = (0, 0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -169,4 +172,52 @@ fn a_busy_ledger_is_passed_over_once_it_has_voided_the_try() {
     world.offer_for(5 * SECOND, &[0, 1]);
     world.run_for(2 * SECOND);
     assert_eq!(world.count(0..1, State::Acknowledged), 1);
+}
+
+#[test]
+fn a_log_with_open_keys_is_not_settled_as_another_member() {
+    let mut world = World::calm(1, |_, _| 5.0);
+    world.offer_for(30 * SECOND, &[0]);
+    world.run_for(SECOND);
+    world.senders[0].crash(world.now, None, false);
+    world.senders[0].address.isd_as = "1-3".parse().unwrap();
+    assert!(world.start(0).unwrap_err().contains("--new-id"));
+    (world.senders[0].is_restored, world.calls) = (true, 0);
+    world.start(0).unwrap();
+    world.run_for(60 * SECOND);
+    assert_eq!((world.reply_to(Asked::Get), world.calls), (Ok(State::Bound), 0));
+}
+
+#[test]
+fn a_rejections_answer_is_taken_whatever_its_status() {
+    let mut world = World::calm(1, |_, _| 0.01);
+    world.store(0..1, HOUR, false);
+    world.run_for(5 * SECOND);
+    let (mut record, now) = (world.record(PAYMENT).unwrap(), world.senders[0].now(world.now));
+    record.state = State::Rejected(409);
+    record.answer = Some(Answer::Missing(Missing::Undelivered, String::new()).into());
+    let process = world.senders[0].process.as_mut().unwrap();
+    Book(process.log.clone()).put(&record, Stage::Noted);
+    let enclosed = Enclosed { answer: Some(Answer::new("", "RJCT").into()), ..Default::default() };
+    let ended = (Heard::Word(Word::Decided(State::Rejected(422))), enclosed.clone());
+    process.machine.hear_answer((PAYMENT, Asked::Get), &record.key, ended, now);
+    assert_eq!(world.record(PAYMENT).unwrap().answer, enclosed.answer);
+}
+
+/// `journal/proofs-of-not-sent.md` says why it may not.
+#[test]
+#[should_panic(expected = "the stored message was not sent")]
+fn known_issue_a_moved_log_sends_its_stored_messages() {
+    let mut world = World::calm(1, |_, _| 0.01);
+    world.unreachable = Some(0);
+    world.store(0..1, HOUR, false);
+    world.run_for(SECOND);
+    let node = &mut world.senders[0];
+    (node.process, node.disk, node.is_restored) = (None, node.disk.backup(), true);
+    world.unreachable = None;
+    world.start(0).unwrap();
+    world.run_for(60 * SECOND);
+    let state = world.reply_to(Asked::Get).unwrap();
+    assert_ne!(state, State::Void);
+    assert!(state == State::Acknowledged, "the stored message was not sent");
 }

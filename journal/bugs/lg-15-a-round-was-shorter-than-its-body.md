@@ -1,0 +1,8 @@
+# LG-15: A stored message that needed over 60 s of its line never arrived
+
+- **Found by** a model tester.
+- **Showed as** 40 MB carried in 170 s, for a body of 16 MiB at 2 Mbit/s.
+- **Cause.** Each round ended after 60 s, and the next began the body again.
+- **Fix.** A round has a second for each 32 KiB, so 512 s at most. It now arrives in 81 s.
+- **Test.** `a_body_that_takes_minutes_to_cross_its_line_arrives`.
+- **Left.** A round must end within the 10 minutes that a receiver remembers at least. A body of over 2 MiB on a line under 32 KiB/s would need rounds that resume it.
