@@ -4,8 +4,7 @@
 //! | --- | --- |
 //! | Bound, with an arbiter | An offer to that arbiter, and "unknown" |
 //! | Bound, voided for every try | The answer to a DELETE |
-//! | Void | "Not sent" |
-//! | A verdict | Nothing, since the arbiter would repeat it. Without an arbiter, the answer |
+//! | Void, or a verdict | Telling it |
 //! | Any, with a request's deadline as its latest | The answer to that request |
 
 mod attempt;

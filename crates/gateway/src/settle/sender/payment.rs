@@ -21,8 +21,6 @@ pub(super) struct Payment<W> {
     pub record: Arc<Record>,
     pub seq: Seq,
     _claim: Claim,
-    /// A record that may be told before it is durable, since its arbiter would repeat it.
-    pub repeatable: Option<Seq>,
     /// There is one while an open try is offered, or is in doubt.
     pub attempt: Option<Box<Attempt>>,
     /// That of a message which is not stored, while it waits to set off.
@@ -71,7 +69,6 @@ impl<W> Payment<W> {
             mark: Mark::of(&record),
             record: Arc::new(record),
             seq,
-            repeatable: None,
             attempt: None,
             unsent: None,
             seat: None,
@@ -155,7 +152,7 @@ impl<W> Payment<W> {
     /// Answers the requests that need wait no longer, and returns when the next of the others does.
     pub fn tell(&mut self, durable: Seq, now: Mono, mut tell: impl FnMut(W, Told)) -> Option<Mono> {
         let is_open = self.is_open();
-        let is_final = !is_open && (self.seq <= durable || self.repeatable == Some(self.seq));
+        let is_final = !is_open && self.seq <= durable;
         let is_unknown = |it: &Waiter<W>| it.needs <= durable && (is_open || !it.is_late);
         let due = |it: &Waiter<W>| if is_unknown(it) { it.until } else { it.gives_up };
         let ready: Vec<_> = self.waiters.extract_if(.., |it| is_final || due(it) <= now).collect();

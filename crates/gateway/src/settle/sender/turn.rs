@@ -20,8 +20,7 @@ use crate::settle::agenda::Agenda;
 use crate::settle::census::{Census, Mark};
 use crate::settle::wire::Question;
 use crate::settle::{
-    Arbiter, Book, EVERY_TRY, Key, Marks, NoOutcome, Order, Record, Route, State, deadline_at,
-    system_time,
+    Book, EVERY_TRY, Key, Marks, NoOutcome, Order, Record, Route, State, deadline_at, system_time,
 };
 
 /// The most voids under way from one thread to one instance, so that a million keys in doubt leave the host to new
@@ -316,12 +315,8 @@ impl<W> Shared<W> {
             State::Void => Some(format!("{by}: it was voided there before it was taken")),
             _ => state.reason(),
         };
-        let is_repeatable = state.is_verdict()
-            && call.arbiter() != Arbiter::Nobody
-            && payment.seq <= self.book.durable();
         self.leave_line(payment, Fate::Answered, now);
         self.end(payment, Proof::Arbiter(state), why, now);
-        payment.repeatable = is_repeatable.then_some(payment.seq);
     }
 
     pub fn end(&mut self, payment: &mut Payment<W>, proof: Proof, why: Option<String>, now: Now) {

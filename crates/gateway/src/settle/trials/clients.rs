@@ -37,6 +37,8 @@ pub struct Client {
     pub answered: Vec<Wall>,
     /// The one that it gives with a DELETE.
     pub voids: Option<Wall>,
+    /// The log that has told it a verdict.
+    pub verdict_by: Option<Id>,
 }
 
 pub fn payment_of(key: &str, from: Address) -> Payment {

@@ -281,10 +281,18 @@ impl World {
         self.seen.insert(format!("told {}", variant(told.as_ref().map(|record| record.state))));
         told.iter().for_each(|record| self.books.note(payment, asked, record));
         let client = self.clients.get_mut(&payment).unwrap();
-        if let (Ok(record), Asked::Post(Some(deadline))) = (&told, asked) {
-            client.answered.push(deadline);
-            if record.kept().is_some() && record.deadline < deadline {
-                self.fault = Some(format!("stored for less than was asked: {record:?}"));
+        if let (Ok(record), false) = (&told, asked == Asked::Foreign) {
+            let log = self.senders[payment.1].log_id();
+            if record.state.is_verdict() {
+                client.verdict_by = log;
+            } else if client.verdict_by == log {
+                self.fault = Some(format!("a verdict was taken back: {record:?}"));
+            }
+            if let Asked::Post(Some(deadline)) = asked {
+                client.answered.push(deadline);
+                if record.kept().is_some() && record.deadline < deadline {
+                    self.fault = Some(format!("stored for less than was asked: {record:?}"));
+                }
             }
         }
         let is_for_days =
