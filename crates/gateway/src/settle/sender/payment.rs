@@ -172,7 +172,8 @@ impl<W> Payment<W> {
     }
 
     fn unknown(&self) -> Record {
-        let mut record = Record { state: State::Bound, ..Record::clone(&self.record) };
+        let mut record =
+            Record { state: State::Bound, answer: None, ..Record::clone(&self.record) };
         match &self.attempt {
             Some(attempt) => {
                 record.route = attempt.route();
