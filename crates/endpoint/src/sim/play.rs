@@ -91,6 +91,7 @@ impl World {
     fn play_router(&mut self, id: NodeId, network: IsdAs, router: &mut Router, round: Round) {
         let read = round.packets.len();
         let (sent, due) = router.play(round, self.now);
+        assert!(due > self.now.mono, "a router's next deadline has passed already");
         let leaves = self.nodes.end(id, [read, 0], due, self.now.mono);
         router.note_sent(&sent, leaves);
         for (route, packet) in sent {

@@ -277,7 +277,8 @@ impl<'a> Worker<'a> {
     /// Sleeps until anything arrives, or until `deadline`.
     fn wait(&mut self, listener: &mut Listener<'_>, deadline: Mono) -> io::Result<()> {
         let clock = self.shift.clock;
-        self.planned = deadline;
+        // Time from before the wait is no stall, or a deadline in the past would excuse every silence.
+        self.planned = deadline.max(self.consulted);
         let until =
             self.underlay.next_held().into_iter().fold(clock.instant(deadline), Instant::min);
         let timeout = until.saturating_duration_since(Instant::now());

@@ -294,6 +294,7 @@ impl Lane {
             self.session.count(now, [HEAVY; 2], Duration::ZERO);
         }
         self.session.judge(now, grace);
+        self.session.age(now);
         self.is_sound = self.session.is_up() && !self.session.is_in_doubt();
     }
 }

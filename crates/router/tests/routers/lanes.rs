@@ -113,6 +113,8 @@ impl Pair {
         }
         forwarder.consult(self.now, watch, |socket| thread.listens(socket), &mut out);
         forwarder.tend_lanes(self.now, watch, port, &mut out);
+        let deadline = watch.deadline(self.now.mono, |socket| thread.listens(socket));
+        assert!(deadline.min(forwarder.lanes.deadline()) > self.now.mono, "the thread would spin");
         for (route, packet) in out.take_packets() {
             let from = match port.open {
                 Some((socket, port, _)) if socket == route.socket => port,
