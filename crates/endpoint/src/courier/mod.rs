@@ -120,6 +120,9 @@ impl Courier {
 
     /// Like [`Endpoint::call`], with the answer. The label has room for 32 bytes less.
     ///
+    /// Dropping the future withdraws the call: from the host's next turn on, no more of it is sent. What has
+    /// left may still be handed over until its deadline.
+    ///
     /// Once a peer has answered, calls to it keep to the paths that it allows, for as long as one works.
     pub async fn call(
         &self,
@@ -136,7 +139,7 @@ impl Courier {
         let (protected, yields) = (terms.protected, terms.priority != Priority::Normal);
         terms.label = Ticket { number, marks, protected, yields }.after(&terms.label);
         let is_bulk = terms.priority == Priority::Bulk;
-        let calling = shared.endpoint.call(to, body, terms);
+        let calling = shared.endpoint.call_until_dropped(to, body, terms);
         tokio::select! {
             biased;
             // Bulk calls are paced by how the earlier ones ended.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 
 use super::{Engine, LINGER, Recalled, context};
+use crate::Address;
 use crate::{DEFAULT_TIMEOUT, EndpointId, NotSent};
 
 /// Until its sender says farewell, a session gets so many goodbyes at least, further apart than a burst
@@ -48,6 +49,12 @@ impl Engine {
     /// wait behind them.
     pub fn abandon(&mut self, number: EndpointId, is_moot: fn(&[u8]) -> bool, now: Now) {
         self.sender(now).give_up_moot(number, is_moot);
+    }
+
+    /// Ends the send that was submitted with this `tag`, as [`abandon`](Self::abandon) would. No more of it
+    /// is sent, but what has left may still arrive.
+    pub fn withdraw(&mut self, from: EndpointId, to: Address, tag: u64, now: Now) {
+        self.sender(now).withdraw(from, to, tag);
     }
 
     /// Stops receiving, and removes the endpoint once its deliveries are answered and each sender

@@ -7,6 +7,7 @@ mod endings;
 mod numbers;
 mod outcome;
 mod received;
+mod withdrawal;
 mod worker;
 
 use std::num::NonZeroUsize;
@@ -27,6 +28,7 @@ use self::crew::Crew;
 use self::numbers::Numbers;
 pub use self::outcome::{Acknowledged, Report, SendError, Unsettled};
 pub use self::received::{Message, Pending, Permit};
+use self::withdrawal::Withdrawal;
 use self::worker::{Command, Order};
 use crate::driver::lanes::FIRST;
 use crate::message::DEFAULT_TIMEOUT;
@@ -290,6 +292,18 @@ impl Endpoint {
         self.submit(call, terms, |_, _, reply| reply).await
     }
 
+    /// Like [`call`](Self::call), but dropping the future [withdraws](Engine::withdraw) the message.
+    pub(crate) async fn call_until_dropped(
+        &self,
+        to: Address,
+        body: Bytes,
+        terms: Terms,
+    ) -> Report<Reply> {
+        let plain = Submission::new(self.address.endpoint, to, body);
+        let call = Submission { is_call: true, tag: Withdrawal::new_tag(), ..plain };
+        self.submit(call, terms, |_, _, reply| reply).await
+    }
+
     /// If it is `acknowledged`, that gets its paths, whether it was resent, and its reply.
     async fn submit<T>(
         &self,
@@ -325,7 +339,10 @@ impl Endpoint {
             let lane = self.crew.lane_of(submission.to.isd_as);
             self.crew
                 .tell(lane, Command::Send(submission.clone(), deadline, witness.clone(), waiter));
-            let Ok(settled) = answer.await else {
+            let mut withdrawal = Withdrawal { crew: &self.crew, lane, tag: submission.tag };
+            let answer = answer.await;
+            withdrawal.cancel();
+            let Ok(settled) = answer else {
                 break (Outcome::Unknown(Unknown::SessionEnded), Reply::default());
             };
             resent |= settled.resent || !paths.is_empty() && !settled.paths.is_empty();

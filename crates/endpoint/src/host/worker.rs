@@ -9,6 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use tessa_clock::{Deadline, Mono, Now};
 use tessa_path::{PeerPolicy, Policy};
@@ -41,8 +42,10 @@ pub(super) enum Command {
     SetPeerPolicy(EndpointId, watch::Receiver<()>, Address, Option<PeerPolicy>),
     Prefer(EndpointId, Address, Option<PeerPolicy>),
     Connect(EndpointId, Address, Duration, Connecting),
-    /// With its deadline, which the wait in this queue must not move.
+    /// With its deadline, which the wait in this queue must not move. Its tag is 0, unless it can be withdrawn.
     Send(Submission, Deadline, Option<Arc<dyn Witness>>, Waiter),
+    /// The send that came with this tag.
+    Withdraw(u64),
     Answer(Token, fn(&mut Engine, Token)),
     Acknowledge(Token, Reply),
     Status(oneshot::Sender<Status>),
@@ -70,7 +73,9 @@ pub(super) struct Worker<L> {
     filled: Vec<EndpointId>,
     /// When some delivery may have waited too long.
     sweep_at: Mono,
-    sends: SlotMap<DefaultKey, (EndpointId, Waiter)>,
+    /// Each with the tag that it came with. The engine knows it by its key.
+    sends: SlotMap<DefaultKey, (EndpointId, Waiter, u64)>,
+    withdrawable: HashMap<u64, (DefaultKey, Address)>,
     endings: Endings,
     /// The calls that wait, in the order of their deadlines. Each gets one event.
     connecting: BTreeMap<(EndpointId, Address), VecDeque<(Mono, Connecting)>>,
@@ -98,6 +103,7 @@ impl<L: Lane> Worker<L> {
             filled,
             sweep_at,
             sends,
+            withdrawable: HashMap::default(),
             endings,
             connecting,
             closing,
@@ -183,7 +189,7 @@ impl<L: Lane> Worker<L> {
                 self.lane.flush();
                 self.lives.remove(&number);
                 continue;
-            } else if !self.sends.values().any(|&(from, _)| from == number) {
+            } else if !self.sends.values().any(|&(from, ..)| from == number) {
                 self.change(|engine, now| engine.close_endpoint(number, now));
             }
             self.closing.insert(number);
@@ -207,8 +213,11 @@ impl<L: Lane> Worker<L> {
             },
             Event::Settled(settled) => {
                 self.lane.engine().set_witness(settled.tag, None);
-                if let Some((_, waiter)) = self.sends.remove(KeyData::from_ffi(settled.tag).into())
-                {
+                let key = KeyData::from_ffi(settled.tag).into();
+                if let Some((_, waiter, tag)) = self.sends.remove(key) {
+                    if tag != 0 {
+                        self.withdrawable.remove(&tag);
+                    }
                     self.endings.push(waiter, settled);
                 }
             }
@@ -267,10 +276,19 @@ impl<L: Lane> Worker<L> {
                 self.change(|engine, now| engine.connect(from, to, timeout, now));
             }
             Command::Send(submission, deadline, witness, waiter) => {
-                let tag = self.sends.insert((submission.from, waiter)).data().as_ffi();
+                let key = self.sends.insert((submission.from, waiter, submission.tag));
+                if submission.tag != 0 {
+                    self.withdrawable.insert(submission.tag, (key, submission.to));
+                }
+                let tag = key.data().as_ffi();
                 self.lane.engine().set_witness(tag, witness);
                 let timeout = self.lane.clock().mono_at(deadline) - now.mono;
                 self.lane.submit_at(Submission { tag, timeout, ..submission }, now);
+            }
+            Command::Withdraw(tag) => {
+                if let Some((key, to)) = self.withdrawable.remove(&tag) {
+                    self.lane.engine().withdraw(self.sends[key].0, to, key.data().as_ffi(), now);
+                }
             }
             Command::Answer(token, with) => with(self.lane.engine(), token),
             Command::Acknowledge(token, reply) => self.lane.engine().reply(token, reply),

@@ -40,3 +40,23 @@ async fn an_answer_takes_what_both_allow_and_an_end_without_a_courier_gets_the_r
     let (plain, ()) = tokio::join!(alice.endpoint().call(to, "x", terms()), answer());
     assert_eq!(plain.result, Ok(reply));
 }
+
+#[tokio::test]
+async fn a_call_that_is_dropped_is_sent_no_more() {
+    let lab = Lab::up(CARRIERS);
+    let [near, far] = ["1-10", "1-11"].map(|member| Host::open(lab.net(member)).unwrap());
+    let alice = Courier::open(&near, Default::default()).await.unwrap();
+    let bob = Courier::open(&far, Default::default()).await.unwrap();
+    let call = |body| {
+        alice.call(bob.endpoint().address(), body, Terms::by(Deadline::after(4 * DEFAULT_TIMEOUT)))
+    };
+    // Its lookup and its handshake give the withdrawal a start, and so do its ten thousand packets.
+    tokio::select! {
+        biased;
+        _ = call(vec![7; 16_000_000]) => unreachable!(),
+        () = async {} => {}
+    }
+    let receive = async { bob.recv_pending().await.unwrap().acknowledge().body.len() };
+    let (kept, len) = tokio::join!(call(vec![7; 16_000_001]), receive);
+    assert_eq!((kept.map(drop), len), (Ok(()), 16_000_001));
+}

@@ -274,6 +274,25 @@ impl Sender {
         }
     }
 
+    /// Gives up on one message. It is nearly always among the oldest of its pair's present session.
+    pub fn withdraw(&mut self, from: EndpointId, to: Address, tag: u64) {
+        let Context { sessions, messages, .. } = &self.cx;
+        let present = self.flows.get(&(from, to)).map(|&key| &sessions[key]);
+        let all = sessions.values().filter(|it| (it.from, it.to) == (from, to));
+        let mut keys = present.into_iter().chain(all).flat_map(|it| it.messages.values());
+        let found = keys.find(|&&key| messages[key].tag == tag).copied();
+        drop(keys);
+        match found {
+            Some(key) => {
+                self.cx.wake_by(self.cx.messages[key].session, self.cx.now.mono + GRAIN);
+                self.give_up(vec![key], &NotSent::Closed, Unknown::SessionEnded);
+            }
+            None => {
+                self.clear_lobby(NotSent::Closed, |it| (it.from, it.to, it.tag) == (from, to, tag))
+            }
+        }
+    }
+
     /// Enforces a session's deadlines, and sends what has waited for a time. Returns whether the
     /// session still has a use.
     pub(super) fn tend(&mut self, key: SessionKey) -> bool {
