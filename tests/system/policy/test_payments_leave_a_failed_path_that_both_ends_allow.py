@@ -6,14 +6,12 @@ Control: Bob forbids nothing either.
 
 import time
 
-import pytest
-
 from harness.applications import Application
 from harness.firewall import drop
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL, WORK
 from harness.timing import Later
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 RATE, COUNT = 20, 60
 
@@ -23,7 +21,6 @@ def answer(delivery):
     return 200
 
 
-@pytest.mark.xfail(raises=Fault, reason="GW-88: now and then this failover takes 1.9 s")
 def test_payments_leave_a_failed_path_that_both_ends_allow() -> None:
     start_network()
     (policy := WORK / "bob.yaml").write_text(f"acl: ['- {MEMBERS['core2']}', '+']")

@@ -20,8 +20,6 @@ pub(super) struct Judged {
     pub place: usize,
     pub key: Option<PathKey>,
     pub is_current: bool,
-    /// The peer has a [`preference`](super::preference), which allows it.
-    pub is_preferred: bool,
     /// Its usual round trip, and how much slower it has been measured.
     pub delay: f32,
     pub surplus: f32,

@@ -71,7 +71,6 @@ impl Peer {
 
     /// Takes the overdue leads whose pieces have been queued again.
     pub fn note_resends(&mut self, resent: &[Sent], cx: &mut Context) {
-        self.allow_last_tries(resent, cx);
         let (now, search) = (cx.now.mono, &self.steering.search);
         // A loss on a path that has been left is old news, unless a resend has failed since.
         let is_news = |it: &&Sent| {
@@ -244,19 +243,6 @@ impl Peer {
             let mut new = self.judge(cx);
             new.retain(|it| it.key.is_none());
             self.look_at(&new, self.steering.search.rung < 3, cx);
-        }
-    }
-
-    /// Goes on with `paths` that the search has had to do without. What waits on others goes again at once.
-    pub fn take_in(&mut self, paths: &[Judged], cx: &mut Context) {
-        if self.is_searching() && self.held > 0 && !paths.is_empty() {
-            self.look_at(paths, true, cx);
-            self.steering.search.copies = self.steering.search.copies.max(COPIED.0);
-            self.plan(cx);
-        }
-        let is_new = |key: PathKey| paths.iter().any(|it| Some(it.place) == cx.paths[key].place);
-        if self.current().is_some_and(is_new) {
-            self.recall(|sent| !is_new(sent.path), cx);
         }
     }
 

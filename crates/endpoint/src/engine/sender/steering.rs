@@ -409,7 +409,7 @@ impl Peer {
     #[inline]
     pub fn steer_at(&self) -> Mono {
         let search = if self.is_searching() { self.steering.search.next_at } else { Mono::NEVER };
-        search.min(self.steering.trials.due()).min(self.steering.preference.due())
+        search.min(self.steering.trials.due())
     }
 
     /// Sends those that are.
@@ -417,9 +417,7 @@ impl Peer {
         self.take_news(cx);
         if self.is_searching() && self.steering.search.next_at <= cx.now.mono {
             self.climb(cx);
-        }
-        if self.steering.preference.due() <= cx.now.mono {
-            self.review_preference(cx);
+            self.probe_unpreferred(cx);
         }
         if self.steering.trials.due() <= cx.now.mono {
             self.go_on_trial(cx);

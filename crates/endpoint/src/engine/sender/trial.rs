@@ -95,7 +95,6 @@ impl Peer {
         let is_detour = |it: &Judged| {
             own_toll > 0.0 && !it.is_fit() && it.delay + toll(it).as_secs_f32() < present + own_toll
         };
-        let has_left = paths.iter().any(|it| !it.is_preferred);
         let is_wanted = |it: &&Judged| {
             // The operator is told which link it is, so a path that has only some of the suspects is tried.
             let is_telling =
@@ -107,8 +106,8 @@ impl Peer {
                     && !it.is_noticed
                     && it.owed > 0
                     && route.links(it.place).iter().any(is_accused);
-            let is_better = it.delay < present || it.is_preferred && has_left;
-            it.place != own.place && (is_better || is_detour(it) || is_spare(it) || is_telling)
+            it.place != own.place
+                && (it.delay < present || is_detour(it) || is_spare(it) || is_telling)
         };
         let wanted = Paths::from_iter(paths.iter().filter(is_wanted).copied());
         let is_content = wanted.is_empty() && own.owed == 0;
@@ -128,9 +127,7 @@ impl Peer {
         let starts_at = if can_wait { barred_at - takes } else { now };
         // Protection is wanted back at once, however often its path has failed.
         let longest = if wanted.iter().any(is_spare) { PROMISE } else { FORGOTTEN };
-        let first = |it: &&Judged| {
-            (!is_spare(it), it.is_noticed, !it.is_preferred, it.lost, order(it.cost()))
-        };
+        let first = |it: &&Judged| (!is_spare(it), it.is_noticed, it.lost, order(it.cost()));
         let next = wanted.iter().min_by_key(first).copied();
 
         let trials = &mut self.steering.trials;
@@ -143,7 +140,6 @@ impl Peer {
                 if it.owed > 0
                     || it.is_noticed
                     || !it.has_answered
-                    || it.is_preferred && it.key.is_some_and(|key| cx.paths[key].awaited > 0)
                     || it.used_at < trials.failed_at =>
             {
                 picked.push(*it)
