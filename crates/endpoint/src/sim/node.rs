@@ -52,8 +52,8 @@ pub(super) struct Node {
     /// It lets packets gather until then.
     paced_until: Mono,
     state: State,
-    /// Its last round read and sent nothing, and left its deadline in the past.
-    spins: bool,
+    /// How many rounds in a row have read and sent nothing, and left its deadline in the past.
+    spins: u32,
     /// Its time on a shared core.
     had: Duration,
     /// Its entry in the agenda that counts.
@@ -182,8 +182,8 @@ impl Nodes {
     /// then. Returns when its packets leave.
     pub fn end(&mut self, id: NodeId, [read, made]: [usize; 2], due: Mono, now: Mono) -> Mono {
         let (pace, node) = (self.pace(id), &mut self.all[id]);
-        let was_spinning = std::mem::replace(&mut node.spins, due <= now && read + made == 0);
-        assert!(!(was_spinning && node.spins), "node {id} does nothing, and is due again at once");
+        node.spins = if due <= now && read + made == 0 { node.spins + 1 } else { 0 };
+        assert!(node.spins < 10, "node {id} keeps doing nothing, and was due {:?} ago", now - due);
         let chore = node.chores.min(SLICE);
         node.chores -= chore;
         node.due = if node.chores.is_zero() { due } else { now };
