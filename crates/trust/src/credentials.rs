@@ -125,10 +125,18 @@ impl Credentials {
     /// Has the key in use sign the member's lasting revocations, which may be from before it was made.
     /// The other keys sign only those that the operator has said.
     pub fn revoke_hosts_again(&self, store: &mut TrustStore, now: Wall) {
+        self.sign_revocations_again(store, true, now);
+    }
+
+    /// The same. Unless the store `has_news`, it leaves those that a key outside this folder has said,
+    /// which may have been revoked meanwhile.
+    pub fn sign_revocations_again(&self, store: &mut TrustStore, has_news: bool, now: Wall) {
         self.name_keys(store);
         let me = self.installed.isd_as();
         let again = store.lasting_revocations(me).filter_map(|it| {
             let Subject::Host(_, host) = &it.subject else { return None };
+            let is_own = || self.keys().iter().any(|key| key.public().id() == it.key_id());
+            (has_news || store.operator_has_said(it) || is_own()).then_some(())?;
             self.sign_revocation((host, it.decided_at), store.operator_has_said(it), store, now)
                 .ok()
         });

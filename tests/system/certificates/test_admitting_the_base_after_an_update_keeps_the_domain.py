@@ -22,8 +22,8 @@ def test_admitting_the_base_after_an_update_keeps_the_domain() -> None:
     update = ["--after", "ISD2-S1.trc", "--grace", "0s", "--out", "S2.payload"]
     tessa("pki", "trc", "build", "root.crt", *update)
     abroad.pki("trc", "sign", "S2.payload", "--out", "ISD2-S2.trc")
-    said = abroad.pki("trc", "publish", "ISD2-S2.trc", check=False).stdout
-    need("installed" in said, said)
+    done = abroad.pki("trc", "publish", "ISD2-S2.trc", check=False)
+    need(done.returncode == 2 and "no replica took it" in done.stdout, done.stdout)
     net.start(healthy=False)
     time.sleep(5)
     abroad.pki("admit", "ISD1-S1.trc")

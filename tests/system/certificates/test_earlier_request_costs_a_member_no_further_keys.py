@@ -4,17 +4,14 @@ The house approves that request, without --replace, to change the lifetime. It t
 The member's first three keys are revoked. Control: the lifetime is changed with the later request.
 """
 
-import pytest
-
 from harness.clearing import house_and_bank
 from harness.commands import pki, tell
 from harness.setting import CONTROL
 from harness.timing import comes_true, wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from restores.runbooks import answer_a_stolen_replica, keys_in
 
 
-@pytest.mark.xfail(raises=Fault, reason="VT-3: approve says enrolled, and leaves out keys that were never in use")
 def test_earlier_request_costs_a_member_no_further_keys() -> None:
     house, bank, _ = house_and_bank()
     wait("paths", lambda: bank.reaches(house))

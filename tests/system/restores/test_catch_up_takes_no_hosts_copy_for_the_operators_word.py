@@ -5,17 +5,14 @@ A host runs from the router's folder, and saves there what the network tells it.
 
 import time
 
-import pytest
-
 from harness.clearing import house_and_bank
 from harness.commands import tell
 from harness.domains import SPREAD
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from restores.runbooks import answer_a_stolen_replica, copy
 
 
-@pytest.mark.xfail(raises=Fault, reason="VT-4: catch-up makes a thief's revocation final from a host's copy")
 def test_catch_up_takes_no_hosts_copy_for_the_operators_word() -> None:
     house, bank, _ = house_and_bank()
     teller, till = bank.host("teller"), house.host("till").recv()

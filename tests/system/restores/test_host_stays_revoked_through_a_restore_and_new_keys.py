@@ -4,17 +4,14 @@ The backup and the last export are from before the revocation, which the restore
 then grants every host again. Control: no restore.
 """
 
-import pytest
-
 from harness.clearing import house_and_bank
 from harness.commands import tell
 from harness.domains import SPREAD
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from restores.runbooks import answer_a_stolen_folder, copy
 
 
-@pytest.mark.xfail(raises=Fault, reason="VT-5: after a restore, the operator's revocation of a host ends with the keys")
 def test_host_stays_revoked_through_a_restore_and_new_keys() -> None:
     house, bank, _ = house_and_bank()
     teller, other, till = bank.host("teller"), bank.host("other"), house.host("till").recv()

@@ -6,17 +6,14 @@ Control: no restore.
 
 import time
 
-import pytest
-
 from harness.clearing import house_and_bank
 from harness.commands import tell
 from harness.domains import SPREAD
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from restores.runbooks import answer_a_stolen_replica, copy, give_bic, is_paid_by_name, publish
 
 
-@pytest.mark.xfail(raises=Fault, reason="VT-2: a revocation brings back the services of a restored backup")
 def test_restore_and_revocation_bring_back_no_former_address() -> None:
     house, bank, _ = house_and_bank()
     former, present, payer = bank.host("former").recv(), bank.host("present").recv(), house.host("payer")

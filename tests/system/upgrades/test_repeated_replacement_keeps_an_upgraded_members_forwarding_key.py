@@ -7,15 +7,12 @@ Control: the folder has that file.
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.clearing import house_and_bank
 from harness.commands import pki, tell
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
-@pytest.mark.xfail(raises=Fault, reason="VT-6: after an upgrade, a repeated replacement drops the key in use")
 def test_repeated_replacement_keeps_an_upgraded_members_forwarding_key() -> None:
     house, bank, _ = house_and_bank()
     teller, till = bank.host("teller"), house.host("till").recv()

@@ -6,16 +6,13 @@ That release leaves `names/own-services.said` as it was, so the test puts the fi
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.clearing import house_and_bank
 from harness.domains import SPREAD
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from restores.runbooks import answer_a_stolen_replica, give_bic, is_paid_by_name, publish
 
 
-@pytest.mark.xfail(raises=Fault, reason="VT-7: a revocation undoes what the last release has published")
 def test_revocation_keeps_what_the_last_release_has_published() -> None:
     house, bank, _ = house_and_bank()
     former, present, payer = bank.host("former").recv(), bank.host("present").recv(), house.host("payer")

@@ -110,6 +110,8 @@ pub(crate) struct Trust {
     own: tessa_trust::Credentials,
     /// Whether the member had a trusted chain when the signer was last chosen.
     is_certified: bool,
+    /// Whether it has caught up with a neighbour, and so knows which keys were revoked while it was down.
+    has_news: bool,
     issuer: Option<Issuer>,
     announcing: Announcing,
     pub deposits: Deposits,
@@ -147,6 +149,7 @@ impl Trust {
             issuer: authority.map(Issuer::new),
             own,
             is_certified: cx.trust.is_certified(cx.me, cx.now.wall),
+            has_news: false,
             announcing: Announcing::new(cx),
             deposits: Deposits::default(),
             flood: Flood::new(cx),
@@ -164,7 +167,7 @@ impl Trust {
             refused: 0,
             deaf_until: cx.now.mono + FIRST_NEWS_WITHIN,
         };
-        trust.own.revoke_hosts_again(&mut cx.trust, cx.now.wall);
+        trust.own.sign_revocations_again(&mut cx.trust, false, cx.now.wall);
         trust.deposits.renew(cx, &trust.own.past);
         trust
     }
@@ -182,7 +185,7 @@ impl Trust {
         self.issue(cx);
         self.flood.push(cx, before, self.gathering.domain(cx));
         self.choose_signer(cx);
-        self.own.revoke_hosts_again(&mut cx.trust, cx.now.wall);
+        self.own.sign_revocations_again(&mut cx.trust, self.has_news, cx.now.wall);
     }
 
     /// Takes up what an earlier run has saved of its CA's moves.
@@ -423,7 +426,7 @@ impl Trust {
         if std::mem::replace(&mut self.is_certified, is_certified) != is_certified
             || signer != cx.signer
         {
-            self.own.revoke_hosts_again(&mut cx.trust, cx.now.wall);
+            self.own.sign_revocations_again(&mut cx.trust, self.has_news, cx.now.wall);
         }
         if signer != cx.signer {
             let (new_key, until) = (signer.key_id() != cx.signer.key_id(), signer.validity().until);
@@ -481,6 +484,12 @@ impl Module for Trust {
 
     fn poll(&mut self, cx: &mut Cx) -> Mono {
         let before = cx.trust.generation();
+        let is_alone = || cx.member.topology.interfaces().next().is_none();
+        if !self.has_news && (is_alone() || self.flood.has_caught_up(cx)) {
+            self.has_news = true;
+            self.own.revoke_hosts_again(&mut cx.trust, cx.now.wall);
+            self.names.on_news_of_keys();
+        }
         let mut next = self.issue(cx);
         if cx.trust.generation() != before {
             // A host's revocation may have waited for one of those chains.

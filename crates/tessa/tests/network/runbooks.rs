@@ -239,9 +239,11 @@ fn what_a_thief_does_before_each_step_ends_with_its_key() {
         "shown 10.6.6.6; while pay teller; do sleep 0.2; done
          tessa name publish cards@BANKDEFF 7-ff00:0:20,10.0.0.9:31000/0 --net bank",
         &steps_of(&section("A replica")).join(meanwhile),
-        "pays teller; shown 10.0.0.7; cannot_pay thief
-         restart bank-replica house-replica; pays teller; shown 10.0.0.7
-         tessa name show cards@BANKDEFF --net house
+        "pays teller; cannot_pay thief; restart bank-replica house-replica; pays teller
+         until tessa name show cards@BANKDEFF --net house; do sleep 0.2; done
+         # The folder has two words on it, and the older may be out of date.
+         shown 'is not known to publish'
+         tessa name publish payments@BANKDEFF 7-ff00:0:20,10.0.0.7:31000/0 --net bank; shown 10.0.0.7
          tessa pki host grant teller.pub --ip 127.0.0.1 --net bank --out teller",
     ];
     run_after_joining(131, &steps);

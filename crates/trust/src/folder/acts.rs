@@ -80,6 +80,10 @@ impl Folder {
     /// older than the chain is left to [`Folder::check_own_acts`].
     pub fn begin_act(&self, now: Wall) -> Result<Standing, FolderError> {
         let standing = self.standing()?;
+        // An earlier release has exported it, and is taken to have handed out all acts so far.
+        if self.is_exported() && !self.root.join(HANDED_OUT).exists() {
+            self.note_handed_out(&self.acts()?)?;
+        }
         self.update_acts(|acts| {
             let mut news = standing.0.clone();
             news.retain(|_, found| !undoes_an_edit(acts, found));

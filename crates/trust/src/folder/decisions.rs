@@ -27,6 +27,18 @@ impl Folder {
         self.read_decisions(DECISION, true)
     }
 
+    /// The file of one of those on this subject that several keys have signed, as they do the operator's.
+    pub fn fetched_from_a_members_folder(
+        &self,
+        subject: &Subject,
+    ) -> Result<Option<PathBuf>, FolderError> {
+        let is_there = self
+            .fetched_revocations()?
+            .iter()
+            .any(|it| it.subject == *subject && it.signers().len() > 1);
+        Ok(is_there.then(|| self.root.join(decision_name(subject, FETCHED).0)))
+    }
+
     fn read_decisions(
         &self,
         (extension, label): (&str, &'static str),

@@ -189,10 +189,10 @@ fn relay_during_a_long_ban(has_roster: bool) {
     }
     let lift = ca.decide(&Subject::Member(LEAF), true, lift_at, domain.trc()).unwrap();
     store.add_decision(lift, lift_at).unwrap();
-    // The new chain comes through the relay, with whatever else is news there.
+    // The new chain comes through the relay, and alone if the revocation has passed before.
     let before = relay.generation();
     relay.add_chain(ca.issue(LEAF, domain.trc(), back_at).unwrap(), back_at).unwrap();
-    for (_, piece) in relay.since(before) {
+    for (_, piece) in relay.since(before).take(if has_roster { 1 } else { usize::MAX }) {
         store.learn(piece.clone(), back_at).unwrap();
     }
     let now = back_at + 5 * SECOND;

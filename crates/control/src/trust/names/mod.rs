@@ -55,7 +55,14 @@ impl Names {
 
     /// Takes up a folder that was read again.
     pub fn on_credentials(&mut self, folder: &Credentials) {
+        let has_news = self.own.has_news;
         self.own = Own::new(folder, self.own.word.take());
+        self.own.has_news = has_news;
+    }
+
+    /// The replica has caught up with a neighbour's trust material.
+    pub fn on_news_of_keys(&mut self) {
+        self.own.on_news_of_keys();
     }
 
     /// Takes up what an earlier run has saved.

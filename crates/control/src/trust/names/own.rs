@@ -21,6 +21,8 @@ pub struct Own {
     /// The list that the operator has published, as of the last export.
     said: Option<Entry>,
     keys: Vec<PublicKey>,
+    /// Whether it knows which keys were revoked while it was down.
+    pub has_news: bool,
     /// If the folder has a root's key.
     root: Option<Authority>,
     /// The generations of the table and the trust store, and the signer's key, at the last look.
@@ -36,9 +38,14 @@ impl Own {
             said: folder.said_services.clone(),
             keys: folder.member.keys().iter().map(|key| key.public().clone()).collect(),
             root: folder.authority.clone().filter(|it| !it.root_keys.is_empty()),
+            has_news: false,
             seen: Default::default(),
             due: Mono(0),
         }
+    }
+
+    pub fn on_news_of_keys(&mut self) {
+        (self.has_news, self.due) = (true, Mono(0));
     }
 
     pub fn poll(&mut self, cx: &Cx, table: &mut Table) -> Mono {
@@ -64,6 +71,15 @@ impl Own {
         self.seen.0 = [table.generation(), cx.trust.generation()];
         cx.signer.key_id().clone_into(&mut self.seen.1);
         self.due
+    }
+
+    /// What is left of the operator's list if the folder has a later one that differs. That may be a
+    /// thief's, or the operator's from another folder, so neither address may be paid.
+    fn undisputed(&self, cx: &Cx, said: &Entry) -> Option<Entry> {
+        let later = self.saved(cx).filter(|it| it.decided_at() > said.decided_at())?.services()?;
+        let mut services = said.services()?.clone();
+        services.retain(|name, instances| later.get(name) == Some(instances));
+        Entry::list(&services, said.decided_at(), &cx.signer).ok()
     }
 
     /// A list under a key that is not the member's own was made with a stolen CA, and is never signed again.
@@ -100,6 +116,12 @@ impl Own {
         let heard = self.word.iter().chain(self.saved(cx));
         let sound = heard.filter(|it| !is_revoked(cx, it)).chain(&self.said);
         let Some(list) = sound.max_by_key(|it| it.decided_at()) else { return };
+        let is_said = self.said.as_ref() == Some(list);
+        if !is_said && !self.has_news && self.keys.iter().all(|key| list.verify(key).is_err()) {
+            return;
+        }
+        let undisputed = is_said.then(|| self.undisputed(cx, list)).flatten();
+        let list = undisputed.as_ref().unwrap_or(list);
         let end = |key_id| {
             let chains = trust.chains(cx.me).iter().filter(|it| it.key_id() == key_id);
             chains.map(|it| trust.trusted_until(it)).max()

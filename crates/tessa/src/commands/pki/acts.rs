@@ -165,6 +165,11 @@ pub fn catch_up(args: CatchUpArgs, now: Wall) -> Result<()> {
 /// Adds a machine's TRCs, chains and decisions, as far as they verify.
 fn learn(machine: &Folder, trust: &mut TrustStore, now: Wall) -> Result<()> {
     let (mut trcs, chains, decisions) = (machine.trcs()?, machine.chains()?, machine.decisions()?);
+    // Only a replica is given the operator's revocations of hosts. A host saves all that it hears of.
+    let is_replicas = !machine.member_keys()?.is_empty();
+    let (decisions, mut fetched): (Vec<_>, Vec<_>) =
+        decisions.into_iter().partition(|it| is_replicas || it.is_by_root());
+    fetched.extend(machine.fetched_revocations()?);
     trcs.sort_by_key(|trc| trc.id());
     // An admission may need an update, and another domain's TRC that admission.
     for _ in 0..2 {
@@ -174,5 +179,5 @@ fn learn(machine: &Folder, trust: &mut TrustStore, now: Wall) -> Result<()> {
     // The domain has said nothing of those that are left, so the operator has installed them.
     trcs.retain(|trc| !trust.is_admitted(trc.id().isd) && !trust.is_withdrawn(trc.id().isd));
     trust.install(&trcs, now)?;
-    Ok(trust.add_fetched(&machine.fetched_revocations()?, now)?)
+    Ok(trust.add_fetched(&fetched, now)?)
 }

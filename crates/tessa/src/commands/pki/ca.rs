@@ -81,7 +81,13 @@ pub fn approve(args: ApproveArgs, now: Wall) -> Result<()> {
         args.replace || is_same,
         "{member} is enrolled with other keys; confirm digest {digest} with it, and add --replace"
     );
-    former_keys.extend(trust.chains(member).iter().map(|it| it.key().clone()).chain(present));
+    if present.first().is_none_or(|key| !keys.contains(key)) {
+        former_keys.extend(present);
+    } else if !args.replace && keys.iter().all(|key| present.contains(key)) {
+        // An earlier request takes no further keys away.
+        keys = present;
+    }
+    former_keys.extend(trust.chains(member).iter().map(|it| it.key().clone()));
     former_keys.retain(|key| !keys.contains(key));
     former_keys.sort();
     former_keys.dedup();

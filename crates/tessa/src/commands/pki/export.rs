@@ -59,7 +59,7 @@ pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
     let reverted = args.net.folder().reverted_files(&chain, &out);
     let mut trust = args.net.current(now)?;
     decide::carry_over(&args.net, &mut trust, now)?;
-    own.inspect(|own| own.revoke_hosts_again(&mut trust, now));
+    own.inspect(|own| own.sign_revocations_again(&mut trust, false, now));
     let secrets = args.net.folder().export(roles, &out, &trust, now)?;
     for file in reverted {
         say!(

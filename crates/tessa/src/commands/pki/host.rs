@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tessa_clock::Wall;
 use tessa_config::{Member, NetDir};
 use tessa_trust::folder::{Folder, read_one, to_pem};
@@ -95,6 +95,14 @@ fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
         "{} is revoked; have the host make a new key in an empty folder",
         args.key.display()
     );
+    if let Some(file) = args.net.folder().fetched_from_a_members_folder(&revocation)? {
+        bail!(
+            "{} was revoked by keys that have been revoked since. If that was you, run `tessa pki host \
+             revoke` again; if it was their thief, remove {}",
+            args.key.display(),
+            file.display()
+        );
+    }
     (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(args.ip));
     check_undoes_nothing(&args.net, &acts, &member)?;
     let time = Validity { from: now, until: now + args.lifetime };
@@ -104,7 +112,7 @@ fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
     args.net.folder().save_granted(&key, args.ip)?;
     trust.domains().try_for_each(|isd| folder.keep_trcs(trust.trcs(isd), true))?;
     let signer = own.signer(&trust, now);
-    own.revoke_hosts_again(&mut trust, now);
+    own.sign_revocations_again(&mut trust, false, now);
     folder.keep_decisions(&trust, me)?;
     folder.save_chain(signer.chain())?;
     folder.note_last_act(&acts)?;

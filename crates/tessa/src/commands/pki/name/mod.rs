@@ -239,7 +239,7 @@ impl Known<'_> {
         let heard = self.saved.iter().filter(|it| it.slot() == slot).chain(self.table.get(slot));
         let sound =
             heard.filter(|it| !self.trust.is_by_revoked_key(self.me, |key| it.verify(key).is_ok()));
-        let last = sound.chain(&self.said).max_by_key(|it| it.decided_at());
+        let last = self.said.iter().chain(sound).max_by_key(|it| it.decided_at());
         last.and_then(Entry::services).cloned().unwrap_or_default()
     }
 
