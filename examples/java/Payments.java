@@ -436,8 +436,9 @@ public final class Payments {
   /** After an error there is no reply, since the key may be booked. */
   private static Verdict take(Path ledger, FileChannel locks, Message message) throws IOException {
     String key = message.key;
-    if (key.isEmpty()) { // Only without --ledger. No entry can stand for it.
-      return new Verdict("rejected");
+    // The server takes a tab for a blank, so such a key could pass for another.
+    if (key.isEmpty() || key.contains(" ")) {
+      return new Verdict(message.body == null ? "not_sent" : "rejected");
     }
     String name = key.matches(KEY) ? key : "_" + sha256(key.getBytes(ISO_8859_1));
     Path entry = ledger.resolve(message.from.split(",")[0] + " " + name);

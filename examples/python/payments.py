@@ -284,9 +284,9 @@ def receive(address: str, ledger: Path) -> None:
         After an error there is no reply, since the key may be booked.
         """
         sender, key = headers["Tessa-From"], headers["Idempotency-Key"]
-        if not key:  # Only without --ledger. No entry can stand for it.
-            return "rejected", b""
-        key = key.replace("\t", " ")  # As Java's server does, with which it may share the ledger.
+        # Some servers, as Java's, take a tab for a blank. Such a key could pass for another.
+        if not key or " " in key or "\t" in key:
+            return "not_sent" if body is None else "rejected", b""
         name = key if KEY.fullmatch(key) else f"_{sha256(key.encode('latin-1')).hexdigest()}"
         entry = ledger / f"{sender.partition(',')[0]} {name}"
         with turn(entry.name):

@@ -4,5 +4,4 @@
 - **Showed as** 424, for good, for a sound payment.
 - **Cause.** The key was a file's name, of up to 35 characters.
 - **Fix.** Names have up to 64, and any other key is filed under its digest.
-- **Left.** Java's server turns a tab in a header into a blank, so two keys that differ only so are one key in these ledgers.
 - **Test.** `python_keeps_a_ledger` and `java_keeps_a_ledger`.

@@ -59,8 +59,20 @@ impl<T: Target> Copy<T> {
             copy.mark.written = written;
             copy.count_from(copy.file.stamp()?, len);
         }
+        copy.follow_restore()?;
         copy.log.keep_for_copy(copy.mark.synced);
         copy.reopen().map(|()| copy)
+    }
+
+    /// A file that has shrunk, and still has lines, was written over with a backup of itself.
+    fn follow_restore(&mut self) -> Result<(), AuditError> {
+        if self.file.size()? < self.end
+            && let Some((written, len)) = self.last_line()?
+        {
+            self.mark.written = written;
+            self.count_from(self.mark.file, len);
+        }
+        Ok(())
     }
 
     /// The record of the file's last whole line and where that ends, if the log has it. A file that was
@@ -143,6 +155,7 @@ impl<T: Target> Copy<T> {
         if self.file.is_deleted()? {
             self.begin()?;
         }
+        self.follow_restore()?;
         let (mut history, mut lines) = (History::after(&self.log, self.written())?, Vec::new());
         let mut last = self.written();
         // A first file begins with what the folder has.

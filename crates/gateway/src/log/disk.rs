@@ -174,7 +174,8 @@ impl Disk for Folder {
     }
 
     fn tags(&self) -> io::Result<Vec<Tag>> {
-        Ok(tag::list(&self.path)?.into_iter().map(|(_, tag)| tag).collect())
+        let tags: Vec<_> = tag::list(&self.path)?.into_iter().map(|(_, tag)| tag).collect();
+        Ok(if tags.is_empty() { Vec::from_iter(tag::of_version_1(&self.path)) } else { tags })
     }
 
     fn set_tag(&self, text: &str) -> io::Result<()> {

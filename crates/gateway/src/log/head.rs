@@ -10,8 +10,8 @@ use super::disk::{Access, Disk, Stamp, if_found};
 use super::tag::FOLDER as TAG;
 use super::{LogError, Seq};
 
-/// Of the folder's layout and of every file in it.
-pub(super) const VERSION: u32 = 1;
+/// Of the folder as a whole. Version 1 had no tag, and its readers do not know the records of version 2.
+pub(super) const VERSION: u32 = 2;
 pub(super) const NAME: &str = "head";
 
 /// The name of a log, which no other has, and no copy of it keeps.

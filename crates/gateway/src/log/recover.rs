@@ -108,6 +108,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
     }
 
     let noted = Head {
+        version: head::VERSION,
         member: setup.member.or(head.member),
         is_tagged: true,
         is_renamed: setup.new_id,

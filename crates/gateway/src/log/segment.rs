@@ -10,10 +10,10 @@ use bytes::{Buf, BufMut, Bytes};
 
 use super::disk::{Access, Disk, DiskFile, if_found};
 use super::entry::{Item, Stored};
-use super::head::VERSION;
 use super::{LogError, LogId, Seq};
 
 const MAGIC: &[u8; 8] = b"TESSAGWL";
+const VERSION: u32 = 1;
 pub(super) const HEADER_BYTES: u64 = 60;
 /// `checksum:4 length:4 seq:8 begins_group:1`.
 const FRAME_HEAD_BYTES: usize = 17;

@@ -8,10 +8,17 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{listxattr, removexattr};
+
 use super::disk::{Stamp, if_found, stamp};
 
 /// A folder of its own, so that a backup has it a moment after it has listed it.
 pub(super) const FOLDER: &str = "tag";
+
+/// A log of version 1 has its tag as an extended attribute of its folder, whose name starts so.
+const ATTRIBUTE: &str = "user.tessa.";
+/// The longest list of such names (xattr(7)).
+const MAX_LIST_BYTES: usize = 64 << 10;
 
 /// What a start finds.
 #[derive(Clone, Debug)]
@@ -40,7 +47,9 @@ impl TagFile {
         for (other, _) in list(log)?.into_iter().filter(|(it, _)| *it != file.path) {
             fs::remove_file(other)?;
         }
-        file.set(text).map(|()| file)
+        file.set(text)?;
+        attributes(log).iter().try_for_each(|it| removexattr(log, [ATTRIBUTE, it].concat()))?;
+        Ok(file)
     }
 
     /// Waits for the disk.
@@ -61,6 +70,19 @@ pub(super) fn list(log: &Path) -> io::Result<Vec<(PathBuf, Tag)>> {
         Ok((entry.path(), Tag { text, is_original }))
     };
     if_found(fs::read_dir(log.join(FOLDER)))?.into_iter().flatten().map(read).collect()
+}
+
+/// The tag of a log of version 1. A crash may have left an earlier one beside it.
+pub(super) fn of_version_1(log: &Path) -> Option<Tag> {
+    let durable = |text: &String| text.rsplit('.').next()?.parse::<u64>().ok();
+    attributes(log).into_iter().max_by_key(durable).map(|text| Tag { text, is_original: true })
+}
+
+fn attributes(log: &Path) -> Vec<String> {
+    let mut list = vec![0; MAX_LIST_BYTES];
+    let len = listxattr(log, &mut list[..]).unwrap_or(0);
+    let names = String::from_utf8_lossy(&list[..len]);
+    names.split('\0').filter_map(|name| Some(name.strip_prefix(ATTRIBUTE)?.to_owned())).collect()
 }
 
 fn ending([inode, birth]: Stamp) -> String {

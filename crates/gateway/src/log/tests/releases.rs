@@ -32,6 +32,7 @@ async fn upgrade(name: &str, host: &TempDir, port: u16) -> (Rig, Vec<Record>) {
     let mut rig = Rig { log, writer, now: Now { running: Duration::ZERO, wall: UNIX_EPOCH } };
     rig.step();
     assert_eq!((rig.log.id(), rig.log.inherited()), (head.id, 0));
+    assert_eq!(Head::read(rig.log.disk()).unwrap().unwrap().version, 2);
     let mut tries = Vec::new();
     print_tries(&to, &mut tries).unwrap();
     assert_eq!(
@@ -73,4 +74,18 @@ async fn a_payees_log_opens_with_its_open_key() {
     let (rig, open) = upgrade("payee", &host, 22003).await;
     assert!(open.iter().map(|it| &*it.key.name).eq(["open"]));
     assert!(has_answers(&rig, open[0].key.member));
+}
+
+#[test]
+fn a_restore_before_the_upgrade_is_noticed_as_it_was_then() {
+    let folder = TempDir::new().unwrap();
+    let disk = Folder::unlocked(folder.path()).unwrap();
+    let head = Head { version: 1, ..Head::new(LogId([1; 16]), [2; 16]) };
+    head.write(&disk).unwrap();
+    let (name, flags) = (format!("user.tessa.{}.1", head.id), rustix::fs::XattrFlags::empty());
+    let has_attribute = rustix::fs::setxattr(folder.path(), name, &[], flags).is_ok();
+    assert_eq!(
+        matches!(Log::open(disk, Setup::seeded(1)), Err(LogError::Copied(_))),
+        has_attribute
+    );
 }

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
 
 use super::*;
 
@@ -10,19 +9,23 @@ fn restoring() -> Setup {
     Setup { new_id: true, ..Setup::seeded(2) }
 }
 
-fn shell(folder: &Path, line: &str) {
-    assert!(Command::new("sh").args(["-ec", line]).current_dir(folder).status().unwrap().success());
+/// As `cp -r` does. A child process would hold other tests' locks for a moment.
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() {
+            copy(&from, &to)
+        } else {
+            fs::write(to, fs::read(from).unwrap()).unwrap()
+        }
+    }
 }
 
 #[test]
 fn a_backup_with_the_present_head_is_noticed_however_it_is_put_back() {
-    for restore in [
-        "cp -a backup/. log",
-        "tar -cC backup . | tar -xC log --overwrite",
-        // As `rsync --inplace --delete` does, from a backup that has the tag, or has missed it.
-        "rm log/tag/*; cp -r backup/. log",
-        "rm -r log/tag backup/tag; cp -r backup/. log",
-    ] {
+    // `rsync --inplace --delete` deletes the newer tag, and a backup may have missed its own.
+    for restore in [&[][..], &["log/tag"], &["log/tag", "backup/tag"]] {
         let folder = tempfile::tempdir().unwrap();
         let log = folder.path().join("log");
         fs::create_dir(&log).unwrap();
@@ -30,14 +33,16 @@ fn a_backup_with_the_present_head_is_noticed_however_it_is_put_back() {
         let mut rig = open(Setup::seeded(1)).unwrap();
         rig.pay([0]);
         // The link keeps the tag's inode from a file that is born in the same tick of the clock.
-        shell(folder.path(), "cp -a log backup; ln log/tag/* .");
+        fs::hard_link(&tag::list(&log).unwrap()[0].0, folder.path().join("link")).unwrap();
+        copy(&log, &folder.path().join("backup"));
         rig.commit(entry(1, Stage::Open));
         drop(rig);
-        shell(folder.path(), restore);
-        assert!(matches!(open(Setup::seeded(1)), Err(LogError::Copied(_))), "{restore}");
+        restore.iter().for_each(|it| fs::remove_dir_all(folder.path().join(it)).unwrap());
+        copy(&folder.path().join("backup"), &log);
+        assert!(matches!(open(Setup::seeded(1)), Err(LogError::Copied(_))), "{restore:?}");
         drop(open(restoring()).unwrap());
-        shell(folder.path(), "chmod -R g+r log; touch log/* log/tag/*");
-        assert_eq!(open(Setup::seeded(1)).unwrap().stage(0), Some(Stage::Ended), "{restore}");
+        fs::File::open(&tag::list(&log).unwrap()[0].0).unwrap().set_modified(epoch()).unwrap();
+        assert_eq!(open(Setup::seeded(1)).unwrap().stage(0), Some(Stage::Ended), "{restore:?}");
     }
 }
 
