@@ -7,3 +7,4 @@
 - **Test.** `outcomes/test_only_the_ledger_says_not_sent.py`, and the proxy in `settle/trials/edges.rs`.
 - **Cost.** A deferred try ends with a DELETE, is `unknown` until the ledger answers that, and has lines in the receiver's audit record.
 - **What the plain fix would have broken.** A try in doubt cannot leave its arbiter, so a busy site would no longer have been passed over for one with another ledger. The try is now voided there first, and cannot return.
+- **What that broke (VP-1).** A second model tester lost the reply to that void. The round was offered again, found itself void, and ended its stored message a day early. Nothing is now offered to an arbiter once a void has left for it. The new trials had not checked delivery; they do now, but 200 seeds do not hit this case. The test is `outcomes/test_lost_reply_to_a_void_ends_no_stored_message.py`.

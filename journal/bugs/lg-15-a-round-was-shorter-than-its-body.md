@@ -6,3 +6,4 @@
 - **Fix.** A round has a second for each 32 KiB, so 512 s at most. It now arrives in 81 s.
 - **Test.** `a_body_that_takes_minutes_to_cross_its_line_arrives`.
 - **Left.** A round must end within the 10 minutes that a receiver remembers at least. A body of over 2 MiB on a line under 32 KiB/s would need rounds that resume it.
+- **What it broke (VP-6).** A second model tester had stops take over 500 s. The application's time now counts from the hand-over, and a message to a peer without calls has 60 s as before. The test is `gateway_log/test_large_stored_message_does_not_prolong_a_stop.py`.

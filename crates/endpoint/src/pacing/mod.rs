@@ -46,7 +46,6 @@ struct Line<T> {
     not_before: Mono,
     /// The last to have another turn. While the line fails, those go round.
     last_again: Ticket,
-    resting: u32,
 }
 
 /// Whether it has had a turn, since when it waits, and a number of its own.
@@ -62,13 +61,6 @@ pub struct Seat<T> {
     epoch: u64,
     /// When it began to leave.
     since: Option<Mono>,
-}
-
-/// The pause of a message that was [deferred](Fate::Deferred), for which it stays out of its line.
-pub struct Rest<T> {
-    line: Arc<Mutex<Line<T>>>,
-    /// When it may join again.
-    pub until: Mono,
 }
 
 /// What came of a turn.
@@ -158,29 +150,11 @@ impl<T> Seat<T> {
                 line.window.observe(self.epoch, now - since, !line.waiting.is_empty());
                 (line.answered_at, line.failure, line.not_before) = (now, None, now);
             }
-            (Fate::Failed(why), _) => {
-                line.window.fail(self.epoch);
-                let began = line.failure.take().map_or(now, |(began, _)| began);
-                line.not_before = now + ((now - began) / 8).clamp(PAUSES.0, PAUSES.1);
-                (line.failure, line.is_deferral) = (Some((began, why)), false);
-            }
-            (Fate::Deferred(why), _) => {
-                line.window.fail(self.epoch);
-                line.not_before = now + PAUSES.0;
-                (line.failure, line.is_deferral) = (Some((now, why)), true);
-            }
+            (Fate::Failed(why), _) => line.fail(self.epoch, why, false, now),
+            (Fate::Deferred(why), _) => line.fail(self.epoch, why, true, now),
             _ => {}
         }
         line.step_aside(self.ticket, now)
-    }
-
-    /// The pause of a deferred message that has `waited` so long, and has so much time `left`. However many rest,
-    /// in the end they are offered only as often as one.
-    pub fn rest(&self, waited: Duration, left: Duration, now: Mono) -> Rest<T> {
-        let mut line = lock(&self.line);
-        line.resting += 1;
-        let pause = (waited / 8).min(PAUSES.1 * line.resting).min(left / 2);
-        Rest { line: Arc::clone(&self.line), until: now + pause }
     }
 
     /// Whether it has begun to leave, and is not [finished](Self::finish).
@@ -198,12 +172,6 @@ impl<T> Seat<T> {
     }
 }
 
-impl<T> Drop for Rest<T> {
-    fn drop(&mut self) {
-        lock(&self.line).resting -= 1;
-    }
-}
-
 impl<T> Line<T> {
     fn new(is_bulk: bool) -> Line<T> {
         Line {
@@ -218,8 +186,16 @@ impl<T> Line<T> {
             is_deferral: false,
             not_before: Mono::default(),
             last_again: FIRST_AGAIN,
-            resting: 0,
         }
+    }
+
+    /// Deferred messages share the pause, so that each has another turn within it.
+    fn fail(&mut self, epoch: u64, why: String, is_deferral: bool, now: Mono) {
+        self.window.fail(epoch);
+        let began = self.failure.take().map_or(now, |(began, _)| began);
+        let sharers = if is_deferral { 1 + self.waiting.len() as u32 } else { 1 };
+        self.not_before = now + ((now - began) / 8 / sharers).clamp(PAUSES.0, PAUSES.1);
+        (self.failure, self.is_deferral) = (Some((began, why)), is_deferral);
     }
 
     fn unsettled(&self) -> usize {

@@ -6,7 +6,9 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
 use hyper::{HeaderMap, Method, StatusCode};
-use tessa_endpoint::{Address, Deadline, HostError, IsdAs, Message, Pending, Permit, Reply};
+use tessa_endpoint::{
+    Address, Deadline, HostError, IsdAs, MAX_LATENESS, Message, Pending, Permit, Reply,
+};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::task::coop::consume_budget;
@@ -19,8 +21,8 @@ use crate::meter::Outcome;
 use crate::settle::receiver::{self, Action, Answer, Caller, JobId, Offered, Request};
 use crate::settle::wire::{Enclosed, Question, Why, Word};
 use crate::settle::{
-    Arbiter, Content, Key, NoOutcome, Route, Ruling, SETTLE_WAIT, State, Told, deadline_at,
-    deadline_text,
+    Arbiter, Content, Key, MAX_OFFERING, NoOutcome, Route, Ruling, SETTLE_WAIT, State, Told,
+    deadline_at, deadline_text,
 };
 
 /// How long an answer is waited for past its limit, once no earlier one comes. A stop waits for it.
@@ -68,7 +70,12 @@ impl Caller for Pending {
     type Permit = Permit;
 
     fn permit(&self) -> Permit {
-        Pending::permit(self).clone()
+        // A large body's round is long for the sake of its line, and a stop must not wait for all of that.
+        let (mut permit, most) =
+            (Pending::permit(self).clone(), Deadline::after(MAX_OFFERING + MAX_LATENESS));
+        (permit.answer_by, permit.hand_over_by) =
+            (permit.answer_by.min(most), permit.hand_over_by.min(most));
+        permit
     }
 }
 

@@ -222,6 +222,7 @@ impl Gateway {
             sleep(STOP_POLL).await;
         }
         machines.shutdown().await;
+        self.senders.hang_up();
         self.close().await?;
         Ok(result?)
     }

@@ -50,6 +50,8 @@ pub(super) struct Senders {
 struct Woken {
     keys: Mutex<VecDeque<Key>>,
     added: Notify,
+    /// Ends the thread's calls, at the end of a stop.
+    is_over: Notify,
 }
 
 impl Woken {
@@ -86,6 +88,11 @@ impl Senders {
 
     pub fn are_quiet(&self) -> bool {
         self.each.iter().all(|it| it.look(|sender| sender.is_quiet(self.clock.mono())))
+    }
+
+    /// Withdraws the calls that are still under way, for which closing the endpoint would wait.
+    pub fn hang_up(&self) {
+        self.woken.iter().for_each(|it| it.is_over.notify_waiters());
     }
 
     pub fn open_keys(&self) -> Census {
@@ -354,6 +361,7 @@ async fn make(gateway: Arc<Gateway>, thread: usize, call: Box<Call>) {
         biased;
         ended = gateway.transmit(call.to, call.sent.clone(), terms) => ended,
         never = tracing => never,
+        () = gateway.senders.woken[thread].is_over.notified() => return,
     };
     feed(&gateway, thread, |sender, now| sender.hear(&call, heard, networks, now));
 }

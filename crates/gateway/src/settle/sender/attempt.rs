@@ -14,7 +14,7 @@ use tessa_endpoint::{Address, Name, Service};
 use super::instances::{Doubt, Instance, Instances};
 use super::roll::{PROBE_AFTER, Roll, Standing};
 use super::{Call, Heard, Sent};
-use crate::settle::plan::Kept;
+use crate::settle::plan::{Kept, MAX_OFFERING};
 use crate::settle::wire::{About, Question, Why, Word};
 use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Trail, Wishes};
 
@@ -38,6 +38,7 @@ pub(super) struct Attempt {
     /// When to look whether that offer's instance is out.
     check_at: Mono,
     voiding: Option<UnderWay>,
+    /// When the next void may leave. Zero until one has left for the bound arbiter.
     void_at: Mono,
     void_pause: Duration,
     /// Where its offers are known to have gone.
@@ -287,12 +288,14 @@ impl Attempt {
                 return Step::Wait(Some(self.ends.min(now + PROBE_AFTER)));
             }
             self.instances.rank(roll, now);
+            // Once a void has left, an offer that found itself void could not tell whose void that is.
+            let has_voided = self.void_at > Mono::default();
             if self.voiding.is_some() {
                 return Step::Wait(Some(self.ends));
-            } else if self.is_deferred
-                && self.is_in_doubt
-                && self.void_at <= now
-                && self.has_other_site(record, roll, now)
+            } else if now < self.void_at {
+                return Step::Wait(Some(self.void_at.min(self.ends)));
+            } else if has_voided
+                || self.is_deferred && self.is_in_doubt && self.has_other_site(record, roll, now)
             {
                 return Step::Void(self.instances.for_void(record.bound).address);
             }
@@ -338,6 +341,7 @@ impl Attempt {
         (self.is_in_doubt, self.is_deferred) = (false, self.is_deferred && !goes_on);
         if goes_on {
             self.instances.rule_out(record.bound);
+            (self.void_at, self.void_pause) = (Mono::default(), VOID_PAUSES.0);
         }
         goes_on
     }
@@ -371,7 +375,11 @@ impl Attempt {
                 message.offers -= 1;
                 let (about, until) = (about(record, arbiter), record.deadline);
                 match arbiter {
-                    Arbiter::Nobody => (self.ends, Sent::Plain { key: about.key, kind, body }),
+                    // A stop waits for this one, since nobody could be asked afterwards.
+                    Arbiter::Nobody => (
+                        self.ends.min(now + MAX_OFFERING),
+                        Sent::Plain { key: about.key, kind, body },
+                    ),
                     _ => (
                         self.ends,
                         Sent::Call(Question::Offer { about, kind, is_bulk, until }, body),

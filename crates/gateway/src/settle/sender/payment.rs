@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_clock::{Mono, Wall};
 use tessa_endpoint::MAX_LATENESS;
-use tessa_endpoint::pacing::{Rest, Seat};
+use tessa_endpoint::pacing::Seat;
 
 use super::attempt::Attempt;
 use super::{Claim, Claims, Told};
@@ -28,8 +28,8 @@ pub(super) struct Payment<W> {
     pub seat: Option<Seat<Key>>,
     /// Whether a round of it has been offered in vain.
     pub has_failed: bool,
-    /// There is one if the application has put its last round off.
-    pub rest: Option<Rest<Key>>,
+    /// Whether the application has put its last round off.
+    pub was_deferred: bool,
     /// What is wrong with the key that it waits for.
     pub lead_trouble: Option<&'static str>,
     /// The deadline of a repeat that was told the verdict while the log had no room.
@@ -73,7 +73,7 @@ impl<W> Payment<W> {
             unsent: None,
             seat: None,
             has_failed: false,
-            rest: None,
+            was_deferred: false,
             lead_trouble: None,
             unwritten: None,
             began: now,
@@ -117,9 +117,6 @@ impl<W> Payment<W> {
                 format!("waiting for {:?} to be acknowledged{trouble}", first.name)
             }
             (None, Some(why)) => format!("waiting for its receiver; {why}"),
-            (None, None) if self.rest.is_some() => {
-                "waiting for its receiver, whose application did not take the message".to_owned()
-            }
             (None, None) => "waiting for its turn".to_owned(),
         }
     }

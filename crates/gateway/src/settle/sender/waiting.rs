@@ -119,9 +119,6 @@ impl<W> Shared<W> {
     /// From when it may go, if its turn has come.
     fn turn_in_line(&mut self, payment: &mut Payment<W>, now: Now) -> Option<Mono> {
         if payment.seat.is_none() {
-            if let Some(rest) = payment.rest.as_ref().filter(|rest| now.mono < rest.until) {
-                return Some(rest.until);
-            }
             let record = &payment.record;
             let is_bulk = match (record.kept(), &payment.unsent) {
                 (Some(kept), _) => kept.is_bulk,
@@ -129,7 +126,7 @@ impl<W> Shared<W> {
                 (None, _) => return Some(now.mono),
             };
             // One that is turned down again and again must not hold the others up.
-            let since = if payment.rest.is_some() { now.wall } else { record.time };
+            let since = if payment.was_deferred { now.wall } else { record.time };
             let to = record.to.iter().copied().collect();
             let mut seat = self.outbox.lines().seat(to, is_bulk, payment.has_failed, since);
             let bytes = record.content.map_or(0, |content| content.bytes as usize);
@@ -186,14 +183,10 @@ impl<W> Shared<W> {
 
     /// Ends a round that has done nothing, and the try with it unless its message is still stored.
     pub fn end_round(&mut self, payment: &mut Payment<W>, fate: Fate, why: String, now: Now) {
-        let left =
-            payment.record.kept().map(|kept| kept.until - now.wall).filter(|it| !it.is_zero());
         let own = payment.attempt.as_ref().map(|attempt| attempt.fate(&payment.record));
-        let seat = payment.seat.as_ref().filter(|_| matches!(own, Some(Fate::Deferred(_))));
-        payment.rest =
-            seat.zip(left).map(|(it, left)| it.rest(now.mono - payment.began, left, now.mono));
+        payment.was_deferred = matches!(own, Some(Fate::Deferred(_)));
         self.leave_line(payment, fate, now);
-        if left.is_none() {
+        if payment.record.kept().is_none_or(|kept| kept.until <= now.wall) {
             return self.end(payment, Proof::Untaken, Some(why), now);
         }
         let route = payment.attempt.take().expect("only an attempt has a round").route();

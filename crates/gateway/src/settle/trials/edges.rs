@@ -49,6 +49,7 @@ fn trial(seed: u64) -> Result<[usize; 2], String> {
     (0..KEYS).for_each(|key| world.request((key, 0), Asked::Get, SECOND));
     world.run_for(5 * SECOND);
     barred.borrow().iter().try_for_each(|it| check_barred(&world, it))?;
+    super::outbox::undelivered(&world, true).map_or(Ok(()), Err)?;
 
     let step = [Duration::ZERO, 2 * MAX_STORING][world.rng.usize(..2)];
     world.senders[0].epoch += step;
@@ -79,6 +80,7 @@ fn operate(world: &mut World, payment: Payment) -> Option<Barred> {
     let (record, _) = told?;
     // A void that the sender made ends only its round.
     let is_own = record.reason.as_deref() == Some(crate::settle::BY_OPERATOR);
+    world.clients.get_mut(&payment)?.is_settled |= is_own;
     let whole = world.books.rounds.get(&(payment, record.deadline)).filter(|_| is_own);
     let until = record.covers().max(whole.copied().unwrap_or_default());
     // The command gives no answer before that is durable.

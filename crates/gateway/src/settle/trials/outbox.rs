@@ -249,7 +249,7 @@ fn messages_that_the_application_puts_off_hold_no_other_up_and_are_offered_ever_
         world.run_for(100 * SECOND);
         assert!(world.calls < 4 * 200, "{} calls", world.calls);
         world.defers = |_, _| false;
-        world.run_for(150 * SECOND);
+        world.run_for(20 * SECOND);
         assert_eq!(world.count(0..200, State::Acknowledged), 200);
     }
 }
