@@ -6,3 +6,4 @@
 - **Fix.** A request that names no message is about any verdict that the key has.
 - **Test.** `a_void_of_a_paid_key_is_told_so_and_adds_no_record`, which failed before. The tester's run was not repeated.
 - **Left.** Another instance of the same ledger, or one that has forgotten the key, has no record to compare with, and writes a line.
+  It cannot know whether the first instance lived to write one, so leaving its own out could leave a verdict with none. `known_issue_two_instances_of_a_ledger_have_one_line_between_them` shows it.

@@ -260,7 +260,9 @@ impl Gateway {
                  give --ledger only to one that keeps a ledger",
             );
         }
-        if self.is_stopping.load(Relaxed) {
+        if self.server.is_stopping.load(Relaxed) {
+            snapshot.alarm("the gateway is stopping, and takes no new payment");
+        } else if self.is_stopping.load(Relaxed) {
             snapshot.alarm("the gateway is stopping");
         }
         self.server.report(&mut snapshot);

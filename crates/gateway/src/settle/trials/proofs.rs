@@ -221,3 +221,22 @@ fn known_issue_a_moved_log_sends_its_stored_messages() {
     assert_ne!(state, State::Void);
     assert!(state == State::Acknowledged, "the stored message was not sent");
 }
+
+#[test]
+#[should_panic(expected = "the paid key is not_sent")]
+fn known_issue_a_repeats_deadline_outlasts_a_restart_on_a_failing_disk() {
+    let mut world = World::calm(1, |_, _| 0.01);
+    world.offer_for(5 * SECOND, &[0]);
+    world.run_for(10 * SECOND);
+    world.senders[0].disk.fail_syncs(u32::MAX);
+    world.senders[0].process.as_ref().unwrap().log.count_refusal(400);
+    world.run_for(70 * SECOND);
+    let later = world.deadline_in(30 * SECOND);
+    assert_eq!(world.reply_to(Asked::Post(Some(later))), Ok(State::Acknowledged));
+    world.senders[0].mend();
+    world.restart_sender();
+    world.run_for(HOUR);
+    let told = world.reply_to(Asked::Post(Some(later)));
+    assert!(told != Ok(State::Void), "the paid key is not_sent");
+    assert_eq!(told, Err(NoOutcome::Forgotten));
+}

@@ -132,12 +132,26 @@ fn an_offer_that_its_void_has_overtaken_adds_no_line() {
     ask(&mut node, &void, Answer::Decided(State::Rejected(422), None));
     ask(&mut node, &offer, Answer::Unanswered("500".to_owned()));
     ask(&mut node, &offer, Answer::Decided(State::Rejected(409), None));
+    assert_eq!(lines(&node), 1);
+}
+
+/// How many lines its audit record has.
+fn lines(node: &Node<Receiver<CallId>>) -> usize {
     let mut history = History::after(&node.process.as_ref().unwrap().log, 0).unwrap();
     let items = std::iter::from_fn(|| history.read().unwrap()).map(|it| it.1.item);
+    items.filter(|it| matches!(it, Item::Entry(it, _) if it.stage == Stage::Ended)).count()
+}
+
+#[test]
+#[should_panic(expected = "each has a line")]
+fn known_issue_two_instances_of_a_ledger_have_one_line_between_them() {
+    let ((mut first, [offer, void]), (mut second, _)) = (set_up(), set_up());
     assert_eq!(
-        items.filter(|it| matches!(it, Item::Entry(it, _) if it.stage == Stage::Ended)).count(),
-        1
+        [ask(&mut first, &offer, PAID).0, ask(&mut second, &void, PAID).0],
+        [ACKNOWLEDGED; 2]
     );
+    assert_eq!(lines(&first), 1);
+    assert!(lines(&second) == 0, "each has a line");
 }
 
 /// A ledger may take longer than any void waits.

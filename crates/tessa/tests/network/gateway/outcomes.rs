@@ -154,7 +154,11 @@ fn sigterm_finishes_what_is_under_way_at_both_ends() {
         let post = scope.spawn(|| alice.post(&to, &[], b"under way"));
         eventually(10, "it arrives", || application.requests().len() == 1);
         [&alice, &bob].iter().for_each(|gateway| gateway.process.signal(Signal::SIGTERM));
-        eventually(1, "it says that it is stopping", || alice.page("/health").0 == 503);
+        eventually(
+            1,
+            "it says that it is stopping",
+            || matches!(alice.page("/health"), (503, text) if text.contains("takes no new payment")),
+        );
         assert_eq!(alice.post(&to, &[], b"too late").0, 507);
         assert_eq!(post.join().unwrap().0, 200);
     });
