@@ -112,12 +112,16 @@ async fn copy(
                 never = stream.keep_alive() => match never {},
             }
         }
-        Err(Broken::Reset) if *stream.is_failing.borrow() => tokio::select! {
-            false = async { is_written.load(Relaxed) || writing.await.is_ok() } => {}
-            () = reader::caught_up(socket, || stream.window().has_more()) => {}
-            () = stalled => {}
-            () = stream.given_up() => {}
-        },
+        Err(Broken::Reset) if *stream.is_failing.borrow() => {
+            // Its frames will never be acknowledged, and take room from the peer's other connections.
+            drop(upload);
+            tokio::select! {
+                false = async { is_written.load(Relaxed) || writing.await.is_ok() } => {}
+                () = reader::caught_up(socket, || stream.window().has_more()) => {}
+                () = stalled => {}
+                () = stream.given_up() => {}
+            }
+        }
         _ => {}
     }
     copied

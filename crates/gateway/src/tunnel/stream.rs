@@ -159,6 +159,11 @@ impl Stream {
         _ = self.is_failing.subscribe().wait_for(|&is_failing| is_failing).await;
     }
 
+    /// Whether it is broken by a reset that has data before it.
+    pub fn has_last_words(&self, why: &Broken) -> bool {
+        matches!(why, Broken::Reset) && *self.is_failing.borrow() && self.window().has_more()
+    }
+
     /// Waits for the connection to the server. A client's reset ends that only if it has no data before it.
     pub async fn connected<T>(
         &self,
@@ -169,8 +174,7 @@ impl Stream {
             socket = &mut connecting => return Ok(socket?),
             why = self.broken() => why,
         };
-        if !(matches!(why, Broken::Reset) && *self.is_failing.borrow() && self.window().has_more())
-        {
+        if !self.has_last_words(&why) {
             return Err(why);
         }
         let socket = tokio::select! {

@@ -191,7 +191,14 @@ impl Switch {
         self.spawn((to, number), Arc::clone(&stream), async move {
             let opening = tokio::select! {
                 opening = stream.open() => opening?,
-                why = stream.broken() => return Err(why),
+                why = stream.broken() => {
+                    if !stream.has_last_words(&why) {
+                        return Err(why);
+                    }
+                    // They have overtaken the reply to the open.
+                    stream.cut(why);
+                    Opening::Taken
+                }
             };
             match opening {
                 Opening::Taken => carry(&stream, socket).await.map(|()| End::Completed),

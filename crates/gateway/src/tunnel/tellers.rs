@@ -56,9 +56,12 @@ impl Tellers {
         self.tell(peer);
     }
 
+    /// The try under way may have spent its time in an outage that has just ended, so a new one decides.
     pub fn on_data(&mut self, peer: Address) {
-        if let Some(has_sent) = self.behind.get_mut(&peer) {
+        if let Some(has_sent @ false) = self.behind.get_mut(&peer) {
             *has_sent = true;
+            self.under_way.remove(&peer).inspect(AbortHandle::abort);
+            self.tell(peer);
         }
     }
 
@@ -89,6 +92,9 @@ impl Tellers {
                 Some(ended) = self.tries.join_next() => {
                     self.under_way.retain(|_, task| !task.is_finished());
                     let Ok((peer, told)) = ended else { continue };
+                    if told.is_err() && self.under_way.contains_key(&peer) {
+                        continue;
+                    }
                     match (told, self.behind.remove(&peer)) {
                         (Ok(()), _) => {}
                         (Err(CANNOT_OBEY), _) => return Told::CannotObey(peer),
