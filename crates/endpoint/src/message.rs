@@ -103,8 +103,20 @@ impl Submission {
 ///
 /// It returns on the path that the call came by, so the caller's policy binds it, and the
 /// answerer's does not.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Reply(Bytes);
+#[derive(Clone, Debug, Default)]
+pub struct Reply {
+    bytes: Bytes,
+    /// Once it has come: the caller's path on which it did, backwards, unless that has been forgotten.
+    pub(crate) came_by: Option<SharedPath>,
+}
+
+impl PartialEq for Reply {
+    fn eq(&self, other: &Reply) -> bool {
+        self.bytes == other.bytes
+    }
+}
+
+impl Eq for Reply {}
 
 /// A reply is longer than [`MAX_REPLY`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -115,7 +127,7 @@ impl Reply {
     /// A copy of at most [`MAX_REPLY`] bytes.
     pub fn new(bytes: &[u8]) -> Result<Reply, ReplyTooLong> {
         match bytes.len() {
-            ..=MAX_REPLY => Ok(Reply(Bytes::copy_from_slice(bytes))),
+            ..=MAX_REPLY => Ok(Reply { bytes: Bytes::copy_from_slice(bytes), came_by: None }),
             len => Err(ReplyTooLong(len)),
         }
     }
@@ -125,7 +137,7 @@ impl Deref for Reply {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.0
+        &self.bytes
     }
 }
 

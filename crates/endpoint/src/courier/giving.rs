@@ -83,6 +83,7 @@ impl Shared {
         &self,
         peer: Address,
         ticket: Ticket,
+        is_outdated: bool,
         message: Bytes,
         deadline: Deadline,
     ) -> Result<(), Answer> {
@@ -91,7 +92,9 @@ impl Shared {
         let introduced = introduced
             .ok_or_else(|| no_room("too many answers are on their way to this member"))?;
         let _place = Place(self, peer);
-        let is_agreed = || self.policies.marks(peer) == Some([ticket.marks[1], ticket.marks[0]]);
+        let is_agreed = || {
+            !is_outdated && self.policies.marks(peer) == Some([ticket.marks[1], ticket.marks[0]])
+        };
         if !is_agreed() {
             let mut introduced = introduced.lock().await;
             // What the caller has stated since it called holds in place of what its ticket names.

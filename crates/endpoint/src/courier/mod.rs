@@ -11,12 +11,14 @@
 //! ```
 
 mod answer;
+mod callers;
 mod calls;
 mod desk;
 mod giving;
 mod wire;
 
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -26,6 +28,7 @@ use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
 pub use self::answer::{Answer, MAX_ANSWER, Missing};
+use self::callers::Callers;
 use self::calls::Calls;
 use self::desk::Desk;
 use self::giving::{Giving, RETRY_PAUSE, undelivered};
@@ -60,6 +63,7 @@ const MAX_HOLD: Duration = Duration::from_secs(3);
 pub struct Courier {
     shared: Arc<Shared>,
     desk: AbortHandle,
+    callers: Mutex<Callers>,
 }
 
 /// The end of a call that was acknowledged.
@@ -110,7 +114,7 @@ impl Courier {
         let (calls, giving) = (Calls::new().into(), Mutex::default());
         let shared = Arc::new(Shared { endpoint, carrier, policies, calls, giving });
         let desk = tokio::spawn(Desk::new(Arc::clone(&shared), allow).run()).abort_handle();
-        Ok(Courier { shared, desk })
+        Ok(Courier { shared, desk, callers: Mutex::default() })
     }
 
     /// The endpoint that others call. [Close](Endpoint::close) it for a planned stop.
@@ -153,6 +157,8 @@ impl Courier {
         let mut pending = self.shared.endpoint.recv_pending().await?;
         if pending.is_call() {
             pending.ticket = Ticket::take(&mut pending.message.label);
+            let note = |it: Ticket| lock(&self.callers).note(pending.message.from, it.marks[0]);
+            pending.is_outdated = pending.ticket.map(note);
         }
         Ok(pending)
     }
@@ -178,7 +184,9 @@ impl Courier {
         let time = (pending.permit().answer_by.left() * 2 / 3).min(MAX_HOLD);
         let (peer, message) =
             (twin(pending.message.from), wire::message(ticket.number, &reply, answer));
-        let mut giving = pin!(self.shared.give(peer, ticket, message, Deadline::after(time)));
+        let is_outdated = pending.is_outdated.as_ref().is_some_and(|it| it.load(Relaxed));
+        let mut giving =
+            pin!(self.shared.give(peer, ticket, is_outdated, message, Deadline::after(time)));
         let given = tokio::select! {
             biased;
             given = timeout(time + 2 * RETRY_PAUSE, &mut giving) => {
@@ -215,12 +223,13 @@ impl Drop for Courier {
 }
 
 impl Answered {
-    fn by(Report { result, paths }: Report<Reply>) -> Result<Answered, SendError> {
+    fn by(Report { result, .. }: Report<Reply>) -> Result<Answered, SendError> {
         let whole = result?;
         let Some((reply, answer)) = wire::enclosed(&whole) else {
             return Ok(Answered { reply: whole, answer: None });
         };
-        let networks = paths.iter().flat_map(|path| path.hops().iter().rev()).map(|hop| hop.isd_as);
+        let networks =
+            whole.came_by.iter().flat_map(|path| path.hops().iter().rev()).map(|hop| hop.isd_as);
         Ok(Answered { reply, answer: Some(answer.by_way_of(networks)) })
     }
 }

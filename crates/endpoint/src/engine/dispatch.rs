@@ -99,7 +99,7 @@ impl Engine {
             Kind::Renewal | Kind::ReturningRenewal => {
                 receiver.on_renewal(arrival, trust, &mut context(sender, authorities))
             }
-            Kind::Receipt => sender.on_receipt(*prefix, body, scratch),
+            Kind::Receipt => sender.on_receipt(arrival, scratch),
             Kind::Welcome => sender.on_welcome(*prefix, body, trust, authorities),
             Kind::Refusal => sender.on_refusal(*prefix, Refusal::parse(body)?),
             Kind::Inquiry => self.inquiries.on_inquiry(arrival),

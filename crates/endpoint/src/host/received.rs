@@ -1,6 +1,7 @@
 //! What an async application receives.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -37,6 +38,8 @@ pub struct Pending {
     permit: Permit,
     is_call: bool,
     pub(crate) ticket: Option<Ticket>,
+    /// Set once its caller has named another policy than its ticket does.
+    pub(crate) is_outdated: Option<Arc<AtomicBool>>,
     answer: Answer,
 }
 
@@ -87,7 +90,7 @@ impl Pending {
         }
         let (taken, crew) = (Deadline::now(), Arc::clone(crew));
         let answer = Answer { token, reply: None, with: Engine::discard, taken, lane, crew };
-        Some(Pending { message, permit, is_call, ticket: None, answer })
+        Some(Pending { message, permit, is_call, ticket: None, is_outdated: None, answer })
     }
 
     /// Whether it may still be handed on. Ask after every wait, just before acting on it, and decline

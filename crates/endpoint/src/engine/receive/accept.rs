@@ -25,6 +25,9 @@ const MAX_UNPROVEN: usize = 16_384;
 const SESSION_IDLE: Duration = SENDER_IDLE.saturating_add(Duration::from_secs(120));
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
+/// About the least that a sender takes to start again, find paths and open a session.
+const QUICKEST_RESTART: Duration = Duration::from_millis(250);
+
 impl Receiver {
     /// Takes a hello. `None` means that it is not genuine.
     pub fn on_hello(&mut self, it: &Arrival, trust: &TrustStore, cx: &mut Context) -> Option<()> {
@@ -176,6 +179,16 @@ impl Receiver {
         ids.sort_by_key(|id| std::cmp::Reverse(self.sessions[id].heard));
         let owed = ids.into_iter().filter(|id| self.sessions[id].authority.take_owed_renewal());
         owed.for_each(|id| self.sessions[&id].renew(id, out));
+    }
+
+    /// Whether a session's sender has a successor. Finding out takes a look at every session, so that is
+    /// done seldom, and only for one that has fallen quiet.
+    pub(super) fn has_successor(&mut self, id: u64, now: Mono) -> bool {
+        if now >= self.sessions[&id].heard.max(self.compared_at) + QUICKEST_RESTART {
+            self.compared_at = now;
+            self.note_replaced();
+        }
+        self.sessions[&id].is_replaced
     }
 
     /// Finds the sessions whose senders' addresses have passed to other runs.

@@ -11,6 +11,7 @@ use tessa_wire::{IsdAs, PathType, RawPath};
 
 use super::Arrival;
 use super::inbox::Inbox;
+use super::recent::Recent;
 use crate::engine::outbox::{Outbox, Way};
 use crate::engine::{LINGER, SENDER_IDLE};
 use crate::packet::{Answer, Chunk, Kind, Note, Prefix, Receipt, SAFE_MTU, Verdict};
@@ -65,6 +66,9 @@ pub(super) struct Incoming {
     notes: SmallVec<[Note; 4]>,
     answers: Vec<Answer>,
     receipts_sent: u32,
+    recent: Recent,
+    /// The way back, while an old packet is being answered on its own.
+    put_aside: Option<Box<((PathType, PathBytes), SocketAddr)>>,
 }
 
 /// Where a receiver keeps a sender waiting.
@@ -108,6 +112,8 @@ impl Incoming {
             notes: SmallVec::new(),
             answers: Vec::new(),
             receipts_sent: 0,
+            recent: Recent::default(),
+            put_aside: None,
         }
     }
 
@@ -116,25 +122,40 @@ impl Incoming {
         self.born + Duration::from_millis(chunk.expires_ms.into())
     }
 
-    /// Turns to the path that a genuine packet came by. What is owed on another goes out first.
-    pub fn follow(&mut self, it: &Arrival, out: &mut Outbox, now: Mono) -> Option<()> {
-        let path = it.packet.path_bytes();
+    /// Turns to the path that a genuine packet came by. Returns whether the packet is recent.
+    ///
+    /// Any carrier can repeat an old one, whose path its sender may forbid by now. So that one gets its
+    /// answer, and then the session must [turn back](Self::turn_back).
+    pub fn follow(&mut self, it: &Arrival, out: &mut Outbox, now: Mono) -> Option<bool> {
+        let (path, is_recent) = (it.packet.path_bytes(), self.recent.admit(it.prefix.number, now));
         if self.came_by.1[..] != *path || self.via != it.via {
             it.packet.reply_path().ok()?;
+            self.put_aside = (!is_recent).then(|| Box::new((self.came_by.clone(), self.via)));
             self.answer(it.prefix.session, out, now);
-            let came_by = (it.packet.path_type(), PathBytes::from_slice(path));
-            let left = std::mem::replace(&mut self.came_by, came_by).1.into_boxed_slice();
-            self.via = it.via;
-            if !self.networks.is_empty() {
-                self.earlier.insert(0, (left, std::mem::take(&mut self.networks)));
-            }
-            if let Some(place) = self.earlier.iter().position(|(known, _)| **known == *path) {
-                self.networks = self.earlier.remove(place).1;
-            }
-            self.earlier.truncate(KNOWN_PATHS);
+            self.turn((it.packet.path_type(), PathBytes::from_slice(path)), it.via);
         }
-        (self.heard, self.is_replaced) = (now, false);
-        Some(())
+        self.heard = now;
+        self.is_replaced &= !is_recent;
+        Some(is_recent)
+    }
+
+    pub fn turn_back(&mut self, id: u64, out: &mut Outbox, now: Mono) {
+        if let Some(way) = self.put_aside.take() {
+            self.answer(id, out, now);
+            self.turn(way.0, way.1);
+        }
+    }
+
+    fn turn(&mut self, came_by: (PathType, PathBytes), via: SocketAddr) {
+        let left = std::mem::replace(&mut self.came_by, came_by).1.into_boxed_slice();
+        self.via = via;
+        if !self.networks.is_empty() {
+            self.earlier.insert(0, (left, std::mem::take(&mut self.networks)));
+        }
+        if let Some(place) = self.earlier.iter().position(|(it, _)| **it == self.came_by.1[..]) {
+            self.networks = self.earlier.remove(place).1;
+        }
+        self.earlier.truncate(KNOWN_PATHS);
     }
 
     /// Whether it may be sent what no packet has asked for. Only a sender that still holds it would have shown

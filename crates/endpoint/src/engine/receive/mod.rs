@@ -9,6 +9,7 @@ mod incoming;
 mod kept;
 mod lanes;
 mod recalled;
+mod recent;
 mod room;
 mod shares;
 
@@ -65,6 +66,8 @@ pub(super) struct Receiver {
     kept: Kept,
     /// When it last looked for those that the application has not taken.
     looked_at: Mono,
+    /// When it last looked for sessions whose senders have successors.
+    compared_at: Mono,
     /// Those whose senders have lost trust since, for an application that queues deliveries.
     pub recalled: Recalled,
     /// What the packets at hand have met in the socket, and how long deliveries wait for their answers.
@@ -124,6 +127,7 @@ impl Receiver {
             handed: SlotMap::default(),
             kept: Kept::default(),
             looked_at: Mono(0),
+            compared_at: Mono(0),
             recalled: Recalled::default(),
             backlog: Load::IDLE,
             inbox_gauge: Backlog::default(),
@@ -187,7 +191,17 @@ impl Receiver {
             self.prove(id, cx);
             session = self.sessions.get_mut(&id)?;
         }
-        session.follow(it, cx.out, now)?;
+        let is_recent = session.follow(it, cx.out, now)?;
+        let taken = self.on_frame(it, frame, cx);
+        if !is_recent && let Some(session) = self.sessions.get_mut(&id) {
+            session.turn_back(id, cx.out, now);
+        }
+        taken
+    }
+
+    fn on_frame(&mut self, it: &Arrival, frame: Frame<'_>, cx: &mut Context) -> Option<()> {
+        let (Prefix { session: id, number, .. }, now) = (it.prefix, cx.now.mono);
+        let mut session = self.sessions.get_mut(&id)?;
         if !cx.authorities.all_hold() && !session.is_closed && session.authority.has_lapsed() {
             session.untrusted_at = Some(now);
             self.close(id, cx);
@@ -352,7 +366,10 @@ impl Receiver {
             && self.sessions.get(&name.0).is_some_and(|it| name.1 >= it.inbox.floor())
         {
             self.kept.insert(name, claim.member, reply);
-            self.repeat_reply(name);
+            // A successor may forbid the way back. If the caller still runs, it asks.
+            if !self.has_successor(name.0, cx.now.mono) {
+                self.repeat_reply(name);
+            }
         }
         self.settle(token, Verdict::Acknowledged, cx);
     }

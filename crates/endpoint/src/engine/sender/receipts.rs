@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessa_clock::Mono;
+use tessa_wire::RawPath;
 use tessa_wire::notice::Share;
 
 use super::fate::End;
@@ -12,12 +13,14 @@ use super::peer::Peer;
 use super::session::{GRAIN, Stage};
 use super::tuning::{BULK, RETRY, STRAINED};
 use super::{Context, MessageKey, Sender, SessionKey};
-use crate::Reply;
-use crate::packet::{Answer, Note, Prefix, Verdict};
+use crate::engine::receive::Arrival;
+use crate::packet::{Answer, Note, Verdict};
+use crate::{Reply, SharedPath};
 
 impl Sender {
     /// Takes a receipt packet. `None` means that it is not genuine.
-    pub fn on_receipt(&mut self, prefix: Prefix, body: &[u8], scratch: &mut Vec<u8>) -> Option<()> {
+    pub fn on_receipt(&mut self, it: &Arrival, scratch: &mut Vec<u8>) -> Option<()> {
+        let (prefix, body) = (it.prefix, it.body);
         let (now, cx) = (self.cx.now.mono, &mut self.cx);
         let key = *cx.by_id.get(&prefix.session)?;
         let session = &mut cx.sessions[key];
@@ -69,11 +72,13 @@ impl Sender {
                 peer.held -= cx.conclude(message, end.clone());
             }
         }
-        for Answer { call, reply } in receipt.answers {
+        let way_back = receipt.answers.first().and_then(|_| it.packet.reply_path().ok());
+        for Answer { call, mut reply } in receipt.answers {
             if let Some((_, message)) =
                 cx.sessions[key].messages.first_in(call..call.saturating_add(1))
                 && cx.messages[message].content.is_call
             {
+                reply.came_by = way_back.as_ref().and_then(|raw| cx.path_like(raw, message));
                 peer.held -= cx.conclude(message, End::Acknowledged(reply));
             }
         }
@@ -108,6 +113,19 @@ impl Sender {
 }
 
 impl Context {
+    /// A known path through the same interfaces, and so the same networks. A reply follows the latest
+    /// packet of its session, which need not be one of its own message.
+    fn path_like(&self, raw: &RawPath, message: MessageKey) -> Option<SharedPath> {
+        let interfaces = |raw: &RawPath| -> SmallVec<[_; 16]> {
+            let fields = raw.fields();
+            let hops = fields.iter().flat_map(|it| it.hops());
+            hops.map(|(_, hop)| (hop.ingress, hop.egress)).collect()
+        };
+        let (wanted, others) = (interfaces(raw), self.paths.values().map(|it| &it.path));
+        let mut known = self.messages[message].paths.iter().chain(others);
+        known.find(|it| interfaces(it.raw()) == wanted).cloned()
+    }
+
     /// Takes the application's answer, if the message has left whole. Returns the charge that ends.
     #[must_use]
     fn conclude(&mut self, key: MessageKey, end: End) -> usize {

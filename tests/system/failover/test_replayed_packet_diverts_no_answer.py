@@ -1,0 +1,52 @@
+"""A carrier that the payer has forbidden cannot draw the answers back across itself by repeating an old packet.
+
+alice pays through north, and then forbids it. 6 s later north begins to repeat one packet that it carried before.
+The application takes 50 ms, and answers with 300 bytes. Control: north repeats nothing.
+"""
+
+import time
+
+from harness.applications import Application, Delivery
+from harness.lab import ALLOW_ALL, avoiding
+from harness.setting import CONTROL, write
+from harness.timing import Later
+from harness.verdict import judge, need
+
+from .carrier import DATA, NORTH, Carrier, Packet, crosses_north
+
+ANSWER = b"x" * 300
+
+
+def test_replayed_packet_diverts_no_answer() -> None:
+    def answer(delivery: Delivery) -> int:
+        time.sleep(0.05)
+        delivery.answer = ANSWER
+        return 200
+
+    def note(packet: Packet) -> bool:
+        seen.append(packet)
+        return True
+
+    def repeat(packet: Packet) -> None:
+        while not CONTROL:
+            carrier.send_on(packet.data)
+            time.sleep(0.01)
+
+    seen: list[Packet] = []
+    policy = write("policy.yaml", ALLOW_ALL)
+    carrier = Carrier(Application(answer), policy)
+    carrier.outward = note
+    carrier.pay(1)
+    old = max((it for it in seen if it.kind == DATA), key=lambda it: len(it.data))
+
+    policy.write_text(avoiding(NORTH))
+    carrier.payer.reload()
+    need(not crosses_north(carrier.pay(6)[-1]), "the payer has not taken up its policy")
+    seen.clear()
+    carrier.homeward = note
+    Later(repeat, old)
+    replies = carrier.pay(5, rate=10)
+
+    diverted = sum(len(it.datagram) > len(ANSWER) for it in seen)
+    admitted = sum(NORTH in (it.body["answer"] or {}).get("networks", []) for it in replies)
+    judge(diverted, f"of {len(replies)} answers, {diverted} crossed north, and {admitted} are said to have")
