@@ -26,6 +26,8 @@ pub(crate) struct LinkView {
     pub disputed: BTreeSet<IfId>,
     /// What the siblings are told of our routers.
     pub hearing: Hearing,
+    /// The calls over links that are listed as down, which they have yet to be told. One ends a hold.
+    pub called: BTreeSet<IfId>,
     /// A sibling that could speak hears more of them.
     pub is_outdone: bool,
     /// That has lasted, so hosts had better ask the sibling: calls to other members may not get out.

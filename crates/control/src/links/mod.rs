@@ -160,6 +160,10 @@ impl Module for Links {
             Event::Connected(sender) => {
                 if let (Peer::Caller(_), Some(interface)) = (sender.peer, sender.interface) {
                     self.own.on_called(cx, interface);
+                    if cx.store.link_states().is_down(cx.me, interface) {
+                        cx.links.called.insert(interface);
+                        cx.raise(Event::HearingChanged);
+                    }
                 }
                 self.clock.on_connected(cx, sender);
                 self.reports.on_connected(sender.peer);

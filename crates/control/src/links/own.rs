@@ -159,6 +159,7 @@ impl OwnLinks {
     }
 
     pub fn on_heartbeat(&mut self, cx: &Cx, sibling: u8, beat: Heartbeat) {
+        beat.called.iter().flat_map(|&id| id.try_into()).for_each(|id| self.on_called(cx, id));
         if self.siblings.on_heartbeat(sibling, beat, cx.now.mono) {
             self.judge_at = cx.now.mono;
         }

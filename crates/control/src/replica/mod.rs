@@ -449,7 +449,9 @@ impl Replica {
         }
         if self.speaker.beat_due(Beat { able, speaking }, self.cx.now) {
             let (hearing, steady) = (Some(self.cx.links.hearing.clone()), self.cx.links.is_steady);
-            let beat = Heartbeat { able, speaking, hearing, steady };
+            let called =
+                std::mem::take(&mut self.cx.links.called).into_iter().map(u32::from).collect();
+            let beat = Heartbeat { able, speaking, hearing, steady, called };
             for sibling in 0..self.cx.member.topology.replicas.len() as u8 {
                 self.cx.send(Peer::Sibling(sibling), Body::Heartbeat(beat.clone()));
             }

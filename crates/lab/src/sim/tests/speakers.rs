@@ -168,6 +168,26 @@ fn a_held_link_returns_when_the_other_way_is_cut_further_up() {
 }
 
 #[test]
+fn a_childs_only_link_is_not_held_although_its_calls_reach_a_standby() {
+    let mut script = Script::small(&[A], &[(A, 1, C, 1, "CHILD"), (C, 2, E, 1, "CHILD")]);
+    let (kill, flap) =
+        (Fault::Kill(script.replica(C, 0), DiskAfter::Kept), Fault::Cut(script.slot(C, 2)));
+    script.world.begin(kill);
+    for round in 0..9 {
+        script.world.begin(flap);
+        script.run_ms(3_000);
+        script.world.end(flap);
+        script.run_ms(3_000);
+        assert!(script.listed(C).is_empty(), "it is held after failure {round}");
+        if round == 0 {
+            script.world.end(kill);
+            script.run_ms(10_000);
+            assert_eq!(script.speakers(C), [0]);
+        }
+    }
+}
+
+#[test]
 fn a_lone_survivor_takes_back_the_links_of_a_router_that_returns() {
     let mut script = Script::new();
     let death = Fault::KillRouter(ia(C), 1);

@@ -22,8 +22,13 @@ const NEAR: IsdAs = IsdAs::new(1, 1);
 const FAR: IsdAs = IsdAs::new(1, 2);
 const PEER: Peer = Peer::Member(FAR);
 const STEP: Duration = Duration::from_millis(5);
-const BEAT: Body =
-    Body::Heartbeat(Heartbeat { able: true, speaking: true, hearing: None, steady: true });
+const BEAT: Body = Body::Heartbeat(Heartbeat {
+    able: true,
+    speaking: true,
+    hearing: None,
+    steady: true,
+    called: Vec::new(),
+});
 
 /// Three routes of 1,280 bytes. The first two share a link.
 struct Three;
