@@ -1,0 +1,31 @@
+"""An application has a worker for each payment, and takes 4 s of the usual 5. It is offered 10 a second.
+
+It answers all that it gets in time, but never gets more than ten at once. Only the last 10 s of a minute are judged.
+Control: it takes 3 s.
+"""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from harness.bank import Bank
+from harness.gateways import Gateway, start_network
+from harness.payer import Payer, at_rate, numbered
+from harness.setting import CONTROL
+from harness.verdict import Fault, judge
+
+
+async def check():
+    bank = Bank(pause=3 if CONTROL else 4)
+    payer = Payer(Gateway("alice"), Gateway("bob", bank.port))
+    replies = await asyncio.gather(*(await at_rate(10, numbered(600), payer.post)).values())
+    outcomes = Counter(outcome for _, outcome in replies[-100:])
+    return outcomes["acknowledged"] < 90, f"the last 100: {dict(outcomes)}"
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=Fault, reason="VH-6: an application that takes 4 s never gets more than ten at once")
+def test_application_that_takes_4_s_shows_its_workers() -> None:
+    start_network()
+    judge(*asyncio.run(check()))
