@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::libc;
 use socket2::{Domain, Socket, Type};
@@ -21,8 +21,8 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// What the name server has said, once it has.
 type Lookup = watch::Receiver<Option<io::Result<Vec<SocketAddr>>>>;
 
-/// The latest for each target, of which a process has as many as its options name.
-static LOOKUPS: Mutex<BTreeMap<String, Lookup>> = Mutex::new(BTreeMap::new());
+/// The latest and its start, for each target, of which a process has as many as its options name.
+static LOOKUPS: Mutex<BTreeMap<String, (Instant, Lookup)>> = Mutex::new(BTreeMap::new());
 
 /// Connects to whichever address of `target` answers first. The socket lingers for zero seconds from
 /// its start, so dropping it resets it.
@@ -45,20 +45,24 @@ pub(crate) async fn reach(target: &str, patience: Duration) -> io::Result<TcpStr
     .await?
 }
 
-/// No timeout ends a lookup. So all who wait share one, on a thread that nothing else needs.
+/// No timeout ends a lookup. So all who wait share one, on a thread that nothing else needs. Its query may be
+/// lost, so those that come [`ATTEMPT_DELAY`] later share another.
 async fn look_up(target: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = target.parse() {
         return Ok(vec![address]);
     }
     let mut lookup = {
         let mut all = LOOKUPS.lock().expect("nothing panics while it holds the lookups");
-        if all.get(target).is_none_or(|it| it.borrow().is_some()) {
+        if all
+            .get(target)
+            .is_none_or(|(began, it)| it.borrow().is_some() || began.elapsed() >= ATTEMPT_DELAY)
+        {
             let ((tell, lookup), name) = (watch::channel(None), target.to_owned());
             let ask = move || tell.send_replace(Some(name.to_socket_addrs().map(Vec::from_iter)));
             std::thread::Builder::new().name("lookup".into()).spawn(ask)?;
-            all.insert(target.to_owned(), lookup);
+            all.insert(target.to_owned(), (Instant::now(), lookup));
         }
-        all[target].clone()
+        all[target].1.clone()
     };
     let found = lookup.wait_for(Option::is_some).await.map_err(io::Error::other)?;
     let found = found.as_ref().expect("it was waited for").as_ref();

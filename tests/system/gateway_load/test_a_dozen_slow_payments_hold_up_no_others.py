@@ -9,13 +9,11 @@ import time
 from collections import Counter
 from functools import partial
 
-import pytest
-
 from harness.applications import Application
 from harness.gateways import Gateway, start_network
 from harness.payer import Payer, at_rate, numbered
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
 def answer(delivery):
@@ -32,7 +30,6 @@ async def check():
     return list(outcomes) != ["acknowledged"], f"from 5 to 25 s after the slow ones: {dict(outcomes)}"
 
 
-@pytest.mark.xfail(raises=Fault, reason="VH-4: ten slow payments shut out their member's others")
 def test_a_dozen_slow_payments_hold_up_no_others() -> None:
     start_network()
     judge(*asyncio.run(check()))

@@ -13,7 +13,7 @@ from harness.bank import Bank
 from harness.gateways import Gateway, start_network
 from harness.payer import Payer, at_rate, numbered
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
 async def check():
@@ -25,7 +25,6 @@ async def check():
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="VH-6: an application that takes 4 s never gets more than ten at once")
 def test_application_that_takes_4_s_shows_its_workers() -> None:
     start_network()
     judge(*asyncio.run(check()))

@@ -8,14 +8,12 @@ import socket
 import time
 from collections import Counter
 
-import pytest
-
 from harness.applications import Application
 from harness.commands import call
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL, WORK
 from harness.timing import Later
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 
 class NameServer:
@@ -59,7 +57,6 @@ def check():
     return outcomes["acknowledged"] < len(posts) - 1, f"the outcomes: {dict(outcomes)}"
 
 
-@pytest.mark.xfail(raises=Fault, reason="VH-1: one lost query to the name server stops all payments for 5 s")
 def test_one_lost_name_query_holds_up_no_other_payment() -> None:
     start_network()
     judge(*check())

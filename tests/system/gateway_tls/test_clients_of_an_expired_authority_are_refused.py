@@ -3,12 +3,11 @@
 Control: the file has only the root.
 """
 
-import pytest
 
 from harness.gateways import start_network
 from harness.setting import CONTROL
 from harness.tls import Certificate, Door
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 
 def check():
@@ -20,7 +19,6 @@ def check():
     return pays, f"a client of the expired authority {'pays' if pays else 'is refused'}"
 
 
-@pytest.mark.xfail(raises=Fault, reason="VH-3: an issuing authority that has a revocation list never expires")
 def test_clients_of_an_expired_authority_are_refused() -> None:
     start_network()
     judge(*check())

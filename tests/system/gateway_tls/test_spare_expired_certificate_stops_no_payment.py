@@ -8,7 +8,6 @@ import http.client
 import ssl
 from datetime import UTC, datetime, timedelta
 
-import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.serialization import Encoding
@@ -16,7 +15,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.tls import Certificate, TlsApplication, saved
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 
 def cross_certificate(root, former):
@@ -48,7 +47,6 @@ def check():
     return reply.outcome != "acknowledged", f"the payment: {reply}; /health: {bob.health()}"
 
 
-@pytest.mark.xfail(raises=Fault, reason="VH-2: an expired certificate that the application ignores stops all payments")
 def test_spare_expired_certificate_stops_no_payment() -> None:
     start_network()
     judge(*check())

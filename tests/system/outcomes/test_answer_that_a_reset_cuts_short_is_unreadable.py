@@ -8,12 +8,10 @@ import socket
 import struct
 from collections import Counter
 
-import pytest
-
 from harness.applications import Application
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
 class Dying(Application):
@@ -34,7 +32,6 @@ def check():
     return any(text for _, _, text in seen), f"outcome, missing and body: {dict(seen)}"
 
 
-@pytest.mark.xfail(raises=Fault, strict=False, reason="VH-8: a part of an answer is given as the whole")
 def test_answer_that_a_reset_cuts_short_is_unreadable() -> None:
     start_network()
     judge(*check())

@@ -6,6 +6,8 @@
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -37,6 +39,8 @@ struct Shared {
     /// What it has encrypted is still bound by the permit.
     tls: Option<Mutex<Box<Session>>>,
     opening: Mutex<Option<Opening>>,
+    /// The kernel tells of a reset once. If it has told a write, the read would see an orderly end.
+    was_reset: AtomicBool,
 }
 
 /// The passage of one request.
@@ -60,7 +64,12 @@ impl Gate {
             Some(tls) => Some(Box::new(timeout_at(limit, tls.begin(&mut socket)).await??).into()),
             None => None,
         };
-        Ok(Gate(Arc::new(Shared { socket, tls, opening: Mutex::default() })))
+        Ok(Gate(Arc::new(Shared {
+            socket,
+            tls,
+            opening: Mutex::default(),
+            was_reset: false.into(),
+        })))
     }
 
     /// Whether it trusts the application by TLS files that have been replaced, or by an old check.
@@ -184,6 +193,7 @@ impl AsyncRead for Gate {
         cx: &mut Context,
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        let before = into.filled().len();
         loop {
             let read = match self.0.tls() {
                 None => self.0.socket.try_read_buf(into).map(drop),
@@ -192,6 +202,9 @@ impl AsyncRead for Gate {
             };
             match read {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Ok(()) if into.filled().len() == before && self.0.was_reset.load(Relaxed) => {
+                    return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
+                }
                 read => return Poll::Ready(read),
             }
             ready!(self.0.socket.poll_read_ready(cx))?;
@@ -220,7 +233,11 @@ impl AsyncWrite for Gate {
         }
         // A server may answer early and hang up (RFC 9112, section 9.5), so only the read ends the exchange then.
         Poll::Ready(ready!(self.poll_rest(cx)).or_else(|error| match error.kind() {
-            ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => Ok(()),
+            ErrorKind::BrokenPipe => Ok(()),
+            ErrorKind::ConnectionReset => {
+                self.0.was_reset.store(true, Relaxed);
+                Ok(())
+            }
             _ => Err(error),
         }))
     }

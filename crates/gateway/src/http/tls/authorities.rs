@@ -5,18 +5,22 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, SubjectPublicKeyInfoDer};
 use rustls::{CertificateError, RootCertStore};
 use webpki::{CertRevocationList, OwnedCertRevocationList};
 
 use super::TlsError;
+use super::expiry::life_of;
 use super::files::PemFile;
 use super::signed::{Certificate, Signed};
 
 pub(super) struct Authorities {
     pub roots: Arc<RootCertStore>,
     lists: Vec<(SubjectPublicKeyInfoDer<'static>, CertRevocationList<'static>)>,
+    /// When each standing certificate of a key ends, unless it is a root's. The library asks that of no anchor.
+    ends: Vec<(SubjectPublicKeyInfoDer<'static>, Option<SystemTime>)>,
 }
 
 impl Authorities {
@@ -38,14 +42,21 @@ impl Authorities {
     pub fn of_system() -> Authorities {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        Authorities { roots: Arc::new(roots), lists: Vec::new() }
+        Authorities { roots: Arc::new(roots), lists: Vec::new(), ends: Vec::new() }
     }
 
-    /// Fails if any certificate that a peer shows is revoked.
+    /// Fails if any certificate that a peer shows is revoked, or is from an authority that has expired.
     pub fn check(&self, shown: &[CertificateDer]) -> Result<(), rustls::Error> {
-        for der in shown.iter().filter(|_| !self.lists.is_empty()) {
-            if self.revokes(&Certificate::parse(der).ok_or(CertificateError::BadEncoding)?) {
+        let now = SystemTime::now();
+        let (ended, live): (Vec<_>, Vec<_>) =
+            self.ends.iter().partition(|(_, end)| end.is_some_and(|end| end < now));
+        for der in shown.iter().filter(|_| !self.lists.is_empty() || !ended.is_empty()) {
+            let shown = Certificate::parse(der).ok_or(CertificateError::BadEncoding)?;
+            let is_by = |(key, _): &&(_, _)| shown.signed.is_by(key) == Some(true);
+            if self.revokes(&shown) {
                 return Err(CertificateError::Revoked.into());
+            } else if ended.iter().any(is_by) && !live.iter().any(is_by) {
+                return Err(CertificateError::Expired.into());
             }
         }
         Ok(())
@@ -57,7 +68,11 @@ impl Authorities {
     ) -> Result<Authorities, String> {
         let all: Option<Vec<_>> = certificates.iter().map(|it| Certificate::parse(it)).collect();
         let all = all.ok_or("one of its certificates is damaged")?;
-        let mut found = Authorities { roots: RootCertStore::empty().into(), lists: Vec::new() };
+        let mut found = Authorities {
+            roots: RootCertStore::empty().into(),
+            lists: Vec::new(),
+            ends: Vec::new(),
+        };
         for (number, der) in (1..).zip(lists) {
             let list = OwnedCertRevocationList::from_der(der)
                 .map_err(|error| format!("its revocation list {number} cannot be used: {error}"))?;
@@ -76,7 +91,11 @@ impl Authorities {
             found.lists.push((key.clone(), list.into()));
         }
         let mut roots = RootCertStore::empty();
-        for (der, _) in certificates.iter().zip(found.standing(&all)).filter(|it| it.1) {
+        for ((der, it), _) in
+            certificates.iter().zip(&all).zip(found.standing(&all)).filter(|it| it.1)
+        {
+            let end = life_of(der).filter(|_| !it.is_root()).map(|[_, end]| end);
+            found.ends.push((it.key.clone(), end));
             roots.add(der.clone()).map_err(|error| error.to_string())?;
         }
         Ok(Authorities { roots: roots.into(), ..found })

@@ -19,8 +19,8 @@ const MARGIN: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub(super) struct Expiry {
     file: PathBuf,
-    /// When the last of the chain begins.
-    begins: SystemTime,
+    /// The life of the chain's first. A peer may do without the others.
+    own_life: [SystemTime; 2],
     at: SystemTime,
     notice: Duration,
 }
@@ -28,15 +28,13 @@ pub(super) struct Expiry {
 impl Expiry {
     /// A certificate that cannot be parsed is left for the peers to judge.
     pub fn of(file: &Path, chain: &[CertificateDer]) -> Option<Expiry> {
-        let parsed = chain.iter().flat_map(|der| Certificate::from_der(der));
-        let lives = parsed.map(|it| it.tbs_certificate.validity);
-        let begins = lives.clone().map(|it| it.not_before.to_system_time()).max()?;
-        let [at, from] =
-            lives.map(|it| [it.not_after, it.not_before].map(|it| it.to_system_time())).min()?;
+        let lives = chain.iter().filter_map(|der| life_of(der));
+        let own_life = lives.clone().next()?;
+        let [from, at] = lives.min_by_key(|[_, at]| *at)?;
         let life = at.duration_since(from).unwrap_or_default();
         Some(Expiry {
             file: file.to_owned(),
-            begins,
+            own_life,
             at,
             notice: LONGEST_NOTICE.min(life / NOTICES_PER_LIFE),
         })
@@ -44,8 +42,8 @@ impl Expiry {
 
     /// Why a peer may refuse it now, if so.
     pub fn why_unfit(&self, now: SystemTime) -> Option<String> {
-        let [from, to] = [self.begins, self.at].map(humantime::format_rfc3339_seconds);
-        (now < self.begins || self.at < now + MARGIN).then(|| {
+        let [from, to] = self.own_life.map(humantime::format_rfc3339_seconds);
+        (now < self.own_life[0] || self.own_life[1] < now + MARGIN).then(|| {
             format!("a certificate in {} is valid only from {from} to {to}", self.file.display())
         })
     }
@@ -56,4 +54,10 @@ impl Expiry {
         (self.at <= now + self.notice)
             .then(|| format!("a certificate in {file} {ends} at {at}; replace it, and send SIGHUP"))
     }
+}
+
+/// From when and until when a certificate is valid.
+pub(super) fn life_of(der: &[u8]) -> Option<[SystemTime; 2]> {
+    let life = Certificate::from_der(der).ok()?.tbs_certificate.validity;
+    Some([life.not_before, life.not_after].map(|it| it.to_system_time()))
 }

@@ -17,6 +17,8 @@ use super::queue::{Queue, Ticket};
 const SAMPLES: usize = 9;
 /// What an application that has shown nothing may have open: TCP's initial window (RFC 6928).
 const FIRST_WINDOW: u32 = 10;
+/// With no queue it may have so many more than it has shown, or one that needs all of the time could never show more.
+const GROWTH: usize = 2;
 /// One answer vouches for so many requests at most.
 const ROUNDS: u32 = 4;
 /// A queue within the application is not shared out by member, so it stays short enough for a message with
@@ -112,9 +114,12 @@ impl Pace {
         }
     }
 
-    /// When the open requests should all have been answered, even one by one.
-    pub fn drained_in(&self) -> Duration {
-        self.usual_time() * self.open() as u32
+    /// When the open requests should all have been answered, even one by one. Only a further one shows whether those
+    /// that stand are slow by themselves, so that wait starts short, and grows with their age.
+    pub fn drained_in(&self, now: Mono) -> Duration {
+        let all = self.usual_time() * self.open() as u32;
+        let standing = self.usual_time().max(self.queue.standing(now) / ROUNDS);
+        if self.begun.is_empty() { all } else { all.min(standing) }
     }
 
     /// What even a request that is alone takes. One slow answer may be chance, so it goes by two.
@@ -133,14 +138,14 @@ impl Pace {
             let budget = ((left + floor) / 2).min(MOST_QUEUE.max(2 * floor));
             open < few && usual * (open as u32 + 1) <= budget
                 || self.has_finished(open + 1, budget, now)
-        } else if open < few || self.has_finished(open + 1, left, now) {
+        } else if open < few || self.has_finished(open + 1 - GROWTH, left, now) {
             true
         } else {
             // With no queue, those that have been overtaken are slow by themselves. They leave the first window
             // to others while answers vouch for them, and no longer count once they are overdue.
             let (overtaken, rest) = self.queue.overtaken_and_rest(now);
             match rest < few {
-                true => self.has_finished(overtaken, left.max(DEFAULT_TIMEOUT), now),
+                true => self.has_finished(overtaken.min(rest), left.max(DEFAULT_TIMEOUT), now),
                 false => self.has_finished(overtaken + rest + 1, left, now),
             }
         }

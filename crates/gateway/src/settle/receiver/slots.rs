@@ -73,7 +73,7 @@ impl Slots {
             return Some(Turn::TooLate(job));
         }
         let open = pace.open();
-        let is_idle = quiet >= 2 * pace.drained_in();
+        let is_idle = quiet >= 2 * pace.drained_in(now);
         // The application may hang on some members' messages only, which must not shut the others out.
         let last = self.last_answers.get(&member).filter(|_| own == 0);
         let has_time =
