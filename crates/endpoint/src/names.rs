@@ -1,15 +1,15 @@
 //! Sending to `SERVICE@BIC`.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::atomic::Ordering::Relaxed;
 
 use tessa_clock::Deadline;
 use tessa_trust::names::{Book, Instance, Name, Resolved, Unresolved};
+use tessa_wire::Isd;
 use tokio::sync::watch;
 
-use crate::directory::{Reached, Verdict};
 use crate::{Address, IsdAs, Waker};
 
 /// 2^32 divided by the golden ratio. Any run of its multiples lies evenly in that range (Knuth, TAOCP 6.4).
@@ -19,7 +19,7 @@ const GOLDEN: u32 = 0x9e37_79b9;
 #[derive(Clone)]
 pub struct Resolver {
     known: watch::Receiver<Known>,
-    wishes: Arc<Wishes>,
+    is_wanted: Arc<AtomicBool>,
     waker: Waker,
 }
 
@@ -27,22 +27,26 @@ pub struct Resolver {
 #[derive(Default)]
 pub(crate) struct Publisher {
     known: watch::Sender<Known>,
-    wishes: Arc<Wishes>,
+    is_wanted: Arc<AtomicBool>,
+    was_wanted: bool,
 }
 
 #[derive(Default)]
 struct Known {
     book: Book,
-    reached: Reached,
-    /// Until when those may be used.
-    until: Option<Deadline>,
+    /// Until when each domain's BICs count.
+    terms: BTreeMap<Isd, Deadline>,
 }
 
-/// What resolvers ask of the driver: to follow the names, and to watch these owners.
-#[derive(Default)]
-struct Wishes {
-    are_new: AtomicBool,
-    owners: Mutex<BTreeSet<IsdAs>>,
+impl Known {
+    /// Until when what the book says of `name` counts. That no domain has given a BIC rests on the word of any.
+    fn term(&self, name: &Name) -> Option<Deadline> {
+        let term = match self.book.domain_of(name.bic) {
+            Some(isd) => self.terms.get(&isd),
+            None => self.terms.values().max(),
+        };
+        term.copied().filter(|it| !it.has_passed())
+    }
 }
 
 /// A name's instances, as its member has listed them.
@@ -52,95 +56,73 @@ pub struct Service(Resolved);
 impl Publisher {
     /// One that has yet to [`start`](Resolver::start).
     pub fn resolver(&self, waker: Waker) -> Resolver {
-        Resolver { known: self.known.subscribe(), wishes: Arc::clone(&self.wishes), waker }
+        Resolver { known: self.known.subscribe(), is_wanted: Arc::clone(&self.is_wanted), waker }
     }
 
-    /// Lets what is new, or else the last, be used `until` then.
-    pub fn publish(&self, book: Option<Book>, reached: Option<Reached>, until: Deadline) {
-        self.known.send_modify(|known| {
-            book.into_iter().for_each(|book| known.book = book);
-            reached.into_iter().for_each(|reached| known.reached = reached);
-            known.until = Some(until);
-        });
+    /// Puts what is new in place of the last, both at once.
+    pub fn publish(&self, book: Option<Book>, terms: Option<BTreeMap<Isd, Deadline>>) {
+        if book.is_some() || terms.is_some() {
+            self.known.send_modify(|known| {
+                book.into_iter().for_each(|book| known.book = book);
+                terms.into_iter().for_each(|terms| known.terms = terms);
+            });
+        }
     }
 
-    /// Further owners to watch, if a resolver has asked for anything.
-    pub fn take_wishes(&self) -> Option<BTreeSet<IsdAs>> {
-        let are_new = &self.wishes.are_new;
-        (are_new.load(Relaxed) && are_new.swap(false, Acquire))
-            .then(|| std::mem::take(&mut *self.wishes.owners()))
-    }
-}
-
-impl Wishes {
-    fn owners(&self) -> MutexGuard<'_, BTreeSet<IsdAs>> {
-        self.owners.lock().expect("nothing panics while it holds them")
+    pub fn is_newly_wanted(&mut self) -> bool {
+        self.is_wanted.load(Relaxed) && !std::mem::replace(&mut self.was_wanted, true)
     }
 }
 
 impl Resolver {
     /// Has the host fetch the names. One that never uses them pays nothing for them.
     pub(crate) fn start(self) -> Resolver {
-        self.wish();
+        if !self.is_wanted.swap(true, Relaxed) {
+            self.waker.wake();
+        }
         self
     }
 
-    fn wish(&self) {
-        if !self.wishes.are_new.swap(true, Release) {
-            self.waker.wake();
-        }
-    }
-
-    /// Where a message to `name` may go now. It fails while news of a move may be held up by a partition, and
-    /// for a moment after the host's first question about that owner.
+    /// Where a message to `name` may go now. It asks nobody, and fails without fresh word that the BIC has not moved.
     pub fn resolve_now(&self, name: &Name) -> Result<Service, Unresolved> {
-        let (service, verdict) = self.look_up(name)?;
-        verdict.unwrap_or(Err(Unresolved::OwnerApart(service.member()))).map(|()| service)
+        let known = self.known.borrow();
+        known.term(name).ok_or(Unresolved::NotHeard)?;
+        known.book.resolve(name).map(Service)
     }
 
     /// The same, but waits until `deadline` while the failure [is transient](Unresolved::is_transient).
     pub async fn resolve(&self, name: &Name, deadline: Deadline) -> Result<Service, Unresolved> {
-        self.retry(deadline, || self.resolve_now(name), |_| true).await
-    }
-
-    /// The same, but also gives an owner that is out of reach. That is for showing and queueing, not for sending.
-    pub async fn last_known(&self, name: &Name, deadline: Deadline) -> Result<Service, Unresolved> {
-        let found = self.retry(deadline, || self.look_up(name), |it| it.1.is_some()).await;
-        found.map(|(service, _)| service)
-    }
-
-    /// With the verdict on its owner, once there is one.
-    fn look_up(&self, name: &Name) -> Result<(Service, Option<Verdict>), Unresolved> {
-        let known = self.known.borrow();
-        if known.until.is_none_or(|until| until.has_passed()) {
-            return Err(Unresolved::NotHeard);
+        let mut found = self.resolve_now(name);
+        while found.as_ref().is_err_and(Unresolved::is_transient)
+            && let Ok(next) =
+                tokio::time::timeout(deadline.left(), self.changed(name, &found)).await
+        {
+            found = next;
         }
-        let service = Service(known.book.resolve(name)?);
-        let verdict = known.reached.get(&service.member()).cloned();
-        if verdict.is_none() {
-            self.wishes.owners().insert(service.member());
-            self.wish();
-        }
-        Ok((service, verdict))
+        found
     }
 
-    async fn retry<T>(
+    /// Waits until `name` no longer resolves as it `did`, be that by news or for want of any.
+    pub async fn changed(
         &self,
-        deadline: Deadline,
-        find: impl Fn() -> Result<T, Unresolved>,
-        is_final: impl Fn(&T) -> bool,
-    ) -> Result<T, Unresolved> {
+        name: &Name,
+        did: &Result<Service, Unresolved>,
+    ) -> Result<Service, Unresolved> {
         let mut changes = self.known.clone();
         loop {
-            changes.mark_unchanged();
-            let found = find();
-            if found.as_ref().map_or_else(|why| !why.is_transient(), &is_final)
-                || !matches!(
-                    tokio::time::timeout(deadline.left(), changes.changed()).await,
-                    Ok(Ok(()))
-                )
-            {
+            let term = changes.borrow_and_update().term(name);
+            let found = self.resolve_now(name);
+            if found != *did {
                 return found;
+            }
+            let news = async {
+                if changes.changed().await.is_err() {
+                    std::future::pending().await
+                }
+            };
+            match term {
+                Some(term) => drop(tokio::time::timeout(term.left(), news).await),
+                None => news.await,
             }
         }
     }

@@ -25,6 +25,8 @@ const PROOF: &[u8] = b"tessa news 1";
 const PROOF_LIFE: Duration = Duration::from_secs(5);
 /// The most that an answer takes beside its ticket and its content.
 const ANSWER_BYTES: usize = 72;
+/// What the word on one domain's names adds.
+const TOLD_BYTES: usize = 14;
 
 /// Whether a UDP payload is a question or an answer.
 pub fn is_news(payload: &[u8]) -> bool {
@@ -69,7 +71,7 @@ impl TrustStore {
         })
     }
 
-    /// Completes `answer`, which has its number, run and ticket, so that it is written in `size` bytes at
+    /// Completes `answer`, which has its number, run, ticket and word, so that it is written in `size` bytes at
     /// most. Only pieces that are `worth_listing` are listed.
     pub fn answer(
         &self,
@@ -79,7 +81,10 @@ impl TrustStore {
         size: usize,
         worth_listing: impl Fn(&Material) -> bool,
     ) -> Option<Vec<u8>> {
-        let room = size.checked_sub(ANSWER_BYTES + answer.ticket.len())?;
+        // The rest of the packet is for the ids.
+        answer.told.truncate(size / 2 / TOLD_BYTES);
+        let taken = ANSWER_BYTES + answer.ticket.len() + answer.told.len() * TOLD_BYTES;
+        let room = size.checked_sub(taken)?;
         (answer.last, answer.last_name) = (self.generation(), names.generation());
         match asks {
             Asks::List(List { run, after, urgent, names: is_for_names }) => {

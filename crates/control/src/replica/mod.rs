@@ -281,7 +281,7 @@ impl Replica {
     ) -> Option<Vec<u8>> {
         self.cx.now = now;
         self.modules.trust.guests.answer(
-            (&self.cx, self.modules.trust.names.table()),
+            (&self.cx, &self.modules.trust.names),
             from,
             link,
             question,

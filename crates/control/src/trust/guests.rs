@@ -11,11 +11,11 @@ use bytes::Bytes;
 use tessa_clock::{Budget, Mono, Wall};
 use tessa_ops::Snapshot;
 use tessa_store::State;
-use tessa_trust::names::Table;
-use tessa_trust::news::{self, Answer, Question};
+use tessa_trust::news::{self, Answer, Asks, Question};
 use tessa_wire::{Host, IfId, IsdAs, ScionAddr};
 
 use super::is_live;
+use super::names::Names;
 use crate::context::Cx;
 
 /// How long a host's proof serves. One that is revoked uses its member's share for so much longer.
@@ -66,7 +66,7 @@ impl Guests {
     /// The answer to a question that has come in by `link`. Past a share, there is none.
     pub fn answer(
         &mut self,
-        (cx, names): (&Cx, &Table),
+        (cx, names): (&Cx, &Names),
         from: ScionAddr,
         link: IfId,
         payload: &[u8],
@@ -94,8 +94,12 @@ impl Guests {
             Bytes::new()
         };
         self.answered += 1;
-        let answer = Answer { number: question.number, run: self.run, ticket, ..Answer::default() };
-        cx.trust.answer(&question.asks?, names, answer, payload.len(), |piece| is_live(cx, piece))
+        let (asks, number) = (question.asks?, question.number);
+        let mut answer = Answer { number, run: self.run, ticket, ..Answer::default() };
+        if matches!(&asks, Asks::List(list) if list.names) {
+            answer.told = names.words().for_hosts(&cx.trust, now);
+        }
+        cx.trust.answer(&asks, names.table(), answer, payload.len(), |piece| is_live(cx, piece))
     }
 
     pub fn report(&self, snapshot: &mut Snapshot) {

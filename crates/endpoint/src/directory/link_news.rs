@@ -124,7 +124,6 @@ impl Directory {
         let Ok(state) = self.verifier.verify(&self.host.trust, state, now.wall) else { return };
         self.announce_links(isd_as, state.down(), now);
         self.host.link_states.insert(state);
-        self.judge_reach(isd_as, now);
         self.reminders.on_news(now.mono);
     }
 
@@ -136,9 +135,6 @@ impl Directory {
         for (&ifid, down) in downs.map(|id| (id, true)).chain(ups.map(|id| (id, false))) {
             self.events.push_back(Event::Link { isd_as, ifid, down });
             self.link_news.note((isd_as, ifid), down, now.mono);
-            if let Some(names) = self.names.as_mut().filter(|_| !down) {
-                names.reach.on_link_up((isd_as, ifid), now.mono);
-            }
         }
     }
 

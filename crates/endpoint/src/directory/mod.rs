@@ -20,7 +20,6 @@ mod lookups;
 mod map;
 mod names;
 mod news;
-mod reach;
 mod refresh;
 mod reminders;
 mod replicas;
@@ -30,7 +29,6 @@ mod route;
 mod routes;
 mod silences;
 mod skew;
-mod sounding;
 #[cfg(test)]
 mod tests;
 mod top_up;
@@ -67,7 +65,6 @@ use self::map::Map;
 pub use self::news::{
     Attempt, Event, Found, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats,
 };
-pub use self::reach::{Reached, Verdict};
 use self::reminders::Reminders;
 use self::replicas::Replicas;
 use self::retiring::Retiring;
@@ -310,7 +307,6 @@ impl Directory {
                 for isd_as in reminders::to_forget(&self.host, &have, now) {
                     self.announce_links(isd_as, &[], now);
                     self.host.link_states.remove(isd_as);
-                    self.judge_reach(isd_as, now);
                 }
                 for body in reminders::lacking(&self.host, &have) {
                     self.fetcher.replicas.send(replica, body, &self.host.trust);

@@ -7,33 +7,33 @@ use tessa_clock::{Mono, Now};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::names::NamesMessage;
 use tessa_trust::TrustStore;
-use tessa_trust::names::{Bic, Book, Entry, Exchange, Source, Table};
-use tessa_wire::{Isd, IsdAs};
+use tessa_trust::names::{Bic, Book, Entry, Exchange, Source, Table, WORD_RUNS_LOW, Words};
+use tessa_wire::Isd;
 
-use super::currency::FRESH_FOR;
-use super::reach::{Reach, Reached};
 use super::{Directory, Output};
 
 /// The most entries from other members' replicas that wait for their keys: a domain's, after a rollover. The
 /// oldest gives way.
 const MAX_WAITING: usize = 256;
-/// How often a host looks whether it is in touch. It is also a round of questions to other members' replicas.
-const GLANCE: Duration = Duration::from_secs(1);
-/// Names hold for so long after it last was. A BIC may have moved while it was paused or cut off.
+/// How often a host asks its replicas for word.
+const ASK_GAP: Duration = Duration::from_millis(500);
+/// A host that has been paused, or unanswered, for this long hears the present names before it uses any.
 const HOLD_FOR: Duration = Duration::from_secs(3);
+
+/// Until when each domain's BICs count.
+type Terms = BTreeMap<Isd, Mono>;
 
 #[derive(Default)]
 pub(super) struct Names {
     pub table: Table,
     pub exchange: Exchange<usize>,
-    pub reach: Reach,
     waiting: VecDeque<Entry>,
-    /// Whether some replica has told all. Until then, a BIC may have a second owner.
-    has_heard: bool,
-    /// Until when the table is current, once it has been.
-    holds_until: Option<Mono>,
-    /// Since when other members' replicas have answered, without a break.
-    elsewhere_since: Option<Mono>,
+    words: Words,
+    /// What those amount to, and whether that is yet to be taken.
+    terms: (Terms, bool),
+    held_until: Mono,
+    next_ask: Mono,
+    sated_until: Mono,
     /// The trust store's generation at the last poll.
     tried_at: u64,
     /// What the last book was made of: the generations of the table and the trust store, and the pins.
@@ -44,12 +44,32 @@ impl Names {
     /// Takes an entry from another member's replica. Returns whether it waits for trust material.
     pub fn learn(&mut self, entry: Entry, trust: &TrustStore, now: Now) -> bool {
         let added = self.table.add(&entry, Source::Anywhere, trust, now.wall);
-        let waits = added.is_err_and(|error| error.is_unknown());
-        if waits {
+        let waits = added.as_ref().is_err_and(|error| error.is_unknown());
+        if (waits || self.table.is_contradicted_by(&entry)) && !self.waiting.contains(&entry) {
             self.waiting.drain(..self.waiting.len().saturating_sub(MAX_WAITING - 1));
             self.waiting.push_back(entry);
         }
         waits
+    }
+
+    /// Takes word from a replica all of whose entries have come. It counts `until` then at most.
+    fn on_words(&mut self, words: Words, until: Mono, trust: &TrustStore, now: Now) {
+        self.words.merge(&words);
+        self.held_until = self.held_until.max(until);
+        let until = |isd| (isd, self.words.until(isd, trust, now.wall).min(self.held_until));
+        self.terms = (trust.domains().map(until).collect(), true);
+    }
+
+    /// The same for another member's, which may have sent entries that the table would not take.
+    pub fn on_words_from_elsewhere(&mut self, mut words: Words, trust: &TrustStore, now: Now) {
+        let untaken = self.waiting.iter().filter(|it| self.table.is_contradicted_by(it));
+        untaken.for_each(|it| words.forget(it.signed_by().isd()));
+        self.on_words(words, now.mono + HOLD_FOR, trust, now);
+    }
+
+    /// From when the own replicas' word runs low for every domain. Never, unless some name is known.
+    pub fn runs_low_from(&self) -> Mono {
+        if self.table.generation() == 0 { Mono::NEVER } else { self.sated_until }
     }
 }
 
@@ -61,7 +81,8 @@ impl Directory {
 
     /// What names resolve to, if that may have changed since the last call.
     pub fn take_book(&mut self, pins: &BTreeMap<Bic, Isd>, now: Now) -> Option<Book> {
-        let (names, trust) = (self.names.as_mut().filter(|it| it.has_heard)?, &self.host.trust);
+        let (names, trust) =
+            (self.names.as_mut().filter(|it| !it.terms.0.is_empty())?, &self.host.trust);
         let generations = [names.table.generation(), trust.generation()];
         if names.judged.as_ref().is_some_and(|last| last.0 == generations && last.1 == *pins) {
             return None;
@@ -70,29 +91,10 @@ impl Directory {
         Some(Book::new(&names.table, pins, trust, now.wall))
     }
 
-    /// Judges from now on whether `owner` may be paid by name.
-    pub fn watch_owner(&mut self, owner: IsdAs, now: Now) {
-        self.names.get_or_insert_default().reach.watch(owner, now.mono);
-    }
-
-    /// Those judgements, if they may have changed since the last call.
-    pub fn take_reached(&mut self) -> Option<Reached> {
-        self.names.as_mut()?.reach.take_news()
-    }
-
-    /// A router of `member` has replied to [`Asker::sound`](super::Asker::sound).
-    pub fn on_sounded(&mut self, member: IsdAs, number: u16, now: Now) {
-        self.names.iter_mut().for_each(|it| it.reach.on_sounded(member, number, now.mono));
-    }
-
-    /// The held link state of `member` has changed.
-    pub(super) fn judge_reach(&mut self, member: IsdAs, now: Now) {
-        self.names.iter_mut().for_each(|it| it.reach.on_link_state(member, &self.host, now));
-    }
-
-    /// Until when the last book may be used.
-    pub fn names_hold_until(&self) -> Option<Mono> {
-        self.names.as_ref()?.holds_until
+    /// Until when the present book may be used, if that has changed since the last call.
+    pub fn take_terms(&mut self) -> Option<&Terms> {
+        let (terms, is_new) = &mut self.names.as_mut()?.terms;
+        std::mem::take(is_new).then_some(terms)
     }
 
     pub(super) fn on_names(&mut self, replica: usize, message: NamesMessage, now: Now) {
@@ -102,22 +104,20 @@ impl Directory {
     }
 
     pub(super) fn keep_names(&mut self, now: Now) -> Mono {
-        let Some(mut names) = self.names.take() else { return Mono::NEVER };
-        let due = self.keep_table(&mut names, now).min(self.keep_reach(&mut names.reach, now));
-        self.names = Some(names);
-        due
-    }
-
-    fn keep_table(&mut self, names: &mut Names, now: Now) -> Mono {
+        let Some(names) = &mut self.names else { return Mono::NEVER };
         let (replicas, trust) = (&mut self.fetcher.replicas, &self.host.trust);
         if std::mem::replace(&mut names.tried_at, trust.generation()) != trust.generation() {
             std::mem::take(&mut names.waiting)
                 .into_iter()
                 .for_each(|it| _ = names.learn(it, trust, now));
         }
-        if names.has_heard && names.holds_until.is_some_and(|until| until <= now.mono) {
-            (names.has_heard, names.elsewhere_since) = (false, None);
-            (0..replicas.count()).for_each(|replica| names.exchange.doubt(replica));
+        let is_time = names.next_ask <= now.mono;
+        if is_time {
+            // Its replicas have had their chance, and another may have word.
+            if names.next_ask != Mono(0) && names.sated_until <= now.mono {
+                replicas.connect_all(trust, now.mono);
+            }
+            names.next_ask = now.mono + ASK_GAP;
         }
         let to =
             |replica, kind| Output::Send(replica, Body::Names(NamesMessage { kind: Some(kind) }));
@@ -125,26 +125,19 @@ impl Directory {
             if replicas.connection(replica).is_some() {
                 // A replaced root's word counts for nothing, but keeps its BIC from another domain's claim.
                 let follow = names.exchange.follow(replica, Source::OwnMember, &names.table);
-                replicas.outputs.extend(follow.map(|kind| to(replica, kind)));
+                let asks = is_time || follow.is_some();
+                let ask = asks.then(|| names.exchange.ask(replica, true, now.mono)).flatten();
+                replicas.outputs.extend(follow.into_iter().chain(ask).map(|it| to(replica, it)));
             }
         }
         let send = |replica, kind| replicas.outputs.push_back(to(replica, kind));
         let due = names.exchange.poll(&names.table, trust, now, send);
-        names.has_heard |= (0..replicas.count()).any(|replica| names.exchange.has_heard(replica));
-        let elsewhere = self.elsewhere.confirmed_by(now.mono);
-        names.elsewhere_since = elsewhere.and(names.elsewhere_since.or(Some(now.mono)));
-        names.has_heard |= names
-            .holds_until
-            .and(names.elsewhere_since)
-            .is_some_and(|since| since + GLANCE <= now.mono);
-        if names.has_heard
-            && (elsewhere.is_some() || replicas.currency.behind_for(now.mono) < FRESH_FOR)
-        {
-            let held_until = names.holds_until.replace(now.mono + HOLD_FOR);
-            if held_until.is_none_or(|until| until <= now.mono) {
-                names.reach.on_in_touch(&self.host, now);
-            }
+        for (_, answer) in names.exchange.take_answers() {
+            let until = trust.domains().map(|isd| answer.words.until(isd, trust, now.wall)).max();
+            let spare = (until.unwrap_or_default() - now.mono).saturating_sub(WORD_RUNS_LOW);
+            names.sated_until = names.sated_until.max(now.mono + spare);
+            names.on_words(answer.words, answer.asked + HOLD_FOR, trust, now);
         }
-        due.min(now.mono + GLANCE)
+        due.min(names.next_ask)
     }
 }

@@ -304,13 +304,18 @@ impl Replicas {
             if now < self.idle_call + QUIET_FOR {
                 return self.idle_call + QUIET_FOR;
             }
-            for replica in 0..self.count() {
-                if self.closed_until[replica].is_some_and(|until| until <= self.idle_call) {
-                    self.connect(replica, trust);
-                }
-            }
+            self.connect_all(trust, self.idle_call);
         }
         heard.max(self.idle_call) + IDLE_CALL_GAP
+    }
+
+    /// Connects to each replica whose pause had ended `by` then.
+    pub fn connect_all(&mut self, trust: &TrustStore, by: Mono) {
+        for replica in 0..self.count() {
+            if self.closed_until[replica].is_some_and(|until| until <= by) {
+                self.connect(replica, trust);
+            }
+        }
     }
 
     /// Subscribes first, so that keys and link states arrive ahead of the answers that need them.

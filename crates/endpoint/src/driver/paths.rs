@@ -101,10 +101,11 @@ impl Driver {
 
     pub(super) fn drive_directory(&mut self, now: Now) {
         self.directory_due = self.directory.drive(now);
-        if let Some(until) = self.directory.names_hold_until() {
-            let book = self.directory.take_book(&self.membership.member.settings.pinned_bics, now);
-            self.names.publish(book, self.directory.take_reached(), self.clock.deadline(until));
-        }
+        let book = self.directory.take_book(&self.membership.member.settings.pinned_bics, now);
+        let terms = self.directory.take_terms().map(|terms| {
+            terms.iter().map(|(&isd, &until)| (isd, self.clock.deadline(until))).collect()
+        });
+        self.names.publish(book, terms);
         while let Some(event) = self.directory.next_event() {
             let is_used = |route| self.users.by_route.contains_key(route);
             match event {

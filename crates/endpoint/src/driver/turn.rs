@@ -46,9 +46,8 @@ impl Driver {
         if self.membership.follow_folder(parts, ip, now) {
             self.directory_due = now.mono;
         }
-        if let Some(owners) = self.names.take_wishes() {
+        if self.names.is_newly_wanted() {
             self.directory().follow_names();
-            owners.into_iter().for_each(|owner| self.directory().watch_owner(owner, now));
         }
         let is_due = now.mono >= self.directory_due || self.directory.has_clock_been_set(now);
         if directory_is_ready || is_due {
@@ -80,10 +79,7 @@ impl Driver {
             now = self.clock.now();
         };
         for answer in answers {
-            match answer {
-                asker::Reply::Answer(it) => self.directory.on_answer_from_elsewhere(&it, now),
-                asker::Reply::Sounded(by, number) => self.directory.on_sounded(by, number, now),
-            }
+            self.directory.on_answer_from_elsewhere(&answer, now);
             self.directory_due = now.mono;
         }
         if is_drained {

@@ -31,8 +31,7 @@ pub(super) async fn instances(
         {
             return Ok(record.to.clone());
         }
-        // Its try waits for an owner that is out of reach.
-        found = gateway.resolver.last_known(name, call.began + PATIENCE).await;
+        found = gateway.resolver.resolve(name, call.began + PATIENCE).await;
         if found == Err(Unresolved::NotHeard) {
             return Err(Refusal::no_room(Unresolved::NotHeard.to_string()));
         }
@@ -47,7 +46,7 @@ pub(super) async fn get(call: &Call<'_>, escaped: &str) -> Result<Reply, Refusal
     call.query(&[])?;
     let name = percent_decode_str(escaped).decode_utf8_lossy().parse::<Name>();
     let name = name.map_err(|why| Refusal::bad(why.to_string()))?;
-    let service = call.gateway.resolver.last_known(&name, call.began + PATIENCE).await;
+    let service = call.gateway.resolver.resolve(&name, call.began + PATIENCE).await;
     let service = service.map_err(|why| match why {
         Unresolved::NotHeard => Refusal::no_room(why.to_string()),
         _ => Refusal::new(StatusCode::NOT_FOUND, why.to_string()),

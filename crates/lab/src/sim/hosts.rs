@@ -27,10 +27,6 @@ struct SimAsker {
 }
 
 impl Asker for SimAsker {
-    fn sound(&mut self, _: tessa_wire::IsdAs, _: &Path, _: u16) {
-        unreachable!("simulated hosts use no names")
-    }
-
     fn allows(&self, path: &Path) -> bool {
         self.policy.check(path.hops()).is_ok()
     }

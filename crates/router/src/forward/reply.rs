@@ -116,9 +116,6 @@ impl Replier {
     }
 
     /// Answers an echo or traceroute request.
-    ///
-    /// Payments by name wait for traceroute replies, so those have no budget that others could use up.
-    /// One is as long as its request and goes back the way that came, so it amplifies nothing.
     pub fn answer(
         &mut self,
         table: &Table,
@@ -127,7 +124,7 @@ impl Replier {
         answer: Scmp<'_>,
         out: &mut Outbox,
     ) {
-        if matches!(answer, Scmp::TracerouteReply(..)) || self.allows(now, to, false) {
+        if self.allows(now, to, false) {
             self.write(table, to, out, |_| answer);
         }
     }

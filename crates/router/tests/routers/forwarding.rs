@@ -28,20 +28,6 @@ fn every_shape_of_path_carries_a_packet_and_its_reply() {
 }
 
 #[test]
-fn no_flood_of_traceroute_requests_uses_their_replies_up() {
-    let mut net = Net::new(BOTH[0]);
-    let (_, from, to, path) = shapes().into_iter().next().unwrap();
-    let (probed, mut request) = (path.traceroute_probes().pop().unwrap(), Vec::new());
-    Header::new(host(from), host(to), &probed)
-        .write_scmp(&mut request, &Scmp::TracerouteRequest(Probe { id: 31_000, sequence: 0 }));
-    for _ in 0..1000 {
-        net.send(from, path.first_egress().unwrap(), &request);
-        let reply = net.take().1;
-        assert!(matches!(Packet::parse(&reply[..]).unwrap().scmp(), Ok(Scmp::TracerouteReply(..))));
-    }
-}
-
-#[test]
 fn traceroute_names_every_interface_of_every_shape() {
     for routers in BOTH {
         let mut net = Net::new(routers);

@@ -55,25 +55,17 @@ pub enum Unresolved {
     /// The key of its owner's list does not count.
     #[error("the services of {0} do not count: {1}")]
     KeyEnded(IsdAs, Box<TrustError>),
-    /// The host has not heard the names lately.
-    #[error("no replica has told this host the names lately; they are down, or run release 0.3")]
+    /// The host has no fresh word that the BIC has not moved.
+    #[error(
+        "this host has not heard the names lately; replicas of its member or of the domain's root holders are down, out of reach or of an earlier release"
+    )]
     NotHeard,
-    /// The host is cut off from the last known owner.
-    #[error("no path to {0}, the BIC's last known owner, is up")]
-    OwnerApart(IsdAs),
-    /// It is cut off from most of the cores, which may know of a move.
-    #[error("the BIC may have moved unheard: no path is up to most cores of domain {0}")]
-    CoresApart(Isd),
-    /// It was cut off from either until a moment ago.
-    #[error("the BIC may have moved unheard: paths to {0} or its cores have only just returned")]
-    JustRejoined(IsdAs),
 }
 
 impl Unresolved {
-    /// Whether it may pass by itself: an outage, or the moment between two pieces of news.
+    /// Whether it may be no more than the moment between two pieces of news.
     pub fn is_transient(&self) -> bool {
-        use Unresolved::{Contested, NoOwner, NoService, NotWherePinned};
-        !matches!(self, NoOwner(_) | NotWherePinned(..) | Contested(..) | NoService(..))
+        matches!(self, Unresolved::RootEnded(..) | Unresolved::KeyEnded(..) | Unresolved::NotHeard)
     }
 }
 
@@ -121,6 +113,12 @@ impl Book {
         };
         let instances = instances.ok_or_else(|| Unresolved::NoService(name.clone(), member))?;
         Ok(Resolved { member, instances: Arc::clone(instances) })
+    }
+
+    /// The domain whose word on the BIC counts, if one is known.
+    pub fn domain_of(&self, bic: Bic) -> Option<Isd> {
+        let owner = self.owners.get(&bic).and_then(|it| it.first());
+        owner.map(|it| it.0.isd()).or(self.pins.get(&bic).copied())
     }
 
     /// The BICs that have been given, in order.

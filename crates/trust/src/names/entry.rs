@@ -89,6 +89,11 @@ impl Slot {
         Slot { of: IsdAs::new(isd, 0), bic: Some(bic) }
     }
 
+    /// Whether it is a BIC's, and not a member's.
+    pub fn is_of_bic(self) -> bool {
+        self.bic.is_some()
+    }
+
     pub(super) fn to_bytes(self) -> [u8; Slot::BYTES] {
         let mut bytes = [0; Slot::BYTES];
         bytes[..8].copy_from_slice(&self.of.0.to_be_bytes());
@@ -123,7 +128,7 @@ impl Entry {
     ) -> Result<Entry, CannotIssue> {
         let owner = wire::Owner { bic: bic.to_string(), isd_as: member.unwrap_or_default().0 };
         let body = EntryBody { decided_at: at.0, says: Some(entry_body::Says::Owner(owner)) };
-        Entry::by_root(&body.encode_to_vec(), ca, trc, at)
+        Entry::by_root(&body.encode_to_vec(), CONTEXT, ca, trc, at)
     }
 
     /// Has a member list all its services.
@@ -134,24 +139,39 @@ impl Entry {
         };
         let services = wire::Services { services: services.iter().map(service).collect() };
         let body = EntryBody { decided_at: at.0, says: Some(entry_body::Says::Services(services)) };
-        Entry::parse(&signer.sign(&body.encode_to_vec(), &[CONTEXT], at).encode_to_vec())
+        Entry::by_member(&body.encode_to_vec(), CONTEXT, signer, at)
     }
 
     /// The same list under another key. It keeps its time, and so overrides nothing that was decided later.
     pub fn signed_again(&self, signer: &Signer, now: Wall) -> Result<Entry, FormatError> {
-        Entry::parse(&signer.sign(&self.0.2.body, &[CONTEXT], self.after(now)).encode_to_vec())
+        Entry::by_member(self.body(), CONTEXT, signer, self.after(now))
     }
 
     /// The same for a BIC, under another root.
     pub(super) fn carried_over(&self, ca: &Authority, trc: &Trc, now: Wall) -> Option<Entry> {
-        Entry::by_root(&self.0.2.body, ca, trc, self.after(now)).ok()
+        Entry::by_root(self.body(), CONTEXT, ca, trc, self.after(now)).ok()
     }
 
-    fn by_root(body: &[u8], ca: &Authority, trc: &Trc, at: Wall) -> Result<Entry, CannotIssue> {
+    pub(super) fn by_member(
+        body: &[u8],
+        context: &[u8],
+        signer: &Signer,
+        at: Wall,
+    ) -> Result<Entry, FormatError> {
+        Entry::parse(&signer.sign(body, &[context], at).encode_to_vec())
+    }
+
+    pub(super) fn by_root(
+        body: &[u8],
+        context: &[u8],
+        ca: &Authority,
+        trc: &Trc,
+        at: Wall,
+    ) -> Result<Entry, CannotIssue> {
         let root = ca.root(trc).ok_or(CannotIssue::NoRootKey(trc.id()))?;
         let name = signed::name_key(ca.isd_as, root.cert.key_id(), trc.id());
         Ok(Entry::parse(
-            &signed::sign(&root.key, &name, None, body, &[CONTEXT], at).encode_to_vec(),
+            &signed::sign(&root.key, &name, None, body, &[context], at).encode_to_vec(),
         )?)
     }
 
@@ -235,7 +255,15 @@ impl Entry {
 
     /// Checks that `key` has signed it.
     pub fn verify(&self, key: &PublicKey) -> Result<(), TrustError> {
-        self.0.2.verify(key, &[CONTEXT])
+        self.verify_as(CONTEXT, key)
+    }
+
+    pub(super) fn verify_as(&self, context: &[u8], key: &PublicKey) -> Result<(), TrustError> {
+        self.0.2.verify(key, &[context])
+    }
+
+    pub(super) fn body(&self) -> &[u8] {
+        &self.0.2.body
     }
 
     pub(super) fn has_root_in(&self, trc: &Trc) -> bool {

@@ -2,17 +2,17 @@
 //!
 //! An end that *follows* the other is offered all that that holds, and from then on each change. It fetches
 //! what it lacks from one of those that offered it. Connections lose nothing, so nothing is compared or
-//! repeated later, and an exchange that has no news sends nothing.
+//! repeated later. A follower may *ask* for [word](super::Words), which it gets once it has all that came before.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tessa_clock::{Budget, Mono, Now};
+use tessa_clock::{Budget, Mono, Now, Wall};
 use tessa_proto::tessa::names::names_message::Kind;
-use tessa_proto::tessa::names::{Entries, Have};
+use tessa_proto::tessa::names::{Entries, Footing, Have};
 
 use super::entry::Head;
-use super::{Entry, Slot, Source, Table};
+use super::{Claimed, Entry, Slot, Source, Table, Words};
 use crate::{MaterialId, TrustStore};
 
 /// The least time between two offers to one follower. However often a member signs, each other process
@@ -48,6 +48,21 @@ pub struct Exchange<P> {
     next_timeout: Mono,
     /// How many entries were malformed or forged.
     pub bad_entries: u64,
+    askers: Vec<P>,
+    answers: Vec<(P, Answer)>,
+}
+
+/// What the far end has said of the names that it held.
+#[derive(Clone, Debug, Default)]
+pub struct Answer {
+    /// When the question left.
+    pub asked: Mono,
+    /// The word that it had.
+    pub words: Words,
+    /// The claims that it knew of.
+    pub claimed: Claimed,
+    /// How far it had caught up, if it is a sibling.
+    pub footing: Footing,
 }
 
 struct Link {
@@ -57,8 +72,12 @@ struct Link {
     offers: BTreeMap<Slot, MaterialId>,
     /// Those that it has sent, and that the table would not take. They are fetched again once it would.
     refused: BTreeMap<Slot, Head>,
-    /// It is to be followed again. Its offers still count meanwhile, since it would not repeat them.
-    is_doubted: bool,
+    /// When the open question for word left.
+    word_asked: Option<Mono>,
+    /// Its answer, with the slots that were offered before it and are yet to be fetched.
+    answer: Option<(Answer, BTreeSet<Slot>)>,
+    /// Whether it has asked for word, and some offers are yet to leave.
+    awaits_word: bool,
     has_offered_all: bool,
     /// Whether all of those have once been fetched.
     has_told_all: bool,
@@ -83,6 +102,8 @@ impl<P> Default for Exchange<P> {
             due: Mono::NEVER,
             next_timeout: Mono::NEVER,
             bad_entries: 0,
+            askers: Vec::new(),
+            answers: Vec::new(),
         }
     }
 }
@@ -91,15 +112,37 @@ impl<P: Copy + Ord> Exchange<P> {
     /// The message with which to follow `peer`, unless it has been sent on this connection.
     pub fn follow(&mut self, peer: P, source: Source, table: &Table) -> Option<Kind> {
         let link = self.link(peer);
-        let is_new = link.source.replace(source).is_none() | std::mem::take(&mut link.is_doubted);
+        let is_new = link.source.replace(source).is_none();
         is_new.then(|| Kind::Follow(table.digest().to_vec().into()))
     }
 
-    /// Counts `peer` as unheard until it has answered the next [`follow`](Self::follow).
-    pub fn doubt(&mut self, peer: P) {
-        if let Some(link) = self.links.get_mut(&peer) {
-            (link.is_doubted, link.has_offered_all, link.has_told_all) = (true, false, false);
-        }
+    /// The message that asks a followed `peer` for word, unless the last is still open.
+    pub fn ask(&mut self, peer: P, is_used: bool, now: Mono) -> Option<Kind> {
+        let link = self.links.get_mut(&peer).filter(|it| it.word_asked.is_none())?;
+        link.word_asked = Some(now);
+        Some(Kind::Ask(is_used))
+    }
+
+    /// Those that have asked for word, and have been offered all of `table`. Send it before that changes.
+    pub fn take_askers(&mut self, table: &Table) -> Vec<P> {
+        let mut askers = std::mem::take(&mut self.askers);
+        askers.retain(|peer| {
+            self.links.get_mut(peer).is_some_and(|link| {
+                link.awaits_word = !link.has_been_offered(table);
+                !link.awaits_word
+            })
+        });
+        askers
+    }
+
+    /// The answers that now hold for the table too.
+    pub fn take_answers(&mut self) -> Vec<(P, Answer)> {
+        std::mem::take(&mut self.answers)
+    }
+
+    /// When the entry was decided that `peer` holds in `slot`, if the table would not take it.
+    pub fn refused(&self, peer: P, slot: Slot) -> Option<Wall> {
+        Some(self.links.get(&peer)?.refused.get(&slot)?.decided_at)
     }
 
     /// The connection has ended.
@@ -129,6 +172,10 @@ impl<P: Copy + Ord> Exchange<P> {
         trust: &TrustStore,
         now: Now,
     ) {
+        // Thousands of hosts ask, so this costs no look at the others.
+        if matches!(message, Kind::Ask(_)) && self.link(peer).has_been_offered(table) {
+            return self.askers.push(peer);
+        }
         self.due = Mono(0);
         let link = self.link(peer);
         link.is_stirred = true;
@@ -151,6 +198,18 @@ impl<P: Copy + Ord> Exchange<P> {
                 let slots = slots.chunks_exact(Slot::BYTES).take(PER_WANT);
                 link.wanted = Some(slots.filter_map(Slot::from_bytes).collect());
             }
+            Kind::Ask(_) => link.awaits_word = true,
+            Kind::Word(word) if link.answer.is_none() => {
+                link.answer = link.word_asked.map(|asked| {
+                    let answer = Answer {
+                        asked,
+                        words: Words::read(&word.told, asked, trust, now.wall),
+                        claimed: Claimed::read(word.claimed, now.wall),
+                        footing: word.footing.unwrap_or_default(),
+                    };
+                    (answer, link.offers.keys().copied().collect())
+                });
+            }
             Kind::Entries(entries) => self.on_entries(peer, &entries, table, trust, now),
             _ => {}
         }
@@ -168,6 +227,7 @@ impl<P: Copy + Ord> Exchange<P> {
         let (asked, source) = (std::mem::take(&mut link.asked), link.source());
         for offer in &asked {
             link.offers.remove(&offer.0);
+            link.answer.iter_mut().for_each(|(_, owed)| _ = owed.remove(&offer.0));
         }
         // An answer has what was in each slot after every offer that came before it.
         for raw in sent.entries.iter().take(asked.len()) {
@@ -203,10 +263,13 @@ impl<P: Copy + Ord> Exchange<P> {
         if !stirs_all && now.mono < self.due {
             return self.due;
         }
-        let Exchange { links, asked, has_refused, due, next_timeout, .. } = self;
+        let Exchange { links, asked, has_refused, due, next_timeout, askers, answers, .. } = self;
         *due = Mono::NEVER;
         for (&peer, link) in &mut *links {
             *due = link.offer(table, now.mono, |it| send(peer, it)).min(*due);
+            if link.has_been_offered(table) && std::mem::take(&mut link.awaits_word) {
+                askers.push(peer);
+            }
             link.is_stirred |= stirs_all;
             if link.budget.available(now.mono) == 0 {
                 *due = link.budget.ready_at(SIGNATURE_BYTES).min(*due);
@@ -224,13 +287,24 @@ impl<P: Copy + Ord> Exchange<P> {
             link.budget.spend(link.offers.len(), now.mono);
             link.offers.retain(|_, id| table.by_id(*id).is_none());
             link.refused.retain(|slot, head| link.offers.get(slot) == Some(&head.id));
-            let is_takeable =
-                |it| matches!(table.admit(it, link.source(), trust, now.wall), Ok(Some(_)));
+            let source = link.source();
+            let is_takeable = |it| matches!(table.admit(it, source, trust, now.wall), Ok(Some(_)));
             let offers = link.offers.iter().map(|(&slot, &id)| (slot, id));
             let mut lacking = offers
                 .filter(|offer| link.refused.get(&offer.0).is_none_or(is_takeable))
                 .peekable();
             let has_told_all = link.has_offered_all && lacking.peek().is_none();
+            let is_paid_up = |(_, owed): &mut (_, BTreeSet<Slot>)| {
+                owed.is_empty() || lacking.clone().all(|offer| !owed.contains(&offer.0))
+            };
+            if let Some((mut answer, _)) = link.answer.take_if(is_paid_up) {
+                for head in link.refused.values().filter(|it| table.is_behind(it)) {
+                    answer.words.forget(head.signer.isd());
+                    answer.footing = Footing::default();
+                }
+                link.word_asked = None;
+                answers.push((peer, answer));
+            }
             link.asked = lacking
                 .filter(|offer| asked.get(offer).is_none_or(|&until| until <= now.mono))
                 .take(PER_WANT)
@@ -260,7 +334,9 @@ impl<P: Copy + Ord> Exchange<P> {
             source: None,
             offers: BTreeMap::new(),
             refused: BTreeMap::new(),
-            is_doubted: false,
+            word_asked: None,
+            answer: None,
+            awaits_word: false,
             has_offered_all: false,
             has_told_all: false,
             asked: Vec::new(),
@@ -276,6 +352,10 @@ impl<P: Copy + Ord> Exchange<P> {
 impl Link {
     fn source(&self) -> Source {
         self.source.unwrap_or(Source::Anywhere)
+    }
+
+    fn has_been_offered(&self, table: &Table) -> bool {
+        self.offered == Some((table.generation(), true))
     }
 
     /// Returns when it has more to offer.

@@ -159,6 +159,27 @@ impl Table {
         self.bics_of(member.isd()).chain(self.get(Slot::of_member(member)))
     }
 
+    /// Whether the domain is known to have given or withdrawn any BIC.
+    pub fn has_bics_of(&self, isd: Isd) -> bool {
+        self.bics_of(isd).next().is_some()
+    }
+
+    /// Whether it has taken such an entry since it was at `generation`.
+    pub fn has_bics_since(&self, isd: Isd, generation: u64) -> bool {
+        self.since(generation).any(|(_, slot, _)| slot.of == IsdAs::new(isd, 0))
+    }
+
+    /// Whether an entry that it would not take says that a BIC has left the owner that it has here.
+    pub fn is_contradicted_by(&self, entry: &Entry) -> bool {
+        self.is_behind(entry.head())
+    }
+
+    pub(super) fn is_behind(&self, head: &Head) -> bool {
+        self.get(head.slot).map(Entry::head).is_some_and(|held| {
+            held.given_to.is_some() && held.given_to != head.given_to && head.overrides(held)
+        })
+    }
+
     fn bics_of(&self, isd: Isd) -> impl Iterator<Item = &Entry> {
         let [first, end] = [0, 1].map(|it| Slot::of_member(IsdAs::new(isd, it)));
         self.held.range(first..end).map(|(_, held)| &held.entry)
@@ -200,7 +221,7 @@ fn counted_for(head: &Head) -> impl Iterator<Item = IsdAs> {
     head.slot.bic.map(|_| head.slot.of).into_iter().chain(head.given_to)
 }
 
-fn key_of<'a>(
+pub(super) fn key_of<'a>(
     head: &Head,
     source: Source,
     trust: &'a TrustStore,

@@ -1,9 +1,12 @@
 //! Spreads [names](tessa_trust::names) over every connection to another replica, and to the hosts that ask.
 //!
-//! A replica that holds none says nothing until it is spoken to, and release 0.3 skips all of it.
+//! A replica that holds none speaks only to its siblings until it is asked, and release 0.3 skips all of it.
 
 mod own;
 mod saving;
+mod siblings;
+mod sources;
+mod votes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,32 +15,41 @@ use tessa_clock::Mono;
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::names::names_message::Kind;
-use tessa_proto::tessa::names::{Have, NamesMessage};
+use tessa_proto::tessa::names::{Have, NamesMessage, Vote, Word};
 use tessa_rpc::Peer;
-use tessa_trust::names::{Exchange, Source, Table};
+use tessa_trust::names::{Answer, Claimed, Exchange, Source, Table, Words};
+use tessa_wire::IsdAs;
 
 use self::own::Own;
 use self::saving::Saving;
+use self::siblings::Siblings;
+use self::sources::{Sources, is_central};
+use self::votes::Votes;
 use super::Credentials;
-use crate::context::{Cx, Event};
+use crate::context::{Cx, Event, Sender};
 
 /// How long after its start a replica may keep hosts waiting, while it hears what it has missed: as long as
 /// a revocation may take. Its neighbours may all be down, or on release 0.3.
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(5);
-/// A command that hangs loses its turn after this long. Its entry is then dated before the next one's, and gives way.
-const LONGEST_TURN: Duration = Duration::from_secs(20);
+/// How often a replica asks for word. That ages by so much at each of up to eight steps from a witness to a host.
+const ASK_GAP: Duration = Duration::from_millis(250);
 
 pub struct Names {
     table: Table,
     exchange: Exchange<Peer>,
     own: Own,
     saving: Saving,
+    siblings: Siblings,
+    sources: Sources,
+    votes: Votes,
+    words: Words,
+    /// The other replicas that it is connected to.
+    replicas: BTreeMap<Peer, Sender>,
+    next_ask: Mono,
     /// Whether it follows every replica that it is connected to.
     has_begun: bool,
-    /// Until it has caught up: when that is at the latest, and the hosts and siblings that wait to follow it.
+    /// Until it has caught up: when that is at the latest, and the hosts that wait to follow it.
     starting: Option<(Mono, BTreeMap<Peer, Kind>)>,
-    /// The command that may change names, and until when.
-    turn: Option<(Peer, Mono)>,
 }
 
 impl Names {
@@ -48,7 +60,12 @@ impl Names {
             own: Own::new(folder, None),
             saving: Saving::default(),
             has_begun: false,
-            turn: None,
+            siblings: Siblings::default(),
+            sources: Sources::default(),
+            votes: Votes::default(),
+            words: Words::default(),
+            replicas: BTreeMap::new(),
+            next_ask: Mono::NEVER,
             starting: Some((cx.now.mono + CATCH_UP_WITHIN, BTreeMap::new())),
         }
     }
@@ -67,7 +84,10 @@ impl Names {
 
     /// Takes up what an earlier run has saved.
     pub fn on_saved(&mut self, cx: &Cx, file: &[u8]) {
-        self.own.word = self.saving.restore(cx, file, &mut self.table);
+        if let Some(saved) = saving::read(file) {
+            self.own.word = self.saving.restore(cx, &saved, &mut self.table);
+            self.siblings.on_restored();
+        }
     }
 
     pub fn on_written(&mut self, cx: &mut Cx, result: Result<(), String>) {
@@ -80,18 +100,20 @@ impl Names {
             // By this a command tells it from a replica of release 0.3.
             send(cx, from, Kind::Have(Have::default()));
         }
+        if is_host || kind == Kind::Ask(true) {
+            self.begin(cx);
+        }
         match (kind, &mut self.starting) {
             (Kind::Save(sent), _) if is_host => {
                 self.saving.on_save(cx, from, &sent, &mut self.table)
             }
-            (Kind::Turn(_), _) if is_host => {
-                self.turn.take_if(|(_, until)| *until <= cx.now.mono);
-                let (holder, _) = *self.turn.get_or_insert((from, cx.now.mono + LONGEST_TURN));
-                send(cx, from, Kind::Turn(holder == from));
+            (Kind::Claim(claim), _) if is_host => {
+                self.saving.on_claim(cx, from, &claim, &self.table)
             }
-            (follow @ Kind::Follow(_), Some((_, waiting)))
-                if is_host || matches!(from, Peer::Sibling(_)) =>
-            {
+            (Kind::WantVote(is_for_domain), _) if is_host => {
+                self.votes.on_asked(from, is_for_domain, cx.now.mono)
+            }
+            (follow @ Kind::Follow(_), Some((_, waiting))) if is_host => {
                 _ = waiting.insert(from, follow)
             }
             (kind, _) => {
@@ -103,10 +125,18 @@ impl Names {
 
     pub fn on_event(&mut self, cx: &mut Cx, event: &Event) {
         match *event {
-            Event::Connected(sender) if self.has_begun => self.follow(cx, sender.peer),
+            Event::Connected(sender) if !matches!(sender.peer, Peer::Host(_)) => {
+                self.replicas.insert(sender.peer, sender);
+                let is_unread =
+                    matches!(sender.peer, Peer::Sibling(it) if !self.siblings.has_read(it));
+                if self.has_begun || is_unread {
+                    self.ask(cx, sender);
+                }
+            }
             Event::Gone(peer) => {
+                self.replicas.remove(&peer);
                 self.exchange.on_gone(peer);
-                self.turn.take_if(|(holder, _)| *holder == peer);
+                self.votes.on_gone(peer);
                 self.starting.iter_mut().for_each(|(_, waiting)| _ = waiting.remove(&peer));
             }
             _ => {}
@@ -125,29 +155,60 @@ impl Names {
             .for_each(|it| send(cx, peer, it));
     }
 
+    /// Names are in use.
+    fn begin(&mut self, cx: &Cx) {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.next_ask = cx.now.mono;
+        }
+    }
+
+    /// Follows another replica, and asks it for word if that would be believed.
+    fn ask(&mut self, cx: &mut Cx, replica: Sender) {
+        self.follow(cx, replica.peer);
+        if sources::is_believed(cx, replica) {
+            let ask = self.exchange.ask(replica.peer, self.has_begun, cx.now.mono);
+            ask.into_iter().for_each(|it| send(cx, replica.peer, it));
+        }
+    }
+
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
+        self.saving.wake_if_due(cx, &mut self.table);
         let mut due = self.own.poll(cx, &mut self.table);
-        let is_awaited = self.starting.as_ref().is_some_and(|it| !it.1.is_empty());
-        if !self.has_begun && (is_awaited || self.table.generation() > 0) {
-            self.has_begun = true;
-            Vec::from_iter(cx.connected()).iter().for_each(|it| self.follow(cx, it.peer));
+        if self.table.generation() > 0 {
+            self.begin(cx);
+        }
+        if self.next_ask <= cx.now.mono {
+            self.next_ask = cx.now.mono + ASK_GAP;
+            Vec::from_iter(self.replicas.values().copied())
+                .into_iter()
+                .for_each(|it| self.ask(cx, it));
+            self.give_word(cx);
+            if self.starting.is_none() {
+                self.sources.dial(cx, &self.words);
+            }
         }
         due = due.min(self.exchange(cx));
-        let has_caught_up = || {
-            cx.is_informed()
-                && !self.exchange.is_fetching()
-                && cx.connected().any(|it| self.exchange.has_heard(it.peer))
-        };
+        let has_word = || cx.now.mono < self.words.until(cx.me.isd(), &cx.trust, cx.now.wall);
         if let Some((_, waiting)) =
-            self.starting.take_if(|it| has_caught_up() || it.0 <= cx.now.mono)
+            self.starting.take_if(|it| it.0 <= cx.now.mono || self.has_begun && has_word())
         {
             for (host, follow) in waiting {
                 self.exchange.on_message(host, follow, &mut self.table, &cx.trust, cx.now);
             }
             due = due.min(self.exchange(cx));
         }
+        let vote = |cx: &Cx| Vote {
+            claimed: Some(self.saving.claimed().write()),
+            listed_at: self.own.listed_at(cx, &self.table).unwrap_or_default().0,
+            ..Vote::default()
+        };
+        due = due.min(self.votes.poll(cx, (&self.siblings, &self.words), vote));
+        // A file would ground the next start, so none is written of what the folder alone has said.
+        if self.siblings.is_grounded() || self.saving.is_awaited() {
+            due = due.min(self.saving.poll(cx, &self.table, self.own.word.as_ref()));
+        }
         let waits = self.starting.iter().filter(|it| !it.1.is_empty()).map(|it| it.0);
-        waits.fold(due, Mono::min).min(self.saving.poll(cx, &self.table, self.own.word.as_ref()))
+        waits.fold(due, Mono::min).min(self.next_ask)
     }
 
     fn exchange(&mut self, cx: &mut Cx) -> Mono {
@@ -155,7 +216,59 @@ impl Names {
         let due =
             self.exchange.poll(&self.table, &cx.trust, cx.now, |to, it| messages.push((to, it)));
         messages.into_iter().for_each(|(to, kind)| send(cx, to, kind));
+        self.exchange
+            .take_answers()
+            .into_iter()
+            .for_each(|(from, it)| self.on_answer(cx, from, it));
+        let is_read = |it: &Sender| it.isd_as != cx.me && self.exchange.has_heard(it.peer);
+        if self.has_begun && !self.siblings.is_grounded() && self.replicas.values().any(is_read) {
+            self.siblings.on_other_member_read();
+        }
+        self.siblings.poll(cx);
+        let askers = self.exchange.take_askers(&self.table);
+        if !askers.is_empty() {
+            self.give_word(cx);
+        }
+        askers.into_iter().for_each(|to| send(cx, to, Kind::Word(self.word_for(cx, to))));
         due
+    }
+
+    fn on_answer(&mut self, cx: &Cx, from: Peer, answer: Answer) {
+        self.words.merge(&answer.words);
+        self.sources.on_words(from, &answer.words);
+        if let Peer::Sibling(sibling) = from {
+            self.saving.on_claimed(answer.claimed);
+            self.siblings.on_read(sibling, answer);
+        } else if self.is_fellow(cx, from) {
+            self.saving.on_claimed(Claimed { bics: answer.claimed.bics, ..Claimed::default() });
+        }
+    }
+
+    fn give_word(&mut self, cx: &Cx) {
+        if is_central(cx, cx.me) {
+            self.siblings.give_word(cx, self.saving.is_stored(cx, &self.table), &mut self.words);
+        }
+    }
+
+    /// Whether both ends are cores or witnesses of one domain. Claims to its BICs pass only between those.
+    fn is_fellow(&self, cx: &Cx, peer: Peer) -> bool {
+        let is_one = |it: IsdAs| it.isd() == cx.me.isd() && is_central(cx, it);
+        is_one(cx.me) && self.replicas.get(&peer).is_some_and(|it| is_one(it.isd_as))
+    }
+
+    fn word_for(&self, cx: &Cx, asker: Peer) -> Word {
+        if matches!(asker, Peer::Host(_)) {
+            return Word { told: self.words.for_hosts(&cx.trust, cx.now), ..Word::default() };
+        }
+        let (mut told, is_fellow) = (self.words.tell(cx.now.mono), self.is_fellow(cx, asker));
+        // What a witness has stored goes only where its claims do.
+        told.retain(|it| it.of == 0 || is_fellow);
+        let footing = self.siblings.footing(self.saving.is_stored(cx, &self.table));
+        Word { told, claimed: Some(self.saving.claimed().write()), footing: Some(footing) }
+    }
+
+    pub fn words(&self) -> &Words {
+        &self.words
     }
 
     pub fn table(&self) -> &Table {
@@ -168,6 +281,7 @@ impl Names {
         self.saving.report(snapshot);
         if self.starting.is_none() {
             self.own.report(cx, &self.table, snapshot);
+            sources::report(cx, &self.words, &self.table, snapshot);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Mono, Wall};
 use tessa_ops::Snapshot;
 use tessa_trust::names::{Book, Entry, Says, Slot, Source, Table};
 use tessa_trust::{Authority, PublicKey};
@@ -110,6 +110,14 @@ impl Own {
         self.folder.iter().find(|it| it.slot() == Slot::of_member(cx.me))
     }
 
+    /// When the last list was decided that the next must start from.
+    pub fn listed_at(&self, cx: &Cx, table: &Table) -> Option<Wall> {
+        let slot = Slot::of_member(cx.me);
+        let held = table.get(slot).filter(|_| table.standing(slot, &cx.trust, cx.now.wall).is_ok());
+        let word = self.word.iter().filter(|it| !is_revoked(cx, it));
+        word.chain(held).map(Entry::decided_at).max()
+    }
+
     /// What only the network says may be the word of a revoked key's thief, and ends with that key.
     fn sign_again(&self, cx: &Cx, table: &mut Table) {
         let (slot, trust, now) = (Slot::of_member(cx.me), &cx.trust, cx.now.wall);
@@ -139,13 +147,13 @@ impl Own {
     pub fn report(&self, cx: &Cx, table: &Table, snapshot: &mut Snapshot) {
         let (slot, trust, now) = (Slot::of_member(cx.me), &cx.trust, cx.now.wall);
         let concerns_us = |it: &Entry| match *it.says() {
-            Says::Owner(bic, Some(owner)) if owner == cx.me || cx.member.topology.core => Some(bic),
+            Says::Owner(bic, owner) if owner == Some(cx.me) || cx.member.topology.core => Some(bic),
             _ => None,
         };
         let mut ending = table.by_replaced_roots(cx.me.isd(), trust).filter_map(concerns_us);
         if let Some(bic) = ending.next() {
             snapshot.alarm(format!(
-                "the BIC {bic} and {} more were given by a root that is replaced, and end with it; a \
+                "the BIC {bic} and {} more were given or withdrawn by a root that is replaced, and end with it; a \
                  holder of a new root must run `tessa pki trc publish` again",
                 ending.count()
             ));

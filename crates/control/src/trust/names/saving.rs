@@ -11,9 +11,10 @@ use tessa_proto::tessa::names::names_message::Kind;
 use tessa_proto::tessa::names::{Entries, SavedNames};
 use tessa_rpc::Peer;
 use tessa_trust::Hash;
-use tessa_trust::names::{Entry, Source, Table};
+use tessa_trust::names::{Claimed, Entry, Source, Table};
 
 use super::send;
+use super::sources::is_central;
 use crate::context::{Action, Cx};
 
 /// From one write to the next, unless a command waits. The file has about 1 MB for 420 members.
@@ -23,13 +24,21 @@ const MAX_WAITING: usize = 64;
 /// The entries that all hosts may hand over, a second and at once: a tenth of a core, and a full domain's twice.
 const ENTRIES: Budget = Budget::new(1000, 8192);
 
+/// A state of what is kept: the table's generation, and how often anything else has changed. Both only grow.
+type Version = (u64, u64);
+
 pub struct Saving {
-    /// The table's generation that is on disk, and the one that is on its way there.
-    written: u64,
-    writing: Option<u64>,
+    /// The version that is on disk, and the one that is on its way there.
+    written: Version,
+    writing: Option<Version>,
     not_before: Mono,
-    /// Each with the generation that it waits for.
-    waiting: Vec<(Peer, u64)>,
+    /// Each with the version that it waits for.
+    waiting: Vec<(Peer, Version)>,
+    claimed: Claimed,
+    other_changes: u64,
+    /// Saved entries that the table would not take at the start, as during a ban, and the trust store's generation
+    /// when they were last tried. A running table would have kept them.
+    dormant: (Vec<Entry>, u64),
     budget: Budget,
     failure: Option<String>,
 }
@@ -37,72 +46,148 @@ pub struct Saving {
 impl Default for Saving {
     fn default() -> Saving {
         let (written, writing, not_before, waiting, failure) = Default::default();
-        Saving { written, writing, not_before, waiting, budget: ENTRIES, failure }
+        let (claimed, other_changes, dormant) = Default::default();
+        let budget = ENTRIES;
+        Saving {
+            written,
+            writing,
+            not_before,
+            waiting,
+            claimed,
+            other_changes,
+            dormant,
+            budget,
+            failure,
+        }
     }
+}
+
+/// What a file holds, unless it is missing or damaged.
+pub fn read(file: &[u8]) -> Option<SavedNames> {
+    let (sum, rest) = file.split_first_chunk::<32>()?;
+    let saved = SavedNames::decode(rest).ok().filter(|_| Hash::Sha256.of([rest]).as_ref() == sum);
+    if saved.is_none() {
+        tracing::error!("the file of names is damaged, so they are fetched from other replicas");
+    }
+    saved
 }
 
 impl Saving {
     /// Adds a file's entries to `table`, and returns the member's own word.
-    pub fn restore(&mut self, cx: &Cx, file: &[u8], table: &mut Table) -> Option<Entry> {
-        let (sum, rest) = file.split_first_chunk::<32>()?;
-        let saved =
-            SavedNames::decode(rest).ok().filter(|_| Hash::Sha256.of([rest]).as_ref() == sum);
-        let Some(saved) = saved else {
-            tracing::error!(
-                "the file of names is damaged, so they are fetched from other replicas"
-            );
-            return None;
-        };
-        for entry in saved.entries.iter().flat_map(|raw| Entry::parse(raw)) {
-            drop(table.add(&entry, Source::OwnMember, &cx.trust, cx.now.wall));
-        }
-        self.written = table.generation();
+    pub fn restore(&mut self, cx: &Cx, saved: &SavedNames, table: &mut Table) -> Option<Entry> {
+        self.dormant.0 = saved.entries.iter().flat_map(|raw| Entry::parse(raw)).collect();
+        self.wake(cx, table);
+        self.claimed = Claimed::read(saved.claimed, cx.now.wall);
+        self.written = self.version(table);
         Entry::parse(&saved.own).ok().filter(|it| it.signed_by() == cx.me)
     }
 
+    /// An entry stays dormant until the table takes it, or has a later one.
+    fn wake(&mut self, cx: &Cx, table: &mut Table) {
+        self.dormant.1 = cx.trust.generation();
+        self.dormant
+            .0
+            .retain(|it| table.add(it, Source::OwnMember, &cx.trust, cx.now.wall).is_err());
+    }
+
+    pub fn wake_if_due(&mut self, cx: &Cx, table: &mut Table) {
+        if self.dormant.1 != cx.trust.generation() {
+            self.wake(cx, table);
+        }
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn claimed(&self) -> Claimed {
+        self.claimed
+    }
+
+    /// Another replica knows of these claims.
+    pub fn on_claimed(&mut self, Claimed { list, bics }: Claimed) {
+        let raised =
+            Claimed { list: list.max(self.claimed.list), bics: bics.max(self.claimed.bics) };
+        self.other_changes += u64::from(std::mem::replace(&mut self.claimed, raised) != raised);
+    }
+
+    /// Whether the disk has the claims, and all that the table has of the domain's BICs.
+    pub fn is_stored(&self, cx: &Cx, table: &Table) -> bool {
+        self.written.1 == self.other_changes && !table.has_bics_since(cx.me.isd(), self.written.0)
+    }
+
+    pub fn on_claim(&mut self, cx: &mut Cx, host: Peer, claim: &[u8], table: &Table) {
+        let taken = self.admit(cx).and_then(|()| {
+            self.claimed.take(claim, cx.me, &cx.trust, cx.now.wall).map_err(|it| it.to_string())
+        });
+        if taken == Ok(false) {
+            return send(cx, host, Kind::Outbid(true));
+        }
+        self.other_changes += u64::from(taken.is_ok());
+        self.answer(cx, host, taken.map(drop), table);
+    }
+
     pub fn on_save(&mut self, cx: &mut Cx, host: Peer, sent: &Entries, table: &mut Table) {
-        let take = |raw: &bytes::Bytes| {
-            if !self.budget.take(cx.now.mono) {
-                return Err("too many entries have been handed over lately".to_owned());
-            }
+        let taken = sent.entries.iter().try_for_each(|raw| {
+            self.admit(cx)?;
             let entry = Entry::parse(raw).map_err(|it| it.to_string())?;
             table
                 .add(&entry, Source::Anywhere, &cx.trust, cx.now.wall)
                 .map_err(|it| it.to_string())?;
             let is_held = table.get(entry.slot()).is_some_and(|held| held.says() == entry.says());
             is_held.then_some(()).ok_or_else(|| "a later change has overridden it".to_owned())
-        };
-        let taken = match self.waiting.len() < MAX_WAITING {
-            true => sent.entries.iter().try_for_each(take),
-            false => Err("too many commands wait for the disk".to_owned()),
-        };
+        });
+        self.answer(cx, host, taken, table);
+    }
+
+    fn admit(&mut self, cx: &Cx) -> Result<(), String> {
+        if self.waiting.len() >= MAX_WAITING {
+            Err("too many commands wait for the disk".to_owned())
+        } else if !self.budget.take(cx.now.mono) {
+            Err("too many entries have been handed over lately".to_owned())
+        } else {
+            Ok(())
+        }
+    }
+
+    fn answer(&mut self, cx: &mut Cx, host: Peer, taken: Result<(), String>, table: &Table) {
+        let version = self.version(table);
         match taken {
-            Ok(()) if self.written < table.generation() => {
-                self.waiting.push((host, table.generation()))
-            }
+            Ok(()) if self.written < version => self.waiting.push((host, version)),
             taken => send(cx, host, Kind::Saved(taken.err().unwrap_or_default())),
         }
     }
 
+    fn version(&self, table: &Table) -> Version {
+        (table.generation(), self.other_changes)
+    }
+
     pub fn on_written(&mut self, cx: &mut Cx, result: Result<(), String>) {
-        let generation = self.writing.take().expect("only a write that has begun ends");
+        let version = self.writing.take().expect("only a write that has begun ends");
         self.failure = result.err();
-        self.written = if self.failure.is_none() { generation } else { self.written };
-        for (host, _) in self.waiting.extract_if(.., |it| it.1 <= generation) {
+        self.written = if self.failure.is_none() { version } else { self.written };
+        for (host, _) in self.waiting.extract_if(.., |it| it.1 <= version) {
             send(cx, host, Kind::Saved(self.failure.clone().unwrap_or_default()));
         }
     }
 
     pub fn poll(&mut self, cx: &mut Cx, table: &Table, word: Option<&Entry>) -> Mono {
-        if self.writing.is_some() || self.written == table.generation() {
+        if self.writing.is_some() || self.written == self.version(table) {
             return Mono::NEVER;
-        } else if self.waiting.is_empty() && cx.now.mono < self.not_before {
+        }
+        // A command at another witness may wait for it.
+        let is_awaited = self.is_awaited()
+            || self.failure.is_none() && is_central(cx, cx.me) && !self.is_stored(cx, table);
+        if !is_awaited && cx.now.mono < self.not_before {
             return self.not_before;
         }
-        (self.writing, self.not_before) = (Some(table.generation()), cx.now.mono + WRITE_GAP);
-        let (entries, own) =
-            (table.entries().map(Entry::encode).collect(), word.map(Entry::encode));
-        let saved = SavedNames { entries, own: own.unwrap_or_default() }.encode_to_vec();
+        (self.writing, self.not_before) = (Some(self.version(table)), cx.now.mono + WRITE_GAP);
+        let saved = SavedNames {
+            entries: table.entries().chain(&self.dormant.0).map(Entry::encode).collect(),
+            own: word.map(Entry::encode).unwrap_or_default(),
+            claimed: Some(self.claimed.write()),
+        };
+        let saved = saved.encode_to_vec();
         cx.act(Action::SaveNames([Hash::Sha256.of([&saved[..]]).as_ref(), &saved].concat()));
         Mono::NEVER
     }

@@ -15,6 +15,7 @@ use tessa_path::Path;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
+use tessa_trust::names::{WORD_RUNS_LOW, Words};
 use tessa_trust::news::{self, Answer, Asks};
 use tessa_trust::{Material, Signer, TrustStore};
 use tessa_wire::{Host as HostAddr, IsdAs, ScionAddr};
@@ -63,8 +64,6 @@ pub trait Asker {
     fn signer(&self, trust: &TrustStore, now: Now) -> Signer;
     /// Sends a question.
     fn send(&mut self, question: Question<'_>);
-    /// Sends a traceroute request to the router at which `path` enters `member`. Only a host that uses names is asked to.
-    fn sound(&mut self, member: IsdAs, path: &Path, number: u16);
 }
 
 pub(super) struct Elsewhere {
@@ -98,6 +97,8 @@ struct Asked {
     heard: Option<Mono>,
     /// When it was last shown a proof.
     proved: Option<Mono>,
+    /// When it last had word on names, or else when it was first asked.
+    gave_word: Mono,
 }
 
 impl Asked {
@@ -126,16 +127,13 @@ impl Elsewhere {
 }
 
 impl Directory {
-    /// Asks other members' replicas for trust material, and sounds the owners of names, as far as that is
-    /// needed and due. Returns when to be called again at the latest. Call it after each poll and each answer too.
+    /// Asks other members' replicas for trust material, if that is needed and due. Returns when to be
+    /// called again at the latest. Call it after each poll and each answer too.
     pub fn ask_elsewhere(&mut self, asker: &mut impl Asker, now: Now) -> Mono {
-        let due = self.ask_for_trust(asker, now);
-        self.names.as_mut().map_or(due, |it| it.reach.sound(&self.host, asker, now.mono).min(due))
-    }
-
-    fn ask_for_trust(&mut self, asker: &mut impl Asker, now: Now) -> Mono {
         self.elsewhere.can_ask = true;
         let doubted_from = self.fetcher.replicas.currency.doubted_from();
+        let doubted_from =
+            doubted_from.min(self.names.as_ref().map_or(Mono::NEVER, |it| it.runs_low_from()));
         if now.mono < doubted_from {
             self.elsewhere.asking = None;
             return doubted_from;
@@ -180,9 +178,9 @@ impl Directory {
         due
     }
 
-    /// Whether answers may come, for [`Directory::on_answer_from_elsewhere`] or [`Directory::on_sounded`].
+    /// Whether answers may come, for [`Directory::on_answer_from_elsewhere`].
     pub fn asks_elsewhere(&self) -> bool {
-        self.elsewhere.asking.is_some() || self.names.as_ref().is_some_and(|it| it.reach.is_used())
+        self.elsewhere.asking.is_some()
     }
 
     /// Takes the payload of a packet that [`news::is_news`].
@@ -194,13 +192,20 @@ impl Directory {
         it.heard = Some(now.mono);
         let piece = it.source.on_answer(answer, (trust, self.names.as_ref().map(|it| &it.table)));
         *confirmed = it.source.take_confirmation().map(|at| (at, it.to.isd_as)).max(*confirmed);
-        let piece = match (piece, &mut self.names) {
-            (Some(Piece::Trust(piece)), _) => piece,
-            (Some(Piece::Names(entry)), Some(names)) => {
-                return asking.hurry |= names.learn(entry, trust, now);
+        if let Some(names) = &mut self.names {
+            if let Some(Piece::Names(entry)) = &piece {
+                asking.hurry |= names.learn(entry.clone(), trust, now);
             }
-            _ => return,
-        };
+            if let Some((asked, told)) = it.source.take_word() {
+                it.gave_word = if told.is_empty() { it.gave_word } else { now.mono };
+                names.on_words_from_elsewhere(
+                    Words::read(&told, asked, trust, now.wall),
+                    trust,
+                    now,
+                );
+            }
+        }
+        let Some(Piece::Trust(piece)) = piece else { return };
         asking.hurry |= matches!(piece, Material::Trc(_));
         match trust.learn(piece.clone(), now.wall) {
             Ok(true) => asking.retry_waiting(trust, now),
@@ -224,7 +229,9 @@ impl Directory {
         let asked = &mut asking.asked;
         asked.retain(|it| it.answers(now.mono));
         asked.truncate(ENOUGH);
-        if asked.len() == ENOUGH && now.mono - asked[0].began >= TURN {
+        let lacks_word =
+            self.names.is_some() && asked.iter().all(|it| now.mono - it.gave_word > WORD_RUNS_LOW);
+        if asked.len() == ENOUGH && (lacks_word || now.mono - asked[0].began >= TURN) {
             asked.remove(0);
         }
         asked.retain_mut(|it| {
@@ -251,7 +258,15 @@ impl Directory {
                 // A router takes the port for a replica's number, modulo their count.
                 let to = ScionAddr { isd_as: member, host: HostAddr::CONTROL, port: rng.u16(1..) };
                 let (source, began) = (Source::default(), now.mono);
-                asked.push(Asked { to, path, source, began, heard: None, proved: None });
+                asked.push(Asked {
+                    to,
+                    path,
+                    source,
+                    began,
+                    heard: None,
+                    proved: None,
+                    gave_word: began,
+                });
             }
         }
         asked.iter_mut().for_each(|it| it.source.begin_round());

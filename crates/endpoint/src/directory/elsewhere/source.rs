@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tessa_clock::Mono;
+use tessa_proto::tessa::names::Told;
 use tessa_trust::names::{Entry, Table};
 use tessa_trust::news::{Answer, Asks, List, Part, Question};
 use tessa_trust::{Material, MaterialId, TrustStore};
@@ -28,6 +29,8 @@ pub(super) struct Source {
     pub ticket: Bytes,
     /// How many new questions this round still allows.
     allowance: usize,
+    /// What came with the last page of names.
+    told: Vec<Told>,
 }
 
 #[derive(Default)]
@@ -109,7 +112,7 @@ impl Source {
         open.is_due = false;
         let (number, ticket) = (open.number, self.ticket.clone());
         let question = Question { number, ticket, asks: Some(asks), ..Question::default() };
-        Some((question, open.piece.is_some() || after < last))
+        Some((question, open.piece.is_some() || after < last || open.list == NAMES))
     }
 
     /// What to ask next about one list: for a piece, or else for a page.
@@ -127,7 +130,7 @@ impl Source {
         let is_asked = self.open.iter().any(|open| open.list == list && open.piece.is_none());
         let is_due = match is_behind {
             true => listing.is_due || is_urgent || list == NAMES || hurry,
-            false => listing.is_due && is_urgent,
+            false => listing.is_due && (is_urgent || list == NAMES),
         };
         (is_due && !is_asked).then(|| listing.is_due = false).map(|()| None)
     }
@@ -145,12 +148,17 @@ impl Source {
         self.lists.iter_mut().zip(ends).for_each(|(list, last)| list.last = last);
         if std::mem::replace(&mut self.run, answer.run) != answer.run {
             self.open.clear();
-            self.lists.iter_mut().for_each(|list| (list.up_to, list.is_due) = (0, true));
+            self.lists
+                .iter_mut()
+                .for_each(|list| (list.up_to, list.is_due, list.ended) = (0, true, None));
         }
         let Some((_, part)) = &mut open.piece else {
             let listing = &mut self.lists[open.list];
             listing.ids.extend(MaterialId::split(&answer.content).filter(|&id| lacks(held, id)));
-            listing.ended = (answer.up_to == answer.last).then_some(open.asked);
+            listing.ended = (answer.up_to == listing.last).then_some(open.asked);
+            if open.list == NAMES {
+                self.told = answer.told;
+            }
             (listing.up_to, listing.is_due) = (answer.up_to, false);
             return None;
         };
@@ -171,8 +179,17 @@ impl Source {
 
     /// The time as of which all urgent pieces that it has have come, if that is news.
     pub fn take_confirmation(&mut self) -> Option<Mono> {
-        let listing = &mut self.lists[URGENT];
-        let is_fetching = self.open.iter().any(|it| it.list == URGENT && it.piece.is_some());
+        self.take_end(URGENT)
+    }
+
+    /// The same for its names, with the word that it gave for them.
+    pub fn take_word(&mut self) -> Option<(Mono, Vec<Told>)> {
+        self.take_end(NAMES).map(|asked| (asked, std::mem::take(&mut self.told)))
+    }
+
+    fn take_end(&mut self, list: usize) -> Option<Mono> {
+        let listing = &mut self.lists[list];
+        let is_fetching = self.open.iter().any(|it| it.list == list && it.piece.is_some());
         listing.ended.take_if(|_| listing.ids.is_empty() && !is_fetching)
     }
 }

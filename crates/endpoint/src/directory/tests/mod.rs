@@ -5,7 +5,6 @@ mod link_news;
 mod memory;
 mod pacing;
 mod patches;
-mod reach;
 mod repairs;
 mod rollover;
 mod routes;

@@ -3,146 +3,228 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use tessa_clock::Clock;
+use tessa_clock::{Clock, Wall};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::names::names_message::Kind;
-use tessa_proto::tessa::names::{Entries, NamesMessage};
+use tessa_proto::tessa::names::{Entries, NamesMessage, Vote};
 use tessa_rpc::HostLink;
-use tessa_trust::names::{Entry, Exchange, Source, Table};
+use tessa_trust::names::{Claim, Claimed, Entry, Exchange, Slot, Source, Table};
 use tessa_trust::{TrustStore, feed};
 
 use super::super::Net;
 use super::super::replicas::{SAVE_TIMEOUT, TIMEOUT, ask_all};
 
-/// A replica that has just started answers within 5 s.
-const START_TIMEOUT: Duration = Duration::from_secs(6);
-/// Longer than another command can keep its turn.
-const TURN_TIMEOUT: Duration = Duration::from_secs(30);
 /// So many entries of BICs fit the largest message that a host may send.
 const PER_SAVE: usize = 512;
 
-/// What the replicas hold, and why those that have not told all did not.
-pub struct Heard {
+/// Names, and the trust material that verifies them.
+pub struct Held {
     pub table: Table,
-    pub replicas: usize,
-    pub failures: Vec<String>,
+    pub trust: TrustStore,
 }
 
-impl Heard {
-    /// A majority has every change that was reported as made.
-    pub fn by_majority(self) -> Result<Table> {
-        let failures = self.failures.join("; ");
-        ensure!(
-            2 * self.failures.len() < self.replicas,
-            "no majority of the replicas has told its names: {failures}"
-        );
-        Ok(self.table)
+/// What the replicas that were waited for have said, and why the others have not.
+pub struct Answers<T> {
+    pub given: Vec<T>,
+    failures: Vec<(SocketAddr, io::Error)>,
+}
+
+/// What a majority that has caught up says of one slot.
+pub struct Reading {
+    /// The latest date that a command has claimed.
+    pub claimed: Wall,
+    /// A change must start from an entry that was decided no earlier than this.
+    pub decided: Wall,
+}
+
+impl<T> Answers<T> {
+    /// A majority has every change that was reported as made. It is said to have `done` that.
+    pub fn by_majority(self, done: &str) -> Result<Vec<T>> {
+        ensure!(self.is_majority(), "no majority of the replicas {done}: {}", self.failures());
+        Ok(self.given)
+    }
+
+    pub fn is_majority(&self) -> bool {
+        self.given.len() > self.failures.len()
+    }
+
+    /// Whether the folder has no replicas that could have confirmed a name.
+    pub fn has_no_names(&self) -> bool {
+        let old = self.failures.iter().filter(|it| it.1.kind() == ErrorKind::Unsupported);
+        2 * old.count() >= self.given.len() + self.failures.len()
+    }
+
+    pub fn failures(&self) -> String {
+        Vec::from_iter(self.failures.iter().map(|(replica, why)| format!("{replica}: {why}")))
+            .join("; ")
     }
 }
 
-/// Waits until a majority lets no other command change names, which lasts while the links are kept. A member's
-/// services are one entry, so of two changes that start from the same, one would be lost. `None` if too few answer.
-pub fn take_turn(net: &Net) -> Result<Option<Vec<HostLink>>> {
-    let ask = |replica| {
-        let mut link = HostLink::connect(replica).ok()?;
-        link.send(body(Kind::Turn(true)));
-        let is_given = next(&mut link, TIMEOUT).ok()? == body(Kind::Turn(true));
-        Some(is_given.then_some(link))
-    };
-    let began = Instant::now();
-    loop {
-        let answers = ask_all(net, |replica, _| ask(replica))?;
-        let (replicas, answered) = (answers.len(), answers.iter().flatten().count());
-        let given = Vec::from_iter(answers.into_iter().flatten().flatten());
-        if 2 * given.len() > replicas {
-            return Ok(Some(given));
-        } else if 2 * answered <= replicas {
-            return Ok(None);
-        }
-        ensure!(began.elapsed() < TURN_TIMEOUT, "other commands keep changing the names");
-        drop(given);
-        thread::sleep(Duration::from_millis(fastrand::u64(10..100)));
+impl Held {
+    pub fn new(trust: TrustStore) -> Held {
+        Held { table: Table::default(), trust }
+    }
+
+    /// Adds what the replicas hold.
+    pub fn learn(&mut self, net: &Net) -> Result<Answers<()>> {
+        let held = Mutex::new(self);
+        ask_majority(net, |call| call.fetch(&held).map(drop))
+    }
+
+    /// The same from a majority that has caught up and, `in_domain`, has been through a quorum of its root holders.
+    pub fn read(&mut self, net: &Net, slot: Slot, in_domain: bool) -> Result<Reading> {
+        let held = Mutex::new(self);
+        let answers = ask_majority(net, |call| {
+            let (vote, exchange) = (call.vote(in_domain)?, call.fetch(&held)?);
+            let decided = match slot.is_of_bic() {
+                true => exchange.refused((), slot).unwrap_or_default(),
+                false => Wall(vote.listed_at),
+            };
+            Ok((Claimed::read(vote.claimed, Clock::system().now().wall).of(slot), decided))
+        })?;
+        let latest = |a: (Wall, Wall), b: (Wall, Wall)| (a.0.max(b.0), a.1.max(b.1));
+        let readings = answers.by_majority("has told its names")?.into_iter();
+        let (claimed, decided) = readings.fold(Default::default(), latest);
+        Ok(Reading { claimed, decided })
     }
 }
 
-pub fn learn(net: &Net, trust: &TrustStore) -> Result<Heard> {
-    let table = Mutex::default();
-    let ask =
-        |replica, _| fetch(replica, &table, trust).err().map(|why| format!("{replica}: {why}"));
-    let answers = ask_all(net, ask)?;
-    let table = table.into_inner().expect("no thread has panicked");
-    Ok(Heard { table, replicas: answers.len(), failures: answers.into_iter().flatten().collect() })
-}
-
-fn fetch(replica: SocketAddr, table: &Mutex<Table>, trust: &TrustStore) -> io::Result<()> {
-    let (mut link, mut exchange, clock) =
-        (HostLink::connect(replica)?, Exchange::default(), Clock::system());
-    let table = || table.lock().expect("no thread has panicked");
-    exchange.follow((), Source::OwnMember, &table()).into_iter().for_each(|it| link.send(body(it)));
-    // A replica of release 0.3 answers only this.
-    link.send(Body::Trust(feed::subscribe(trust)));
-    let mut knows_names = false;
-    while !exchange.has_heard(()) {
-        match next(&mut link, if knows_names { START_TIMEOUT } else { TIMEOUT })? {
-            Body::Names(NamesMessage { kind: Some(kind) }) => {
-                let (mut table, now) = (table(), clock.now());
-                knows_names = true;
-                exchange.on_message((), kind, &mut table, trust, now);
-                exchange.poll(&table, trust, now, |(), kind| link.send(body(kind)));
-            }
-            Body::Trust(_) if !knows_names => return Err(io::Error::other("it runs release 0.3")),
-            _ => {}
-        }
+/// Returns whether a majority has `claim` on disk. If not, another command was ahead of it.
+pub fn stake(net: &Net, claim: &Claim) -> Result<bool> {
+    let answers = ask_majority(net, |call| call.save(Kind::Claim(claim.encode())))?;
+    let is_rivalled = answers.failures.iter().any(|it| it.1.kind() == ErrorKind::ResourceBusy);
+    if is_rivalled && !answers.is_majority() {
+        return Ok(false);
     }
-    Ok(())
+    answers.by_majority("allows a change").map(|_| true)
 }
 
 /// Succeeds once a majority has `entries` on disk.
 pub fn hand_over(net: &Net, entries: &[Entry]) -> Result<()> {
-    let save = |replica| {
-        let mut link = HostLink::connect(replica)?;
-        entries.chunks(PER_SAVE).try_for_each(|page| {
-            link.send(body(Kind::Save(Entries {
-                entries: page.iter().map(Entry::encode).collect(),
-            })));
-            match next(&mut link, SAVE_TIMEOUT)? {
-                Body::Names(NamesMessage { kind: Some(Kind::Saved(why)) }) if why.is_empty() => {
-                    Ok(())
-                }
-                Body::Names(NamesMessage { kind: Some(Kind::Saved(why)) }) => {
-                    Err(io::Error::other(why))
-                }
-                _ => Err(ErrorKind::InvalidData.into()),
-            }
-        })
-    };
+    let save =
+        |page: &[Entry]| Kind::Save(Entries { entries: page.iter().map(Entry::encode).collect() });
     let answers =
-        ask_all(net, |replica, _| save(replica).err().map(|why| format!("{replica}: {why}")))?;
-    let failures = Vec::from_iter(answers.iter().flatten().cloned());
-    ensure!(
-        2 * failures.len() < answers.len(),
-        "no majority of the replicas has the names on disk, so the change may or may not hold; run the command again: {}",
-        failures.join("; ")
-    );
-    Ok(())
+        ask_majority(net, |call| entries.chunks(PER_SAVE).try_for_each(|it| call.save(save(it))))?;
+    answers.by_majority("has the names on disk").map(drop)
 }
 
-fn body(kind: Kind) -> Body {
-    Body::Names(NamesMessage { kind: Some(kind) })
-}
-
-fn next(link: &mut HostLink, patience: Duration) -> io::Result<Body> {
-    let began = Instant::now();
-    loop {
-        link.flush()?;
-        match link.receive()? {
-            Some(body) => return Ok(body),
-            None if began.elapsed() > patience => return Err(ErrorKind::TimedOut.into()),
-            None => thread::sleep(Duration::from_millis(1)),
+/// Calls all replicas at once, until a majority has answered or all have failed.
+fn ask_majority<T: Send>(
+    net: &Net,
+    ask: impl Fn(&mut Call) -> io::Result<T> + Sync,
+) -> Result<Answers<T>> {
+    let answered = AtomicUsize::new(0);
+    let all = ask_all(net, |replica, replicas| {
+        let link = HostLink::connect(replica);
+        let answer = link.and_then(|link| ask(&mut Call { link, answered: &answered, replicas }));
+        answered.fetch_add(answer.is_ok().into(), Relaxed);
+        answer.map_err(|why| (replica, why))
+    })?;
+    let mut answers = Answers { given: Vec::new(), failures: Vec::new() };
+    for answer in all {
+        match answer {
+            Ok(it) => answers.given.push(it),
+            Err(it) => answers.failures.push(it),
         }
     }
+    Ok(answers)
+}
+
+/// A connection to one of the member's `replicas`.
+struct Call<'a> {
+    link: HostLink,
+    answered: &'a AtomicUsize,
+    replicas: usize,
+}
+
+impl Call<'_> {
+    fn vote(&mut self, in_domain: bool) -> io::Result<Vote> {
+        self.send(Kind::WantVote(in_domain));
+        let answer = self.next(SAVE_TIMEOUT).map_err(|error| match error.kind() {
+            ErrorKind::TimedOut => io::Error::other("it is silent, or runs an earlier release"),
+            _ => error,
+        });
+        match answer? {
+            Body::Names(NamesMessage { kind: Some(Kind::Vote(vote)) }) => {
+                unless_refused(&vote.refusal).map(|()| vote)
+            }
+            _ => Err(ErrorKind::InvalidData.into()),
+        }
+    }
+
+    fn save(&mut self, what: Kind) -> io::Result<()> {
+        self.send(what);
+        match self.next(SAVE_TIMEOUT)? {
+            Body::Names(NamesMessage { kind: Some(Kind::Saved(why)) }) => unless_refused(&why),
+            Body::Names(NamesMessage { kind: Some(Kind::Outbid(_)) }) => {
+                Err(ErrorKind::ResourceBusy.into())
+            }
+            _ => Err(ErrorKind::InvalidData.into()),
+        }
+    }
+
+    /// Takes all the replica's trust material before any of its names, so that those verify as they do there.
+    fn fetch(&mut self, held: &Mutex<&mut Held>) -> io::Result<Exchange<()>> {
+        let (mut exchange, clock) = (Exchange::default(), Clock::system());
+        let held = || held.lock().expect("no thread has panicked");
+        exchange
+            .follow((), Source::OwnMember, &held().table)
+            .into_iter()
+            .for_each(|it| self.send(it));
+        // A replica of release 0.3 answers only this.
+        self.link.send(Body::Trust(feed::subscribe(&held().trust)));
+        let (mut knows_names, mut has_told_trust, mut unread) = (false, false, Vec::new());
+        while !exchange.has_heard(()) {
+            let body = self.next(if knows_names { SAVE_TIMEOUT } else { TIMEOUT })?;
+            let (Held { table, trust }, now) = (&mut **held(), clock.now());
+            match body {
+                Body::Names(message) => {
+                    knows_names = true;
+                    unread.extend(message.kind);
+                }
+                Body::Trust(_) if !knows_names => {
+                    return Err(io::Error::new(ErrorKind::Unsupported, "it runs release 0.3"));
+                }
+                Body::Trust(message) => {
+                    has_told_trust |= feed::end(&message).is_some();
+                    feed::receive(trust, message, now.wall);
+                }
+                _ => {}
+            }
+            for kind in unread.extract_if(.., |_| has_told_trust) {
+                exchange.on_message((), kind, table, trust, now);
+                exchange.poll(table, trust, now, |(), kind| self.send(kind));
+            }
+        }
+        Ok(exchange)
+    }
+
+    fn send(&mut self, kind: Kind) {
+        self.link.send(Body::Names(NamesMessage { kind: Some(kind) }));
+    }
+
+    fn next(&mut self, patience: Duration) -> io::Result<Body> {
+        let began = Instant::now();
+        loop {
+            self.link.flush()?;
+            let is_needless = 2 * self.answered.load(Relaxed) > self.replicas;
+            match self.link.receive()? {
+                Some(body) => return Ok(body),
+                None if is_needless || began.elapsed() > patience => {
+                    return Err(ErrorKind::TimedOut.into());
+                }
+                None => thread::sleep(Duration::from_millis(1)),
+            }
+        }
+    }
+}
+
+fn unless_refused(why: &str) -> io::Result<()> {
+    if why.is_empty() { Ok(()) } else { Err(io::Error::other(why.to_owned())) }
 }

@@ -10,7 +10,7 @@ use tessa_endpoint::Service;
 use tessa_ops::note;
 use tessa_trust::names::{Bic, Book, Name, Unresolved};
 
-use super::{Net, replicas};
+use super::{Held, Net};
 use crate::commands::print;
 
 #[derive(clap::Args)]
@@ -38,14 +38,15 @@ type Row = (String, Result<Service, String>);
 pub fn run(args: &Args) -> Result<ExitCode> {
     let (pins, now) =
         (Member::load(&args.net.dir)?.settings.pinned_bics, Clock::system().now().wall);
-    let trust = args.net.current(now)?;
-    let heard = replicas::learn(&args.net, &trust)?;
-    let failures = heard.failures.join("; ");
-    ensure!(heard.failures.len() < heard.replicas, "no replica has told its names: {failures}");
-    if 2 * heard.failures.len() >= heard.replicas {
+    let (mut held, dir) = (Held::new(args.net.installed(now)?), args.net.dir.display());
+    ensure!(held.trust.domains().next().is_some(), "{dir}/certs has no TRC to verify names with");
+    let answers = held.learn(&args.net)?;
+    let failures = answers.failures();
+    ensure!(!answers.given.is_empty(), "no replica has told its names: {failures}");
+    if !answers.is_majority() {
         note!("no majority of the replicas has answered, so this may be out of date: {failures}");
     }
-    let book = Book::new(&heard.table, &pins, &trust, now);
+    let book = Book::new(&held.table, &pins, &held.trust, now);
     let rows = match &args.asked {
         Some(Asked::Name(name)) => vec![row(&book, name)],
         Some(Asked::Bic(bic)) => rows_of(&book, *bic),

@@ -1,0 +1,96 @@
+//! What a replica has read of its siblings, and so whether it may vote and speak for its member.
+
+use std::collections::BTreeMap;
+
+use tessa_clock::Mono;
+use tessa_proto::tessa::names::Footing;
+use tessa_trust::names::{Answer, WORD_LIFE, Witnesses, Words, by_majority};
+
+use crate::context::Cx;
+
+#[derive(Default)]
+pub struct Siblings {
+    /// The last answer of each, all of whose names the table has.
+    read: BTreeMap<u8, Answer>,
+    has_kept_disk: bool,
+    is_grounded: bool,
+    is_caught_up: bool,
+}
+
+impl Siblings {
+    /// The own file of names was whole at the start.
+    pub fn on_restored(&mut self) {
+        (self.has_kept_disk, self.is_grounded) = (true, true);
+    }
+
+    /// Another member's replica has told all. If all of this member's have lost their disks, only such a one can.
+    pub fn on_other_member_read(&mut self) {
+        self.is_grounded = true;
+    }
+
+    pub fn on_read(&mut self, sibling: u8, answer: Answer) {
+        self.is_grounded |= answer.footing.is_grounded;
+        self.read.insert(sibling, answer);
+    }
+
+    pub fn has_read(&self, sibling: u8) -> bool {
+        self.read.contains_key(&sibling)
+    }
+
+    pub fn is_grounded(&self) -> bool {
+        self.is_grounded
+    }
+
+    pub fn poll(&mut self, cx: &Cx) {
+        self.is_caught_up = self.caught_up(cx).is_ok();
+    }
+
+    /// Whether it holds all that it ever confirmed, be its disk old or empty. The rule is the store's.
+    pub fn caught_up(&self, cx: &Cx) -> Result<(), &'static str> {
+        let (topology, read) = (&cx.member.topology, self.read.values());
+        let whole = read.filter(|it| it.footing.is_caught_up).count();
+        if self.is_caught_up {
+            Ok(())
+        } else if self.read.len() + 1 < topology.replicas.len()
+            && 2 * whole <= topology.replicas.len()
+        {
+            Err("it has not caught up since its start, as another replica is down or runs an \
+                 earlier release; start that one, with an empty disk if need be")
+        } else if !self.is_grounded && topology.interfaces().next().is_some() {
+            Err("no replica of this member has names on disk, and no other member has told them")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// `is_stored` says whether the disk has all that the table has of the domain's BICs.
+    pub fn footing(&self, is_stored: bool) -> Footing {
+        let Siblings { is_caught_up, has_kept_disk, is_grounded, .. } = *self;
+        Footing { is_caught_up, has_kept_disk, is_grounded, is_stored }
+    }
+
+    /// Gives the member's word, as of when a majority of its replicas was last read.
+    ///
+    /// One that has kept its disk counts at once. Otherwise a restart beside a dead replica would stop all payments.
+    pub fn give_word(&self, cx: &Cx, is_stored: bool, words: &mut Words) {
+        let (asked, footing) = (cx.now.mono, self.footing(is_stored));
+        let own = Answer { asked, footing, words: words.clone(), ..Answer::default() };
+        let majority = |time_of: &dyn Fn(&Answer) -> Option<Mono>| {
+            let replicas = 0..cx.member.topology.replicas.len() as u8;
+            let read =
+                replicas.map(|it| if it == cx.index { Some(&own) } else { self.read.get(&it) });
+            by_majority(read.map(|it| it.and_then(time_of).unwrap_or_default()))
+        };
+        let until = majority(&|it| {
+            (it.footing.is_caught_up || it.footing.has_kept_disk).then(|| it.asked + WORD_LIFE)
+        });
+        let stored = |&other| {
+            let votes = |it: &Answer| it.footing.is_caught_up && it.footing.is_stored;
+            (other, majority(&|it| votes(it).then(|| it.words.of(other))))
+        };
+        let witnesses = Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall);
+        if witnesses.all().contains(&cx.me) {
+            words.give(cx.me, until, witnesses.all().iter().filter(|&&it| it != cx.me).map(stored));
+        }
+    }
+}
