@@ -102,8 +102,16 @@ impl Resolver {
         found
     }
 
+    /// Waits until `name` is known to lead to another member, or nowhere.
+    pub async fn has_left(&self, name: &Name, member: IsdAs) {
+        let mut found = self.resolve_now(name);
+        while found.as_ref().map_or_else(Unresolved::is_transient, |it| it.member() == member) {
+            found = self.changed(name, &found).await;
+        }
+    }
+
     /// Waits until `name` no longer resolves as it `did`, be that by news or for want of any.
-    pub async fn changed(
+    async fn changed(
         &self,
         name: &Name,
         did: &Result<Service, Unresolved>,

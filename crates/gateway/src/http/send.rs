@@ -357,10 +357,16 @@ async fn make(gateway: Arc<Gateway>, thread: usize, call: Box<Call>) {
             feed(&gateway, thread, |sender, now| sender.trace(&call, now));
         }
     };
+    let moving = async {
+        let Some(name) = &call.name else { return pending().await };
+        gateway.resolver.has_left(name, call.to.isd_as).await;
+        (Heard::Lost("the name no longer leads to its member".to_owned()), Enclosed::default())
+    };
     let (heard, networks) = tokio::select! {
         biased;
         ended = gateway.transmit(call.to, call.sent.clone(), terms) => ended,
         never = tracing => never,
+        withdrawn = moving => withdrawn,
         () = gateway.senders.woken[thread].is_over.notified() => return,
     };
     feed(&gateway, thread, |sender, now| sender.hear(&call, heard, networks, now));

@@ -161,6 +161,10 @@ impl Attempt {
             Ok(service) if Some(service.member()) == member => {
                 let [offer, void] = [self.offering, self.voiding].map(|call| Some(call?.to));
                 let in_use = [record.bound.map(|(to, _)| to), offer, void];
+                let is_new =
+                    |&(to, _): &(Address, u32)| self.instances.addresses().all(|it| it != to);
+                let added = service.instances().filter(is_new).count();
+                self.message.iter_mut().for_each(|it| it.offers = it.offers.saturating_add(added));
                 self.instances.relist(service.instances().map(|(to, _)| to), &in_use, roll);
                 return self.astray = None;
             }
@@ -393,7 +397,9 @@ impl Attempt {
         let trail =
             arbiter.map(|_| Arc::new(Trail::after(record.route.clone().unwrap_or_default())));
         (self.trail, self.check_at) = (trail.clone(), now + PROBE_AFTER);
-        let call = Call { id, key, to, sent, deadline, leave_by, protected, is_bulk, trail };
+        // Nobody could be asked about a plain message that was withdrawn.
+        let name = record.name.clone().filter(|_| arbiter != Some(Arbiter::Nobody));
+        let call = Call { id, key, to, sent, deadline, leave_by, protected, is_bulk, trail, name };
         Some(Step::Call(Box::new(call)))
     }
 

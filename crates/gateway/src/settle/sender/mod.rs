@@ -74,6 +74,8 @@ pub(crate) struct Call {
     pub is_bulk: bool,
     /// An offer has one.
     pub trail: Option<Arc<Trail>>,
+    /// It is withdrawn once this name has left the member that it goes to.
+    pub name: Arc<str>,
 }
 
 impl Call {
@@ -100,6 +102,7 @@ impl Call {
             protected: false,
             is_bulk: false,
             trail: None,
+            name: None,
         }
     }
 }
