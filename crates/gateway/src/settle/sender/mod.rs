@@ -75,7 +75,7 @@ pub(crate) struct Call {
     /// An offer has one.
     pub trail: Option<Arc<Trail>>,
     /// It is withdrawn once this name has left the member that it goes to.
-    pub name: Arc<str>,
+    pub name: Option<tessa_endpoint::Name>,
 }
 
 impl Call {
