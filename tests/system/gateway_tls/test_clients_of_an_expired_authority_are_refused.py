@@ -3,7 +3,6 @@
 Control: the file has only the root.
 """
 
-
 from harness.gateways import start_network
 from harness.setting import CONTROL
 from harness.tls import Certificate, Door
