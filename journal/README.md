@@ -7,6 +7,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 ## Entries that describe the product
 
+- [A revocation list is enforced, or its file is refused](revocation-lists.md)
 - [The last check of 0.4](the-last-check.md)
 - [The peak on many machines, with the new sender](the-peak-on-many-machines.md)
 - [Circles of imports, and what stays hand-written](the-tree.md)
@@ -19,7 +20,6 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [A host that is past its capacity](overloaded-hosts.md)
 - [One loss estimate, with the blame shared out in hindsight](link-health.md)
 - [TLS towards applications](tls.md)
-- [Signed receipts](receipts.md)
 - [Metrics by member, alerts and a dashboard](monitoring.md)
 - [The gateway's log, and its front](gateway-log.md)
 - [Handing over only what can be answered in time](handing-over-in-time.md)
@@ -28,8 +28,6 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [An independent test of the gateway's keys](testing-keys.md)
 - [A map of links, and ways that are signed on request](ways-on-request.md)
 - [Answers: sent back, not fetched](answers.md)
-- [Hosts behind NAT: an alias, not STUN](nat.md)
-- [Keeping to shared paths through stalls](keeping-to-shared-paths.md)
 - [Outbox, order and priority](outbox.md)
 - [Both ends' policies bind both directions](both-ends-policies.md)
 - [A host's revocation lasts as long as its grant](lasting-revocations.md)
@@ -40,7 +38,6 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [A lone replica answers](lone-replicas.md)
 - [The door: busy always gets out](the-door.md)
 - [What the door costs](cost-of-the-door.md)
-- [A thousand replicas that yield](yielding.md)
 - [What grows with the square of the members](capping-ways.md)
 - [One link on several cores](lanes.md)
 - [A host on several cores](host-lanes.md)
@@ -53,7 +50,6 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Where the peak's worst delay goes, and keeping leases](keeping-leases.md)
 - [The work that follows a link state, and what is left of the peak's delay](link-news.md)
 - [The slowest messages across a cut](the-tail.md)
-- [Full batches grow with the wait](growing-batches.md)
 - [Measuring waits](measuring-waits.md)
 - [Busy notices](busy-notices.md)
 - [Timers that count in reported waits](reported-waits.md)
@@ -149,3 +145,13 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 | [When more than one thing fails](several-failures.md) | [A sender whose delay has a bound](sender.md) |
 | [Telling a slow network from a broken one](slowness.md) | [Telling a queue from a longer path](congestion.md) |
 | [When failures take every path of a route](stranded-routes.md) | [Lookup answers of a fixed size, and work by need](bounded-answers.md) |
+
+## Built, and set aside
+
+[The recovery of 0.4](recovering-0.4.md) says why, and names the patches.
+
+- [Signed receipts](receipts.md)
+- [Hosts behind NAT: an alias, not STUN](nat.md)
+- [Keeping to shared paths through stalls](keeping-to-shared-paths.md)
+- [A thousand replicas that yield](yielding.md)
+- [Full batches grow with the wait](growing-batches.md)

@@ -43,3 +43,14 @@ The last row is the price, with a route kept for each owner that was ever paid, 
 - "The fault is a race of half a second." A payment that was posted *during* the partition waited in the endpoint, already addressed, and left as the links returned.
 - "Some path is 5 s old" would stall when one link fails just after another has returned. A member therefore stays in reach while any path is up.
 - One lookup for both accepting and offering would have the outbox refuse messages just when their receiver is unreachable. A POST takes the last known owner, and only its offer waits.
+
+## Fresh word in place of a list of outages
+
+The design above, in which payers probe far routers, is deleted; a999da7d has it. It listed ways of being cut off, and testers found four more (CP-4, CP-6, CP-8, CP-11). It also loaded routers without limit.
+
+A BIC now counts only on word from a quorum of those who can change it, aged from end to end. A change is confirmed by such a quorum, so any two meet. Turns in memory became claims on disk.
+
+**Costs.** A domain with one or two root holders loses its names while the first one's replicas are down (VN-2). Those holders must upgrade before any gateway that pays by name (VN-4). A restart beside a dead replica blocks changes until that one is back (VN-5).
+Replicas that know names ask each other four times a second, which has not been measured at full size.
+
+**A wrong first version.** Word counted for its 5 s at a paused host too, so a gateway that woke after 4 s used a former owner, which 4f7809c1 did not. A host again drops all names 3 s after it was last answered.

@@ -12,8 +12,7 @@ from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import wait_for
 from harness.verdict import Fault, judge, need
-from names.changing import publish
-from names.named import NAME
+from names.named import NAME, publish
 from names.stored import store, submit
 
 

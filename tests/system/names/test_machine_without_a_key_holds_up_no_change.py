@@ -29,7 +29,7 @@ def test_machine_without_a_key_holds_up_no_change() -> None:
 
     net, house, bank, payer = start()
     stranger = f"10.{bank.number}.0.101"
-    call(f"ip addr add {stranger}/24 dev lan{bank.number}")
+    call("ip", "addr", "add", f"{stranger}/24", "dev", f"lan{bank.number}")
     for replica in bank.replicas:
         Later(keep_asking, replica)
         time.sleep(0.5)

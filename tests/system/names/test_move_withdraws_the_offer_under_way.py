@@ -13,9 +13,8 @@ from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import Later
 from harness.verdict import judge, need
-from names.changing import publish
 from names.ledgers import move
-from names.named import NAME
+from names.named import NAME, publish
 
 
 def check():

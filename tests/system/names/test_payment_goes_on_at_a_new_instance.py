@@ -12,9 +12,8 @@ from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import Later
 from harness.verdict import Fault, judge, need
-from names.changing import publish
 from names.ledgers import Door, Ledger, republish
-from names.named import NAME
+from names.named import NAME, publish
 
 
 def check():

@@ -10,8 +10,7 @@ from harness.commands import tessa
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.verdict import Fault, judge
-from names.changing import publish
-from names.named import NAME
+from names.named import NAME, publish
 from names.stored import submit
 
 

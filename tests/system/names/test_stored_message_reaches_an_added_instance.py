@@ -9,8 +9,7 @@ from harness.applications import Application
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.verdict import judge
-from names.changing import publish
-from names.named import NAME
+from names.named import NAME, publish
 from names.stored import store
 
 

@@ -1,0 +1,7 @@
+# CP-8: Names did not lapse behind a hung router
+
+- **Found by** a model tester.
+- **Showed as** up to 10 of 10 payments to the former owner.
+- **Cause.** Being cut off was read from a link state, which nobody signs then.
+- **Fix.** [A name counts only on fresh word](../names-across-partitions.md#fresh-word-in-place-of-a-list-of-outages).
+- **Test.** `tests/system/names/test_former_owner_is_not_paid_after_a_router_hung.py`. The tester's script tries ten times, and from the seventh meets WL-6b, so it ends unsure. The test tries four times, and also demands the lapse itself, which needs no race.

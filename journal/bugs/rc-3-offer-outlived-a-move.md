@@ -1,0 +1,7 @@
+# RC-3: An offer went on to a BIC's former owner
+
+- **Found by** a model tester.
+- **Showed as** a payment to that member 20 s after the payer knew of the move.
+- **Cause.** The transport resent an offer under way until its deadline.
+- **Fix.** An offer knows its name, and is withdrawn once that is known to lead elsewhere. It then counts as lost, so the try is voided at the former owner. A plain message to 0.3 is not withdrawn, since nobody could be asked about it. Nor does the receiver check the name yet, and the library has the same fault (RA-5).
+- **Test.** `tests/system/names/test_move_withdraws_the_offer_under_way.py`.
