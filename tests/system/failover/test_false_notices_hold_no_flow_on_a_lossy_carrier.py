@@ -1,0 +1,57 @@
+"""A flow leaves a carrier that drops its packets, whatever the carrier tells it.
+
+north drops half of the packets of 100 payments a second, and answers each packet with an unsigned notice. From 2 s on,
+no payment may cross it. Control: it drops as many, and sends no notice.
+"""
+
+import random
+import struct
+import time
+from collections.abc import Callable
+
+import pytest
+
+from harness.gateways import MEMBERS
+from harness.packets import INTERFACE_DOWN, SCMP
+from harness.segments import isd_as_number
+from harness.setting import CONTROL
+from harness.verdict import Fault, judge
+
+from .carrier import BUSY, DATA, Carrier, Packet, crosses_north
+
+RATE = 100
+
+
+def own_link_is_down(packet: Packet) -> bytes:
+    """Of alice's only link, which every path crosses."""
+    error = struct.pack(">B3xQQ", INTERFACE_DOWN, isd_as_number(MEMBERS["alice"]), 1)
+    return packet.reply(SCMP, error + packet.data[:300])
+
+
+def router_is_busy(packet: Packet) -> bytes:
+    """A wait of 100 ms, in a queue that only just fails to drain by itself."""
+    report = struct.pack(">BHHBQ", 0, 1, 100, 80, int(time.time() * 1000))
+    return packet.udp_reply(0, bytes([BUSY]) + packet.name + report + bytes(64))
+
+
+def play(lie: Callable[[Packet], bytes]) -> None:
+    def passes(packet: Packet) -> bool:
+        if packet.kind == DATA and not CONTROL:
+            carrier.send_back(lie(packet))
+        return packet.kind != DATA or chance.random() < 0.5
+
+    carrier, chance = Carrier(), random.Random(1)
+    carrier.outward = passes
+    late = carrier.pay(14, RATE)[2 * RATE :]
+    crossed = sum(map(crosses_north, late))
+    judge(crossed, f"{crossed} of {len(late)} payments crossed north after 2 s; /health: {carrier.payer.health()[1]}")
+
+
+@pytest.mark.xfail(raises=Fault, reason="CO-2: a carrier that blames the payer's own link is never left")
+def test_blaming_another_link_holds_no_flow() -> None:
+    play(own_link_is_down)
+
+
+@pytest.mark.xfail(raises=Fault, reason="CO-3: a carrier that claims a queue is never left")
+def test_claiming_a_queue_holds_no_flow() -> None:
+    play(router_is_busy)
