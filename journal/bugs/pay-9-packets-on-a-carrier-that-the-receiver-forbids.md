@@ -7,3 +7,5 @@
 - **The script** was unsure whenever the first exchange did not happen to touch both carriers. Other gateways now pay through each one first, which its tap must see.
 - **Tests.** `tests/system/policy/test_answers_obey_both_ends_across_a_cut.py`, `a_stall_is_no_reason_to_leave_the_last_preferred_path`, `a_peer_returns_to_a_preferred_path_that_works_again`.
 - **Left.** A stall of over a third of a second still sends payments there, until just after it ends.
+
+An untested start on RT-21, RT-22, RT-30 and CO-9 is [a patch](../patches/steering-untested.patch) for 8319010c.

@@ -11,11 +11,10 @@ import pytest
 from harness.commands import tessa
 from harness.setting import CONTROL
 from harness.spaces import Network, part, wait_for_paths
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="CO-10: after an entry that is dated ahead, two changes get the same time")
 def test_failed_change_undoes_no_confirmed_one() -> None:
     net = Network()
     house, alice, bob = net.member("house", core=True), net.member("alice"), net.member("bob")
@@ -29,10 +28,10 @@ def test_failed_change_undoes_no_confirmed_one() -> None:
 
     *others, lone = house.replicas
     part([lone], others + house.routers)
-    # Of a command's messages, only the entry that it hands over has this length.
+    # Of a command's messages, only its claim and its entry have this length.
     rules = [it.drop("ip saddr 10.1.0.100 meta length 200-300") for it in others]
     failed = tessa("name withdraw BANKDEFF --net house", check=False)
-    need("may or may not hold" in failed.stdout, f"the withdrawal: {failed.stdout}")
+    need(failed.returncode, f"the withdrawal: {failed.stdout}")
     for replica, rule in zip(others, rules):
         replica.heal(rule)
     lone.drop("ip saddr 10.1.0.100")

@@ -10,7 +10,7 @@ from harness.domains import Network
 from harness.process import Process
 from harness.setting import CONTROL, TESSA
 from harness.timing import within
-from harness.verdict import judge_faults, need
+from harness.verdict import judge, need
 
 
 def test_name_command_holds_up_no_ban() -> None:
@@ -32,7 +32,7 @@ def test_name_command_holds_up_no_ban() -> None:
     began = time.monotonic()
     done = tell(f"ban {bank.isd_as} --net house", check=False)
     took = time.monotonic() - began
-    judge_faults(
+    judge(
         done.returncode != 0 or took > 5,
         f"the ban exited {done.returncode} after {took:.0f} s",
         f"the ban took {took:.1f} s",

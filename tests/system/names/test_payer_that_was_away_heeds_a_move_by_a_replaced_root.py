@@ -15,12 +15,11 @@ from harness.domains import Network
 from harness.gateways import LINKS, MEMBERS, Gateway
 from harness.setting import CONTROL
 from harness.timing import sample, tally, wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from names.named import NAME, publish
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="CO-5: a member that was away refuses the move, and pays the former owner")
 def test_payer_that_was_away_heeds_a_move_by_a_replaced_root() -> None:
     net = Network()
     members = {name: net.add(name, isd_as, core=name.startswith("core")) for name, isd_as in MEMBERS.items()}

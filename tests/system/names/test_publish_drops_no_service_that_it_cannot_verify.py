@@ -11,7 +11,7 @@ from harness.commands import pki
 from harness.domains import Network
 from harness.setting import CONTROL
 from harness.timing import within
-from harness.verdict import judge_faults, need
+from harness.verdict import judge, need
 from names.operating import back_up, give, name, restore, shown
 
 
@@ -48,7 +48,7 @@ def test_publish_drops_no_service_that_it_cannot_verify() -> None:
     time.sleep(6)
     names = shown("house")
     need("BANKDEFF" in names, f"the house shows: {names}")
-    judge_faults(
+    judge(
         "payments@" not in names,
         f"it exited {done.returncode}, and the house now shows only: {names}; the bank's /health: {bank.page('/health')}",
         "payments@BANKDEFF is kept",

@@ -12,7 +12,7 @@ from harness.commands import tell
 from harness.domains import cut
 from harness.setting import CONTROL
 from harness.timing import within
-from harness.verdict import judge_faults, need
+from harness.verdict import judge, need
 from names.operating import give, name
 
 
@@ -28,7 +28,7 @@ def test_pull_fails_without_the_names() -> None:
     time.sleep(4)
     done = tell("pull --net bank", check=False)
     first, second = (Path(f"{it}/names/own-services.pem").read_text() for it in ("bank", "second"))
-    judge_faults(
+    judge(
         done.returncode == 0 and first != second,
         "`pull` exited 0, and names/ still has the replaced list",
         "names/ is up to date, or `pull` failed",

@@ -12,7 +12,7 @@ from harness.commands import tell
 from harness.domains import SPREAD
 from harness.setting import CONTROL
 from harness.timing import within
-from harness.verdict import judge_faults, need
+from harness.verdict import judge, need
 from names.operating import give, name, paid_by_name
 
 
@@ -46,7 +46,7 @@ def test_services_outlast_restarts_during_a_ban() -> None:
     payer.must_pay(present)
     time.sleep(SPREAD)
     got = paid()
-    judge_faults(
+    judge(
         got != "present",
         f"payments@BANKDEFF goes to {got or 'nobody'}; the bank's /health: {bank.page('/health')}",
         "the last list is in force",

@@ -1,6 +1,6 @@
 """Stored messages that wait for their name hold up none that go to the same instance by address.
 
-Two of three cores are cut off, so payments by name wait. Three are stored, and then one by address, for 70 s.
+Three are stored by name. Two of three cores are cut off, so the name lapses. Then one is stored by address, for 70 s.
 Control: none is stored by name.
 """
 
@@ -32,12 +32,14 @@ def test_waiting_name_holds_up_no_message_by_address() -> None:
     alice.warm(bob)
     publish([bob], alice)
     alice.warm(NAME)
-    for link in links:
-        cut(link)
-    wait("the name's lapse", lambda: alice.post(NAME, f"probe-{time.time()}", timeout=2).outcome == "not_sent")
+    bob.stop()
     for key in () if CONTROL else numbered(3):
         stored = asyncio.run(Payer(alice, NAME).post(key, deadline=time.time() + 3600, wait="0"))
         need(stored[0] == 202, "it was not stored")
+    for link in links:
+        cut(link)
+    wait("the name's lapse", lambda: alice.ask("GET", f"/v1/names/{NAME.address}").status == 507)
+    bob.start()
     alice.warm(bob)
     alice.post(bob, "key", deadline=time.time() + 70)
     reply = alice.ask("GET", "/v1/messages/key?wait=20")

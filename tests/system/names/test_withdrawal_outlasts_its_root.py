@@ -12,7 +12,7 @@ from harness.domains import SPREAD, Network
 from harness.joining import ceremony
 from harness.setting import CONTROL
 from harness.timing import within
-from harness.verdict import judge_faults, need, say
+from harness.verdict import judge, need, say
 from names.operating import give, name, paid_by_name, shown
 
 
@@ -53,7 +53,7 @@ def test_withdrawal_outlasts_its_root() -> None:
     shop.start(1)
     payer.must_pay(till)
     time.sleep(SPREAD)
-    judge_faults(
+    judge(
         paid_by_name(payer, "payments@BANKDEFF", till),
         f"the shop's payment to the withdrawn BIC is acknowledged; its /health: {shop.page('/health')}; the house shows: {shown('house', 'BANKDEFF')}",
         "the BIC stays withdrawn",

@@ -1,0 +1,51 @@
+"""An answer is flagged `no_shared_path`, "the two ends' policies share no path", though they do: a link is down.
+
+The payer has no policy. The receiver forbids core2, and the payer's link to core1 is cut. The receiver then
+restarts, so that it has no paths in its cache. Control: no cut.
+"""
+
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.applications import Application
+from harness.domains import cut
+from harness.firewall import heal
+from harness.gateways import MEMBERS, Gateway, start_network
+from harness.setting import CONTROL
+from harness.verdict import Fault, judge, need, say
+
+
+def answer(delivery):
+    delivery.answer = b"ACSC"
+    return 200
+
+
+def check():
+    (policy := Path("policy.yaml").resolve()).write_text(f'acl: ["- {MEMBERS["core2"]}", "+"]\n')
+    alice, bob = Gateway("alice"), Gateway("bob", Application(answer), policy=policy)
+    need(alice.pay(bob, "first", timeout=20).body["answer"].get("body"), "the policies should share a path")
+    if not CONTROL:
+        cut(2)
+    time.sleep(9)
+    bob.stop()
+    bob.start()
+    wrong, until, n = {}, time.monotonic() + 8, 0
+    while time.monotonic() < until:
+        n += 1
+        got = alice.post(bob, f"payment-{n}").body.get("answer") or {}
+        if got.get("missing") == "no_shared_path":
+            wrong[f"payment-{n}"] = got["reason"]
+        time.sleep(0.5)
+    if wrong:
+        heal()
+        time.sleep(5)
+        say(f"5 s after the repair: {alice.ask('GET', f'/v1/messages/{min(wrong)}?wait=5').body['answer']}")
+    return bool(wrong), f"{len(wrong)} of {n} answers are put down to the policies {set(wrong.values()) or ''}"
+
+
+@pytest.mark.xfail(raises=Fault, reason="RC-1: a missing answer is put down to the policies")
+def test_cut_link_is_not_blamed_on_policies() -> None:
+    start_network()
+    judge(*check())
