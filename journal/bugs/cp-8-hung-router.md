@@ -4,4 +4,4 @@
 - **Showed as** up to 10 of 10 payments to the former owner.
 - **Cause.** Being cut off was read from a link state, which nobody signs then.
 - **Fix.** [A name counts only on fresh word](../names-across-partitions.md#fresh-word-in-place-of-a-list-of-outages).
-- **Test.** `tests/system/names/test_former_owner_is_not_paid_after_a_router_hung.py`. The tester's script tries ten times, and from the seventh meets WL-6b, so it ends unsure. The test tries four times, and also demands the lapse itself, which needs no race.
+- **Test.** `tests/system/names/test_former_owner_is_not_paid_after_a_router_hung.py`. It tries four times where the tester tried ten, but also demands the lapse itself, which needs no race. Ten tries ended unsure until WL-6 was fixed, and then held.

@@ -5,4 +5,3 @@
 - **Cause.** A parent ends its hold on a flapping link when the child calls over it. Only the replica that was called knew that, and a child keeps calling the one that last answered. The logs showed it: every hold ran in full in the bad run, and ended within 20 ms in a good one. I had first suspected a race between the call and the router's word.
 - **Fix.** A replica's heartbeat names the links that are listed as down and over which it has been called. Earlier releases skip that field.
 - **Test.** `a_childs_only_link_is_not_held_although_its_calls_reach_a_standby`.
-- **Left (WL-6b).** CP-8's script hangs a member's router ten times, and the link's return then takes twice as long each time. Probably that member never sees its link down, and so does not call.
