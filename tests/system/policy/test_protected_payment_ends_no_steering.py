@@ -13,7 +13,7 @@ import pytest
 from harness.gateways import Gateway
 from harness.payer import Payer, numbered
 from harness.setting import CONTROL, PORTS, WORK
-from harness.verdict import Fault, judge, need
+from harness.verdict import Fault, fault, judge, need
 from policy.taps import CARRIERS, Tap, answering, describe, four_carriers, wait_for_paths, with_bodies
 
 GAP = 0.2
@@ -40,7 +40,8 @@ def test_protected_payment_ends_no_steering() -> None:
         await payer.post("opening")
         await asyncio.to_thread(wait_for_paths, payer.gateway, 16)
         await pay_for(1, "first")
-        need(not with_bodies(await pay_for(2, "before"), "alice"), "payments were not steered to begin with")
+        if with_bodies(await pay_for(2, "before"), "alice"):
+            fault("payments were not steered to begin with (RT-21, RT-25)")
         need(with_bodies(shared.packets, "alice"), "the taps see nothing")
         status, _ = await payer.post("special", **({} if CONTROL else {"protected": "true"}))
         need(status == 200, f"the protected payment got {status}")
