@@ -138,5 +138,7 @@ fn goodbyes_spare_a_killed_sender_whose_successor_is_silent() {
     let mut world = diamond();
     world.start(ALICE, EndpointOptions { policy: without_near(), ..Default::default() });
     world.run(20 * SECOND);
-    assert_eq!(renew_and_stop(&mut world)[0], 0, "the receiver has not been told");
+    let [near, _] = renew_and_stop(&mut world);
+    assert!(near <= 8, "{near} packets are more than a renewal and its goodbyes");
+    assert_eq!(near, 0, "the receiver has not been told");
 }

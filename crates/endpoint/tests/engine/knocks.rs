@@ -114,10 +114,9 @@ fn a_quiet_flow_on_a_very_long_path_gets_its_goodbye_after_a_new_policy() {
 #[test]
 #[should_panic(expected = "it is in doubt")]
 fn a_planned_stop_behind_a_long_and_hostile_path_leaves_nothing_unknown() {
-    assert!(
-        matches!(outcome_after_lost_goodbyes(quiet_on_long_ways(70), false), Outcome::NotSent(_)),
-        "it is in doubt"
-    );
+    let outcome = outcome_after_lost_goodbyes(quiet_on_long_ways(70), false);
+    assert!(!matches!(outcome, Outcome::Unknown(_)), "it is in doubt");
+    assert!(matches!(outcome, Outcome::NotSent(_)), "{outcome:?} is false");
 }
 
 #[test]

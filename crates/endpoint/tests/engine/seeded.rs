@@ -52,7 +52,7 @@ fn no_flow_returns_to_one_of_several_hostile_links() {
 
 #[test]
 fn the_hardest_tangles_keep_the_promises() {
-    for seed in [4_003_011, 4_004_025, 4_005_286] {
+    for seed in [4_003_011, 4_004_025, 4_005_286, 4_007_522] {
         trial_of(Trouble::Tangle, seed).unwrap();
     }
 }

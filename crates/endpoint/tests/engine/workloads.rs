@@ -2,6 +2,7 @@
 //!
 //! One that should panic is a target that the sender still misses.
 
+use tessa_endpoint::sim::Figure::{self, Goodput, LeftMs, NormalMs, Refused, WorstMs};
 use tessa_endpoint::sim::{Setting, Workload};
 
 #[track_caller]
@@ -13,6 +14,22 @@ fn assert_reaches_its_targets(workload: Workload) {
 fn assert_seed_reaches_its_targets(workload: Workload, seed: u64) {
     let figures = workload.play(Setting::default(), seed).unwrap();
     assert_eq!(figures.misses(&workload.targets()), [], "missed, by {}", figures.slowest);
+}
+
+/// For a workload that still misses targets. `known` has each of those, with the worst that is put up with.
+/// Every seed must keep to these and reach all other targets, before the expected panic.
+#[track_caller]
+fn assert_reaches_even(workload: Workload, seeds: &[u64], known: &[(Figure, f64)]) {
+    let mut limits = workload.targets();
+    limits.retain(|(figure, _)| known.iter().all(|it| it.0 != *figure));
+    limits.extend(known);
+    let mut misses = Vec::new();
+    for &seed in seeds {
+        let figures = workload.play(Setting::default(), seed).unwrap();
+        assert_eq!(figures.misses(&limits), [], "seed {seed} got worse, by {}", figures.slowest);
+        misses.extend(figures.misses(&workload.targets()));
+    }
+    assert_eq!(misses, [], "only the known misses");
 }
 
 #[test]
@@ -28,11 +45,9 @@ fn hostile_trunks_are_left_one_after_another() {
 
 /// A known fault, of seeds 6, 7 and 11 among the first 13: some flow uses a hostile link after its second.
 #[test]
-#[should_panic(expected = "LeftMs")]
+#[should_panic(expected = "only the known misses")]
 fn no_flow_is_late_to_leave_a_hostile_trunk() {
-    for seed in [6, 7, 11] {
-        assert_seed_reaches_its_targets(Workload::HostileLinks, seed);
-    }
+    assert_reaches_even(Workload::HostileLinks, &[6, 7, 11], &[(LeftMs, 4500.0)]);
 }
 
 #[test]
@@ -46,15 +61,15 @@ fn large_messages_fill_a_long_line_and_payments_pass_them() {
 }
 
 #[test]
-#[should_panic(expected = "missed")]
+#[should_panic(expected = "only the known misses")]
 fn a_cut_at_the_peak_delays_no_message_by_300_ms() {
-    assert_reaches_its_targets(Workload::PeakCut);
+    assert_reaches_even(Workload::PeakCut, &[1], &[(WorstMs, 400.0)]);
 }
 
 #[test]
-#[should_panic(expected = "missed")]
+#[should_panic(expected = "only the known misses")]
 fn two_spares_share_the_load_of_a_trunk() {
-    assert_reaches_its_targets(Workload::Spares);
+    assert_reaches_even(Workload::Spares, &[1], &[(WorstMs, 560.0)]);
 }
 
 /// FO-90.
@@ -71,9 +86,9 @@ fn cuts_between_continents_cost_under_a_second() {
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "missed")]
+#[should_panic(expected = "only the known misses")]
 fn stalls_are_not_taken_for_losses() {
-    (1..=5).for_each(|seed| assert_seed_reaches_its_targets(Workload::Stalls, seed));
+    assert_reaches_even(Workload::Stalls, &[1, 2, 3, 4, 5], &[(WorstMs, 1000.0)]);
 }
 
 #[test]
@@ -84,9 +99,9 @@ fn a_carrier_and_a_duct_fail_at_the_peak_and_nothing_is_refused() {
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "missed")]
+#[should_panic(expected = "only the known misses")]
 fn a_stampede_after_a_cut_sets_off_no_storm() {
-    assert_reaches_its_targets(Workload::Stampede);
+    assert_reaches_even(Workload::Stampede, &[1], &[(WorstMs, 1000.0), (Refused, 2000.0)]);
 }
 
 #[test]
@@ -97,14 +112,14 @@ fn a_machine_at_twice_its_capacity_stays_full_and_leaves_nothing_unknown() {
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "missed")]
+#[should_panic(expected = "only the known misses")]
 fn routers_at_twice_their_capacity_do_so_too() {
-    assert_reaches_its_targets(Workload::SlowRouters);
+    assert_reaches_even(Workload::SlowRouters, &[1], &[(NormalMs, 3000.0)]);
 }
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "missed")]
+#[should_panic(expected = "only the known misses")]
 fn overfull_lines_do_so_too() {
-    assert_reaches_its_targets(Workload::OverloadCut);
+    assert_reaches_even(Workload::OverloadCut, &[1], &[(Goodput, 85.0), (NormalMs, 5700.0)]);
 }

@@ -185,7 +185,9 @@ fn outcome_after_a_takeover_on(machine: u32) -> Outcome {
     net.run(ms(200));
     let tag = net.send(ALICE, BOB, 256, 5 * SECOND);
     net.run(6 * SECOND);
-    net.outcome(tag)
+    let outcome = net.outcome(tag);
+    assert_eq!(net.host(BOB).received.len(), usize::from(outcome == Outcome::Acknowledged));
+    outcome
 }
 
 /// The cost of MSG-16's fix: the sender cannot know that the first machine is dead.
@@ -193,5 +195,7 @@ fn outcome_after_a_takeover_on(machine: u32) -> Outcome {
 #[should_panic(expected = "needlessly unknown")]
 fn known_issue_a_standby_on_another_machine_gets_what_left_after_it_opened() {
     assert_eq!(outcome_after_a_takeover_on(1), Outcome::Acknowledged);
-    assert_eq!(outcome_after_a_takeover_on(2), Outcome::Acknowledged, "needlessly unknown");
+    let outcome = outcome_after_a_takeover_on(2);
+    assert_ne!(outcome, Outcome::Unknown(Unknown::SessionEnded), "needlessly unknown");
+    assert_eq!(outcome, Outcome::Acknowledged);
 }

@@ -306,5 +306,8 @@ fn no_path_outlives_a_root_that_was_replaced_without_grace() {
     bench.manners = [Manner::Busy; 3];
     bench.roll_over(true);
     bench.run(tessa_trust::CHANGEOVER + SECOND * 2);
-    assert!(bench.directory.paths(route).is_empty(), "paths outlive their root");
+    let is_in_time = bench.directory.paths(route).is_empty();
+    bench.run(SECOND * 7);
+    assert!(bench.directory.paths(route).is_empty(), "it got worse");
+    assert!(is_in_time, "paths outlive their root");
 }

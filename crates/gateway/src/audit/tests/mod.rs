@@ -205,9 +205,14 @@ fn known_issue_a_file_that_leaves_the_folder_after_a_crash_has_no_line_repeated(
     copy.add_batch().unwrap();
     drop(copy);
     marks.write(&before).unwrap();
-    fs::rename(rig.path(), rig.folders[1].path().join("archived")).unwrap();
+    let archived = rig.folders[1].path().join("archived");
+    fs::rename(rig.path(), &archived).unwrap();
     rig.open().unwrap().add_batch().unwrap();
-    rig.check("the last batch is repeated");
+    let [old, new] =
+        [archived, rig.path()].map(|it| column(&fs::read_to_string(it).unwrap(), "key"));
+    assert_eq!(old, ["0", "1"]);
+    assert_ne!(new, ["1"], "the last batch is repeated");
+    rig.check("another line is lost or doubled");
 }
 
 #[test]
