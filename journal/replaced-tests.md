@@ -68,7 +68,7 @@ Thirteen of 20 hold, on a build from just before 7dbbc06e. The other seven assum
 | Script | Why it does not hold | With that changed |
 | --- | --- | --- |
 | P-78, P-82 | They give no key, and get 400 | Hold |
-| FO-90 | The same | **Fails.** The bug is open |
+| FO-90 | The same | Failed then, and was mended later |
 | GW-92, MSG-90 | They pay two members under one key, and get 422 | Hold |
 | P-75 | Its bank sends "pending" and then "rejected" under one key, so the second gets 422 | Holds |
 | OP-92 | `retire` now refuses the restored folder | Holds |
@@ -236,7 +236,7 @@ An independent model reader, who wrote none of it, read the changed and deleted 
 | `a_refusal_by_policy_ends_soon…`, and the refusal that names a member without the map | As strict, under a new contract: each asks for one exact reason, in the same time |
 | CLI-91c waits for the log line | As strict: the reset is timed before that wait |
 
-### Open bugs that had no test
+### Bugs that were open at 07c59fe9, and had no test
 
 | Bug | Expected failure | It shows |
 | --- | --- | --- |
@@ -244,3 +244,40 @@ An independent model reader, who wrote none of it, read the changed and deleted 
 | TR-29 | `known_issue_a_revocation_takes_second_links_below_two_dead_cores` | News stops for one of four pairs of cuts |
 | OP-49 | `tests/system/restores/test_total_loss_undoes_no_trust_reset_while_neighbours_restart.py` | The ban is lost. There is an alarm, but no refusal names the step |
 | OP-94 | `tests/system/restores/test_restored_router_stops_once_a_replica_is_back.py` | The router runs on the replaced key, also once its replica is back |
+
+## From 07c59fe9 to 3f7987a8
+
+An independent model reader, who wrote none of it, read a part of the changes. Nobody else has checked the repairs.
+
+- **Read:** the hunks that change existing Rust tests under `crates/*/tests/`, in control's trust tests, the lab's report and link tests, and the gateway's trials;
+  also the checker's `judge/`, `findings.rs` and `sketch.rs`. Hunks that only add a test were mostly skipped.
+- **Not read:** the move of `repro/` to `tests/system/`, tests inside source files, the checker's `delivery/` and its `Tally`, the lab's simulator, and `audit/`.
+
+| Change | Verdict |
+| --- | --- |
+| Seed 4,007,522 left the hardest tangles | Weaker. It passes, and is **restored** |
+| `a_host_with_many_false_timeouts…` plays 2,400 ticks for 1,400 | A fault test's workload changed, so that each flow loses a message. The old length was not tried |
+| `paths_obeys_a_policy…` cuts for 8 s, where it was 4 | A fault's timing changed. It waits 4 s for the refusal, where it was 5. Kept |
+| A report without a machine is no longer refused | It claims no promise and exits with 1. Four promises' breaks become undecided, even between machines that reported |
+| The examples' tests no longer send answers from strangers | The contract changed: an answer comes in the reply |
+| The trials take any deadline up to a stored message's as named | Looser, for stored messages alone |
+| The rest of what was read | As strict, or stricter |
+
+### Expected failures
+
+Seven workloads took any miss, or any that included theirs. Each now names its figures with a ceiling, and must reach all other targets on every seed.
+Six more tests now tell their symptom from a worse one: in `forbidden.rs`, `knocks.rs`, `restarts.rs`, `reach.rs`, `rollover.rs` and the audit copy's.
+
+| Still too loose | Measured |
+| --- | --- |
+| Four of those workloads are ignored as slow, so CI plays none of them | The stampede refuses 1,385 |
+| `kn_2_…` and `kn_7_…` have no ceiling | 10 and 172 routes |
+| Nor has `known_issue_a_revocation_takes_second_links…` | One pair of cuts in four |
+| Nor has `no_flow_returns_to_one_of_several_hostile_links` | 2.4 s |
+| Three tests in the engine's `policy.rs` take any failed equality | |
+| KN-4's takes no reply at all, and CLI-24's any loss | |
+| PAY-9's system test also excuses wrong and late answers, though its twin does not | |
+| OP-41's also excuses lost messages | All 897 acknowledged, the slowest in 4.07 s |
+| OP-18's excuses any number of failures | |
+
+STO-74 and STO-76 still have no test that reaches them.
