@@ -68,7 +68,9 @@ def judge_world(world):
         if not it["expected"] or it["code"] not in (0, -9):
             yield "a gateway crashed", it
     for it in world.of["health"]:
-        if it["status"] != 200:
+        # This one is true until the operator settles the keys that were open in a restored log.
+        alarms = [line for line in it["text"].splitlines() or [""] if "open when this log was copied" not in line]
+        if it["status"] != 200 and alarms:
             yield f"O3: an alarm outlasts its fault: {it['text'][:40]}", it | {"gauges": None}
     for it in world.of["wire"]:
         source, to, at = world.ports.get(it["source"]), world.ports.get(it["to"]), it["at"]
