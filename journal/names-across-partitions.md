@@ -54,3 +54,8 @@ A BIC now counts only on word from a quorum of those who can change it, aged fro
 Replicas that know names ask each other four times a second, which has not been measured at full size.
 
 **A wrong first version.** Word counted for its 5 s at a paused host too, so a gateway that woke after 4 s used a former owner, which 4f7809c1 did not. A host again drops all names 3 s after it was last answered.
+
+**Not chosen, by argument only.** Signed word with a digest never matches during a run of gifts. Compare-and-set alone lets a loser's entry spread from a minority. A majority for moves and half for payers would ease VN-2, but refuses moves that work today.
+
+**Left.** Any other member can ground an empty disk (VN-6), word does not cover a member's list (VN-1), and the receiver does not check the name. Word is unsigned, so a parent or core can forge it.
+[A draft](patches/one-resolver-uncompiled.patch) of one function that says where a name leads was never compiled.
