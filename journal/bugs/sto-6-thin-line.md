@@ -8,3 +8,5 @@
   Retries meanwhile join the open question. A host had the same fault with its replica, and has the same fix.
 - **Test.** `tests/system/lookups/test_large_answer_crosses_a_thin_line.py`, and `a_long_message_shows_progress_until_it_is_whole` for the connection.
   `a_replica_is_waited_for_while_its_answer_keeps_arriving` for the host.
+- **Left, not traced.** The first test failed 2 runs of about 195, and a few more took 9 to 20 s in place of 5. On 4f7809c1 none of 96 failed, but 7 took over 9 s. The link stays up.
+  A guess: a lost packet stops the message's progress for 1.8 s, and the second copy then keeps the line full.

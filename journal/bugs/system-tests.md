@@ -144,10 +144,8 @@ Older entries name these tests by their bug's id. [One harness](../system-tests.
 | PAY-9 | [policy/test_answers_obey_both_ends_across_a_cut.py](../../tests/system/policy/test_answers_obey_both_ends_across_a_cut.py) |
 | PAY-10 | [names/test_instances_share_the_load_and_outlast_a_kill.py](../../tests/system/names/test_instances_share_the_load_and_outlast_a_kill.py) |
 | PAY-11 | [outcomes/test_outbox_outlasts_an_outage.py](../../tests/system/outcomes/test_outbox_outlasts_an_outage.py) |
-| PAY-12 | [outcomes/test_signed_payments_verify_offline.py](../../tests/system/outcomes/test_signed_payments_verify_offline.py) |
 | PAY-13 | [names/test_former_owner_is_not_paid_by_a_payer_that_was_away.py](../../tests/system/names/test_former_owner_is_not_paid_by_a_payer_that_was_away.py) |
 | PAY-14 | [names/test_publications_at_once_all_hold.py](../../tests/system/names/test_publications_at_once_all_hold.py) |
-| PAY-20 | [failover/test_payer_behind_nat_outlasts_a_flush_and_a_cut.py](../../tests/system/failover/test_payer_behind_nat_outlasts_a_flush_and_a_cut.py) |
 | RT-1 | [router/test_link_to_a_stock_router_returns_after_a_quick_restart.py](../../tests/system/router/test_link_to_a_stock_router_returns_after_a_quick_restart.py) |
 | RT-2 | [router/test_forwards_with_an_unwritable_log.py](../../tests/system/router/test_forwards_with_an_unwritable_log.py) |
 | RT-6 | [router/test_dead_hosts_block_no_delivery.py](../../tests/system/router/test_dead_hosts_block_no_delivery.py) |

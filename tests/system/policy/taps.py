@@ -18,6 +18,7 @@ from harness.domains import Network
 from harness.gateways import MEMBERS, Gateway
 from harness.pages import fetch
 from harness.setting import WORK
+from harness.verdict import fault
 
 CARRIERS = [f"1-ff00:0:{n}" for n in range(1, 5)]
 KINDS = {1: "hello", 2: "data", 3: "renewal", 4: "inquiry", 9: "welcome", 10: "receipt", 11: "refusal", 12: "renewal"}
@@ -122,4 +123,5 @@ def paths_held(gateway):
 
 def wait_for_paths(gateway, count):
     """In a young network a route may lack the shared paths at first, which is RT-21."""
-    timing.wait(f"a route of {count} paths", lambda: paths_held(gateway) >= count, 30)
+    if not timing.within(30, lambda: paths_held(gateway) >= count):
+        fault(f"after 30 s the route has {paths_held(gateway)} of {count} paths (RT-21)")
