@@ -1,5 +1,7 @@
 # Keeping to shared paths through stalls
 
+This design caused GW-88, and is reverted.
+
 ## Problem
 
 Payments should cross no network that their receiver forbids while a shared path works ([PAY-9](bugs/pay-9-packets-on-a-carrier-that-the-receiver-forbids.md)), and must arrive
