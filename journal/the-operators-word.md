@@ -27,8 +27,6 @@ Whether a revoked key has signed something is told by its signature. It was told
 
 - What an earlier release has already pulled counts as said.
 - Where several folders publish, a revocation brings back the list of the one that has published and exported last. The replicas' alarm says that it differs.
-- If a stolen key is retired before anybody knows of the theft, the next key signs what the thief has said. It then ends only with that key.
-  To go back to the operator's list at each revocation of an earlier key would undo every change since the last export, in a routine rollover too.
-  `tests/system/certificates/test_thiefs_services_end_although_its_key_was_retired_first.py` expects that failure.
+- A stolen key that is retired before anybody knows of the theft was first left open. [Copies now name the keys that they rest on](bugs/ad-5-key-retired-before-its-revocation.md).
 - By reading: a thief with a CA's key and a member's could certify the stolen key under the next key's identifier. Stores would then go on heeding its revocations of hosts.
 - What an earlier release publishes from a folder that this one has written does not count as said.

@@ -117,7 +117,7 @@ impl Credentials {
         store: &TrustStore,
         now: Wall,
     ) -> Result<Vec<Decision>, FormatError> {
-        let whole = self.sign_revocation((host, now), true, store, now)?;
+        let whole = self.sign_revocation((host, now), None, store, now)?;
         let enclosed = self.keys().iter().filter_map(|key| whole.enclosed_by(key.public()));
         Ok([whole.clone()].into_iter().chain(enclosed).collect())
     }
@@ -137,8 +137,8 @@ impl Credentials {
             let Subject::Host(_, host) = &it.subject else { return None };
             let is_own = || self.keys().iter().any(|key| key.public().id() == it.key_id());
             (has_news || store.operator_has_said(it) || is_own()).then_some(())?;
-            self.sign_revocation((host, it.decided_at), store.operator_has_said(it), store, now)
-                .ok()
+            let heard = Some(it).filter(|it| !store.operator_has_said(it));
+            self.sign_revocation((host, it.decided_at), heard, store, now).ok()
         });
         for revocation in Vec::from_iter(again) {
             // It fails while every key is revoked, and is tried again with the next one.
@@ -146,11 +146,12 @@ impl Credentials {
         }
     }
 
-    /// Signs with the key in use. `by_all`, the next keys follow it, and then the earlier ones.
+    /// Signs with the key in use. Unless it repeats one that was only `heard` of, the next keys follow it,
+    /// and then the earlier ones.
     fn sign_revocation(
         &self,
         (host, at): (&PublicKey, Wall),
-        by_all: bool,
+        heard: Option<&Decision>,
         store: &TrustStore,
         now: Wall,
     ) -> Result<Decision, FormatError> {
@@ -165,8 +166,9 @@ impl Credentials {
         };
         let id = first.public().id();
         let id = if first.public() == signer.public() { signer.key_id() } else { &id };
-        let others = if by_all { others } else { &[] };
-        Decision::revoke_host_with((me, host), (first, id), others, trc.id(), at)
+        let others = if heard.is_none() { others } else { &[] };
+        let heritage = heard.map(|it| it.bequest(first.public(), store)).unwrap_or_default();
+        Decision::revoke_host_with((me, host), (first, id), (others, &heritage), trc.id(), at)
     }
 
     /// Lets `key` vouch for the endpoints at `ip`. There is a grant from each of the member's keys,

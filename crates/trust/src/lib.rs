@@ -19,6 +19,7 @@ mod error;
 pub mod feed;
 pub mod folder;
 mod grant;
+mod heritage;
 mod key;
 mod kind;
 mod material;

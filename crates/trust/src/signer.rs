@@ -38,14 +38,17 @@ impl Signer {
 
     /// Signs `body` together with the joined `associated` data, which is not included.
     pub fn sign(&self, body: &[u8], associated: &[&[u8]], now: Wall) -> SignedMessage {
-        signed::sign(
-            &self.key,
-            &self.key_name,
-            self.grant().map(Grant::encode),
-            body,
-            associated,
-            now,
-        )
+        self.sign_with(self.grant().map(Grant::encode), body, associated, now)
+    }
+
+    pub(crate) fn sign_with(
+        &self,
+        metadata: Option<Bytes>,
+        body: &[u8],
+        associated: &[&[u8]],
+        now: Wall,
+    ) -> SignedMessage {
+        signed::sign(&self.key, &self.key_name, metadata, body, associated, now)
     }
 
     /// The member.

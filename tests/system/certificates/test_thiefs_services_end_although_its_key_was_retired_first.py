@@ -6,17 +6,14 @@ Control: the key is revoked while it is in use.
 import shutil
 import time
 
-import pytest
-
 from harness.clearing import house_and_bank
 from harness.commands import pki, tell, tessa
 from harness.domains import SPREAD
 from harness.setting import CONTROL
 from harness.timing import comes_true
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 
-@pytest.mark.xfail(raises=Fault, reason="AD-5: at a change of keys, the next one signs all that the last has said")
 def test_thiefs_services_end_although_its_key_was_retired_first() -> None:
     house, bank, _ = house_and_bank()
     need(comes_true(30, lambda: bank.reaches(house)), "no paths")

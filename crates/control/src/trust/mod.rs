@@ -278,7 +278,12 @@ impl Trust {
                 Err(error) => return self.refuse(from.peer, error.into()),
             };
             self.flood.on_piece(cx, from, &piece);
+            let (was_held, generation) = (cx.trust.holds(piece.id()), cx.trust.generation());
             match cx.trust.learn(piece.clone(), cx.now.wall) {
+                // A better copy of a host's revocation has the same id, so nobody would ask for it.
+                Ok(true) if was_held && matches!(piece, Material::Decision(_)) => {
+                    self.flood.push(cx, generation, None)
+                }
                 Ok(true) if matches!(piece, Material::Roster(_)) && self.awaits_roster => {
                     self.awaits_roster = false;
                     self.flood.compare_soon(cx);
@@ -371,6 +376,12 @@ impl Trust {
                 && own.signed_by() == cx.me
             {
                 self.ways.on_own_decision(own.decided_at.min(cx.now.wall));
+            }
+            // A neighbour may have a better copy of what ends with this key.
+            if let Material::Decision(Decision { subject: Subject::Key(member, _), .. }) = piece
+                && cx.trust.revoked_hosts(*member).iter().any(|it| cx.trust.is_disowned(it))
+            {
+                self.flood.compare_soon(cx);
             }
         }
         let (mut decided, mut updated) = (BTreeSet::new(), BTreeSet::new());

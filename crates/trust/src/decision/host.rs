@@ -12,10 +12,11 @@ use tessa_proto::tessa::trust::{Enclosed, Enclosure};
 use tessa_wire::IsdAs;
 
 use super::{Decision, Subject};
-use crate::{FormatError, PrivateKey, PublicKey, Signer, TrcId, signed};
+use crate::heritage::Heritage;
+use crate::{FormatError, PrivateKey, PublicKey, Signer, TrcId, TrustStore, signed};
 
 /// So many signatures by P-256 keys fit beside the first in the 512 bytes that release 0.3 relays.
-const MAX_ENCLOSED: usize = 3;
+pub(crate) const MAX_ENCLOSED: usize = 3;
 
 /// The first bytes of a key's identifier. It spares a signature check with every other key.
 pub(crate) type Hint = u32;
@@ -36,25 +37,26 @@ impl Decision {
     pub(crate) fn revoke_host_with(
         (member, host): (IsdAs, &PublicKey),
         (key, key_id): (&PrivateKey, &[u8]),
-        others: &[&PrivateKey],
+        (others, heritage): (&[&PrivateKey], &Heritage),
         trc: TrcId,
         at: Wall,
     ) -> Result<Decision, FormatError> {
         let subject = Subject::Host(member, host.clone());
         let body = subject.body(false, at);
-        let sign = |key: &PrivateKey, key_id: &[u8], rest: &[Enclosure]| {
+        let sign = |key: &PrivateKey, key_id: &[u8], metadata| {
             let name = signed::name_key(member, key_id, trc);
-            signed::sign(key, &name, metadata(rest), &body, &[subject.context()], at)
+            signed::sign(key, &name, metadata, &body, &[subject.context()], at)
         };
         let mut others = &others[..others.len().min(MAX_ENCLOSED)];
         loop {
             let mut enclosed = Vec::new();
             for other in others.iter().rev() {
                 let id = other.public().id();
-                let signature = sign(other, &id, &enclosed).signature;
+                let signature = sign(other, &id, metadata(&enclosed, &[])).signature;
                 enclosed.insert(0, Enclosure { key: hint(&id), signature });
             }
-            match (Decision::parse(&sign(key, key_id, &enclosed).encode_to_vec()), others) {
+            let message = sign(key, key_id, metadata(&enclosed, &heritage.0));
+            match (Decision::parse(&message.encode_to_vec()), others) {
                 (Err(FormatError::TooLarge { .. }), [fewer @ .., _]) => others = fewer,
                 (signed, _) => return signed,
             }
@@ -69,7 +71,20 @@ impl Decision {
 
     /// Whether it is to take the place of `other`, by the same key.
     pub(crate) fn adds_signers_to(&self, other: &Decision) -> bool {
-        other.enclosures().is_empty() && !self.enclosures().is_empty()
+        let worth = |it: &Decision| (it.heritage().0.is_empty(), !it.enclosures().is_empty());
+        worth(self) > worth(other)
+    }
+
+    pub(crate) fn heritage(&self) -> Heritage {
+        Heritage::of(&self.signed)
+    }
+
+    /// That of a copy by the `heir`.
+    pub(crate) fn bequest(&self, heir: &PublicKey, trust: &TrustStore) -> Heritage {
+        if self.enclosed_by(heir).is_some_and(|it| it.verify(heir).is_ok()) {
+            return Heritage::default();
+        }
+        Heritage::passed_on(&self.signed, heir, trust, |key| self.verify(key).is_ok())
     }
 
     /// The revocation by `key` that it claims to enclose. That signature is yet to be checked.
@@ -79,7 +94,7 @@ impl Decision {
         let header_and_body = signed::header_and_body(
             key.hash(),
             &signed::name_key(outer.isd_as, &id, outer.trc),
-            metadata(&enclosed[at + 1..]),
+            metadata(&enclosed[at + 1..], &[]),
             &outer.body,
             &[self.subject.context()],
             outer.timestamp,
@@ -95,6 +110,10 @@ impl Decision {
     }
 }
 
-fn metadata(enclosed: &[Enclosure]) -> Option<Bytes> {
-    Some(Enclosed { signatures: enclosed.to_vec() }.encode_to_vec().into())
+fn metadata(enclosed: &[Enclosure], heritage: &[Hint]) -> Option<Bytes> {
+    Some(
+        Enclosed { signatures: enclosed.to_vec(), heritage: heritage.to_vec() }
+            .encode_to_vec()
+            .into(),
+    )
 }

@@ -11,7 +11,7 @@ use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_proto::tessa::trust::DecisionBody;
 use tessa_wire::{Isd, IsdAs};
 
-pub(crate) use self::host::hint;
+pub(crate) use self::host::{Hint, MAX_ENCLOSED, hint};
 use crate::error::{FormatError, limit, require};
 use crate::{
     Certificate, Hash, Identity, MaterialId, PublicKey, Signed, Trc, TrcId, TrustError, signed,

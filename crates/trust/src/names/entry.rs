@@ -14,6 +14,7 @@ use tessa_wire::IsdAs;
 
 use super::{Bic, Name};
 use crate::error::{limit, require};
+use crate::heritage::Heritage;
 use crate::{Authority, CannotIssue, FormatError, Kind, MaterialId, PublicKey, Signed, Signer};
 use crate::{Trc, TrustError, signed};
 
@@ -71,6 +72,7 @@ pub(super) struct Head {
     pub id: MaterialId,
     pub signer: IsdAs,
     pub key_id: Box<[u8]>,
+    pub heritage: Heritage,
     pub given_to: Option<IsdAs>,
     pub decided_at: Wall,
     pub signed_at: Wall,
@@ -142,9 +144,13 @@ impl Entry {
         Entry::by_member(&body.encode_to_vec(), CONTEXT, signer, at)
     }
 
-    /// The same list under another key. It keeps its time, and so overrides nothing that was decided later.
-    pub fn signed_again(&self, signer: &Signer, now: Wall) -> Result<Entry, FormatError> {
-        Entry::by_member(self.body(), CONTEXT, signer, self.after(now))
+    pub(super) fn under_header(
+        &self,
+        metadata: Bytes,
+        signer: &Signer,
+        at: Wall,
+    ) -> Result<Entry, FormatError> {
+        Entry::parse(&signer.sign_with(Some(metadata), self.body(), &[CONTEXT], at).encode_to_vec())
     }
 
     /// The same for a BIC, under another root.
@@ -206,6 +212,7 @@ impl Entry {
             id: MaterialId::of([&signed.message.header_and_body[..]]),
             signer,
             key_id: signed.key_id[..].into(),
+            heritage: Heritage::of(&signed),
             given_to,
             decided_at: Wall(body.decided_at),
             signed_at: signed.timestamp,
@@ -260,6 +267,10 @@ impl Entry {
 
     pub(super) fn verify_as(&self, context: &[u8], key: &PublicKey) -> Result<(), TrustError> {
         self.0.2.verify(key, &[context])
+    }
+
+    pub(super) fn signed(&self) -> &Signed {
+        &self.0.2
     }
 
     pub(super) fn body(&self) -> &[u8] {

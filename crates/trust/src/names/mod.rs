@@ -7,6 +7,7 @@
 //! They are kept apart from the [`TrustStore`](crate::TrustStore): release 0.3 compares that with its
 //! neighbours for ever, and each change to it has paths judged again. `journal/names.md` has the reasons.
 
+mod authors;
 mod book;
 mod claim;
 mod entry;

@@ -228,6 +228,9 @@ pub(super) fn key_of<'a>(
     now: Wall,
 ) -> Result<&'a PublicKey, TrustError> {
     if head.slot.bic.is_none() {
+        if head.heritage.is_revoked(head.signer, trust) {
+            return Err(TrustError::Revoked(head.signer));
+        }
         return trust.key(head.signer, &head.key_id, Validity::at(now), now);
     }
     let (root, is_active) = trust.root(head.signer, &head.key_id, now)?;

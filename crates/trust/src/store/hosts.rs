@@ -49,6 +49,7 @@ impl TrustStore {
         }
         let may_wait = restored
             && self.domains.contains_key(&member.isd())
+            && !self.is_disowned(&revocation)
             && !self.has_only_revoked_signers(member)(&revocation);
         if own.is_none() && may_wait && !self.holds(revocation.id()) {
             let displaced = self.member(member)?.revocations.set_aside(revocation.clone());
@@ -94,6 +95,9 @@ impl TrustStore {
         }
         self.signatures_checked += 1;
         it.verify(key)?;
+        if self.is_disowned(&it) {
+            return Err(TrustError::Revoked(member));
+        }
         let is_new = self.decision(member.isd(), &it.subject).is_none();
         self.member(member)?.revocations.heed(it.clone())?;
         self.log.remove(it.id());
@@ -137,6 +141,7 @@ impl TrustStore {
     }
 
     pub(super) fn review_revocations_of(&mut self, member: IsdAs, now: Wall) {
+        self.drop_disowned(member);
         self.open_revocations(member, now);
         if self.revocations(member).is_some_and(|held| !held.is_empty()) {
             let (is_certified, is_dead) =
@@ -149,6 +154,21 @@ impl TrustStore {
                 chains.iter().any(|c| is_called((c.key(), Some(c.key_id())), it.key_id()))
             };
             let dropped = held.revocations.review(|it| is_certified && !has_chain(it), is_dead);
+            dropped.iter().for_each(|it| self.log.remove(it.id()));
+        }
+    }
+
+    /// Whether it was signed again on the word of a key that has been revoked since.
+    pub fn is_disowned(&self, revocation: &Decision) -> bool {
+        revocation.heritage().is_revoked(revocation.signed_by(), self)
+    }
+
+    fn drop_disowned(&mut self, member: IsdAs) {
+        let held = self.revocations(member).into_iter().flat_map(Revocations::all);
+        let ids = BTreeSet::from_iter(held.filter(|it| self.is_disowned(it)).map(Decision::id));
+        let is_meant = |it: &Decision| ids.contains(&it.id());
+        if let Some(held) = self.members.get_mut(&member).filter(|_| !ids.is_empty()) {
+            let dropped = held.revocations.review(is_meant, is_meant);
             dropped.iter().for_each(|it| self.log.remove(it.id()));
         }
     }
@@ -247,8 +267,9 @@ impl TrustStore {
     fn is_sound(&self, it: &Decision) -> bool {
         let member = it.signed_by();
         let is_named = self.chains(member).iter().any(|chain| chain.key().id() == it.key_id());
-        !self.is_by_revoked_key(member, |key| {
-            key.id() == it.key_id() || !is_named && it.verify(key).is_ok()
-        })
+        !self.is_disowned(it)
+            && !self.is_by_revoked_key(member, |key| {
+                key.id() == it.key_id() || !is_named && it.verify(key).is_ok()
+            })
     }
 }

@@ -205,3 +205,30 @@ fn a_thiefs_revocation_ends_with_its_key_whatever_a_ca_has_called_that() {
     own.revoke_hosts_again(&mut scene.store, NOW);
     assert_eq!(scene.is_revoked(), [false; 3]);
 }
+
+#[test]
+fn a_thiefs_revocation_ends_with_a_key_that_was_retired_first_unless_the_operator_has_said_it_too()
+{
+    for said_after in [None, Some(0), Some(1), Some(2)] {
+        let mut scene = Scene::new(2);
+        let (own, thief) = (scene.domain.credentials(LEAF), scene.domain.signer(LEAF));
+        let by_thief = Decision::revoke_host(&scene.host, &thief, NOW).unwrap();
+        scene.store.add_decision(by_thief, NOW).unwrap();
+        for retired in 0..=2 {
+            assert_eq!(scene.is_revoked(), [true; 3], "{said_after:?}, {retired}");
+            if said_after == Some(retired) {
+                scene.revoke_host();
+            }
+            scene.ca.register.get_mut(&LEAF).unwrap().retire_key();
+            scene.wait(50 * HOUR);
+            scene.certify();
+            own.revoke_hosts_again(&mut scene.store, scene.now);
+        }
+        let stolen = Subject::Key(LEAF, thief.public().clone());
+        let revocation = scene.ca.decide(&stolen, false, scene.now, scene.domain.trc());
+        scene.store.add_decision(revocation.unwrap(), scene.now).unwrap();
+        own.revoke_hosts_again(&mut scene.store, scene.now);
+        scene.wait(Duration::ZERO);
+        assert_eq!(scene.is_revoked(), [said_after.is_some(); 3], "{said_after:?}");
+    }
+}

@@ -122,7 +122,8 @@ impl Own {
     fn sign_again(&self, cx: &Cx, table: &mut Table) {
         let (slot, trust, now) = (Slot::of_member(cx.me), &cx.trust, cx.now.wall);
         let heard = self.word.iter().chain(self.saved(cx));
-        let sound = heard.filter(|it| !is_revoked(cx, it)).chain(&self.said);
+        let is_sound = |it: &&Entry| !is_revoked(cx, it) || it.is_endorsed_by(cx.signer.public());
+        let sound = heard.filter(is_sound).chain(&self.said);
         let Some(list) = sound.max_by_key(|it| it.decided_at()) else { return };
         let is_said = self.said.as_ref() == Some(list);
         if !is_said && !self.has_news && self.keys.iter().all(|key| list.verify(key).is_err()) {
@@ -136,8 +137,13 @@ impl Own {
         };
         let held = table.get(slot).filter(|_| table.standing(slot, trust, now).is_ok());
         let worth = |list: &Entry, key_id| (list.decided_at(), end(key_id));
+        let at = held.map_or(now, |it| it.after(now));
+        let again = || match is_said {
+            true => list.signed_again(&cx.signer, at),
+            false => list.taken_over(&cx.signer, trust, at),
+        };
         if held.is_none_or(|held| worth(held, held.key_id()) < worth(list, cx.signer.key_id()))
-            && let Ok(again) = list.signed_again(&cx.signer, held.map_or(now, |it| it.after(now)))
+            && let Ok(again) = again()
         {
             // It fails while the member has no trusted key, and is tried again with the next.
             drop(table.add(&again, Source::Anywhere, trust, now));
@@ -183,5 +189,5 @@ impl Own {
 }
 
 fn is_revoked(cx: &Cx, list: &Entry) -> bool {
-    cx.trust.is_by_revoked_key(cx.me, |key| list.verify(key).is_ok())
+    list.is_by_revoked_key(&cx.trust)
 }

@@ -134,9 +134,8 @@ impl Known<'_> {
     }
 
     /// The last list, but for one that may be the word of a revoked key's thief.
-    fn list(&self) -> Option<&Entry> {
-        let is_sound =
-            |it: &&Entry| !self.held.trust.is_by_revoked_key(self.me, |key| it.verify(key).is_ok());
+    pub fn list(&self) -> Option<&Entry> {
+        let is_sound = |it: &&Entry| !it.is_by_revoked_key(&self.held.trust);
         let sound = self.entries(Slot::of_member(self.me)).filter(is_sound);
         self.said.iter().chain(sound).max_by_key(|it| it.decided_at())
     }

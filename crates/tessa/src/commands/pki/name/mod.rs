@@ -196,17 +196,23 @@ fn list(
         !own.keys().is_empty(),
         "{dir} is a host's folder; names are published from the member's own"
     );
+    let said_of = |known: &Known, services: &Services| {
+        let mut said = known.said.as_ref().and_then(Entry::services).cloned().unwrap_or_default();
+        said.remove(changed);
+        said.extend(services.get(changed).map(|it| (changed.clone(), it.clone())));
+        said
+    };
     let entry = known.change(Slot::of_member(known.me), |known, at| {
         let (mut services, signer) = (known.services(), own.signer(&known.held.trust, known.now));
         edit(known, &mut services)?;
+        let adopts = known.list().filter(|_| said_of(known, &services) != services);
         let entry = Entry::list(&services, at, &signer)?;
+        let entry = entry.endorsed((&signer, own.keys()), adopts, &known.held.trust)?;
         let claim = Claim::for_list(&entry, &signer)?;
         Ok((entry, claim))
     })?;
     let services = entry.services().expect("it is a list");
-    let mut said = known.said.as_ref().and_then(Entry::services).cloned().unwrap_or_default();
-    said.remove(changed);
-    said.extend(services.get(changed).map(|it| (changed.clone(), it.clone())));
+    let said = said_of(&known, services);
     let is_unsaid = |name: &&Name| said.get(name) != services.get(name);
     let unsaid = BTreeSet::from_iter(said.keys().chain(services.keys()).filter(is_unsaid));
     // Where they differ, the whole list is the later one.
