@@ -293,6 +293,9 @@ pub enum NotSent {
     /// More is waiting than the network or the peer takes. Slow down and try again.
     #[error("too much is waiting to be sent")]
     Busy,
+    /// It was sent by name, and that is no longer known to lead there.
+    #[error("its name is no longer known to lead there")]
+    Withdrawn,
 }
 
 impl NotSent {
@@ -359,6 +362,9 @@ pub enum Unknown {
     /// was lost, and its host has had no room to keep it.
     #[error("the receiving application took it and gave no answer")]
     Dropped,
+    /// It was sent by name, and had left when that was no longer known to lead there.
+    #[error("it was withdrawn on its way, since its name is no longer known to lead there")]
+    Withdrawn,
 }
 
 /// Learns where one message goes, in time to note it before the process can be killed.

@@ -1,18 +1,21 @@
 //! Sends to a name's instances in turn.
 
 use std::collections::HashMap;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::Deadline;
 use tessa_trust::names::{Name, Unresolved};
 
-use crate::{Address, Endpoint, Report, Resolver, SendError, Service, Terms};
+use crate::{
+    Address, Endpoint, NotSent, Report, Resolver, SendError, Service, SharedPath, Terms, Witness,
+};
 
-/// How long an instance has to take a message while there are others: the bound on a failover.
+/// The bound on a failover. An instance has so long to take a message while there are others, and twice as long each
+/// time round. And a message that has left has so long to be acknowledged once its BIC has moved.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// One that has failed is tried last for so long. Only a message can show that it is back.
@@ -26,6 +29,17 @@ pub struct Named {
     passed_over: Mutex<HashMap<Address, Deadline>>,
 }
 
+/// Notes that a message has begun to leave, and tells the caller's own witness.
+#[derive(Debug)]
+struct Departure(AtomicBool, Option<Arc<dyn Witness>>);
+
+impl Witness for Departure {
+    fn before(&self, path: &SharedPath) {
+        self.0.store(true, Relaxed);
+        self.1.iter().for_each(|it| it.before(path));
+    }
+}
+
 impl Named {
     /// Like [`Endpoint::send_by`]. Returns the instance that was tried last, and its report. No other has the
     /// message, so after "unknown" that is the one to ask. If the name does not resolve, nothing was sent.
@@ -35,23 +49,47 @@ impl Named {
         body: impl Into<Bytes>,
         terms: Terms,
     ) -> Result<(Address, Report), Unresolved> {
-        let (service, body) =
-            (self.resolver.resolve(&self.name, terms.leave_by).await?, body.into());
-        let mut rest = self.order(&service).into_iter();
+        let (body, mut last) = (body.into(), None);
+        let first_patience = PATIENCE.min(terms.leave_by.left() / 2);
+        // How often each has been silent, and those that have failed outright.
+        let (mut silences, mut spent) = (HashMap::<Address, u32>::new(), Vec::new());
         loop {
-            let to = rest.next().expect("a name has an instance");
-            let share = terms.leave_by.left() / (1 + rest.len() as u32);
-            let leave_by =
-                if rest.len() == 0 { terms.leave_by } else { Deadline::after(share.min(PATIENCE)) };
-            let report = from.send_by(to, body.clone(), Terms { leave_by, ..terms.clone() }).await;
-            match report.result {
-                Ok(_) => self.passed_over().remove(&to),
-                Err(_) => self.passed_over().insert(to, Deadline::after(PASSED_OVER_FOR)),
+            let mut rest = self.order(&self.resolver.resolve(&self.name, terms.leave_by).await?);
+            rest.retain(|it| !spent.contains(it));
+            let Some(&to) = rest.iter().min_by_key(|it| silences.get(it)) else {
+                return Ok(last.expect("a name has an instance"));
             };
-            if rest.len() == 0 || !matches!(report.result, Err(SendError::NotSent(_))) {
-                return Ok((to, report));
+            let patience = match rest.len() {
+                1 => terms.leave_by.left(),
+                _ => first_patience * 2u32.saturating_pow(*silences.get(&to).unwrap_or(&0)),
+            };
+            let leave_by = Deadline::after(patience).min(terms.leave_by);
+            let halfway = Deadline::after(leave_by.left() / 2);
+            let its_terms = Terms { leave_by, ..terms.clone() };
+            let report = self.send_to(from, to, body.clone(), its_terms).await;
+            match report.result {
+                Err(SendError::NotSent(NotSent::Withdrawn)) => {}
+                Err(SendError::NotSent(_)) if !halfway.has_passed() => spent.push(to),
+                Err(SendError::NotSent(_)) if leave_by < terms.leave_by => {
+                    *silences.entry(to).or_default() += 1
+                }
+                _ => return Ok((to, report)),
             }
+            last = Some((to, report));
         }
+    }
+
+    async fn send_to(&self, from: &Endpoint, to: Address, body: Bytes, terms: Terms) -> Report {
+        let departure = Arc::new(Departure(false.into(), terms.witness));
+        let terms = Terms { witness: Some(departure.clone()), ..terms };
+        let astray = self.resolver.astray(&self.name, to, || departure.0.load(Relaxed), PATIENCE);
+        let report = from.send_until(to, body, terms, Box::pin(astray)).await;
+        match report.result {
+            Ok(_) => self.passed_over().remove(&to),
+            Err(SendError::NotSent(NotSent::Withdrawn)) => None,
+            Err(_) => self.passed_over().insert(to, Deadline::after(PASSED_OVER_FOR)),
+        };
+        report
     }
 
     fn order(&self, service: &Service) -> Vec<Address> {

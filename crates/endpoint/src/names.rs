@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use tessa_clock::Deadline;
 use tessa_trust::names::{Book, Instance, Name, Resolved, Unresolved};
@@ -102,16 +103,38 @@ impl Resolver {
         found
     }
 
-    /// Waits until `name` is known to lead to another member, or nowhere.
-    pub async fn has_left(&self, name: &Name, member: IsdAs) {
-        let mut found = self.resolve_now(name);
-        while found.as_ref().map_or_else(Unresolved::is_transient, |it| it.member() == member) {
-            found = self.changed(name, &found).await;
+    /// Waits until a message to `name` must be withdrawn from the instance `to`.
+    ///
+    /// One that has yet to leave needs fresh word that the name leads there. One that `has_begun` may finish at a
+    /// retired instance, but has only its `grace` once the BIC is no longer known to be that member's.
+    pub async fn astray(
+        &self,
+        name: &Name,
+        to: Address,
+        has_begun: impl Fn() -> bool,
+        grace: Duration,
+    ) {
+        let (mut found, mut ends) = (self.resolve_now(name), None);
+        while has_begun() || found.as_ref().is_ok_and(|it| it.lists(to)) {
+            let owner = match &found {
+                Ok(service) => Some(service.member()),
+                Err(Unresolved::NoService(_, owner)) => Some(*owner),
+                Err(_) => None,
+            };
+            if owner == Some(to.isd_as) {
+                (found, ends) = (self.changed(name, &found).await, None);
+                continue;
+            }
+            let ends = *ends.get_or_insert_with(|| Deadline::after(grace));
+            match tokio::time::timeout(ends.left(), self.changed(name, &found)).await {
+                Ok(next) => found = next,
+                Err(_) => return,
+            }
         }
     }
 
     /// Waits until `name` no longer resolves as it `did`, be that by news or for want of any.
-    async fn changed(
+    pub async fn changed(
         &self,
         name: &Name,
         did: &Result<Service, Unresolved>,
@@ -153,6 +176,11 @@ impl Service {
         self.0.instances.iter().map(|&Instance { host, endpoint, weight }| {
             (Address { isd_as: self.0.member, host, endpoint }, weight)
         })
+    }
+
+    /// Whether that is one of them.
+    pub fn lists(&self, instance: Address) -> bool {
+        self.instances().any(|(it, _)| it == instance)
     }
 
     /// All instances, in the order to try them. Over successive `turn`s, those that `is_fit` come first as often

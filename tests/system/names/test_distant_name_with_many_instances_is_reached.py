@@ -6,19 +6,16 @@ In the control the name has two of those instances.
 
 import os
 
-import pytest
-
 from harness.commands import run
 from harness.lab import BOB, NORTH, Network
 from harness.setting import CONTROL, TESSA, write
 from harness.timing import wait_for
-from harness.verdict import Fault, fault, held, unsure
+from harness.verdict import fault, held, unsure
 
 COUNT, ONE_WAY_MS = int(os.environ.get("EP_INSTANCES", 16)), int(os.environ.get("EP_DELAY_MS", 168))
 OPTIONS, NAME, TRIES = os.environ.get("EP_OPTIONS", "").split(), "payments@BANKDEFF", 4
 
 
-@pytest.mark.xfail(raises=Fault, reason="EP-2: each instance gets too little of the time")
 def test_distant_name_with_many_instances_is_reached() -> None:
     network, file = Network(), write("payment", "pay 100")
     instances = [network.recv("--bind", f"{network.ip(BOB)}:{31100 + it}") for it in range(COUNT)]

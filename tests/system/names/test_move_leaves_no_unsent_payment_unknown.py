@@ -6,19 +6,16 @@ Each must end as `not_sent`, so that it can be paid to the new owner. Control: t
 import time
 from collections import Counter
 
-import pytest
-
 from harness.applications import Application
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import wait_for
-from harness.verdict import Fault, judge, say
+from harness.verdict import judge, say
 from names.ledgers import move
 from names.named import NAME, publish
 from names.stored import submit
 
 
-@pytest.mark.xfail(raises=Fault, reason="VR-1: an offer that is withdrawn before it has left counts as lost")
 def test_move_leaves_no_unsent_payment_unknown() -> None:
     start_network()
     alice, bob, carol = Gateway("alice"), Gateway("bob", Application()), Gateway("carol", Application())

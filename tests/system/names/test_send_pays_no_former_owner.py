@@ -6,18 +6,15 @@ again. Control: the command begins after the move.
 
 import time
 
-import pytest
-
 from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.process import Program
 from harness.setting import CONTROL, write
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from names.named import NAME, publish
 
 
-@pytest.mark.xfail(raises=Fault, reason="RA-5: send and the library pay a former owner for as long as their timeout")
 def test_send_pays_no_former_owner() -> None:
     def send():
         return Program("send", NAME.address, write("payment", "pay 100"), "--net", "alice", "--timeout", 60)

@@ -6,18 +6,15 @@ In the control the same file goes to the running instance's address, through the
 
 import time
 
-import pytest
-
 from harness.commands import run
 from harness.lab import BOB, NORTH, Network
 from harness.setting import CONTROL, TESSA, write
 from harness.timing import wait_for
-from harness.verdict import Fault, fault, held
+from harness.verdict import fault, held
 
 NAME = "payments@BANKDEFF"
 
 
-@pytest.mark.xfail(raises=Fault, reason="EP-5: a short pause of the sender fails a message by name")
 def test_short_pause_loses_no_named_message() -> None:
     network, file = Network(), write("payment", "pay 100")
     running, standby = network.recv("--bind", f"{network.ip(BOB)}:31100"), f"{BOB},{network.ip(BOB)}:31101/0=0"

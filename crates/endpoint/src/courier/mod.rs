@@ -132,7 +132,18 @@ impl Courier {
         &self,
         to: Address,
         body: impl Into<Bytes>,
+        terms: Terms,
+    ) -> Result<Answered, SendError> {
+        self.call_until(to, body, terms, std::future::pending()).await
+    }
+
+    /// Like [`call`](Self::call), but it ends as [`Endpoint::send_until`] does.
+    pub async fn call_until(
+        &self,
+        to: Address,
+        body: impl Into<Bytes>,
         mut terms: Terms,
+        astray: impl Future<Output = ()>,
     ) -> Result<Answered, SendError> {
         let (shared, body, (waiter, mut answer)) = (&*self.shared, body.into(), oneshot::channel());
         let number = lock(&shared.calls).begin(to, waiter);
@@ -143,7 +154,7 @@ impl Courier {
         let (protected, yields) = (terms.protected, terms.priority != Priority::Normal);
         terms.label = Ticket { number, marks, protected, yields }.after(&terms.label);
         let is_bulk = terms.priority == Priority::Bulk;
-        let calling = shared.endpoint.call_until_dropped(to, body, terms);
+        let calling = shared.endpoint.call_until_dropped(to, body, terms, astray);
         tokio::select! {
             biased;
             // Bulk calls are paced by how the earlier ones ended.

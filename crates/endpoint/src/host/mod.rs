@@ -10,8 +10,10 @@ mod received;
 mod withdrawal;
 mod worker;
 
+use std::future::pending;
 use std::num::NonZeroUsize;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -279,8 +281,21 @@ impl Endpoint {
     /// comes with its paths.
     pub async fn send_by(&self, to: Address, body: impl Into<Bytes>, terms: Terms) -> Report {
         let plain = Submission::new(self.address.endpoint, to, body);
-        let acknowledged = |paths: &[_], resent, _| Acknowledged { paths: paths.to_vec(), resent };
-        self.submit(plain, terms, acknowledged).await
+        self.submit(plain, terms, pending(), Acknowledged::new).await
+    }
+
+    /// Like [`send_by`](Self::send_by), but no more of it is sent once its name has gone
+    /// [`astray`](crate::Resolver::astray). It is then not sent, or unknown if it has left whole.
+    pub async fn send_until(
+        &self,
+        to: Address,
+        body: impl Into<Bytes>,
+        terms: Terms,
+        astray: impl Future<Output = ()>,
+    ) -> Report {
+        let plain = Submission::new(self.address.endpoint, to, body);
+        let plain = Submission { tag: Withdrawal::new_tag(), ..plain };
+        self.submit(plain, terms, astray, Acknowledged::new).await
     }
 
     /// Like [`send_by`](Self::send_by), but the acknowledgement carries the application's reply.
@@ -289,19 +304,21 @@ impl Endpoint {
     /// it ends as [`NotSent::NoCalls`].
     pub async fn call(&self, to: Address, body: impl Into<Bytes>, terms: Terms) -> Report<Reply> {
         let call = Submission { is_call: true, ..Submission::new(self.address.endpoint, to, body) };
-        self.submit(call, terms, |_, _, reply| reply).await
+        self.submit(call, terms, pending(), |_, _, reply| reply).await
     }
 
-    /// Like [`call`](Self::call), but dropping the future [withdraws](Engine::withdraw) the message.
+    /// Like [`call`](Self::call), but dropping the future [withdraws](Engine::withdraw) the message, as
+    /// does a name that goes `astray`.
     pub(crate) async fn call_until_dropped(
         &self,
         to: Address,
         body: Bytes,
         terms: Terms,
+        astray: impl Future<Output = ()>,
     ) -> Report<Reply> {
         let plain = Submission::new(self.address.endpoint, to, body);
         let call = Submission { is_call: true, tag: Withdrawal::new_tag(), ..plain };
-        self.submit(call, terms, |_, _, reply| reply).await
+        self.submit(call, terms, astray, |_, _, reply| reply).await
     }
 
     /// If it is `acknowledged`, that gets its paths, whether it was resent, and its reply.
@@ -309,20 +326,27 @@ impl Endpoint {
         &self,
         plain: Submission,
         terms: Terms,
+        astray: impl Future<Output = ()>,
         acknowledged: impl FnOnce(&[SharedPath], bool, Reply) -> T,
     ) -> Report<T> {
         if terms.priority != Priority::Bulk {
-            return self.submit_now(plain, terms, acknowledged).await;
+            return self.submit_now(plain, terms, astray, acknowledged).await;
         }
         let (to, bytes, times) = (plain.to, plain.body.len(), [terms.leave_by, terms.deadline]);
-        Box::pin(self.bulk.pace(to, bytes, times, self.submit_now(plain, terms, acknowledged)))
-            .await
+        Box::pin(self.bulk.pace(
+            to,
+            bytes,
+            times,
+            self.submit_now(plain, terms, astray, acknowledged),
+        ))
+        .await
     }
 
     async fn submit_now<T>(
         &self,
         plain: Submission,
         terms: Terms,
+        astray: impl Future<Output = ()>,
         acknowledged: impl FnOnce(&[SharedPath], bool, Reply) -> T,
     ) -> Report<T> {
         let Terms { deadline, leave_by, protected, priority, label, witness } = terms;
@@ -331,18 +355,19 @@ impl Endpoint {
         let (mut paths, mut resent, mut pause) = (Vec::new(), false, BUSY_PAUSE.0);
         // A message that has waited for room needs time for a failover, or it would end in doubt.
         let last_try = leave_by.min(deadline - (deadline.left() / 4).min(Duration::from_secs(1)));
+        let mut astray = pin!(astray);
         let (outcome, reply) = loop {
             if self.is_closed.load(Ordering::Relaxed) {
                 break (Outcome::NotSent(NotSent::Closed), Reply::default());
+            } else if withdrawal::is_due(astray.as_mut()).await {
+                break (Outcome::NotSent(NotSent::Withdrawn), Reply::default());
             }
             let (waiter, answer) = endings::channel();
             let lane = self.crew.lane_of(submission.to.isd_as);
             self.crew
                 .tell(lane, Command::Send(submission.clone(), deadline, witness.clone(), waiter));
-            let mut withdrawal = Withdrawal { crew: &self.crew, lane, tag: submission.tag };
-            let answer = answer.await;
-            withdrawal.cancel();
-            let Ok(settled) = answer else {
+            let withdrawal = Withdrawal { crew: &self.crew, lane, tag: submission.tag };
+            let Some(settled) = withdrawal.once(astray.as_mut(), answer).await else {
                 break (Outcome::Unknown(Unknown::SessionEnded), Reply::default());
             };
             resent |= settled.resent || !paths.is_empty() && !settled.paths.is_empty();

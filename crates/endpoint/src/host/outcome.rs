@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use tessa_clock::Deadline;
 
-use crate::{MAX_LATENESS, NotSent, Outcome, SharedPath, Unknown};
+use crate::{MAX_LATENESS, NotSent, Outcome, Reply, SharedPath, Unknown};
 
 /// The receiving application has the message, once and intact.
 #[derive(Clone, Debug)]
@@ -13,6 +13,12 @@ pub struct Acknowledged {
     pub paths: Vec<SharedPath>,
     /// Whether any part was sent more than once.
     pub resent: bool,
+}
+
+impl Acknowledged {
+    pub(super) fn new(paths: &[SharedPath], resent: bool, _: Reply) -> Acknowledged {
+        Acknowledged { paths: paths.to_vec(), resent }
+    }
 }
 
 /// A send that did not end in an acknowledgement.

@@ -30,6 +30,10 @@ use crate::settle::{Arbiter, Book, Census, Key, NoOutcome, Order, Record, Ruling
 /// The most keys that a thread wakes for each sync, so that very many which follow one key hold no payment up.
 const MAX_WAKES: usize = 64;
 
+/// How long a plain message that has left may still be acknowledged once its BIC has moved: the bound on a failover.
+/// Nobody could be asked about it afterwards.
+const PLAIN_GRACE: Duration = Duration::from_secs(1);
+
 /// With the thread that it waits on.
 type Waiter = (oneshot::Sender<Told>, usize);
 type Sender = sender::Sender<Waiter>;
@@ -186,7 +190,7 @@ impl Gateway {
                 (Arc::clone(self), Deadline::after(inquiry_patience(&question)).min(ends));
             async move {
                 let sent = Sent::Call(question, Bytes::new());
-                (to, gateway.transmit(to, sent, Terms::by(by)).await)
+                (to, gateway.transmit(to, sent, Terms::by(by), pending()).await)
             }
         };
         while !ends.has_passed() {
@@ -221,7 +225,9 @@ impl Gateway {
             // One that is silent must leave time for the others.
             let terms =
                 Terms { leave_by: Deadline::after(ends.left() / (left + 1)), ..Terms::by(ends) };
-            let ended = self.transmit(to, Sent::Call(question.clone(), Bytes::new()), terms).await;
+            let ended = self
+                .transmit(to, Sent::Call(question.clone(), Bytes::new()), terms, pending())
+                .await;
             if let (Heard::Word(Word::Decided(_)), _) = ended {
                 let key = &record.key;
                 return self
@@ -255,17 +261,23 @@ impl Gateway {
         told.await.unwrap_or_else(|_| Err(NoOutcome::NoRoom("the gateway is stopping".to_owned())))
     }
 
-    async fn transmit(&self, to: Address, sent: Sent, terms: Terms) -> (Heard, Enclosed) {
+    async fn transmit(
+        &self,
+        to: Address,
+        sent: Sent,
+        terms: Terms,
+        astray: impl Future<Output = ()>,
+    ) -> (Heard, Enclosed) {
         let endpoint = &self.station.endpoint;
         match sent {
             Sent::Call(question, body) => {
                 let terms = Terms { label: question.to_bytes(), ..terms };
-                let result = self.courier.call(to, body, terms).await;
+                let result = self.courier.call_until(to, body, terms, astray).await;
                 result.map_or_else(|it| (failed(it), Enclosed::default()), replied)
             }
             Sent::Plain { key, kind, body } => {
                 let terms = Terms { label: Label::new(kind, key).to_bytes(), ..terms };
-                let result = endpoint.send_by(to, body, terms).await.result;
+                let result = endpoint.send_until(to, body, terms, astray).await.result;
                 let acknowledged = |_| Heard::Word(Word::Decided(State::Acknowledged));
                 (result.map_or_else(failed, acknowledged), Enclosed::default())
             }
@@ -357,16 +369,16 @@ async fn make(gateway: Arc<Gateway>, thread: usize, call: Box<Call>) {
             feed(&gateway, thread, |sender, now| sender.trace(&call, now));
         }
     };
-    let moving = async {
+    let astray = async {
         let Some(name) = &call.name else { return pending().await };
-        gateway.resolver.has_left(name, call.to.isd_as).await;
-        (Heard::Lost("the name no longer leads to its member".to_owned()), Enclosed::default())
+        let has_begun = || call.trail.as_ref().is_some_and(|it| it.has_begun());
+        let grace = if let Sent::Plain { .. } = call.sent { PLAIN_GRACE } else { Duration::ZERO };
+        Box::pin(gateway.resolver.astray(name, call.to, has_begun, grace)).await
     };
     let (heard, networks) = tokio::select! {
         biased;
-        ended = gateway.transmit(call.to, call.sent.clone(), terms) => ended,
+        ended = gateway.transmit(call.to, call.sent.clone(), terms, astray) => ended,
         never = tracing => never,
-        withdrawn = moving => withdrawn,
         () = gateway.senders.woken[thread].is_over.notified() => return,
     };
     feed(&gateway, thread, |sender, now| sender.hear(&call, heard, networks, now));

@@ -397,8 +397,7 @@ impl Attempt {
         let trail =
             arbiter.map(|_| Arc::new(Trail::after(record.route.clone().unwrap_or_default())));
         (self.trail, self.check_at) = (trail.clone(), now + PROBE_AFTER);
-        // Nobody could be asked about a plain message that was withdrawn.
-        let name = record.name.clone().filter(|_| arbiter != Some(Arbiter::Nobody));
+        let name = record.name.clone();
         let call = Call { id, key, to, sent, deadline, leave_by, protected, is_bulk, trail, name };
         Some(Step::Call(Box::new(call)))
     }

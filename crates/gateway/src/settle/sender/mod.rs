@@ -74,7 +74,7 @@ pub(crate) struct Call {
     pub is_bulk: bool,
     /// An offer has one.
     pub trail: Option<Arc<Trail>>,
-    /// It is withdrawn once this name has left the member that it goes to.
+    /// It is withdrawn once this name is no longer known to lead there.
     pub name: Option<tessa_endpoint::Name>,
 }
 
