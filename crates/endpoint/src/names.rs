@@ -103,6 +103,18 @@ impl Resolver {
         found
     }
 
+    /// For a receiver: whether its own domain has `name` lead to that `instance`. A payer may have pinned the BIC, so
+    /// no other domain has a say. Fails without fresh word.
+    pub fn vouches_for(&self, name: &Name, instance: Address) -> Result<bool, Unresolved> {
+        let known = self.known.borrow();
+        let term = known.terms.get(&instance.isd_as.isd());
+        term.filter(|it| !it.has_passed()).ok_or(Unresolved::NotHeard)?;
+        Ok(known
+            .book
+            .resolve_at(name, instance.isd_as)
+            .is_some_and(|it| Service(it).lists(instance)))
+    }
+
     /// Waits until a message to `name` must be withdrawn from the instance `to`.
     ///
     /// One that has yet to leave needs fresh word that the name leads there. One that `has_begun` may finish at a

@@ -15,12 +15,11 @@ from harness.firewall import heal
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import Later, wait
-from harness.verdict import Fault, fault, held
+from harness.verdict import fault, held
 from names.named import NAME, publish
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="VN-1: a payer that was cut off with a root's holder pays a retired instance")
 def test_retired_instance_is_not_paid_by_a_payer_that_was_away() -> None:
     start_network()
     alice, applications = Gateway("alice"), [Application(), Application()]

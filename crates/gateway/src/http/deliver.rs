@@ -156,6 +156,7 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
             route: Route::new(Vec::new(), networks.to_vec()),
             is_bulk,
             until,
+            stray: None,
         }
     };
     let request = |key, (arbiter, opened, deadline), fingerprint, message: Option<Offered>| {
@@ -178,8 +179,9 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
     let (about, fingerprint, message) = match Question::parse(label) {
         None => return Err("its label is not a gateway's".to_owned()),
         Some(Question::Describe) => return Ok(None),
-        Some(Question::Offer { about, kind, is_bulk, until }) => {
-            (about, None, Some(offered(kind, is_bulk, until)))
+        Some(Question::Offer { about, kind, is_bulk, until, named }) => {
+            let stray = named.and_then(|(name, to)| super::names::check(gateway, &name, to).err());
+            (about, None, Some(Offered { stray, ..offered(kind, is_bulk, until) }))
         }
         Some(Question::Void { about, fingerprint }) => (about, fingerprint, None),
     };

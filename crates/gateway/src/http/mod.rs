@@ -16,6 +16,7 @@ mod gate;
 mod guard;
 mod keys;
 mod label;
+mod lapses;
 mod names;
 mod operator;
 mod outcomes;
@@ -113,6 +114,7 @@ pub struct Gateway {
     options: Options,
     book: Book,
     resolver: tessa_endpoint::Resolver,
+    names_in_use: lapses::NamesInUse,
     senders: send::Senders,
     store: store::Store,
     receiver: Driver<deliver::Receiver>,
@@ -134,13 +136,16 @@ impl Gateway {
         let (has_application, ledger) =
             (options.application.is_some(), options.ledger.as_deref().map(ledger_id));
         let (threads, resolver) = (Threads::start()?, station.host.resolver());
-        let senders = send::Senders::new(&book, here, &clock, resolver.clone(), threads.count())
+        let names_in_use = lapses::NamesInUse::default();
+        let roll = names::roll(resolver.clone(), names_in_use.clone());
+        let senders = send::Senders::new(&book, here, &clock, roll, threads.count())
             .map_err(io::Error::other)?;
         let receiver = deliver::Receiver::new(book.clone(), here, has_application, ledger)
             .map_err(io::Error::other)?;
         Ok(Arc::new(Gateway {
             book,
             resolver,
+            names_in_use,
             senders,
             store: store::Store::default(),
             receiver: Driver::new(receiver, clock),
@@ -267,6 +272,7 @@ impl Gateway {
         }
         self.server.report(&mut snapshot);
         self.senders.report_instances(&mut snapshot);
+        self.names_in_use.report(&self.resolver, &mut snapshot);
         self.options.tls.iter().for_each(|tls| tls.report(&mut snapshot));
         if let Some(application) = &self.options.application {
             application.trouble().await.into_iter().for_each(|text| snapshot.alarm(text));

@@ -1,18 +1,27 @@
-//! `to=SERVICE@BIC`, and `/v1/names/SERVICE@BIC`.
+//! `to=SERVICE@BIC` at both ends of a payment, and `/v1/names/SERVICE@BIC`.
 
 use std::time::Duration;
 
 use hyper::StatusCode;
 use percent_encoding::percent_decode_str;
 use serde_json::json;
-use tessa_endpoint::{Address, Name, Unresolved};
+use tessa_endpoint::{Address, Name, Resolver, Unresolved};
 
+use super::Gateway;
+use super::lapses::NamesInUse;
 use super::reply::{Refusal, Reply, json};
 use super::server::Call;
+use crate::settle::sender::Roll;
 use crate::settle::{Key, State};
 
 /// How long a request waits for names that are on their way. A replica that has just started tells them within this.
 const PATIENCE: Duration = Duration::from_secs(2);
+
+/// For the sending sides.
+pub(super) fn roll(resolver: Resolver, in_use: NamesInUse) -> Roll {
+    let resolve = move |name: &Name| resolver.resolve_now(name).inspect_err(|_| in_use.note(name));
+    Roll::new(resolve, fastrand::u32(..))
+}
 
 /// The instances to try for `key`. There are none if the name leads nowhere: the log must then say "not sent",
 /// since a repeat that was held up might find that it leads somewhere.
@@ -22,6 +31,7 @@ pub(super) async fn instances(
     key: &Key,
 ) -> Result<Vec<Address>, Refusal> {
     let gateway = call.gateway;
+    gateway.names_in_use.note(name);
     let mut found = gateway.resolver.resolve_now(name);
     if found.is_err() {
         // A repeat is the payment that the log has.
@@ -40,6 +50,18 @@ pub(super) async fn instances(
     Ok(found
         .map(|service| senders.roll.in_turn(name, &service, senders.clock.mono()))
         .unwrap_or_default())
+}
+
+/// Fails unless `name` is known to lead to the instance `to`, at which an offer has reached this gateway. Only its
+/// payer knows that address for certain.
+pub(super) fn check(gateway: &Gateway, name: &Name, to: Address) -> Result<(), String> {
+    gateway.names_in_use.note(name);
+    let here = Address { isd_as: gateway.station.address().isd_as, ..to };
+    match gateway.resolver.vouches_for(name, here) {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(format!("it was sent to {name}, which does not lead to {here}")),
+        Err(why) => Err(format!("it was sent to {name}, and {why}")),
+    }
 }
 
 pub(super) async fn get(call: &Call<'_>, escaped: &str) -> Result<Reply, Refusal> {

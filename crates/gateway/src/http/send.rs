@@ -10,8 +10,7 @@ use bytes::Bytes;
 use tessa_clock::{Clock, Mono, Now, Wall};
 use tessa_endpoint::courier::Answered;
 use tessa_endpoint::{
-    Address, DEFAULT_TIMEOUT, Deadline, MAX_LATENESS, NotSent, Priority, Refusal, Resolver,
-    SendError, Terms,
+    Address, DEFAULT_TIMEOUT, Deadline, MAX_LATENESS, NotSent, Priority, Refusal, SendError, Terms,
 };
 use tessa_ops::Snapshot;
 use tokio::sync::{Notify, oneshot};
@@ -69,11 +68,10 @@ impl Senders {
         book: &Book,
         here: Address,
         clock: &Clock,
-        resolver: Resolver,
+        roll: Roll,
         threads: usize,
     ) -> Result<Senders, String> {
         let claims = Claims::for_sides(threads);
-        let roll = Roll::new(move |name| resolver.resolve_now(name), fastrand::u32(..));
         let outbox = Outbox::open(book, Default::default())?;
         let mut each = Vec::<Driver<Sender>>::new();
         for side in &claims {

@@ -171,7 +171,7 @@ pub(super) fn arbiter(bytes: &mut &[u8]) -> Option<Arbiter> {
     }
 }
 
-fn put_address(out: &mut Vec<u8>, address: &Address) {
+pub(super) fn put_address(out: &mut Vec<u8>, address: &Address) {
     out.put_u64(address.isd_as.0);
     match address.host.ip() {
         IpAddr::V4(ip) => out.extend([4].into_iter().chain(ip.octets())),
@@ -181,7 +181,7 @@ fn put_address(out: &mut Vec<u8>, address: &Address) {
     out.put_u16(address.endpoint);
 }
 
-fn address(bytes: &mut &[u8]) -> Option<Address> {
+pub(super) fn address(bytes: &mut &[u8]) -> Option<Address> {
     let isd_as = IsdAs(bytes.try_get_u64().ok()?);
     let ip = match bytes.try_get_u8().ok()? {
         4 => IpAddr::from(array::<4>(bytes)?),

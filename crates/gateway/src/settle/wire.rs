@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use tessa_clock::Wall;
-use tessa_endpoint::IsdAs;
 use tessa_endpoint::courier::{Answer, MAX_ANSWERED_REPLY};
+use tessa_endpoint::{Address, IsdAs, Name};
 
 use super::stored::{
-    arbiter, array, networks, option, put_arbiter, put_networks, put_option, put_state, put_text,
-    state, text, wall,
+    address, arbiter, array, networks, option, put_address, put_arbiter, put_networks, put_option,
+    put_state, put_text, state, text, wall,
 };
 use super::{Arbiter, Fingerprint, State};
 
@@ -25,8 +25,9 @@ pub(crate) enum Question {
     /// Who decides the keys that come here?
     Describe,
     /// Take this try. The call's body is the message, and `kind` its type. If it is a round of a stored message,
-    /// that is offered `until` a later deadline than the round's.
-    Offer { about: About, kind: String, is_bulk: bool, until: Wall },
+    /// that is offered `until` a later deadline than the round's. If it is `named`, that has the name, and the instance
+    /// as the name lists it.
+    Offer { about: About, kind: String, is_bulk: bool, until: Wall, named: Option<(Name, Address)> },
     /// Take no try up to this one. The fingerprint is missing if the caller's log never had the key.
     Void { about: About, fingerprint: Option<Fingerprint> },
 }
@@ -83,12 +84,14 @@ pub(crate) enum Why {
     Unreachable,
     #[error("its application did not take the message")]
     NotTaken,
+    #[error("its gateway does not know the name to lead there")]
+    NotNamed,
 }
 
 impl Why {
-    const ALL: [Why; 6] = {
+    const ALL: [Why; 7] = {
         use Why::*;
-        [Unreadable, NoApplication, NoRoom, NoTime, Unreachable, NotTaken]
+        [Unreadable, NoApplication, NoRoom, NoTime, Unreachable, NotTaken, NotNamed]
     };
 
     /// Whether the same instance may take the message a little later.
@@ -109,11 +112,15 @@ impl Question {
         };
         match self {
             Question::Describe => out.extend([VERSION, 0]),
-            Question::Offer { about, kind, is_bulk, until } => {
+            Question::Offer { about, kind, is_bulk, until, named } => {
                 begin(1, about);
                 put_text(&mut out, kind);
                 out.put_u8((*is_bulk).into());
                 out.put_u64(until.0);
+                put_option(&mut out, named, |out, (name, instance)| {
+                    put_text(out, &name.to_string());
+                    put_address(out, instance);
+                });
             }
             Question::Void { about, fingerprint } => {
                 begin(2, about);
@@ -135,10 +142,12 @@ impl Question {
             [VERSION, 0] => Some(Question::Describe),
             [VERSION, 1] => {
                 let about = about(bytes)?;
+                let named = |it: &mut &[u8]| Some((text(it)?.parse().ok()?, address(it)?));
                 Some(Question::Offer {
                     kind: text(bytes).filter(|it| it.is_empty() || is_header_value(it))?.to_owned(),
                     is_bulk: bytes.try_get_u8().ok()? != 0,
                     until: wall(bytes).unwrap_or_default().max(about.deadline),
+                    named: if bytes.is_empty() { None } else { option(bytes, named)? },
                     about,
                 })
             }
@@ -228,16 +237,23 @@ mod tests {
     fn the_bytes_are_those_of_the_protocol_and_what_follows_them_is_skipped() {
         let about_k = "020707070707070707070707070707070700000000000000010000000000000002 0001 6b";
         let bytes = |text: &str| hex::decode(text.replace(' ', "")).unwrap();
+        let named = "000a 6140 42414e4b44454646 0001000000000002 04 0a000007 0003 0004";
+        let offer = |until, named| Question::Offer {
+            about: about("k"),
+            kind: "t".into(),
+            is_bulk: true,
+            until: Wall(until),
+            named,
+        };
         for (question, text) in [
             (Question::Describe, "0200".to_owned()),
+            (offer(3, None), format!("0201{about_k}000174 01 0000000000000003 00")),
             (
-                Question::Offer {
-                    about: about("k"),
-                    kind: "t".into(),
-                    is_bulk: true,
-                    until: Wall(3),
-                },
-                format!("0201{about_k}000174 01 0000000000000003"),
+                offer(
+                    3,
+                    Some(("a@BANKDEFF".parse().unwrap(), "1-2,10.0.0.7:3/4".parse().unwrap())),
+                ),
+                format!("0201{about_k}000174 01 0000000000000003 01 {named}"),
             ),
             (Question::Void { about: about("k"), fingerprint: None }, format!("0202{about_k}00")),
             (
@@ -248,9 +264,10 @@ mod tests {
             assert_eq!(question.to_bytes(), bytes(&text));
             assert_eq!(Question::parse(&bytes(&format!("{text}ff"))), Some(question));
         }
-        let first_form =
-            Question::Offer { about: about("k"), kind: "t".into(), is_bulk: true, until: Wall(2) };
-        assert_eq!(Question::parse(&bytes(&format!("0201{about_k}000174 01"))), Some(first_form));
+        for (earlier_form, until) in [("", 2), ("0000000000000003", 3)] {
+            let label = bytes(&format!("0201{about_k}000174 01 {earlier_form}"));
+            assert_eq!(Question::parse(&label), Some(offer(until, None)));
+        }
         for (word, text) in [
             (Word::Decided(State::Void), "01 04 0000 0000"),
             (Word::Decided(State::Acknowledged), "01 05 0000 0000"),
@@ -280,6 +297,7 @@ mod tests {
                 kind: String::new(),
                 is_bulk: false,
                 until: Wall(2),
+                named: None,
             }
             .to_bytes();
             assert_eq!(Question::parse(&label), None, "{key:?}");

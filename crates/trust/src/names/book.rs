@@ -1,6 +1,6 @@
 //! What names resolve to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessa_clock::Wall;
@@ -17,6 +17,8 @@ type Standing = Result<(), TrustError>;
 pub struct Book {
     /// The members that have each BIC, or the one in its pinned domain.
     owners: BTreeMap<Bic, Vec<(IsdAs, Standing)>>,
+    /// Each gift that counts in its own domain, whatever is pinned.
+    gifts: BTreeSet<(Bic, IsdAs)>,
     lists: BTreeMap<IsdAs, Result<Entry, TrustError>>,
     pins: BTreeMap<Bic, Isd>,
 }
@@ -75,6 +77,9 @@ impl Book {
         let mut book = Book { pins: pins.clone(), ..Book::default() };
         for entry in table.entries().filter(|it| !trust.trcs(it.signed_by().isd()).is_empty()) {
             let standing = table.standing(entry.slot(), trust, now);
+            if let (&Says::Owner(bic, Some(member)), Ok(())) = (entry.says(), &standing) {
+                book.gifts.insert((bic, member));
+            }
             match *entry.says() {
                 Says::Owner(bic, Some(member))
                     if pins.get(&bic).is_none_or(|&it| it == member.isd()) =>
@@ -106,7 +111,15 @@ impl Book {
 
     /// Only the list of the BIC's owner is looked into, whatever others claim.
     pub fn resolve(&self, name: &Name) -> Result<Resolved, Unresolved> {
-        let member = self.owner(name.bic)?;
+        self.as_listed(name, self.owner(name.bic)?)
+    }
+
+    /// Where `name` leads a payer that has pinned it to the domain of `member`, if to that member.
+    pub fn resolve_at(&self, name: &Name, member: IsdAs) -> Option<Resolved> {
+        self.as_listed(name, member).ok().filter(|_| self.gifts.contains(&(name.bic, member)))
+    }
+
+    fn as_listed(&self, name: &Name, member: IsdAs) -> Result<Resolved, Unresolved> {
         let instances = match self.lists.get(&member) {
             Some(Err(why)) => return Err(Unresolved::KeyEnded(member, why.clone().into())),
             list => list.and_then(|list| list.as_ref().ok()?.services()?.get(name)),

@@ -215,6 +215,10 @@ impl<C: Caller> Receiver<C> {
         if last.as_ref().is_some_and(|it| request.is_held_by(it)) {
             return self.reply(caller, Word::Open);
         }
+        // Only now, since what was decided while the name led here stays true.
+        if let Some(why) = request.message.as_ref().and_then(|it| it.stray.clone()) {
+            return self.refuse(&request, caller, Why::NotNamed, why);
+        }
         if (last.is_none() || !is_void)
             && let Err(why) = self.book.admit(request.member())
         {

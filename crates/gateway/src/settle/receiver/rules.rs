@@ -36,6 +36,8 @@ pub(crate) struct Offered {
     pub is_bulk: bool,
     /// The deadline of the whole try, of which this may be a round.
     pub until: Wall,
+    /// Why the name that it was sent to is not known to lead here.
+    pub stray: Option<String>,
 }
 
 /// What came of a request to the application.

@@ -378,6 +378,7 @@ impl Attempt {
                 };
                 message.offers -= 1;
                 let (about, until) = (about(record, arbiter), record.deadline);
+                let named = record.name.clone().map(|name| (name, to));
                 match arbiter {
                     // A stop waits for this one, since nobody could be asked afterwards.
                     Arbiter::Nobody => (
@@ -386,7 +387,7 @@ impl Attempt {
                     ),
                     _ => (
                         self.ends,
-                        Sent::Call(Question::Offer { about, kind, is_bulk, until }, body),
+                        Sent::Call(Question::Offer { about, kind, is_bulk, until, named }, body),
                     ),
                 }
             }

@@ -209,7 +209,10 @@ impl Watch {
             it.open_calls = it.open_calls.saturating_sub(u32::from(!is_probe));
             let Heard::Word(word) = heard else { return };
             it.silent_since = (it.open_calls > 0).then_some(now);
-            if let Word::Declined(Why::NoApplication | Why::NoRoom | Why::Unreachable) = word {
+            if let Word::Declined(
+                Why::NoApplication | Why::NoRoom | Why::Unreachable | Why::NotNamed,
+            ) = word
+            {
                 it.shunned_until = now + SHUNNED_FOR;
             }
         });

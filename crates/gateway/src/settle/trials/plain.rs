@@ -40,6 +40,7 @@ fn all_are_acknowledged(workers: usize, service: Duration, timeout: Duration) {
             answer_by: start.mono + timeout,
             fingerprint: None,
             message: Some(Offered {
+                stray: None,
                 kind,
                 body,
                 content: Content::of("", b""),

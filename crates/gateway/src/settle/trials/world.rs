@@ -372,10 +372,17 @@ impl World {
         let (about, fingerprint, message) = match Question::parse(&question.to_bytes()).unwrap() {
             Question::Describe => return self.reply(id, process.machine.describe()),
             Question::Void { about, fingerprint } => (about, fingerprint, None),
-            Question::Offer { about, kind, is_bulk, until } => {
+            Question::Offer { about, kind, is_bulk, until, .. } => {
                 let content = Content::of(&kind, &body);
-                let message =
-                    Offered { kind, body, content, route: Route::default(), is_bulk, until };
+                let message = Offered {
+                    kind,
+                    body,
+                    content,
+                    route: Route::default(),
+                    is_bulk,
+                    until,
+                    stray: None,
+                };
                 (about, Some(content.fingerprint), Some(message))
             }
         };
