@@ -27,6 +27,8 @@ def test_receiver_without_word_declines_and_raises_an_alarm() -> None:
         net.link(core, "child", child)
     net.found(*cores)
     net.start()
+    for core in cores[0], cores[2]:
+        wait("the payer's ways out", lambda it=core: payer.reaches(cores[1], [it]), 60)
     books = Application()
     alice, bob = Gateway("alice"), Gateway("bob", books)
     alice.warm(bob)
