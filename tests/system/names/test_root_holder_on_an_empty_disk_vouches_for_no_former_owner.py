@@ -7,19 +7,16 @@ return to core1 alone. Control: it keeps its disk.
 import shutil
 import time
 
-import pytest
-
 from harness.applications import Application
 from harness.commands import tessa
 from harness.domains import SPREAD, cut
 from harness.firewall import drop, heal
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from names.named import NAME, publish
 
 
-@pytest.mark.xfail(raises=Fault, reason="VN-6: a root's holder on an empty disk vouches for a former owner")
 def test_root_holder_on_an_empty_disk_vouches_for_no_former_owner() -> None:
     core, former = start_network()["core1"], Application()
     alice, bob = Gateway("alice"), Gateway("bob", former)

@@ -61,7 +61,7 @@ pub struct Answer {
     pub words: Words,
     /// The claims that it knew of.
     pub claimed: Claimed,
-    /// How far it had caught up, if it is a sibling.
+    /// How far it had caught up.
     pub footing: Footing,
 }
 

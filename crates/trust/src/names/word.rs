@@ -50,6 +50,11 @@ impl Witnesses {
         &self.0
     }
 
+    /// Whether those that `are_in` make a quorum.
+    pub fn are_quorum(&self, are_in: impl Fn(IsdAs) -> bool) -> bool {
+        self.by_quorum(|it| Mono(are_in(it).into())) > Mono(0)
+    }
+
     /// The latest time that a quorum reaches. That is over half of them, or half with the first, so any two meet.
     pub fn by_quorum(&self, time_of: impl Fn(IsdAs) -> Mono) -> Mono {
         let casting_vote = self.0.first().filter(|_| self.0.len().is_multiple_of(2));

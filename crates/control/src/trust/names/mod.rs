@@ -1,7 +1,8 @@
 //! Spreads [names](tessa_trust::names) over every connection to another replica, and to the hosts that ask.
 //!
-//! A replica that holds none speaks only to its siblings until it is asked, and release 0.3 skips all of it.
+//! A replica that holds none speaks only to its siblings and fellow witnesses until it is asked, and release 0.3 skips all of it.
 
+mod ground;
 mod own;
 mod saving;
 mod siblings;
@@ -15,11 +16,12 @@ use tessa_clock::Mono;
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::names::names_message::Kind;
-use tessa_proto::tessa::names::{Have, NamesMessage, Vote, Word};
+use tessa_proto::tessa::names::{Footing, Ground, Have, NamesMessage, Vote, Word};
 use tessa_rpc::Peer;
-use tessa_trust::names::{Answer, Claimed, Exchange, Source, Table, Words};
+use tessa_trust::names::{Answer, Claimed, Exchange, Source, Table, Witnesses, Words};
 use tessa_wire::IsdAs;
 
+use self::ground::Others;
 use self::own::Own;
 use self::saving::Saving;
 use self::siblings::Siblings;
@@ -33,6 +35,8 @@ use crate::context::{Cx, Event, Sender};
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(5);
 /// How often a replica asks for word. That ages by so much at each of up to eight steps from a witness to a host.
 const ASK_GAP: Duration = Duration::from_millis(250);
+/// The same while no names are in use. Witnesses find that out early, so that the first name needs only a quorum.
+const IDLE_ASK_GAP: Duration = Duration::from_secs(1);
 
 pub struct Names {
     table: Table,
@@ -40,6 +44,7 @@ pub struct Names {
     own: Own,
     saving: Saving,
     siblings: Siblings,
+    others: Others,
     sources: Sources,
     votes: Votes,
     words: Words,
@@ -61,6 +66,7 @@ impl Names {
             saving: Saving::default(),
             has_begun: false,
             siblings: Siblings::default(),
+            others: Others::default(),
             sources: Sources::default(),
             votes: Votes::default(),
             words: Words::default(),
@@ -86,7 +92,9 @@ impl Names {
     pub fn on_saved(&mut self, cx: &Cx, file: &[u8]) {
         if let Some(saved) = saving::read(file) {
             self.own.word = self.saving.restore(cx, &saved, &mut self.table);
-            self.siblings.on_restored();
+            if !saved.is_partial {
+                self.siblings.on_restored();
+            }
         }
     }
 
@@ -108,7 +116,12 @@ impl Names {
                 self.saving.on_save(cx, from, &sent, &mut self.table)
             }
             (Kind::Claim(claim), _) if is_host => {
-                self.saving.on_claim(cx, from, &claim, &self.table)
+                let before = self.saving.claimed().bics;
+                self.saving.on_claim(cx, from, &claim, &self.table);
+                // A root's command has first handed over what its folder has confirmed.
+                if self.saving.claimed().bics > before {
+                    self.siblings.on_ground(Ground::Whole);
+                }
             }
             (Kind::WantVote(is_for_domain), _) if is_host => {
                 self.votes.on_asked(from, is_for_domain, cx.now.mono)
@@ -132,10 +145,14 @@ impl Names {
                 if self.has_begun || is_unread {
                     self.ask(cx, sender);
                 }
+                if self.awaits_witnesses(cx) {
+                    self.next_ask = self.next_ask.min(cx.now.mono + ASK_GAP);
+                }
             }
             Event::Gone(peer) => {
                 self.replicas.remove(&peer);
                 self.exchange.on_gone(peer);
+                self.others.on_gone(peer);
                 self.votes.on_gone(peer);
                 self.starting.iter_mut().for_each(|(_, waiting)| _ = waiting.remove(&peer));
             }
@@ -162,6 +179,40 @@ impl Names {
         }
     }
 
+    /// Whether it is one of several witnesses, and must hear the others before it votes.
+    fn awaits_witnesses(&self, cx: &Cx) -> bool {
+        self.siblings.ground(cx) == Ground::None && {
+            let witnesses = Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall);
+            witnesses.all().len() > 1 && witnesses.all().contains(&cx.me)
+        }
+    }
+
+    /// What the other members that it hears now make up for.
+    fn ground(&self, cx: &Cx) -> Ground {
+        // Without their certificates it cannot tell who the witnesses are.
+        let is_heard = |it: &&Sender| self.own.has_news && it.isd_as != cx.me && self.exchange.has_heard(it.peer);
+        let heard = self.replicas.values().filter(is_heard).map(|it| it.isd_as).collect();
+        self.others.ground(cx, (&self.table, &self.words), &heard)
+    }
+
+    fn ask_all(&mut self, cx: &mut Cx) {
+        self.next_ask = match self.has_begun {
+            true => cx.now.mono + ASK_GAP,
+            false if self.awaits_witnesses(cx) => cx.now.mono + IDLE_ASK_GAP,
+            false => Mono::NEVER,
+        };
+        for replica in Vec::from_iter(self.replicas.values().copied()) {
+            if self.has_begun || self.is_fellow(cx, replica.peer) {
+                self.ask(cx, replica);
+            }
+        }
+        self.siblings.on_ground(self.ground(cx));
+        self.give_word(cx);
+        if self.has_begun && self.starting.is_none() {
+            self.sources.dial(cx, &self.words);
+        }
+    }
+
     /// Follows another replica, and asks it for word if that would be believed.
     fn ask(&mut self, cx: &mut Cx, replica: Sender) {
         self.follow(cx, replica.peer);
@@ -178,14 +229,7 @@ impl Names {
             self.begin(cx);
         }
         if self.next_ask <= cx.now.mono {
-            self.next_ask = cx.now.mono + ASK_GAP;
-            Vec::from_iter(self.replicas.values().copied())
-                .into_iter()
-                .for_each(|it| self.ask(cx, it));
-            self.give_word(cx);
-            if self.starting.is_none() {
-                self.sources.dial(cx, &self.words);
-            }
+            self.ask_all(cx);
         }
         due = due.min(self.exchange(cx));
         let has_word = || cx.now.mono < self.words.until(cx.me.isd(), &cx.trust, cx.now.wall);
@@ -203,10 +247,8 @@ impl Names {
             ..Vote::default()
         };
         due = due.min(self.votes.poll(cx, (&self.siblings, &self.words), vote));
-        // A file would ground the next start, so none is written of what the folder alone has said.
-        if self.siblings.is_grounded() || self.saving.is_awaited() {
-            due = due.min(self.saving.poll(cx, &self.table, self.own.word.as_ref()));
-        }
+        let is_whole = self.siblings.is_whole(cx);
+        due = due.min(self.saving.poll(cx, &self.table, self.own.word.as_ref(), is_whole));
         let waits = self.starting.iter().filter(|it| !it.1.is_empty()).map(|it| it.0);
         waits.fold(due, Mono::min).min(self.next_ask)
     }
@@ -220,10 +262,6 @@ impl Names {
             .take_answers()
             .into_iter()
             .for_each(|(from, it)| self.on_answer(cx, from, it));
-        let is_read = |it: &Sender| it.isd_as != cx.me && self.exchange.has_heard(it.peer);
-        if self.has_begun && !self.siblings.is_grounded() && self.replicas.values().any(is_read) {
-            self.siblings.on_other_member_read();
-        }
         self.siblings.poll(cx);
         let askers = self.exchange.take_askers(&self.table);
         if !askers.is_empty() {
@@ -240,6 +278,7 @@ impl Names {
             self.saving.on_claimed(answer.claimed);
             self.siblings.on_read(sibling, answer);
         } else if self.is_fellow(cx, from) {
+            self.others.on_answer(self.replicas[&from], answer.footing.follows_all_siblings);
             self.saving.on_claimed(Claimed { bics: answer.claimed.bics, ..Claimed::default() });
         }
     }
@@ -263,7 +302,9 @@ impl Names {
         let (mut told, is_fellow) = (self.words.tell(cx.now.mono), self.is_fellow(cx, asker));
         // What a witness has stored goes only where its claims do.
         told.retain(|it| it.of == 0 || is_fellow);
-        let footing = self.siblings.footing(self.saving.is_stored(cx, &self.table));
+        let ground = if matches!(asker, Peer::Sibling(_)) { self.ground(cx) } else { Ground::None };
+        let footing = self.siblings.footing(cx, self.saving.is_stored(cx, &self.table));
+        let footing = Footing { ground: ground.into(), ..footing };
         Word { told, claimed: Some(self.saving.claimed().write()), footing: Some(footing) }
     }
 
@@ -282,6 +323,13 @@ impl Names {
         if self.starting.is_none() {
             self.own.report(cx, &self.table, snapshot);
             sources::report(cx, &self.words, &self.table, snapshot);
+            if self.siblings.ground(cx) == Ground::Shared && self.table.has_bics_of(cx.me.isd()) {
+                snapshot.alarm(
+                    "this root holder has lost the names on its disks, and vouches for no BIC until \
+                     it has heard all its neighbours; if one stays away, repeat any `tessa name \
+                     give` in the folder that made the last change",
+                );
+            }
         }
     }
 }

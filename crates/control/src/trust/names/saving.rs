@@ -35,6 +35,8 @@ pub struct Saving {
     /// Each with the version that it waits for.
     waiting: Vec<(Peer, Version)>,
     claimed: Claimed,
+    /// What the file says of that.
+    is_partial: bool,
     other_changes: u64,
     /// Saved entries that the table would not take at the start, as during a ban, and the trust store's generation
     /// when they were last tried. A running table would have kept them.
@@ -54,6 +56,7 @@ impl Default for Saving {
             not_before,
             waiting,
             claimed,
+            is_partial: false,
             other_changes,
             dormant,
             budget,
@@ -78,7 +81,7 @@ impl Saving {
         self.dormant.0 = saved.entries.iter().flat_map(|raw| Entry::parse(raw)).collect();
         self.wake(cx, table);
         self.claimed = Claimed::read(saved.claimed, cx.now.wall);
-        self.written = self.version(table);
+        (self.written, self.is_partial) = (self.version(table), saved.is_partial);
         Entry::parse(&saved.own).ok().filter(|it| it.signed_by() == cx.me)
     }
 
@@ -171,7 +174,11 @@ impl Saving {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Cx, table: &Table, word: Option<&Entry>) -> Mono {
+    pub fn poll(&mut self, cx: &mut Cx, table: &Table, word: Option<&Entry>, is_whole: bool) -> Mono {
+        if self.is_partial && is_whole {
+            (self.is_partial, self.other_changes) = (false, self.other_changes + 1);
+            self.not_before = cx.now.mono;
+        }
         if self.writing.is_some() || self.written == self.version(table) {
             return Mono::NEVER;
         }
@@ -182,7 +189,9 @@ impl Saving {
             return self.not_before;
         }
         (self.writing, self.not_before) = (Some(self.version(table)), cx.now.mono + WRITE_GAP);
+        self.is_partial = !is_whole;
         let saved = SavedNames {
+            is_partial: self.is_partial,
             entries: table.entries().chain(&self.dormant.0).map(Entry::encode).collect(),
             own: word.map(Entry::encode).unwrap_or_default(),
             claimed: Some(self.claimed.write()),

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use tessa_clock::Mono;
-use tessa_proto::tessa::names::Footing;
+use tessa_proto::tessa::names::{Footing, Ground};
+use tessa_rpc::Peer;
 use tessa_trust::names::{Answer, WORD_LIFE, Witnesses, Words, by_majority};
 
 use crate::context::Cx;
@@ -13,23 +14,23 @@ pub struct Siblings {
     /// The last answer of each, all of whose names the table has.
     read: BTreeMap<u8, Answer>,
     has_kept_disk: bool,
-    is_grounded: bool,
+    /// The most that other members have made up for since the start.
+    ground: Ground,
     is_caught_up: bool,
 }
 
 impl Siblings {
     /// The own file of names was whole at the start.
     pub fn on_restored(&mut self) {
-        (self.has_kept_disk, self.is_grounded) = (true, true);
+        self.has_kept_disk = true;
     }
 
-    /// Another member's replica has told all. If all of this member's have lost their disks, only such a one can.
-    pub fn on_other_member_read(&mut self) {
-        self.is_grounded = true;
+    pub fn on_ground(&mut self, ground: Ground) {
+        self.ground = self.ground.max(ground);
     }
 
     pub fn on_read(&mut self, sibling: u8, answer: Answer) {
-        self.is_grounded |= answer.footing.is_grounded;
+        self.on_ground(answer.footing.ground());
         self.read.insert(sibling, answer);
     }
 
@@ -37,8 +38,16 @@ impl Siblings {
         self.read.contains_key(&sibling)
     }
 
-    pub fn is_grounded(&self) -> bool {
-        self.is_grounded
+    /// Other members are needed only if a majority has lost its disks.
+    pub fn ground(&self, cx: &Cx) -> Ground {
+        let whole = self.read.values().filter(|it| it.footing.is_whole).count();
+        let has_lost = !self.has_kept_disk && 2 * whole < cx.member.topology.replicas.len();
+        if has_lost { self.ground } else { Ground::Whole }
+    }
+
+    /// Whether it has kept its disk, or has made up for the loss.
+    pub fn is_whole(&self, cx: &Cx) -> bool {
+        self.has_kept_disk || self.is_caught_up && self.ground(cx) == Ground::Whole
     }
 
     pub fn poll(&mut self, cx: &Cx) {
@@ -56,24 +65,31 @@ impl Siblings {
         {
             Err("it has not caught up since its start, as another replica is down or runs an \
                  earlier release; start that one, with an empty disk if need be")
-        } else if !self.is_grounded && topology.interfaces().next().is_some() {
-            Err("no replica of this member has names on disk, and no other member has told them")
+        } else if self.ground(cx) == Ground::None {
+            Err("most of this member's replicas have no names on disk, and it has yet to hear \
+                 them from another member or, if it holds a root, from the other holders")
         } else {
             Ok(())
         }
     }
 
     /// `is_stored` says whether the disk has all that the table has of the domain's BICs.
-    pub fn footing(&self, is_stored: bool) -> Footing {
-        let Siblings { is_caught_up, has_kept_disk, is_grounded, .. } = *self;
-        Footing { is_caught_up, has_kept_disk, is_grounded, is_stored }
+    pub fn footing(&self, cx: &Cx, is_stored: bool) -> Footing {
+        let followed = self.read.keys().filter(|&&it| cx.is_connected(Peer::Sibling(it))).count();
+        Footing {
+            is_caught_up: self.is_caught_up,
+            is_whole: self.is_whole(cx),
+            is_stored,
+            follows_all_siblings: followed + 1 >= cx.member.topology.replicas.len(),
+            ..Footing::default()
+        }
     }
 
     /// Gives the member's word, as of when a majority of its replicas was last read.
     ///
     /// One that has kept its disk counts at once. Otherwise a restart beside a dead replica would stop all payments.
     pub fn give_word(&self, cx: &Cx, is_stored: bool, words: &mut Words) {
-        let (asked, footing) = (cx.now.mono, self.footing(is_stored));
+        let (asked, footing) = (cx.now.mono, self.footing(cx, is_stored));
         let own = Answer { asked, footing, words: words.clone(), ..Answer::default() };
         let majority = |time_of: &dyn Fn(&Answer) -> Option<Mono>| {
             let replicas = 0..cx.member.topology.replicas.len() as u8;
@@ -81,9 +97,7 @@ impl Siblings {
                 replicas.map(|it| if it == cx.index { Some(&own) } else { self.read.get(&it) });
             by_majority(read.map(|it| it.and_then(time_of).unwrap_or_default()))
         };
-        let until = majority(&|it| {
-            (it.footing.is_caught_up || it.footing.has_kept_disk).then(|| it.asked + WORD_LIFE)
-        });
+        let until = majority(&|it| it.footing.is_whole.then(|| it.asked + WORD_LIFE));
         let stored = |&other| {
             let votes = |it: &Answer| it.footing.is_caught_up && it.footing.is_stored;
             (other, majority(&|it| votes(it).then(|| it.words.of(other))))

@@ -72,6 +72,9 @@ impl Known<'_> {
         plan: impl Fn(&Known, Wall) -> Result<(Entry, Claim)>,
     ) -> Result<Option<Entry>> {
         let claimed = self.read(slot, false)?;
+        if slot.is_of_bic() {
+            self.restore_bics()?;
+        }
         let at = self.next_date(slot, claimed);
         let is_staked = replicas::stake(self.net, &plan(self, at)?.1).context(self.outcome())?;
         if !is_staked || self.read(slot, slot.is_of_bic())? > at || self.last_date(slot) >= at {
@@ -86,6 +89,19 @@ impl Known<'_> {
             return Ok(None);
         }
         handed.context(IN_DOUBT).map(|()| Some(entry))
+    }
+
+    /// Hands over the folder's BICs that the replicas lack. After a loss of their disks, they take a claim as the sign of that.
+    fn restore_bics(&self) -> Result<()> {
+        let (mut table, trust) = (self.held.table.clone(), &self.held.trust);
+        let mut lost = self.saved.clone();
+        lost.retain(|it| {
+            it.slot().is_of_bic() && table.add(it, Source::Anywhere, trust, self.now) == Ok(true)
+        });
+        if lost.is_empty() {
+            return Ok(());
+        }
+        replicas::hand_over(self.net, &lost).context(self.outcome())
     }
 
     /// Learns what the replicas hold, and returns the latest date that is claimed.
