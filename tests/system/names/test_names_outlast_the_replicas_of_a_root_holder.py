@@ -5,19 +5,16 @@ Control: the receiver is the second holder.
 
 import time
 
-import pytest
-
 from harness.applications import Application
 from harness.commands import tessa
 from harness.domains import SPREAD
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from names.named import NAME
 
 
-@pytest.mark.xfail(raises=Fault, reason="VN-2: one member's dead replicas stop all payments by name to its domain")
 def test_names_outlast_the_replicas_of_a_root_holder() -> None:
     core = start_network()["core2" if CONTROL else "core1"]
     alice, receiver = Gateway("alice"), Gateway(core.name, Application())

@@ -8,6 +8,7 @@ use tessa_clock::{Mono, Now};
 use tessa_path::{LinkStates, Segment};
 use tessa_proto::tessa::Hearing;
 use tessa_trust::TrustStore;
+use tessa_wire::status::InterfaceState;
 use tessa_wire::{IfId, Isd, IsdAs};
 
 /// Whether a core is behind a dead link, and how many microseconds away it is.
@@ -24,6 +25,8 @@ pub(crate) struct LinkView {
     pub probed: BTreeSet<IfId>,
     /// Links whose far end declares another type than ours. They count as down.
     pub disputed: BTreeSet<IfId>,
+    /// What our routers have told this replica itself.
+    pub spells: BTreeMap<IfId, Spell>,
     /// What the siblings are told of our routers.
     pub hearing: Hearing,
     /// The calls over links that are listed as down, which they have yet to be told. One ends a hold.
@@ -73,6 +76,25 @@ pub(crate) struct LinkView {
     pub in_touch_until: Mono,
     /// Our source of reports is silent, and from then on some of its last are too old.
     pub cut_off_at: Mono,
+}
+
+/// A time throughout which a router has said the same of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Spell {
+    pub state: InterfaceState,
+    pub since: Mono,
+    pub as_of: Mono,
+}
+
+impl Spell {
+    /// A standby's round of asking, and some to spare.
+    pub const MAX_GAP: Duration = Duration::from_secs(3);
+
+    /// Goes on with the spell of one more report, or gives way to it.
+    pub fn extend(&mut self, next: Spell) {
+        let goes_on = self.state == next.state && next.since <= self.as_of + Spell::MAX_GAP;
+        *self = if goes_on { Spell { as_of: next.as_of, ..*self } } else { next };
+    }
 }
 
 /// Whether this server may answer lookups.
@@ -264,6 +286,19 @@ impl LinkView {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_spell_ends_with_another_state_or_a_gap_in_which_one_could_hide() {
+        let at = |s| Mono::START + Duration::from_secs(s);
+        let report = |state, s| Spell { state, since: at(s), as_of: at(s) };
+        let (up, unknown) = (InterfaceState::Up, InterfaceState::Unknown);
+        let mut spell = report(up, 0);
+        let starts = [(up, 3), (up, 7), (unknown, 8), (up, 9), (up, 10)].map(|(state, s)| {
+            spell.extend(report(state, s));
+            spell.since
+        });
+        assert_eq!(starts, [0, 7, 8, 9, 9].map(at));
+    }
 
     #[test]
     fn reports_about_members_without_a_certificate_take_no_room_and_ask_for_nothing() {

@@ -20,6 +20,7 @@ use super::damping::{Damping, is_needed};
 use super::probes::{self, Probes, Reply};
 use super::routers::{Router, Routers};
 use super::siblings::Siblings;
+use crate::context::links::Spell;
 use crate::context::{Cx, Event};
 
 /// How long a link may be in an unknown state before it counts as down.
@@ -178,7 +179,7 @@ impl OwnLinks {
     }
 
     /// Returns as [`Routers::on_datagram`].
-    pub fn on_router(&mut self, cx: &Cx, router: usize, datagram: &[u8]) -> Option<usize> {
+    pub fn on_router(&mut self, cx: &mut Cx, router: usize, datagram: &[u8]) -> Option<usize> {
         if let Some((reply, interface, asked_at)) = probes::reply(cx, datagram) {
             match (reply, self.links.get_mut(&interface)) {
                 (Reply::Crossed, _) => self.on_crossed(cx, interface, asked_at),
@@ -188,6 +189,11 @@ impl OwnLinks {
             return None;
         }
         let lost = self.routers.on_datagram(router, datagram, cx.now.mono)?;
+        for link in &cx.member.topology.routers[router].interfaces {
+            let (state, as_of) = self.routers.iter().nth(router)?.state(link.id)?;
+            let spell = Spell { state, since: cx.now.mono, as_of };
+            cx.links.spells.entry(link.id).or_insert(spell).extend(spell);
+        }
         self.judge_at = cx.now.mono;
         Some(lost)
     }

@@ -122,6 +122,11 @@ impl Words {
         others.chain([(ITS_OWN, until)]).for_each(|(of, until)| self.raise((by, of), until));
     }
 
+    /// Word that a domain's quorum has taken no BIC from an owner that it has in the table.
+    pub fn give_for(&mut self, isd: Isd, until: Mono) {
+        self.raise((domain(isd), ITS_OWN), until);
+    }
+
     /// Until when a domain's BICs count.
     pub fn until(&self, isd: Isd, trust: &TrustStore, now: Wall) -> Mono {
         Witnesses::of(isd, trust, now).by_quorum(|it| self.of(it)).max(self.of(domain(isd)))

@@ -2,6 +2,7 @@
 //!
 //! A replica that holds none speaks only to its siblings and fellow witnesses until it is asked, and release 0.3 skips all of it.
 
+mod deputy;
 mod ground;
 mod own;
 mod saving;
@@ -16,7 +17,7 @@ use tessa_clock::Mono;
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::names::names_message::Kind;
-use tessa_proto::tessa::names::{Footing, Ground, Have, NamesMessage, Vote, Word};
+use tessa_proto::tessa::names::{Footing, Ground, Have, NamesMessage, Scope, Vote, Word};
 use tessa_rpc::Peer;
 use tessa_trust::names::{Answer, Claimed, Exchange, Source, Table, Witnesses, Words};
 use tessa_wire::IsdAs;
@@ -123,8 +124,8 @@ impl Names {
                     self.siblings.on_ground(Ground::Whole);
                 }
             }
-            (Kind::WantVote(is_for_domain), _) if is_host => {
-                self.votes.on_asked(from, is_for_domain, cx.now.mono)
+            (Kind::WantVote(scope), _) if is_host => {
+                self.votes.on_asked(from, scope.try_into().unwrap_or(Scope::AfterMove), cx.now.mono)
             }
             (follow @ Kind::Follow(_), Some((_, waiting))) if is_host => {
                 _ = waiting.insert(from, follow)
@@ -286,6 +287,7 @@ impl Names {
     fn give_word(&mut self, cx: &Cx) {
         if is_central(cx, cx.me) {
             self.siblings.give_word(cx, self.saving.is_stored(cx, &self.table), &mut self.words);
+            deputy::stand_in(cx, &mut self.words);
         }
     }
 

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_proto::tessa::names::Vote;
+use tessa_proto::tessa::names::{Scope, Vote};
 use tessa_proto::tessa::names::names_message::Kind;
 use tessa_rpc::Peer;
 use tessa_trust::names::{WORD_LIFE, Witnesses, Words};
 
+use super::deputy::{self, PARTED_AFTER};
 use super::send;
 use super::siblings::Siblings;
 use crate::context::Cx;
@@ -16,13 +17,13 @@ use crate::context::Cx;
 /// After this long a command is told what is missing. It is also the store's wait for a majority.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// The commands that wait: since when, and whether for the domain's witnesses too.
+/// The commands that wait: since when, and for whom.
 #[derive(Default)]
-pub struct Votes(BTreeMap<Peer, (Mono, bool)>);
+pub struct Votes(BTreeMap<Peer, (Mono, Scope)>);
 
 impl Votes {
-    pub fn on_asked(&mut self, host: Peer, is_for_domain: bool, now: Mono) {
-        self.0.insert(host, (now, is_for_domain));
+    pub fn on_asked(&mut self, host: Peer, scope: Scope, now: Mono) {
+        self.0.insert(host, (now, scope));
     }
 
     pub fn on_gone(&mut self, host: Peer) {
@@ -35,27 +36,42 @@ impl Votes {
         (siblings, words): (&Siblings, &Words),
         vote: impl Fn(&Cx) -> Vote,
     ) -> Mono {
-        self.0.retain(|&host, &mut (since, is_for_domain)| {
+        self.0.retain(|&host, &mut (since, scope)| {
             let fit = siblings.caught_up(cx).map_err(str::to_owned);
             let fit =
-                fit.and_then(|()| if is_for_domain { spread(cx, words, since) } else { Ok(()) });
-            let waits = fit.is_err() && cx.now.mono < since + PATIENCE;
+                fit.and_then(|()| spread(cx, words, since, scope));
+            let waits = fit.is_err() && cx.now.mono < since + PATIENCE + parting(scope);
             if !waits {
                 let vote = Vote { refusal: fit.err().unwrap_or_default(), ..vote(cx) };
                 send(cx, host, Kind::Vote(vote));
             }
             waits
         });
-        self.0.values().map(|it| it.0 + PATIENCE).min().unwrap_or(Mono::NEVER)
+        self.0.values().map(|it| it.0 + PATIENCE + parting(it.1)).min().unwrap_or(Mono::NEVER)
     }
 }
 
-/// Whether a quorum of witnesses has stored all that this member had at `since`, and has been read after that.
-fn spread(cx: &Cx, words: &Words, since: Mono) -> Result<(), String> {
+fn parting(scope: Scope) -> Duration {
+    if scope == Scope::AfterMove { PARTED_AFTER } else { Duration::ZERO }
+}
+
+/// Whether enough witnesses have stored all that this member had at `since`, and have been read after that.
+fn spread(cx: &Cx, words: &Words, since: Mono, scope: Scope) -> Result<(), String> {
+    if scope == Scope::Member {
+        return Ok(());
+    }
     let witnesses = Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall);
     let stored = |by| if by == cx.me { Mono::NEVER } else { words.stored_by(by, cx.me) };
     if witnesses.by_quorum(stored) >= since + WORD_LIFE {
-        return Ok(());
+        return match deputy::unless_parted(cx, since, parting(scope)) {
+            Some(deputy) if scope != Scope::Domain && stored(deputy) < since + WORD_LIFE => {
+                Err(format!(
+                    "the other root holder, {deputy}, does not answer, and may vouch for the \
+                     present owner until this member's routers find all links to it down"
+                ))
+            }
+            _ => Ok(()),
+        };
     }
     let silent = witnesses.all().iter().filter(|&&it| stored(it) < since + WORD_LIFE);
     let silent = Vec::from_iter(silent.map(|it| it.to_string())).join(", ");

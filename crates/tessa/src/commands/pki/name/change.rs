@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tessa_clock::{Clock, Wall};
+use tessa_proto::tessa::names::Scope;
 use tessa_trust::names::{Bic, Claim, Entry, Says, Services, Slot, Source, Witnesses};
 use tessa_wire::{Isd, IsdAs};
 
@@ -71,13 +72,14 @@ impl Known<'_> {
         slot: Slot,
         plan: impl Fn(&Known, Wall) -> Result<(Entry, Claim)>,
     ) -> Result<Option<Entry>> {
-        let claimed = self.read(slot, false)?;
+        let claimed = self.read(slot, Scope::Member)?;
         if slot.is_of_bic() {
             self.restore_bics()?;
         }
         let at = self.next_date(slot, claimed);
         let is_staked = replicas::stake(self.net, &plan(self, at)?.1).context(self.outcome())?;
-        if !is_staked || self.read(slot, slot.is_of_bic())? > at || self.last_date(slot) >= at {
+        let before = self.scope(slot, Scope::BeforeMove);
+        if !is_staked || self.read(slot, before)? > at || self.last_date(slot) >= at {
             return Ok(None);
         }
         let (entry, _) = plan(self, at)?;
@@ -85,10 +87,20 @@ impl Known<'_> {
         table.clone().add(&entry, Source::Anywhere, trust, self.now).context(self.outcome())?;
         self.has_tried = true;
         let handed = replicas::hand_over(self.net, std::slice::from_ref(&entry));
-        if self.read(slot, slot.is_of_bic() && handed.is_ok())? > at {
+        let after = if handed.is_ok() { self.scope(slot, Scope::AfterMove) } else { Scope::Member };
+        if self.read(slot, after)? > at {
             return Ok(None);
         }
         handed.context(IN_DOUBT).map(|()| Some(entry))
+    }
+
+    /// A BIC's first gift takes it from nobody.
+    fn scope(&self, slot: Slot, of_move: Scope) -> Scope {
+        match (slot.is_of_bic(), self.last(slot)) {
+            (false, _) => Scope::Member,
+            (true, None) => Scope::Domain,
+            (true, Some(_)) => of_move,
+        }
     }
 
     /// Hands over the folder's BICs that the replicas lack. After a loss of their disks, they take a claim as the sign of that.
@@ -105,9 +117,9 @@ impl Known<'_> {
     }
 
     /// Learns what the replicas hold, and returns the latest date that is claimed.
-    fn read(&mut self, slot: Slot, in_domain: bool) -> Result<Wall> {
+    fn read(&mut self, slot: Slot, scope: Scope) -> Result<Wall> {
         let Reading { claimed, decided } =
-            self.held.read(self.net, slot, in_domain).context(self.outcome())?;
+            self.held.read(self.net, slot, scope).context(self.outcome())?;
         self.now = Clock::system().now().wall;
         let start = if slot.is_of_bic() { self.last(slot) } else { self.list() };
         ensure!(

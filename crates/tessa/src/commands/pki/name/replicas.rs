@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use tessa_clock::{Clock, Wall};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::names::names_message::Kind;
-use tessa_proto::tessa::names::{Entries, NamesMessage, Vote};
+use tessa_proto::tessa::names::{Entries, NamesMessage, Scope, Vote};
 use tessa_rpc::HostLink;
 use tessa_trust::names::{Claim, Claimed, Entry, Exchange, Slot, Source, Table};
 use tessa_trust::{TrustStore, feed};
@@ -77,11 +77,11 @@ impl Held {
         ask_majority(net, |call| call.fetch(&held).map(drop))
     }
 
-    /// The same from a majority that has caught up and, `in_domain`, has been through a quorum of its root holders.
-    pub fn read(&mut self, net: &Net, slot: Slot, in_domain: bool) -> Result<Reading> {
+    /// The same from a majority that has caught up and has been through the root holders in `scope`.
+    pub fn read(&mut self, net: &Net, slot: Slot, scope: Scope) -> Result<Reading> {
         let held = Mutex::new(self);
         let answers = ask_majority(net, |call| {
-            let (vote, exchange) = (call.vote(in_domain)?, call.fetch(&held)?);
+            let (vote, exchange) = (call.vote(scope)?, call.fetch(&held)?);
             let decided = match slot.is_of_bic() {
                 true => exchange.refused((), slot).unwrap_or_default(),
                 false => Wall(vote.listed_at),
@@ -144,9 +144,10 @@ struct Call<'a> {
 }
 
 impl Call<'_> {
-    fn vote(&mut self, in_domain: bool) -> io::Result<Vote> {
-        self.send(Kind::WantVote(in_domain));
-        let answer = self.next(SAVE_TIMEOUT).map_err(|error| match error.kind() {
+    fn vote(&mut self, scope: Scope) -> io::Result<Vote> {
+        self.send(Kind::WantVote(scope.into()));
+        let waits = if scope == Scope::AfterMove { 2 } else { 1 };
+        let answer = self.next(SAVE_TIMEOUT * waits).map_err(|error| match error.kind() {
             ErrorKind::TimedOut => io::Error::other("it is silent, or runs an earlier release"),
             _ => error,
         });
