@@ -15,6 +15,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [What `not_sent` rests on, and how long a reply holds](proofs-of-not-sent.md)
 - [Names and instances](names.md)
 - [Names across partitions](names-across-partitions.md)
+- [Speaking for a root holder whose replicas are silent](standing-in.md)
 - [One limit for each queue, in place of windows](limits.md)
 - [Where the limits were worse than windows](loss-without-delay.md)
 - [A host that is past its capacity](overloaded-hosts.md)
