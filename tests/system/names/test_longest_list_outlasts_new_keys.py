@@ -7,18 +7,15 @@ length. Control: one service is removed first.
 import time
 from itertools import count
 
-import pytest
-
 from harness.clearing import house_and_bank
 from harness.commands import pki, tessa
 from harness.setting import CONTROL
 from harness.timing import comes_true, wait
-from harness.verdict import Fault, fault, held
+from harness.verdict import fault, held
 
 KEYS = 8
 
 
-@pytest.mark.xfail(raises=Fault, reason="OT-6: a list at the limit of 32 KiB does not fit when it is signed again")
 def test_longest_list_outlasts_new_keys() -> None:
     house, bank, _ = house_and_bank()
     wait("paths", lambda: bank.reaches(house))

@@ -22,6 +22,8 @@ use crate::{Trc, TrustError, signed};
 const CONTEXT: &[u8] = b"tessa names 1";
 /// 256 services of four instances take half of it. The lists of 420 members take 13 MiB at most.
 const MAX_BYTES: usize = 32 << 10;
+/// What a list may grow by when it is signed again, since headers and signatures differ in length.
+const SIGNING_ROOM: usize = 2 << 10;
 /// Twice what a BIC's entry takes with a P-521 key.
 const MAX_OWNER_BYTES: usize = 512;
 /// Key identifiers are 20 bytes of SHA-1, or at most a SHA-512.
@@ -141,7 +143,9 @@ impl Entry {
         };
         let services = wire::Services { services: services.iter().map(service).collect() };
         let body = EntryBody { decided_at: at.0, says: Some(entry_body::Says::Services(services)) };
-        Entry::by_member(&body.encode_to_vec(), CONTEXT, signer, at)
+        let raw = signer.sign(&body.encode_to_vec(), &[CONTEXT], at).encode_to_vec();
+        limit("member's list of services", &raw, MAX_BYTES)?;
+        Entry::parse(&raw)
     }
 
     pub(super) fn under_header(
@@ -188,7 +192,7 @@ impl Entry {
 
     /// Reads what [`Entry::encode`] wrote.
     pub fn parse(raw: &[u8]) -> Result<Entry, FormatError> {
-        limit("member's list of services", raw, MAX_BYTES)?;
+        limit("member's list of services", raw, MAX_BYTES + SIGNING_ROOM)?;
         let signed = Signed::parse(&SignedMessage::decode(raw)?)?;
         limit("key identifier", &signed.key_id, MAX_KEY_ID_BYTES)?;
         let (body, signer) = (EntryBody::decode(signed.body.clone())?, signed.isd_as);
