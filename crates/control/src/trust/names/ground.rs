@@ -26,7 +26,12 @@ impl Others {
     }
 
     /// `heard` are the other members of which some connected replica has told all.
-    pub fn ground(&self, cx: &Cx, (table, words): (&Table, &Words), heard: &BTreeSet<IsdAs>) -> Ground {
+    pub fn ground(
+        &self,
+        cx: &Cx,
+        (table, words): (&Table, &Words),
+        heard: &BTreeSet<IsdAs>,
+    ) -> Ground {
         let witnesses = Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall);
         let neighbours = || cx.member.topology.interfaces().map(|it| it.isd_as);
         let has_word = |it| it != cx.me && cx.now.mono < words.of(it);

@@ -191,7 +191,9 @@ impl Names {
     /// What the other members that it hears now make up for.
     fn ground(&self, cx: &Cx) -> Ground {
         // Without their certificates it cannot tell who the witnesses are.
-        let is_heard = |it: &&Sender| self.own.has_news && it.isd_as != cx.me && self.exchange.has_heard(it.peer);
+        let is_heard = |it: &&Sender| {
+            self.own.has_news && it.isd_as != cx.me && self.exchange.has_heard(it.peer)
+        };
         let heard = self.replicas.values().filter(is_heard).map(|it| it.isd_as).collect();
         self.others.ground(cx, (&self.table, &self.words), &heard)
     }

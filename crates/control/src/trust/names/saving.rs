@@ -174,7 +174,13 @@ impl Saving {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Cx, table: &Table, word: Option<&Entry>, is_whole: bool) -> Mono {
+    pub fn poll(
+        &mut self,
+        cx: &mut Cx,
+        table: &Table,
+        word: Option<&Entry>,
+        is_whole: bool,
+    ) -> Mono {
         if self.is_partial && is_whole {
             (self.is_partial, self.other_changes) = (false, self.other_changes + 1);
             self.not_before = cx.now.mono;

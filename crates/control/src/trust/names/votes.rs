@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_proto::tessa::names::{Scope, Vote};
 use tessa_proto::tessa::names::names_message::Kind;
+use tessa_proto::tessa::names::{Scope, Vote};
 use tessa_rpc::Peer;
 use tessa_trust::names::{WORD_LIFE, Witnesses, Words};
 
@@ -38,8 +38,7 @@ impl Votes {
     ) -> Mono {
         self.0.retain(|&host, &mut (since, scope)| {
             let fit = siblings.caught_up(cx).map_err(str::to_owned);
-            let fit =
-                fit.and_then(|()| spread(cx, words, since, scope));
+            let fit = fit.and_then(|()| spread(cx, words, since, scope));
             let waits = fit.is_err() && cx.now.mono < since + PATIENCE + parting(scope);
             if !waits {
                 let vote = Vote { refusal: fit.err().unwrap_or_default(), ..vote(cx) };
