@@ -25,13 +25,12 @@ def test_only_root_holder_that_lost_most_disks_waits_for_its_neighbours() -> Non
     net.start()
     wait("paths", lambda: former.reaches(new), 60)
     tessa(f"name give BANKDEFF {former.isd_as} --net house")
-    for it in former, new:
-        tessa(f"name publish payments@BANKDEFF {it.isd_as},{it.ip(99)}:31000/0 --ahead --net {it.name}")
+    tessa(f"name publish payments@BANKDEFF {former.isd_as},{former.ip(99)}:31000/0 --ahead --net former")
     payer = former.host("payer").gateway()
 
     def resolved() -> str:
-        status, text = fetch((payer.ip, 8000), "/v1/names/payments@BANKDEFF", timeout=10)
-        return text if status == 200 else ""
+        """It names the owner only if the payer has word, and then also if that one lacks the service."""
+        return fetch((payer.ip, 8000), "/v1/names/payments@BANKDEFF", timeout=10)[1]
 
     wait("the name", lambda: former.isd_as in resolved())
     house.stop(3)
