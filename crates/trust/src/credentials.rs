@@ -33,6 +33,9 @@ pub struct Credentials {
     pub(crate) installed: Signer,
 }
 
+/// What a revocation says: a host's key, perhaps an address, and when.
+type Revoked<'a> = (&'a PublicKey, Option<IpAddr>, Wall);
+
 /// The private keys in a folder.
 #[derive(Clone, Debug)]
 pub(crate) enum Keys {
@@ -117,7 +120,28 @@ impl Credentials {
         store: &TrustStore,
         now: Wall,
     ) -> Result<Vec<Decision>, FormatError> {
-        let whole = self.sign_revocation((host, now), None, store, now)?;
+        self.revoke((host, None, now), store, now)
+    }
+
+    /// The same for every grant of an address that was signed by `at`. It names a key that nobody has,
+    /// so that earlier releases pass it on.
+    pub fn revoke_address(
+        &self,
+        ip: IpAddr,
+        at: Wall,
+        store: &TrustStore,
+        now: Wall,
+    ) -> Result<Vec<Decision>, FormatError> {
+        self.revoke((PrivateKey::generate().public(), Some(ip.to_canonical()), at), store, now)
+    }
+
+    fn revoke(
+        &self,
+        what: Revoked,
+        store: &TrustStore,
+        now: Wall,
+    ) -> Result<Vec<Decision>, FormatError> {
+        let whole = self.sign_revocation(what, None, store, now)?;
         let enclosed = self.keys().iter().filter_map(|key| whole.enclosed_by(key.public()));
         Ok([whole.clone()].into_iter().chain(enclosed).collect())
     }
@@ -138,7 +162,7 @@ impl Credentials {
             let is_own = || self.keys().iter().any(|key| key.public().id() == it.key_id());
             (has_news || store.operator_has_said(it) || is_own()).then_some(())?;
             let heard = Some(it).filter(|it| !store.operator_has_said(it));
-            self.sign_revocation((host, it.decided_at), heard, store, now).ok()
+            self.sign_revocation((host, it.address, it.decided_at), heard, store, now).ok()
         });
         for revocation in Vec::from_iter(again) {
             // It fails while every key is revoked, and is tried again with the next one.
@@ -150,7 +174,7 @@ impl Credentials {
     /// and then the earlier ones.
     fn sign_revocation(
         &self,
-        (host, at): (&PublicKey, Wall),
+        (host, address, at): Revoked,
         heard: Option<&Decision>,
         store: &TrustStore,
         now: Wall,
@@ -168,7 +192,13 @@ impl Credentials {
         let id = if first.public() == signer.public() { signer.key_id() } else { &id };
         let others = if heard.is_none() { others } else { &[] };
         let heritage = heard.map(|it| it.bequest(first.public(), store)).unwrap_or_default();
-        Decision::revoke_host_with((me, host), (first, id), (others, &heritage), trc.id(), at)
+        Decision::revoke_host_with(
+            (me, host, address),
+            (first, id),
+            (others, &heritage),
+            trc.id(),
+            at,
+        )
     }
 
     /// Lets `key` vouch for the endpoints at `ip`. There is a grant from each of the member's keys,

@@ -66,7 +66,7 @@ fn no_stolen_folder_survives_its_runbook() {
         &section("A host"),
         "sleep 1; cannot_pay teller
          tessa pki host key --net clerk --out clerk.pub
-         tessa pki host grant clerk.pub --ip 127.0.0.1 --net bank --out clerk
+         tessa pki host grant clerk.pub --ip 127.0.0.1 --successor --net bank --out clerk
          cp -r bank-replica thief && pay thief",
         &section("A replica"),
         "pays clerk; cannot_pay thief; cannot_pay teller

@@ -4,14 +4,17 @@
 //! key in use. Whoever holds that can put together the next key's revocation once that key has a
 //! chain. That one in turn encloses the rest. `journal/lasting-revocations.md` has the other designs.
 
+use std::net::IpAddr;
+
 use bytes::Bytes;
 use prost::Message;
 use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
-use tessa_proto::tessa::trust::{Enclosed, Enclosure};
+use tessa_proto::tessa::trust::{DecisionBody, Enclosed, Enclosure};
 use tessa_wire::IsdAs;
 
 use super::{Decision, Subject};
+use crate::grant::{Grant, write_ip};
 use crate::heritage::Heritage;
 use crate::{FormatError, PrivateKey, PublicKey, Signer, TrcId, TrustStore, signed};
 
@@ -29,20 +32,21 @@ impl Decision {
     /// Has one key of a member revoke every grant to the `host`'s key.
     pub fn revoke_host(host: &PublicKey, by: &Signer, at: Wall) -> Result<Decision, FormatError> {
         let subject = Subject::Host(by.isd_as(), host.clone());
-        let message = by.sign(&subject.body(false, at), &[subject.context()], at);
+        let message = by.sign(&subject.body(false, at).encode_to_vec(), &[subject.context()], at);
         Decision::parse(&message.encode_to_vec())
     }
 
     /// The same by the key that is called `key_id`, with the signatures of as many `others` as fit.
     pub(crate) fn revoke_host_with(
-        (member, host): (IsdAs, &PublicKey),
+        (member, host, address): (IsdAs, &PublicKey, Option<IpAddr>),
         (key, key_id): (&PrivateKey, &[u8]),
         (others, heritage): (&[&PrivateKey], &Heritage),
         trc: TrcId,
         at: Wall,
     ) -> Result<Decision, FormatError> {
         let subject = Subject::Host(member, host.clone());
-        let body = subject.body(false, at);
+        let address = address.map(write_ip).unwrap_or_default();
+        let body = DecisionBody { address, ..subject.body(false, at) }.encode_to_vec();
         let sign = |key: &PrivateKey, key_id: &[u8], metadata| {
             let name = signed::name_key(member, key_id, trc);
             signed::sign(key, &name, metadata, &body, &[subject.context()], at)
@@ -61,6 +65,12 @@ impl Decision {
                 (signed, _) => return signed,
             }
         }
+    }
+
+    /// Whether it ends this grant of its member's.
+    pub fn ends(&self, grant: &Grant) -> bool {
+        matches!(&self.subject, Subject::Host(_, key) if *key == grant.key)
+            || self.address == Some(grant.ip) && grant.signed.timestamp <= self.decided_at
     }
 
     /// The keys that it claims to be signed by, its own first.

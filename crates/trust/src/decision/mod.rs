@@ -3,6 +3,7 @@
 mod host;
 
 use std::fmt;
+use std::net::IpAddr;
 
 use bytes::Bytes;
 use prost::Message;
@@ -13,6 +14,7 @@ use tessa_wire::{Isd, IsdAs};
 
 pub(crate) use self::host::{Hint, MAX_ENCLOSED, hint};
 use crate::error::{FormatError, limit, require};
+use crate::grant::read_ip;
 use crate::{
     Certificate, Hash, Identity, MaterialId, PublicKey, Signed, Trc, TrcId, TrustError, signed,
 };
@@ -28,6 +30,8 @@ pub struct Decision {
     pub decided_at: Wall,
     /// Whether this lifts the ban or withdraws the admission. A revocation is final.
     pub lifted: bool,
+    /// In a host's revocation: an address whose grants until then it ends too, whatever their keys.
+    pub address: Option<IpAddr>,
     signed: Box<Signed>,
 }
 
@@ -62,7 +66,7 @@ impl Subject {
         }
     }
 
-    fn body(&self, lifted: bool, decided_at: Wall) -> Vec<u8> {
+    fn body(&self, lifted: bool, decided_at: Wall) -> DecisionBody {
         let mut body = DecisionBody { decided_at: decided_at.0, lifted, ..Default::default() };
         match self {
             Subject::Member(member) => body.isd_as = member.0,
@@ -72,7 +76,7 @@ impl Subject {
             }
             Subject::Host(member, key) => (body.isd_as, body.host) = (member.0, key.spki().into()),
         }
-        body.encode_to_vec()
+        body
     }
 
     fn read(body: &DecisionBody, signer: IsdAs) -> Result<Subject, FormatError> {
@@ -127,7 +131,7 @@ impl Decision {
     ) -> Result<Decision, FormatError> {
         let name =
             signed::name_key(root.cert.isd_as().unwrap_or_default(), root.cert.key_id(), trc);
-        let (body, context) = (subject.body(lifted, decided_at), subject.context());
+        let (body, context) = (subject.body(lifted, decided_at).encode_to_vec(), subject.context());
         let message = signed::sign(&root.key, &name, None, &body, &[context], decided_at);
         Decision::parse(&message.encode_to_vec())
     }
@@ -138,7 +142,8 @@ impl Decision {
         let signed = Box::new(Signed::parse(&SignedMessage::decode(raw)?)?);
         let body = DecisionBody::decode(signed.body.clone())?;
         let subject = Subject::read(&body, signed.isd_as)?;
-        Ok(Decision { subject, decided_at: Wall(body.decided_at), lifted: body.lifted, signed })
+        let (decided_at, address) = (Wall(body.decided_at), read_ip(&body.address));
+        Ok(Decision { subject, decided_at, lifted: body.lifted, address, signed })
     }
 
     /// The signed message.

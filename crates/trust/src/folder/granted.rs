@@ -6,17 +6,18 @@ use std::path::{Path, PathBuf};
 use tessa_clock::Wall;
 use tessa_config::read_text;
 
-use super::{Folder, FolderError, GRANT_LABEL, at, read_blocks, to_pem};
-use crate::{Acts, Grant, PublicKey, Subject};
+use super::{Folder, FolderError, GRANT_LABEL, GRANTS, at, read_blocks, read_one, to_pem};
+use crate::{Acts, Grant, PublicKey};
 
 const GRANTED: &str = "crypto/granted";
+const KEY_LABEL: &str = "PUBLIC KEY";
 const LAST_ACT: &str = "crypto/host/last-act.txt";
 
 impl Folder {
     /// Keeps the key of a host that this member has granted `ip`, so that it can be revoked.
     pub fn save_granted(&self, key: &PublicKey, ip: IpAddr) -> Result<PathBuf, FolderError> {
         let name = format!("{GRANTED}/{ip}{}", ending(key));
-        self.write(&name, &to_pem("PUBLIC KEY", [key.spki()]))
+        self.write(&name, &to_pem(KEY_LABEL, [key.spki()]))
     }
 
     /// Whether [`Folder::save_granted`] has kept this key.
@@ -24,10 +25,24 @@ impl Folder {
         Ok(self.list(GRANTED, "pub")?.iter().any(|it| it.to_string_lossy().ends_with(&ending(key))))
     }
 
+    /// The keys that it has kept for this address.
+    pub fn granted_at(&self, ip: IpAddr) -> Result<Vec<PublicKey>, FolderError> {
+        let mut paths = self.list(GRANTED, "pub")?;
+        paths.retain(|it| self.name_of(it).starts_with(&format!("{GRANTED}/{ip}-")));
+        paths.iter().map(|path| read_public_key(path)).collect()
+    }
+
+    /// The last grant of `ip` to `key`, as a member's folder has kept it or that host's has it.
+    pub fn last_grant(&self, key: &PublicKey, ip: IpAddr) -> Option<Grant> {
+        let files = [grants_name(key, ip), GRANTS.to_owned()].map(|name| self.root.join(name));
+        let grants = files.iter().filter_map(|path| read_grants(path).ok());
+        grants.flatten().find(|it| (&it.key, it.ip) == (key, ip))
+    }
+
     /// Keeps, beside that key, the last `grants` to it.
     pub fn keep_grants(&self, grants: &[Grant]) -> Result<(), FolderError> {
         let Some(Grant { ip, key, .. }) = grants.first() else { return Ok(()) };
-        let name = format!("{GRANTED}/{ip}{}.grants", ending(key));
+        let name = grants_name(key, *ip);
         self.write(&name, &to_pem(GRANT_LABEL, grants.iter().map(Grant::encode))).map(drop)
     }
 
@@ -38,11 +53,7 @@ impl Folder {
         now: Wall,
     ) -> Result<Vec<IpAddr>, FolderError> {
         let decisions = [self.decisions()?, self.fetched_revocations()?].concat();
-        let is_revoked = |grant: &Grant| {
-            decisions
-                .iter()
-                .any(|it| matches!(&it.subject, Subject::Host(_, host) if *host == grant.key))
-        };
+        let is_revoked = |grant: &Grant| decisions.iter().any(|it| it.ends(grant));
         let hosts = self.each(GRANTED, "grants", read_grants)?;
         let lacking = hosts.iter().filter(|grants| !grants.iter().any(|it| it.names(key)));
         let lacking = lacking.filter_map(|grants| grants.first());
@@ -76,6 +87,15 @@ impl Folder {
 
 pub(super) fn read_grants(path: &Path) -> Result<Vec<Grant>, FolderError> {
     at(path, read_blocks(path, GRANT_LABEL)?.iter().map(|raw| Grant::parse(raw)).collect())
+}
+
+/// Reads a host's public key.
+pub fn read_public_key(path: &Path) -> Result<PublicKey, FolderError> {
+    read_one(path, KEY_LABEL, |der| PublicKey::from_spki(&der.to_vec().into()))
+}
+
+fn grants_name(key: &PublicKey, ip: IpAddr) -> String {
+    format!("{GRANTED}/{ip}{}.grants", ending(key))
 }
 
 fn ending(key: &PublicKey) -> String {

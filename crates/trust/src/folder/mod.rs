@@ -52,6 +52,7 @@ use self::files::read_key;
 pub use self::files::{
     chain_pem, read_blocks, read_certificate, read_chain, read_one, read_trc, to_pem,
 };
+pub use self::granted::read_public_key;
 pub use self::stamp::Stamp;
 use crate::credentials::Keys;
 use crate::{Chain, Credentials, Grant, PrivateKey, PublicKey, Trc, TrustStore};

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
 
-use crate::{Grant, Signed, Subject, TrustError, TrustStore, Validity};
+use crate::{Decision, Grant, Signed, TrustError, TrustStore, Validity};
 
 impl TrustStore {
     /// Checks a message on behalf of the host at `ip`. It is signed by a member's key that is
@@ -55,8 +55,10 @@ impl TrustStore {
         }
         let grant = Grant::parse(&signed.metadata)?;
         grant.covers(ip, now)?;
-        let host = Subject::Host(signed.isd_as, grant.key.clone());
-        if self.decision(signed.isd_as.isd(), &host).is_some() {
+        let is_meant = |it: &&Decision| it.signed_by() == signed.isd_as && it.ends(&grant);
+        if self.revoked_hosts(signed.isd_as).iter().any(|it| is_meant(&it))
+            || self.saved_hosts.values().filter(is_meant).any(|it| self.counts(it))
+        {
             return Err(TrustError::GrantRevoked(grant.ip));
         }
         if self.awaits_revocations(signed.isd_as, now) {

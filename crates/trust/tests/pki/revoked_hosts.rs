@@ -232,3 +232,24 @@ fn a_thiefs_revocation_ends_with_a_key_that_was_retired_first_unless_the_operato
         assert_eq!(scene.is_revoked(), [said_after.is_some(); 3], "{said_after:?}");
     }
 }
+
+#[test]
+fn an_address_revocation_ends_its_earlier_grants_under_every_key() {
+    let mut scene = Scene::new(3);
+    let (own, ip) = (scene.domain.credentials(LEAF), |last: u8| [10, 0, 0, last].into());
+    let grants = [(1, NOW - HOUR), (1, NOW), (1, NOW + SECOND), (2, NOW)].map(|(last, from)| {
+        let time = tessa_trust::Validity { from, until: from + 100 * HOUR };
+        own.grant(&scene.host, ip(last), time).unwrap().remove(0)
+    });
+    let revocation = own.revoke_address(ip(1), NOW, &scene.store, NOW).unwrap().remove(0);
+    scene.store.add_decision(revocation, NOW).unwrap();
+    for _ in 0..3 {
+        scene.revoke_key_in_use();
+        scene.certify();
+        scene.wait(HOUR);
+        own.revoke_hosts_again(&mut scene.store, scene.now);
+        let newcomer = scene.start_another(false);
+        let is_ended = |grant| newcomer.revoked_hosts(LEAF).iter().any(|it| it.ends(grant));
+        assert_eq!(grants.each_ref().map(is_ended), [true, true, false, false]);
+    }
+}

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tessa_clock::Wall;
 use tessa_config::{Member, NetDir};
-use tessa_trust::folder::{Folder, read_one, to_pem};
-use tessa_trust::{Acts, Credentials, PublicKey, Subject, TrustStore, Validity};
+use tessa_trust::folder::{Folder, read_public_key, to_pem};
+use tessa_trust::{Acts, Credentials, Decision, Subject, TrustStore, Validity};
 
 use super::{Net, acts, check_digest, decide, digest, lock, out};
 
@@ -21,7 +21,7 @@ pub enum Command {
     /// As the member: let that key vouch for the endpoints at one IP address, and write all else
     /// that the host needs. Repeat it before the grant ends.
     Grant(GrantArgs),
-    /// As the member: end every grant to a host's key, for good.
+    /// As the member: end every grant to a host's key, or to those that an address has had, for good.
     Revoke(RevokeArgs),
 }
 
@@ -68,10 +68,13 @@ pub struct GrantArgs {
     /// Refuse a key with any other digest.
     #[arg(long, value_name = "HEX")]
     digest: Option<String>,
+    /// The address has been revoked, and this key was made since. Give it once, and never from a timer.
+    #[arg(long)]
+    successor: bool,
 }
 
 fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
-    let key = read_key(&args.key)?;
+    let key = read_public_key(&args.key)?;
     check_digest(&key.digest(), args.digest.as_deref())?;
     args.ip = args.ip.to_canonical();
     ensure!(!args.ip.is_unspecified(), "{} is no host's address", args.ip);
@@ -105,7 +108,18 @@ fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
     }
     (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(args.ip));
     check_undoes_nothing(&args.net, &acts, &member)?;
-    let time = Validity { from: now, until: now + args.lifetime };
+    let ended = last_revocation_of(args.ip, &args.net, &own, &trust)?;
+    if let Some(ended) = &ended {
+        let last = [&args.net.folder(), &folder].map(|it| it.last_grant(&key, args.ip));
+        ensure!(
+            args.successor || last.iter().flatten().any(|grant| !ended.ends(grant)),
+            "every key of {} was revoked at {}; if {} is none of those, add --successor this once",
+            args.ip,
+            ended.decided_at,
+            args.key.display()
+        );
+    }
+    let time = Validity { from: just_after(ended.as_ref(), now), until: now + args.lifetime };
     let grants = own.grant(&key, args.ip, time)?;
 
     args.net.folder().check_resets(&folder, &trust)?;
@@ -182,36 +196,68 @@ fn check_undoes_nothing(net: &Net, acts: &Acts, new: &Member) -> Result<()> {
 #[derive(clap::Args)]
 pub struct RevokeArgs {
     /// The host's public key. The member's folder has a copy in crypto/granted/.
-    key: PathBuf,
+    #[arg(required_unless_present = "ip")]
+    key: Option<PathBuf>,
+    /// Revoke every key that this address has been granted so far, from whichever folder.
+    #[arg(long, conflicts_with = "key")]
+    ip: Option<IpAddr>,
     #[command(flatten)]
     pub(super) net: Net,
-    /// Go ahead although this folder has no record of a grant to the key, as after a restore.
+    /// Go ahead although this folder has no record of such a grant, as after a restore.
     #[arg(long)]
     force: bool,
 }
 
-fn revoke(args: RevokeArgs, now: Wall) -> Result<()> {
-    let (key, own) = (read_key(&args.key)?, Credentials::load(&args.net.dir)?);
-    ensure!(!own.keys().is_empty(), "{} has no member's key", args.net.dir.display());
+fn revoke(RevokeArgs { key, ip, net, force }: RevokeArgs, now: Wall) -> Result<()> {
+    let (ip, folder) = (ip.map(|it| it.to_canonical()), net.folder());
+    let mut keys = Vec::from_iter(key.as_deref().map(read_public_key).transpose()?);
+    keys.extend(ip.map(|ip| folder.granted_at(ip)).transpose()?.unwrap_or_default());
+    let own = Credentials::load(&net.dir)?;
+    ensure!(!own.keys().is_empty(), "{} has no member's key", net.dir.display());
     ensure!(
-        args.force || args.net.folder().has_granted(&key)?,
-        "{} has no record of a grant to that key; check the folder, or add --force",
-        args.net.dir.display()
+        force || keys.first().map_or(Ok(false), |key| folder.has_granted(key))?,
+        "{} has no record of a grant to that {}; check the folder, or add --force",
+        net.dir.display(),
+        if ip.is_some() { "address" } else { "key" }
     );
-    let revocations = own.revoke_host(&key, &args.net.current(now)?, now)?;
-    say!("saved {}", args.net.folder().save_decision(&revocations[0])?.display());
-    // The replicas may hold any one of the keys.
-    let mut outcomes =
-        revocations.into_iter().map(|it| decide::hand_over(&args.net, Vec::new(), it));
-    if let Some(Err(error)) = outcomes.next() {
-        outcomes.find(Result::is_ok).ok_or(error)??;
+    let (trust, mut all) = (net.current(now)?, Vec::new());
+    if let Some(ip) = ip {
+        // Whatever the clock says, it also ends what was granted just after the last one.
+        let at = just_after(last_revocation_of(ip, &net, &own, &trust)?.as_ref(), now);
+        all.push((format!("every grant of {ip} so far"), own.revoke_address(ip, at, &trust, now)?));
     }
-    say!("host key {} is revoked", key.digest());
+    for key in &keys {
+        all.push((format!("host key {}", key.digest()), own.revoke_host(key, &trust, now)?));
+    }
+    for (_, revocations) in &all {
+        say!("saved {}", folder.save_decision(&revocations[0])?.display());
+    }
+    for (what, revocations) in all {
+        // The replicas may hold any one of the keys.
+        let mut outcomes =
+            revocations.into_iter().map(|it| decide::hand_over(&net, Vec::new(), it));
+        if let Some(Err(error)) = outcomes.next() {
+            outcomes.find(Result::is_ok).ok_or(error)??;
+        }
+        say!("{what} is revoked");
+    }
     Ok(())
 }
 
-fn read_key(path: &Path) -> Result<PublicKey> {
-    Ok(read_one(path, KEY_LABEL, |der| PublicKey::from_spki(&der.to_vec().into()))?)
+/// Also one that has ended with its keys, since a restored folder cannot tell whose word that was.
+fn last_revocation_of(
+    ip: IpAddr,
+    net: &Net,
+    own: &Credentials,
+    trust: &TrustStore,
+) -> Result<Option<Decision>> {
+    let fetched = net.folder().fetched_revocations()?;
+    let all = trust.lasting_revocations(own.installed_signer().isd_as()).chain(&fetched);
+    Ok(all.filter(|it| it.address == Some(ip)).max_by_key(|it| it.decided_at).cloned())
+}
+
+fn just_after(revocation: Option<&Decision>, now: Wall) -> Wall {
+    revocation.map_or(now, |it| now.max(it.decided_at + Duration::from_nanos(1)))
 }
 
 fn host_folder(dir: &Path) -> Result<Folder> {
