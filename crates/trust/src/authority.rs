@@ -48,13 +48,25 @@ impl Authority {
     /// A new chain under `trc` for the member's current key. Renews the CA's own certificate first
     /// if that would not span it.
     pub fn issue(&mut self, member: IsdAs, trc: &Trc, now: Wall) -> Result<Chain, CannotIssue> {
+        self.issue_as(member, false, trc, now)
+    }
+
+    /// The same, which may be [`provisional`](Certificate::is_provisional).
+    pub fn issue_as(
+        &mut self,
+        member: IsdAs,
+        provisional: bool,
+        trc: &Trc,
+        now: Wall,
+    ) -> Result<Chain, CannotIssue> {
         let enrolled = self.register.get(&member);
         let (key, lifetime_s) = enrolled
             .and_then(|entry| Some((entry.keys.first()?.clone(), entry.lifetime_s)))
             .ok_or(CannotIssue::NotEnrolled(member))?;
         let wanted = Validity::around(now, BACKDATE, Duration::from_secs(lifetime_s.into()));
         let ca = Identity { cert: self.certificate(wanted, trc, now)?, key: self.key.clone() };
-        let cert = ca.certify(Kind::Member, member, &key, wanted.within(ca.cert.validity()))?;
+        let valid = wanted.within(ca.cert.validity());
+        let cert = ca.certify_as(Kind::Member, member, &key, valid, provisional)?;
         Ok(Chain::new(cert, ca.cert)?)
     }
 

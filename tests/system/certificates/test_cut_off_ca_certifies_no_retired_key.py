@@ -12,10 +12,10 @@ from certificates.two_cas import end_first_key, house_second_and_bank, pays
 from harness.commands import pki
 from harness.setting import CONTROL
 from harness.timing import comes_true
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 
-@pytest.mark.xfail(raises=Fault, reason="TR-46: retiring a key is one CA's note, and only a revocation binds all")
+@pytest.mark.long
 def test_cut_off_ca_certifies_no_retired_key() -> None:
     house, second, bank, trc = house_second_and_bank()
     till = end_first_key(house, second, bank, trc)

@@ -6,10 +6,8 @@ The thief has had the bank's next key certified, which the bank's replica lacks.
 import pytest
 
 from certificates.thief import answer_a_stolen_ca_key
-from harness.verdict import Fault
 
 
-@pytest.mark.xfail(raises=Fault, reason="TR-46: the CA stays on the next key until an export")
 @pytest.mark.long
 def test_member_recovers_from_a_stolen_ca_key_while_the_ca_loses_its_disk() -> None:
     answer_a_stolen_ca_key(restarts=True, loses_disk=True)

@@ -295,6 +295,11 @@ impl Flood {
         }
     }
 
+    /// Whether, since the start, any neighbour has said what it holds.
+    pub fn has_heard(&self) -> bool {
+        self.offered
+    }
+
     /// Whether, since the start, it has once seen all that the neighbours offered.
     pub fn has_caught_up(&mut self, cx: &Cx) -> bool {
         let has_come = |(&id, asked): (_, &Asked)| asked.has_come || cx.trust.holds(id);
@@ -570,7 +575,8 @@ impl Flood {
     }
 
     fn compare(&mut self, cx: &mut Cx) {
-        let (now, digest) = (cx.now.mono, self.digest(cx));
+        // An equal digest gets no answer, and the neighbours' own offers may all have gone to siblings.
+        let (now, digest) = (cx.now.mono, if self.offered { self.digest(cx) } else { [0; 16] });
         for (&peer, neighbour) in &mut self.neighbours {
             if neighbour.owed.1 <= now {
                 let (ids, _) =

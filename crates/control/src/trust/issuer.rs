@@ -8,8 +8,8 @@ use tessa_clock::{Now, Wall};
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::trust::SavedMoves;
 use tessa_trust::{
-    Announcement, Authority, Certificate, Chain, Decision, Enrolment, FormatError, Kind, PublicKey,
-    Roster, Trc, TrcId, TrustStore, Validity,
+    Announcement, Authority, Certificate, Chain, Decision, Enrolment, FormatError, Kind,
+    PrivateKey, PublicKey, Roster, Trc, TrcId, TrustStore, Validity,
 };
 use tessa_wire::IsdAs;
 
@@ -53,7 +53,7 @@ pub struct Issuer {
     failure: Option<String>,
     /// A sibling speaks, and may have the CA's key too. So this replica is the next in line.
     is_standby: bool,
-    /// Those in its register that were unenrolled after the backup that it is from.
+    /// Those in its register that it must not certify now.
     barred: BTreeSet<IsdAs>,
     /// What each CA's turn is longer by. On a starved machine its chains are only late, and a second
     /// set would cost every process as much again.
@@ -127,13 +127,25 @@ impl Issuer {
         }
     }
 
+    /// Those whose next certificate would be for none of these keys.
+    pub fn members_without(&self, keys: &[PrivateKey]) -> BTreeSet<IsdAs> {
+        let is_held = |key: &PublicKey| keys.iter().any(|it| it.public() == key);
+        let entries = self.authority.register.iter();
+        entries.filter(|(_, it)| !it.keys.first().is_some_and(is_held)).map(|it| *it.0).collect()
+    }
+
     /// A member, or anybody, says which key it uses.
     pub fn on_announcement(&mut self, announcement: &Announcement, now: Wall) {
         let member = announcement.member();
         if let Some((moves, entry)) =
             self.moves.get_mut(&member).zip(self.authority.register.get(&member))
+            && let before = moves.extent()
             && moves.on_announcement(entry, announcement, now)
         {
+            if moves.extent() != before {
+                // A provisional chain must not stay the only one.
+                self.resting.remove(&member);
+            }
             self.next = Wall(0);
         }
     }
@@ -181,7 +193,7 @@ impl Issuer {
         let mut issued = Vec::new();
         for &member in &members {
             if self.due(member, trust, now) <= now {
-                issued.extend(self.issue(member, &trc, now));
+                issued.extend(self.issue(member, self.is_in_doubt(member, trust), &trc, now));
             }
         }
         // First, so that it travels ahead of the chains that it lists.
@@ -203,8 +215,7 @@ impl Issuer {
         let (chains, first) = (trust.chains(member), entry.keys.first().cloned());
         let moves = self.moves.entry(member).or_default();
         moves.catch_up(entry, chains, |key| trust.is_revoked(member.isd(), key));
-        let is_doubtful =
-            |it: &Chain| trust.rests_on_revoked(it) || may_be_forged(it, self.trc, trust);
+        let is_doubtful = |it: &Chain| is_doubtful(it, self.trc, trust);
         let ca = (self.authority.isd_as, &mut *entry, chains);
         let goes_back = moves.go_back(ca, is_doubtful, PATIENCE + self.allowance, now);
         if entry.keys.first() != first.as_ref() {
@@ -227,6 +238,8 @@ impl Issuer {
         let current = chains.iter().filter(|chain| {
             entry.keys.first() == Some(chain.key()) && trust.standing(chain, now) == Ok(self.trc)
         });
+        let is_in_doubt = self.is_in_doubt(member, trust);
+        let current = current.filter(|chain| is_in_doubt || !chain.member().is_provisional());
         let place = entry.rank.saturating_add(self.is_standby.into());
         let due = match current.max_by_key(|chain| chain.validity().until) {
             Some(chain) => {
@@ -256,11 +269,16 @@ impl Issuer {
         entry.outdated_by(chains.filter(counts))
     }
 
-    fn issue(&mut self, member: IsdAs, trc: &Trc, now: Wall) -> Option<Chain> {
+    fn is_in_doubt(&self, member: IsdAs, trust: &TrustStore) -> bool {
+        let moves = self.moves.get(&member);
+        moves.is_some_and(|moves| moves.is_in_doubt(|it| is_doubtful(it, self.trc, trust)))
+    }
+
+    fn issue(&mut self, member: IsdAs, provisional: bool, trc: &Trc, now: Wall) -> Option<Chain> {
         // A CA certificate that is about to end gives chains that are due again at once.
         let lifetime_s = self.authority.register.get(&member).map_or(0, |entry| entry.lifetime_s);
         self.resting.insert(member, now + Duration::from_secs(u64::from(lifetime_s / 20).max(1)));
-        let chain = self.authority.issue(member, trc, now);
+        let chain = self.authority.issue_as(member, provisional, trc, now);
         self.failure = chain.as_ref().err().map(ToString::to_string);
         chain.ok()
     }
@@ -385,6 +403,13 @@ impl Issuer {
 
 fn extents(moves: &BTreeMap<IsdAs, Moves>) -> Vec<(IsdAs, [usize; 2])> {
     moves.iter().map(|(&member, it)| (member, it.extent())).filter(|it| it.1 != [0, 0]).collect()
+}
+
+/// Whether `chain` fails to show that its member has moved on to its key.
+fn is_doubtful(chain: &Chain, latest: TrcId, trust: &TrustStore) -> bool {
+    chain.member().is_provisional()
+        || trust.rests_on_revoked(chain)
+        || may_be_forged(chain, latest, trust)
 }
 
 /// Whether a TRC up to `latest` has dropped the root above `chain` with no grace, as is done with a stolen one.

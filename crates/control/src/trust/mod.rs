@@ -62,8 +62,8 @@ use crate::context::{Action, Cx, Event, Line, Module, Sender};
 const MAX_WAIT: Duration = Duration::from_secs(2);
 /// How many pieces from one peer may wait. Further ones are dropped, and offered again later.
 const MAX_WAITING: usize = 4096;
-/// How long a CA that has just started waits for a neighbour's news. Its folder and disk may be
-/// from a backup, so it signs nothing on their word alone while a neighbour may know better.
+/// How long a CA waits for news, from its start and again from a neighbour's first offer. Its folder and disk may be
+/// from a backup, so between the two it certifies no other member. None could be told of it anyway.
 const FIRST_NEWS_WITHIN: Duration = Duration::from_secs(5);
 
 /// The trust material in a member's folder.
@@ -132,6 +132,8 @@ pub(crate) struct Trust {
     refused: u64,
     /// Until when the CA waits to hear from a neighbour, after a start.
     deaf_until: Mono,
+    /// Whether it has links, and has yet to hear a neighbour.
+    is_cut_off: bool,
 }
 
 /// Pieces from one peer that cannot be verified yet.
@@ -166,6 +168,7 @@ impl Trust {
             disputes: Disputes::default(),
             refused: 0,
             deaf_until: cx.now.mono + FIRST_NEWS_WITHIN,
+            is_cut_off: false,
         };
         trust.own.sign_revocations_again(&mut cx.trust, false, cx.now.wall);
         trust.deposits.renew(cx, &trust.own.past);
@@ -341,8 +344,22 @@ impl Trust {
         tracing::debug!(?from, %error, "trust material refused");
     }
 
+    /// A standby calls no neighbour. Its news comes through the store, once a link is up.
+    fn follow_contact(&mut self, cx: &Cx) {
+        let links = || cx.member.topology.interfaces();
+        let is_cut_off = !self.flood.has_heard()
+            && links().next().is_some()
+            && (cx.watches_links || !links().any(|link| cx.links.is_up(link.id)));
+        if std::mem::replace(&mut self.is_cut_off, is_cut_off) && !is_cut_off {
+            self.deaf_until = cx.now.mono + FIRST_NEWS_WITHIN;
+        }
+    }
+
     /// Lets the CA do what is due, and returns when more will be.
     fn issue(&mut self, cx: &mut Cx) -> Wall {
+        if self.issuer.is_some() {
+            self.follow_contact(cx);
+        }
         match &mut self.issuer {
             Some(_) if cx.now.mono < self.deaf_until && !self.flood.has_caught_up(cx) => {
                 cx.now.wall + (self.deaf_until - cx.now.mono)
@@ -351,9 +368,13 @@ impl Trust {
                 if cx.speaker || cx.store.state() == State::Ready && cx.links.clock_ok() =>
             {
                 issuer.set_standby(!cx.speaker);
-                issuer.set_barred(self.deposits.unenrolled());
+                let mut barred = self.deposits.unenrolled();
+                match self.is_cut_off {
+                    true => barred.extend(issuer.members_without(self.own.keys())),
+                    false => issuer.approved.append(&mut self.own.issued),
+                }
+                issuer.set_barred(barred);
                 issuer.allowance = cx.work.allowance(cx.now.mono);
-                issuer.approved.append(&mut self.own.issued);
                 issuer.poll(&mut cx.trust, cx.now)
             }
             _ => Wall::NEVER,

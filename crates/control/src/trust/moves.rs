@@ -113,6 +113,11 @@ impl Moves {
         true
     }
 
+    /// Whether nothing that can be believed has moved it on.
+    pub fn is_in_doubt(&self, may_be_forged: impl Fn(&Chain) -> bool) -> bool {
+        self.left.first().is_some_and(|(_, causes)| causes.iter().all(may_be_forged))
+    }
+
     /// Has the CA of the member `me` go back to the announced key, once nothing that can be believed has
     /// spoken for a later one for `patience`. Returns when that will be, if it has yet to come.
     pub fn go_back(

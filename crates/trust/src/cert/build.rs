@@ -12,6 +12,11 @@ use crate::asn1::{self, Cursor, INTEGER, field};
 use crate::error::{FormatError, require};
 use crate::{BACKDATE, Hash, PrivateKey, PublicKey, Validity};
 
+/// The first byte of a serial number, which is the issuer's own to choose. A digest follows it.
+const USUAL: u8 = 1;
+const PROVISIONAL: u8 = 2;
+const SERIAL_BYTES: usize = 17;
+
 /// A certificate with its private key.
 #[derive(Clone, Debug)]
 pub struct Identity {
@@ -51,7 +56,7 @@ impl Identity {
     ) -> Result<Identity, FormatError> {
         let name = Name::encode(isd_as, kind);
         let extensions = kind.extensions(&key.public().id(), None);
-        let cert = certify(&name, &key, &name, key.public(), valid, &extensions)?;
+        let cert = certify(&name, &key, &name, key.public(), valid, &extensions, USUAL)?;
         Ok(Identity { cert, key })
     }
 
@@ -63,9 +68,29 @@ impl Identity {
         key: &PublicKey,
         valid: Validity,
     ) -> Result<Certificate, FormatError> {
+        self.certify_as(kind, isd_as, key, valid, false)
+    }
+
+    pub(crate) fn certify_as(
+        &self,
+        kind: Kind,
+        isd_as: IsdAs,
+        key: &PublicKey,
+        valid: Validity,
+        provisional: bool,
+    ) -> Result<Certificate, FormatError> {
+        let series = if provisional { PROVISIONAL } else { USUAL };
         let extensions = kind.extensions(&key.id(), Some(self.cert.key_id()));
         let subject = Name::encode(isd_as, kind);
-        certify(self.cert.subject(), &self.key, &subject, key, valid, &extensions)
+        certify(self.cert.subject(), &self.key, &subject, key, valid, &extensions, series)
+    }
+}
+
+impl Certificate {
+    /// Whether its CA had only a discredited word for it that the member has moved on to this key. It
+    /// counts like any other, but is no evidence of that move.
+    pub fn is_provisional(&self) -> bool {
+        self.serial().len() == SERIAL_BYTES && self.serial()[0] == PROVISIONAL
     }
 }
 
@@ -76,6 +101,7 @@ fn certify(
     key: &PublicKey,
     valid: Validity,
     extensions: &[u8],
+    series: u8,
 ) -> Result<Certificate, FormatError> {
     let times = [asn1::certificate_time(valid.from), asn1::certificate_time(valid.until)];
     let contents = [
@@ -89,7 +115,7 @@ fn certify(
     .concat();
     // Derived from the contents, so that a CA's replicas need not share a counter.
     let digest = Hash::Sha256.of([&contents[..]]);
-    let serial = asn1::wrap(INTEGER, [&[1], &digest.as_ref()[..16]]);
+    let serial = asn1::wrap(INTEGER, [&[series], &digest.as_ref()[..SERIAL_BYTES - 1]]);
     let version = asn1::wrap(field(0), [asn1::encode(2u8)]);
     Certificate::parse(&seal(&asn1::sequence(&[&version, &serial, &contents]), issuer_key))
 }

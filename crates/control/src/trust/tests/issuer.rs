@@ -266,6 +266,23 @@ fn a_ca_that_restarts_just_after_the_cure_goes_by_what_it_has_saved() {
 }
 
 #[test]
+fn a_ca_that_loses_its_disk_believes_its_own_chain_only_if_the_member_had_spoken_for_that_key() {
+    for in_use in [0, 1] {
+        for mut moved in CURES.map(Moved::new) {
+            moved.announce(in_use);
+            moved.trusted_after(1);
+            // The discredited chain is gone by then.
+            moved.now += 3_600 * SECOND;
+            moved.issuer = Issuer::new(moved.folder.clone());
+            moved.trusted_after(1);
+            moved.announce(0);
+            assert_eq!(moved.trusted_after(4).contains(&0), in_use == 0);
+            assert_eq!(moved.trusted_after(WEEK_S), [in_use]);
+        }
+    }
+}
+
+#[test]
 fn no_announcement_undoes_a_move_that_can_be_believed() {
     let mut moved = Moved::new(Cure::None);
     moved.announce(0);
