@@ -6,5 +6,8 @@
 - **Fix.** One step, `cover`, records the latest deadline before any reply, and forgetting goes by that alone. A record keeps the horizon of the time when its key came in. `Book::check_complete` is the one test of both.
 - **Test.** The first two in `settle/trials/proofs.rs`, and the forgetting in `edges.rs`.
 - **Cost.** A repeat with a later deadline writes a record, and waits for it.
-- **A wrong guess.** At first such a repeat got 507 on a full disk. An existing test showed that clients give each repeat a fresh deadline, and must still learn a verdict. A deadline within 60 s now waits in memory until there is room.
-- **Left.** A restart while the disk is still full loses that deadline. Once the key is forgotten, and if no key with a later one has been, that request gets `not_sent` in place of 404.
+- **Two wrong guesses.** At first such a repeat got 507 on any full disk. An existing test showed that clients give each repeat a fresh deadline, and should still learn a verdict. So a deadline within 60 s waited in memory until there was room.
+  A restart lost it, and once the key was forgotten that request got `not_sent` in place of 404.
+- **The second fix.** That exception is gone. New keys stop 512 KiB before the log's room ends, and repeats write their deadlines there: over a thousand of them, if answers are short. Past that, and on a disk that fails or hangs, they get 507, which tells them to GET the key.
+  Raising the horizon at each start would have needed no room, but would give 404 for every POST that a crash had lost.
+- **Its tests.** `a_repeat_that_is_told_a_verdict_on_a_full_disk_is_never_not_sent` and `a_failing_disk_gives_a_verdict_only_for_the_deadlines_that_it_has`. They replace an expected failure that asked a disk which stores nothing to remember a deadline.

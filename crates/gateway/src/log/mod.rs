@@ -302,6 +302,11 @@ impl Log {
         self.0.table().admit_extra(member, &self.0.limits)
     }
 
+    /// Whether a final key's record of so many `bytes` may be written again.
+    pub fn admit_again(&self, bytes: usize) -> Result<(), NoRoom> {
+        self.0.table().admit_again(bytes as u64)
+    }
+
     /// Makes `entry` its key's last.
     pub fn put(&self, entry: Entry) -> Seq {
         assert!(entry.key.text.len() <= MAX_KEY_BYTES && entry.record.len() <= MAX_RECORD_BYTES);
@@ -342,8 +347,8 @@ impl Log {
     /// What its operator must know.
     pub fn trouble(&self) -> Option<String> {
         let (table, limits) = (self.0.table(), &self.0.limits);
-        let mut largest =
-            [&table.open, &table.kept, &table.kept_bytes].into_iter().filter_map(Shares::largest);
+        let shares = [&table.open, &table.kept, &table.kept_bytes];
+        let mut largest = shares.into_iter().map(|it| it.largest().unwrap_or_default());
         let refusal =
             table.disk_trouble().or_else(|| largest.find_map(|it| table.admit(it, limits).err()));
         let noted = |it: &Mutex<Option<String>>| it.lock().expect("nothing panics here").clone();

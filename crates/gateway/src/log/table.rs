@@ -152,7 +152,21 @@ impl Table {
             return Err(NoRoom::Kept(member));
         }
         self.disk_trouble().map_or(Ok(()), Err)?;
+        // The last room is for repeats, so that a full disk does not at once hide what was paid.
+        self.has_room_besides(limits.slack_bytes / 8)?;
         self.share_disk(member, limits)
+    }
+
+    pub fn admit_again(&self, bytes: u64) -> Result<(), NoRoom> {
+        self.disk_trouble().map_or(Ok(()), Err)?;
+        // The records that wait may be as long as this one.
+        self.has_room_besides(bytes * (1 + self.last - self.durable))
+    }
+
+    /// Whether the disk has so many bytes beyond what the open keys need.
+    fn has_room_besides(&self, bytes: u64) -> Result<(), NoRoom> {
+        let is_full = self.scarce_room.is_some_and(|it| it < self.room_needed() + bytes);
+        if is_full { Err(NoRoom::Full) } else { Ok(()) }
     }
 
     pub fn admit_extra(&self, member: IsdAs, limits: &Limits) -> Result<(), NoRoom> {

@@ -80,6 +80,13 @@ impl Book {
         self.0.admit(member).map_err(|why| why.to_string())
     }
 
+    /// Whether there is room to give a final key a later deadline.
+    pub(super) fn admit_again(&self, record: &Record) -> Result<(), String> {
+        self.0.admit_again(record.encode().len()).map_err(|why| {
+            format!("{why}, so it cannot record this later deadline; GET the key for its outcome")
+        })
+    }
+
     /// The `answer` for a key's next `record`, or that there is no room for it. The room that is set aside
     /// for an open key is for its verdict.
     pub(super) fn to_keep(

@@ -32,8 +32,6 @@ pub(super) struct Payment<W> {
     pub was_deferred: bool,
     /// What is wrong with the key that it waits for.
     pub lead_trouble: Option<&'static str>,
-    /// The deadline of a repeat that was told the verdict while the log had no room.
-    pub unwritten: Option<Wall>,
     /// When the try began, and when it counts as unknown if it has not by now.
     pub began: Mono,
     pub overdue: Option<Mono>,
@@ -75,7 +73,6 @@ impl<W> Payment<W> {
             has_failed: false,
             was_deferred: false,
             lead_trouble: None,
-            unwritten: None,
             began: now,
             overdue: None,
             next: None,

@@ -3,35 +3,15 @@
 //! A request that names a deadline gets an outcome only if the log is complete for that deadline, and only once the
 //! key's record has it, so that the key is remembered for as long as the request may be repeated.
 
-use std::time::Duration;
-
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::Address;
 
 use super::payment::Payment;
-use super::turn::{Proof, Shared};
+use super::turn::Proof;
 use super::{Action, Sender};
 use crate::log::Stage;
-use crate::settle::plan::{MAX_OFFERING, MAX_STORING};
+use crate::settle::plan::MAX_STORING;
 use crate::settle::{BY_OPERATOR, EVERY_TRY, Key, NoOutcome, Order, Record, Ruling, SETTLE_WAIT};
-
-/// With so many keys waiting in one thread, in about 1 GB, no further one waits for room in the log.
-const MAX_UNWRITTEN: usize = 600_000;
-/// How often such a key looks for room.
-const ROOM_PAUSE: Duration = Duration::from_secs(1);
-
-impl<W> Shared<W> {
-    /// Records a deadline for which the log had no room. Returns when to try again.
-    pub fn catch_up(&self, payment: &mut Payment<W>, now: Mono) -> Option<Mono> {
-        let later = payment.unwritten?.max(payment.record.marks.latest);
-        if self.book.admit(payment.mark.member).is_err() {
-            return Some(now + ROOM_PAUSE);
-        }
-        self.put(payment, Stage::Noted, |record| record.marks.latest = later);
-        payment.unwritten = None;
-        None
-    }
-}
 
 impl<W> Sender<W> {
     /// Opens a try that is offered until `ends`, unless the key has one that this request repeats.
@@ -90,18 +70,10 @@ impl<W> Sender<W> {
         let Some(later) = deadline.filter(|&it| it > payment.record.marks.latest) else {
             return Ok(());
         };
-        if !payment.is_open()
-            && let Err(why) = self.shared.book.admit(payment.mark.member)
-        {
-            // A full disk must not hide a verdict from a client that gives each repeat a fresh deadline.
-            let may_wait = payment.record.state.is_verdict() && later <= now.wall + MAX_OFFERING;
-            if !may_wait || self.shared.agenda.timers() >= MAX_UNWRITTEN {
-                return Err(NoOutcome::NoRoom(why));
-            }
-            payment.unwritten = payment.unwritten.max(Some(later));
-        } else {
-            self.shared.put(payment, payment.stage(), |record| record.marks.latest = later);
+        if !payment.is_open() {
+            self.shared.book.admit_again(&payment.record).map_err(NoOutcome::NoRoom)?;
         }
+        self.shared.put(payment, payment.stage(), |record| record.marks.latest = later);
         Ok(())
     }
 

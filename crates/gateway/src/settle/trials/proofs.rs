@@ -223,20 +223,35 @@ fn known_issue_a_moved_log_sends_its_stored_messages() {
 }
 
 #[test]
-#[should_panic(expected = "the paid key is not_sent")]
-fn known_issue_a_repeats_deadline_outlasts_a_restart_on_a_failing_disk() {
+fn a_repeat_that_is_told_a_verdict_on_a_full_disk_is_never_not_sent() {
     let mut world = World::calm(1, |_, _| 0.01);
     world.offer_for(5 * SECOND, &[0]);
+    world.run_for(10 * SECOND);
+    world.senders[0].disk.set_full(true);
+    let repeat = |_| {
+        let later = world.deadline_in(30 * SECOND);
+        (later, world.reply_to(Asked::Post(Some(later))))
+    };
+    let told = Vec::from_iter((0..100).map(repeat));
+    let (last, _) = told.iter().rfind(|(_, it)| *it == Ok(State::Acknowledged)).unwrap();
+    assert_eq!(world.reply_to(Asked::Get), Ok(State::Acknowledged));
+    world.senders[0].mend();
+    world.restart_sender();
+    world.run_for(HOUR);
+    assert_eq!(world.reply_to(Asked::Post(Some(*last))), Err(NoOutcome::Forgotten));
+}
+
+#[test]
+fn a_failing_disk_gives_a_verdict_only_for_the_deadlines_that_it_has() {
+    let mut world = World::calm(1, |_, _| 0.01);
+    let first = world.offer_for(5 * SECOND, &[0]);
     world.run_for(10 * SECOND);
     world.senders[0].disk.fail_syncs(u32::MAX);
     world.senders[0].process.as_ref().unwrap().log.count_refusal(400);
     world.run_for(70 * SECOND);
     let later = world.deadline_in(30 * SECOND);
-    assert_eq!(world.reply_to(Asked::Post(Some(later))), Ok(State::Acknowledged));
-    world.senders[0].mend();
-    world.restart_sender();
-    world.run_for(HOUR);
-    let told = world.reply_to(Asked::Post(Some(later)));
-    assert!(told != Ok(State::Void), "the paid key is not_sent");
-    assert_eq!(told, Err(NoOutcome::Forgotten));
+    assert!(matches!(world.reply_to(Asked::Post(Some(later))), Err(NoOutcome::NoRoom(_))));
+    for asked in [Asked::Post(Some(first)), Asked::Post(None), Asked::Get, Asked::Delete] {
+        assert_eq!(world.reply_to(asked), Ok(State::Acknowledged));
+    }
 }
