@@ -5,5 +5,11 @@
 - **Cause.** A busy log with the same `--listen` was taken for that of a gateway in another network namespace. That was a guess, and so was taking the first of several logs that fit.
 - **Fix.** A gateway takes the one log that fits best, and waits while it is busy. It refuses if several fit. If none fits, it also refuses beside an idle log that has stored messages.
 - **Cost.** Two gateways of one folder with the same `--listen`, in different namespaces, need `--state` for their first start.
-- **Left.** A gateway whose `--listen` and `--bind` have both changed still begins a new log, with a warning, if the old one is busy or has no stored message. It cannot be told from a second gateway.
 - **Test.** `a_successor_waits_for_its_log` and `a_gateway_that_cannot_tell_its_log_refuses`.
+- **That left two guesses,** which a second model tester named. A gateway with two new addresses began a log beside its idle one, and so did one whose `--state` was on a disk that was not mounted.
+- **The second fix.** A log is begun only if each that might be this gateway's has another gateway, which is not stopping. The host's folder notes each `--state`, so an absent log is told from a first start.
+  `--new-log` decides it. `--new-id` could not, since it is given just when a log has moved, and is most likely to be looked for in the wrong place.
+- **Not chosen.** Asking for `--new-log` at every first start needs no note, but breaks each installation script.
+- **Its cost.** A further gateway needs `--state` if it first starts while another of its folder is stopped. A lost `--state` needs `--new-log`.
+- **Its tests.** `no_log_is_begun_beside_one_whose_gateway_is_stopping`, `a_named_log_that_is_not_there_is_replaced_only_on_request`, and `gateway_log/test_no_empty_log_takes_the_place_of_the_last.py`.
+- **Limits.** A gateway with two new addresses beside one that runs is a second gateway, which is how instances are made. With a read-only host's folder, a `--state` that exists and is empty is a new log.

@@ -11,3 +11,4 @@
 - **The second fix.** That exception is gone. New keys stop 512 KiB before the log's room ends, and repeats write their deadlines there: over a thousand of them, if answers are short. Past that, and on a disk that fails or hangs, they get 507, which tells them to GET the key.
   Raising the horizon at each start would have needed no room, but would give 404 for every POST that a crash had lost.
 - **Its tests.** `a_repeat_that_is_told_a_verdict_on_a_full_disk_is_never_not_sent` and `a_failing_disk_gives_a_verdict_only_for_the_deadlines_that_it_has`. They replace an expected failure that asked a disk which stores nothing to remember a deadline.
+- **The first of them found another fault.** A log whose segment was due to end never noticed a full disk, since each failed draft put off the look at its room. It used up what was set aside for open keys.

@@ -35,7 +35,7 @@ async def check():
             shutil.rmtree(state)
             if copy:
                 run("cp", "-a", copy, state)
-                gateway.command.append("--new-id")
+            gateway.command.append("--new-id" if copy else "--new-log")
         gateway.start()
         gateway.command, payer.log = usual, alice.log_id()
         starts.append(time.time())

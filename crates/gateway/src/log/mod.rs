@@ -13,6 +13,7 @@
 //! [`synced`](Log::synced).
 
 pub(crate) mod disk;
+mod elsewhere;
 mod entry;
 mod head;
 mod history;
@@ -57,7 +58,7 @@ use self::keeper::Keeper;
 pub(crate) use self::limits::Shares;
 pub use self::limits::{Limits, NoRoom};
 pub use self::owner::Owner;
-pub use self::place::{begin_folder, default_folders, find_folder};
+pub use self::place::{Leaving, Place, default_folders};
 use self::recover::{Recovered, recover};
 use self::segment::Scan;
 use self::table::{Known, Table};
@@ -121,7 +122,7 @@ pub enum LogError {
     Renamed { folder: PathBuf, id: LogId },
     #[error(
         "the log in {} has the keys of {member}, which mean nothing under another member; give another \
-         --state, or start once with --new-id",
+         --state and --new-log, or start once with --new-id",
         folder.display()
     )]
     OtherMember { folder: PathBuf, member: IsdAs },
@@ -132,6 +133,20 @@ pub enum LogError {
     )]
     Unsure { folder: PathBuf, why: String },
     #[error(
+        "{} holds no log, and {why}; mount its disk, or restore a backup there, or start once with \
+         --new-log for an empty one, which knows no earlier payment",
+        folder.display()
+    )]
+    Absent { folder: PathBuf, why: String },
+    #[error(
+        "the last gateway at this --listen or --bind had its log in {}; name that with --state, or start \
+         once with another --state and --new-log for an empty one, which knows no earlier payment",
+        .0.display()
+    )]
+    Elsewhere(PathBuf),
+    #[error("{} holds a log already; leave --new-log out", .0.display())]
+    NotNew(PathBuf),
+    #[error(
         "{} and {} in {} are from different copies of a log; keep each copy in a folder of its own, and \
          restore a backup into an empty one",
         names[0], names[1], folder.display()
@@ -141,7 +156,7 @@ pub enum LogError {
     Newer { file: PathBuf, version: u32 },
     #[error(
         "{} is damaged at byte {at}; keep the folder for its audit record, and start with an empty \
-         one, or with a backup and --new-id",
+         one and --new-log, or with a backup and --new-id",
         file.display()
     )]
     Damaged { file: PathBuf, at: u64 },
@@ -150,7 +165,7 @@ pub enum LogError {
         folder.display()
     )]
     Missing { folder: PathBuf, from: Seq },
-    #[error("{} is missing from the log; put it back, or start with an empty folder", .0.display())]
+    #[error("{} is missing from the log; put it back, or start with an empty folder and --new-log", .0.display())]
     Gone(PathBuf),
     #[error(
         "the log in {} lacks its last {records} records, since {why}; nothing was done on the \

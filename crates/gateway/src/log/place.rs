@@ -2,9 +2,10 @@
 //!
 //! Several gateways may run from one folder. One that took another's log would have forgotten its own
 //! keys, and so would one that began an empty log beside its own. So it takes the one log that fits it,
-//! waits while that is busy, and refuses to start if it cannot tell.
+//! waits while that is busy, and refuses to start if it cannot tell. It begins a log only if each that
+//! might be its own has another gateway.
 
-use std::fs;
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::disk::if_found;
 use super::owner::{self, Fit, Owner};
-use super::{Disk, Folder, LogError, segment};
+use super::{Disk, Folder, LogError, elsewhere, segment};
 
 /// Under `data`, which exports and backups of a host's folder leave alone.
 const LOGS: &str = "data/payments";
@@ -21,52 +22,124 @@ const LOGS: &str = "data/payments";
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
 const GLANCE: Duration = Duration::from_millis(20);
 
-/// Takes the folder `state`, or else the log of `owner` in the folder of its `host`, once the gateway that
-/// it succeeds has left it. Returns its last owner too, or `None` if a folder is to be begun.
-pub async fn find_folder(
-    host: &Path,
-    state: Option<&Path>,
-    owner: &Owner,
-) -> Result<Option<(Folder, Option<Owner>)>, LogError> {
-    let path = match state {
-        Some(state) => state.exists().then(|| state.to_owned()),
-        None => choose(host, owner)?,
-    };
-    let Some(path) = path else { return Ok(None) };
-    let (began, mut taken) = (Instant::now(), Folder::lock(&path));
-    if matches!(taken, Err(LogError::InUse(_))) {
-        let warning = "waiting for the last gateway to leave the log; one that is to run beside it needs a --state of its own";
-        tracing::warn!(folder = %path.display(), "{warning}");
-    }
-    while matches!(taken, Err(LogError::InUse(_))) && began.elapsed() < LONGEST_WAIT {
-        sleep(GLANCE).await;
-        taken = Folder::lock(&path);
-    }
-    Ok(Some((taken?, Owner::of(&path)?)))
+/// Where a gateway's options say that its log is.
+pub struct Place<'a> {
+    /// The folder of its host.
+    pub host: &'a Path,
+    /// That of the log, if the operator names it.
+    pub state: Option<&'a Path>,
+    /// Whether the operator has asked for an empty log there.
+    pub is_new: bool,
 }
 
-/// Takes a new folder, for a gateway that has [found](find_folder) none.
-pub fn begin_folder(host: &Path, state: Option<&Path>) -> Result<Folder, LogError> {
-    if let Some(state) = state {
-        return Folder::lock(state);
+/// While this is held, a gateway that starts knows that a log is about to have none.
+pub struct Leaving {
+    _lock: Option<File>,
+}
+
+impl Leaving {
+    pub fn log_in(folder: &Path) -> Leaving {
+        Leaving { _lock: File::open(folder.join(owner::NAME)).ok().filter(|it| it.lock().is_ok()) }
     }
-    for number in 1.. {
-        let folder = host.join(LOGS).join(number.to_string());
-        match Folder::lock(&folder) {
-            Ok(taken) if !is_used(&taken)? => {
-                if number > 1 {
-                    tracing::warn!(
-                        "no log in the host's folder was last used at these addresses, so this gateway \
-                         begins one; to go on with another's keys, name its folder with --state"
-                    );
+}
+
+impl Place<'_> {
+    /// Takes the log of `owner`, once the gateway that it succeeds has left it. Returns its last owner too, or
+    /// `None` if a folder is to be begun.
+    pub async fn find(&self, owner: &Owner) -> Result<Option<(Folder, Option<Owner>)>, LogError> {
+        let path = match self.state {
+            None => choose(self.host, owner)?,
+            Some(state) if state.exists() && is_used(&Folder::unlocked(state)?)? => {
+                if self.is_new {
+                    return Err(LogError::NotNew(state.to_owned()));
                 }
-                return Ok(taken);
+                Some(state.to_owned())
             }
-            Ok(_) | Err(LogError::InUse(_)) => {}
-            Err(error) => return Err(error),
+            Some(_) => None,
+        };
+        let Some(path) = path else { return self.check_first(owner).map(|()| None) };
+        let (began, mut taken) = (Instant::now(), Folder::lock(&path));
+        if matches!(taken, Err(LogError::InUse(_))) {
+            let warning = "waiting for the last gateway to leave the log; one that is to run beside it needs a --state of its own";
+            tracing::warn!(folder = %path.display(), "{warning}");
         }
+        while matches!(taken, Err(LogError::InUse(_))) && began.elapsed() < LONGEST_WAIT {
+            sleep(GLANCE).await;
+            taken = Folder::lock(&path);
+        }
+        Ok(Some((taken?, Owner::of(&path)?)))
     }
-    unreachable!("some number is free")
+
+    /// Takes a new folder, for a gateway that has [found](Self::find) none.
+    pub fn begin(&self) -> Result<Folder, LogError> {
+        if let Some(state) = self.state {
+            return Folder::lock(state);
+        }
+        for number in 1.. {
+            let folder = self.host.join(LOGS).join(number.to_string());
+            match Folder::lock(&folder) {
+                Ok(taken) if !is_used(&taken)? => {
+                    if number > 1 {
+                        tracing::warn!(
+                            "each log in the host's folder has another gateway, so this one begins its own; \
+                             to succeed one of them, name its folder with --state"
+                        );
+                    }
+                    return Ok(taken);
+                }
+                Ok(_) | Err(LogError::InUse(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        unreachable!("some number is free")
+    }
+
+    /// Notes that `owner` has taken the log in `folder` over from `last`.
+    pub fn claim(
+        &self,
+        folder: &Path,
+        owner: &Owner,
+        last: Option<&Owner>,
+    ) -> Result<(), LogError> {
+        owner.claim(folder, last)?;
+        if let Some(Err(error)) = self.state.map(|_| elsewhere::note(self.host, folder, owner)) {
+            let warning = "the host's folder has no note of this log, so an empty --state would be taken for a new one";
+            tracing::warn!(%error, "{warning}");
+        }
+        Ok(())
+    }
+
+    /// Checks that a gateway which has found no log has never had one.
+    fn check_first(&self, owner: &Owner) -> Result<(), LogError> {
+        if self.is_new {
+            return Ok(());
+        }
+        let mut known = elsewhere::logs(self.host)?;
+        if let Some(state) = self.state {
+            let absent = |why: &str| LogError::Absent { folder: state.into(), why: why.into() };
+            let named = elsewhere::spelled_out(state)?;
+            if known.iter().any(|(folder, _)| *folder == named) {
+                return Err(absent("it had one before"));
+            } else if !state.exists()
+                && self.host.is_dir()
+                && elsewhere::prepare(self.host).is_err()
+            {
+                return Err(absent(
+                    "a host's folder that cannot be written does not tell if it had one",
+                ));
+            }
+        }
+        for folder in default_folders(self.host)? {
+            known.push((folder.clone(), Owner::of(&folder)?));
+        }
+        for (folder, last) in known {
+            let fits = !owner.is_loose() && last.is_some_and(|it| owner.fit(&it) > Fit::Not);
+            if fits && !has_gateway(&folder)? {
+                return Err(LogError::Elsewhere(folder));
+            }
+        }
+        Ok(())
+    }
 }
 
 fn choose(host: &Path, owner: &Owner) -> Result<Option<PathBuf>, LogError> {
@@ -77,7 +150,7 @@ fn choose(host: &Path, owner: &Owner) -> Result<Option<PathBuf>, LogError> {
         // In this order, since a gateway that is beginning it writes its owner first.
         let has_records = !segment::list(&Folder::unlocked(&folder)?)?.is_empty();
         match Owner::of(&folder)? {
-            Some(last) => logs.push((owner.fit(&last), folder, last)),
+            Some(last) => logs.push((owner.fit(&last), folder)),
             None if has_records => {
                 return Err(unsure(&folder, "its file `owner` is missing or damaged"));
             }
@@ -85,7 +158,7 @@ fn choose(host: &Path, owner: &Owner) -> Result<Option<PathBuf>, LogError> {
         }
     }
     let best = logs.iter().map(|(fit, ..)| *fit).max().filter(|&fit| fit > Fit::Not);
-    let mut fitting = logs.iter().filter(|(fit, ..)| Some(*fit) == best).map(|(_, it, _)| it);
+    let mut fitting = logs.iter().filter(|(fit, ..)| Some(*fit) == best).map(|(_, it)| it);
     match (fitting.next(), fitting.next()) {
         (Some(only), None) => return Ok(Some(only.clone())),
         (Some(one), Some(other)) => {
@@ -94,22 +167,27 @@ fn choose(host: &Path, owner: &Owner) -> Result<Option<PathBuf>, LogError> {
         (None, _) => {}
     }
     // One that no gateway has may be this one's, from before its options changed.
-    for (_, folder, last) in &logs {
-        let idle = match Folder::lock(folder) {
-            Err(LogError::InUse(_)) => continue,
-            taken => taken?,
-        };
-        if owner.is_loose() && last.is_loose() {
-            return Err(unsure(folder, "only its --deliver-to was another"));
-        }
-        if names(&idle)?.iter().any(|name| name.ends_with(".outbox")) {
-            return Err(unsure(
-                folder,
-                "it had other addresses, but has stored messages and no gateway",
-            ));
+    for (_, folder) in &logs {
+        if !has_gateway(folder)? {
+            return Err(unsure(folder, "its last gateway had other options, and has stopped"));
         }
     }
     Ok(None)
+}
+
+/// Whether one runs on the log, and is not [leaving](Leaving) it.
+fn has_gateway(folder: &Path) -> Result<bool, LogError> {
+    Ok(is_locked(folder)? && !is_locked(&folder.join(owner::NAME))?)
+}
+
+/// It asks with a shared lock, so two that ask at once do not take each other for a holder.
+fn is_locked(file: &Path) -> Result<bool, LogError> {
+    let failed = |cause| LogError::Io { file: file.to_owned(), cause };
+    match if_found(File::open(file)).map_err(failed)?.map(|it| it.try_lock_shared()) {
+        Some(Err(TryLockError::WouldBlock)) => Ok(true),
+        Some(Err(TryLockError::Error(cause))) => Err(failed(cause)),
+        Some(Ok(())) | None => Ok(false),
+    }
 }
 
 fn is_used(folder: &Folder) -> Result<bool, LogError> {
@@ -139,18 +217,23 @@ mod tests {
     use super::*;
 
     /// Port 0 is one that the system picks.
-    async fn take(
-        host: &Path,
+    async fn take_at(
+        place: Place<'_>,
         (listen, bind, url): (u16, u16, &str),
-    ) -> Result<(u32, Folder), LogError> {
+    ) -> Result<Folder, LogError> {
         let [listen, bind] = [listen, bind].map(|port| ([127, 0, 0, 1], port).into());
         let owner = Owner::new(listen, Some(bind), Some(url));
-        let (folder, last) = match find_folder(host, None, &owner).await? {
+        let (folder, last) = match place.find(&owner).await? {
             Some(found) => found,
-            None => (begin_folder(host, None)?, None),
+            None => (place.begin()?, None),
         };
-        owner.claim(folder.path(), last.as_ref())?;
+        place.claim(folder.path(), &owner, last.as_ref())?;
         fs::write(folder.path().join(segment::name(1)), "").unwrap();
+        Ok(folder)
+    }
+
+    async fn take(host: &Path, gateway: (u16, u16, &str)) -> Result<(u32, Folder), LogError> {
+        let folder = take_at(Place { host, state: None, is_new: false }, gateway).await?;
         Ok((folder.path().file_name().unwrap().to_str().unwrap().parse().unwrap(), folder))
     }
 
@@ -176,11 +259,11 @@ mod tests {
             (0, 0, "b"),
             (8002, 0, "new"),
             (8003, 4000, ""),
-            (8004, 0, ""),
             (8001, 0, ""),
             (0, 0, "a"),
+            (8004, 0, ""),
         ];
-        assert_eq!(numbers(host.path(), &next).await, [5, 2, 3, 6, 1, 4]);
+        assert_eq!(numbers(host.path(), &next).await, [5, 2, 3, 1, 4, 6]);
     }
 
     #[tokio::test]
@@ -201,8 +284,36 @@ mod tests {
         numbers(host, &[(8001, 4001, ""), (8002, 4002, ""), (0, 0, "a")]).await;
         assert!(is_refused(host, (8001, 4002, "")).await);
         assert!(is_refused(host, (0, 0, "b")).await);
-        fs::write(host.join(LOGS).join("1/0000000001.outbox"), "").unwrap();
         assert!(is_refused(host, (8003, 4003, "")).await);
+    }
+
+    #[tokio::test]
+    async fn no_log_is_begun_beside_one_whose_gateway_is_stopping() {
+        let host = tempfile::tempdir().unwrap();
+        let (_, last) = take(host.path(), (8001, 4001, "")).await.unwrap();
+        let _leaving = Leaving::log_in(last.path());
+        assert!(is_refused(host.path(), (8002, 4002, "")).await);
+    }
+
+    #[tokio::test]
+    async fn a_named_log_that_is_not_there_is_replaced_only_on_request() {
+        let [host, disk] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (host, gateway) = (host.path(), (8001, 0, ""));
+        let start = async |name, is_new, gateway| {
+            let state = disk.path().join(name);
+            take_at(Place { host, state: Some(&state), is_new }, gateway).await.map(drop)
+        };
+        start("log", false, gateway).await.unwrap();
+        assert!(matches!(start("typo", false, gateway).await, Err(LogError::Elsewhere(_))));
+        assert!(is_refused(host, gateway).await);
+        fs::remove_dir_all(disk.path().join("log")).unwrap();
+        assert!(matches!(start("log", false, gateway).await, Err(LogError::Absent { .. })));
+        fs::create_dir(disk.path().join("log")).unwrap();
+        assert!(matches!(start("./log/", false, (0, 0, "")).await, Err(LogError::Absent { .. })));
+        start("other", false, (8002, 0, "")).await.unwrap();
+        start("log", true, gateway).await.unwrap();
+        assert!(matches!(start("log", true, gateway).await, Err(LogError::NotNew(_))));
+        start("log", false, gateway).await.unwrap();
     }
 
     #[tokio::test]

@@ -69,6 +69,8 @@ impl Committer {
         let (next, needed) = (table.durable + 1, table.room_needed());
         drop(table);
 
+        // A next segment that finds no room must not use up this one's turn to ask for some.
+        let may_ask = now.running >= self.ask_at;
         let result = self.write(next, needed, now).and_then(|offsets| self.tag().map(|()| offsets));
         if result.is_err()
             && let Some(active) = self.active.take()
@@ -94,7 +96,7 @@ impl Committer {
         self.group.clear();
 
         let slack = shared.limits.slack_bytes;
-        if active.room() < needed + slack / 2 && now.running >= self.ask_at {
+        if active.room() < needed + slack / 2 && may_ask {
             let has_all = active.reserve(needed + slack);
             self.ask_at = if has_all { Duration::ZERO } else { now.running + RETRY };
             shared.table().scarce_room = (!has_all).then(|| active.room());

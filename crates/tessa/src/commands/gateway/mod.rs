@@ -13,9 +13,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
 use tessa_endpoint::{EndpointOptions, Host, HostOptions, IsdAs};
 use tessa_gateway::audit::AuditFile;
-use tessa_gateway::log::{
-    Disk, Limits, Log, LogError, LogId, Owner, Setup, begin_folder, find_folder,
-};
+use tessa_gateway::log::{Disk, Leaving, Limits, Log, LogError, LogId, Owner, Place, Setup};
 use tessa_gateway::{Gateway, Options, Station, Token};
 
 use super::host::block_on;
@@ -72,6 +70,9 @@ pub struct Serve {
     /// The folder of its log [default: one in NETDIR/data/payments, found again by --listen or --bind].
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
+    /// Begin an empty log there, in place of one that is lost. Give it for one start only.
+    #[arg(long, requires = "state", conflicts_with = "new_id")]
+    new_log: bool,
     /// Take a log that was copied or restored, under a new id. Give it for one start only; to give it for the next too, name the id to replace.
     #[arg(long, value_name = "OLD", require_equals = true)]
     #[expect(clippy::option_option, reason = "clap's way to say that the value may be left out")]
@@ -117,11 +118,15 @@ impl Serve {
         let descriptors = tessa_ops::raise_file_limit()?;
         block_on(async {
             let mut signals = Signals::catch()?;
-            let (net, state) = (&service.host.net, self.state.as_deref());
+            let place = Place {
+                host: &service.host.net,
+                state: self.state.as_deref(),
+                is_new: self.new_log,
+            };
             let mut owner = Owner::new(listen, service.host.bind, self.deliver_to.as_deref());
             // First, since the last gateway has the sockets for as long as it has the log.
             let found = tokio::select! {
-                found = find_folder(net, state, &owner) => found.map_err(|it| self.advise(it))?,
+                found = place.find(&owner) => found.map_err(|it| self.advise(it))?,
                 () = signals.stop() => return Ok(ExitCode::SUCCESS),
             };
             let (folder, last) = found.map_or((None, None), |(folder, last)| (Some(folder), last));
@@ -130,13 +135,13 @@ impl Serve {
             let station = self.station(last.as_ref()).await?;
             (owner.listen, owner.bind) = (listener.local_addr()?, station.address().host);
             // Last, so that a start which fails for another cause leaves the files as they are.
-            let folder = folder.map_or_else(|| begin_folder(net, state), Ok);
+            let folder = folder.map_or_else(|| place.begin(), Ok);
             let folder = folder.map_err(|error| self.advise(error))?;
             let path = folder.path().to_owned();
             let (old_id, member) = (self.new_id.flatten(), Some(station.address().isd_as));
             let setup = Setup { old_id, member, ..Setup::new(limits, self.new_id.is_some()) };
             let (log, writer) = Log::open(folder, setup)?;
-            owner.claim(&path, last.as_ref()).map_err(|error| self.advise(error))?;
+            place.claim(&path, &owner, last.as_ref()).map_err(|error| self.advise(error))?;
             if self.audit.is_some() {
                 log.keep_for_copy(0);
             }
@@ -161,6 +166,11 @@ impl Serve {
                 reloaded.reload_tls();
                 audit.iter().for_each(AuditFile::reopen);
             });
+            let mut leaving = None;
+            let stop = async {
+                stop.await;
+                leaving = Some(Leaving::log_in(&path));
+            };
             gateway.run(listener, descriptors, stop).await?;
             Ok(ExitCode::SUCCESS)
         })

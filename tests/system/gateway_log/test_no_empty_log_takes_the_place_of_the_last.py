@@ -1,0 +1,36 @@
+"""A gateway that does not find its log does not begin an empty one (LG-2).
+
+After a payment it is started again with two new addresses, or while its --state is not there. It may refuse, but must
+not call the paid key not sent. Control: nothing has changed.
+"""
+
+import subprocess
+
+import pytest
+
+from harness.applications import Application
+from harness.gateways import Gateway, start_network
+from harness.setting import CONTROL, WORK
+from harness.verdict import judge, need
+
+
+@pytest.mark.parametrize("change", ["addresses", "disk"])
+def test_no_empty_log_takes_the_place_of_the_last(change: str) -> None:
+    start_network()
+    disk = WORK / "disk"
+    alice = Gateway("alice", state=disk / "log" if change == "disk" else None)
+    alice.pay(Gateway("bob", Application()), "paid", timeout=20)
+    alice.kill()
+    if change == "addresses" and not CONTROL:
+        alice = Gateway("alice", start=False)
+    elif not CONTROL:
+        disk.rename(WORK / "unmounted")
+    said = WORK / "said"
+    alice.launch(*alice.command, stdout=subprocess.PIPE, stderr=said)
+    if alice.process.stdout and alice.process.stdout.readline():
+        outcome = alice.void("paid")
+        judge(outcome != "acknowledged", f"the paid key is {outcome}")
+    else:
+        need(not CONTROL, "the gateway did not start")
+        option = "--state" if change == "addresses" else "--new-log"
+        judge(option not in said.read_text(), f"it refused: {said.read_text()}")
