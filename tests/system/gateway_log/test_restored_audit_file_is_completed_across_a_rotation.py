@@ -5,16 +5,13 @@ The two files must have a line for every payment. Control: one payment comes bef
 
 from pathlib import Path
 
-import pytest
-
 from harness.applications import Application
 from harness.gateways import Gateway, audit_lines, start_network
 from harness.setting import CONTROL
 from harness.timing import wait_for
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
-@pytest.mark.xfail(raises=Fault, reason="VR-2: a rotation does not look whether the file was restored")
 def test_restored_audit_file_is_completed_across_a_rotation() -> None:
     def copied():
         return {it["key"] for it in audit_lines(rotated, file)}

@@ -117,6 +117,7 @@ impl<T: Target> Copy<T> {
     /// Leaves the file with whole lines, all on the disk. What it cannot take is cut off, and left for the
     /// next. If that fails too or may not be done, no next may begin, since it would repeat lines.
     fn finish_file(&mut self) -> Result<(), AuditError> {
+        self.follow_restore()?;
         let mut finish = || {
             while self.file.size()? > self.end && self.written() < self.log.durable() {
                 self.add_batch()?;

@@ -28,6 +28,21 @@ fn a_restored_file_goes_on_from_its_own_last_line() {
 }
 
 #[test]
+fn so_does_one_that_is_rotated_before_its_next_line() {
+    for lost_bytes in [100, 500] {
+        let mut rig = Rig::new();
+        let mut copy = rig.open().unwrap();
+        rig.payer.pay(4);
+        copy.add_batch().and_then(|()| copy.sync()).unwrap();
+        let text = fs::read(rig.path()).unwrap();
+        fs::write(rig.path(), &text[..text.len() - lost_bytes]).unwrap();
+        fs::rename(rig.path(), rig.path().with_extension("1")).unwrap();
+        copy.reopen().and_then(|()| copy.add_batch()).unwrap();
+        rig.check(&format!("{lost_bytes} bytes lost"));
+    }
+}
+
+#[test]
 fn records_that_were_moved_away_are_not_skipped_in_silence() {
     let disk = SimDisk::new(1);
     let mut rig = Rig::on(disk.clone());
