@@ -6,16 +6,13 @@ not call the paid key not sent. Control: nothing has changed.
 
 import subprocess
 
-import pytest
-
 from harness.applications import Application
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL, WORK
 from harness.verdict import judge, need
 
 
-@pytest.mark.parametrize("change", ["addresses", "disk"])
-def test_no_empty_log_takes_the_place_of_the_last(change: str) -> None:
+def check(change):
     start_network()
     disk = WORK / "disk"
     alice = Gateway("alice", state=disk / "log" if change == "disk" else None)
@@ -34,3 +31,11 @@ def test_no_empty_log_takes_the_place_of_the_last(change: str) -> None:
         need(not CONTROL, "the gateway did not start")
         option = "--state" if change == "addresses" else "--new-log"
         judge(option not in said.read_text(), f"it refused: {said.read_text()}")
+
+
+def test_new_addresses_begin_no_log() -> None:
+    check("addresses")
+
+
+def test_missing_disk_begins_no_log() -> None:
+    check("disk")

@@ -74,7 +74,7 @@ async def converse(reader, writer):
 
 def gateway(name, forbidden, application=None):
     (policy := WORK / f"{name}.yaml").write_text(f"acl: {[*(f'- {it}' for it in forbidden), '+']}")
-    return Gateway(name, application, policy=policy)
+    return Gateway(name, application, policy=policy, state=WORK / f"log-{next(PORTS)}")
 
 
 def prove_taps(taps, port):

@@ -12,7 +12,7 @@ import pytest
 
 from harness.gateways import MEMBERS, Gateway
 from harness.payer import Payer, at_rate, numbered
-from harness.setting import CONTROL, PORTS
+from harness.setting import CONTROL, PORTS, WORK
 from harness.verdict import Fault, judge, need
 from policy.carriers_lab import start_far_lab
 from policy.taps import Tap, answering, describe, gateway
@@ -28,7 +28,7 @@ def test_probes_obey_the_payer() -> None:
         await asyncio.sleep(3)
         tap, bob = Tap(link), Gateway("bob", port)
         # A payer with no policy shows that the tap works.
-        other = Payer(Gateway("alice"), Gateway("bob", port))
+        other = Payer(Gateway("alice", state=WORK / "other"), Gateway("bob", port))
         await other.post("seen")
         need(tap.packets, "the tap sees nothing")
         other.gateway.kill()

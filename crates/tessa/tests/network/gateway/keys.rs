@@ -252,7 +252,7 @@ fn a_key_whose_arbiter_has_gone_stays_unknown_until_its_senders_operator_settles
     eventually(20, "it arrives", || !application.requests().is_empty());
     drop(first);
     // Neither a new log nor a new ledger knows what the application did with it.
-    for (state, more) in [("new", &[][..]), ("lost", &["--ledger", "books"])] {
+    for (state, more) in [("new", &["--new-log"][..]), ("lost", &["--ledger", "books"])] {
         let _successor = start_bob(state, more);
         assert_eq!(alice.void("key?wait=3"), "unknown");
     }
