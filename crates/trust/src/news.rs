@@ -27,6 +27,8 @@ const PROOF_LIFE: Duration = Duration::from_secs(5);
 const ANSWER_BYTES: usize = 72;
 /// What the word on one domain's names adds.
 const TOLD_BYTES: usize = 14;
+/// The tag and length of a field that fits a packet.
+const FIELD_BYTES: usize = 3;
 
 /// Whether a UDP payload is a question or an answer.
 pub fn is_news(payload: &[u8]) -> bool {
@@ -71,7 +73,7 @@ impl TrustStore {
         })
     }
 
-    /// Completes `answer`, which has its number, run, ticket and word, so that it is written in `size` bytes at
+    /// Completes `answer`, which has its number, run, ticket, word and seals, so that it is written in `size` bytes at
     /// most. Only pieces that are `worth_listing` are listed.
     pub fn answer(
         &self,
@@ -84,10 +86,14 @@ impl TrustStore {
         // The rest of the packet is for the ids.
         answer.told.truncate(size / 2 / TOLD_BYTES);
         let taken = ANSWER_BYTES + answer.ticket.len() + answer.told.len() * TOLD_BYTES;
-        let room = size.checked_sub(taken)?;
+        let mut room = size.checked_sub(taken)?;
+        answer.seals.retain(|seal| {
+            let left = room.checked_sub(seal.len() + FIELD_BYTES).filter(|&it| it >= size / 4);
+            left.map(|left| room = left).is_some()
+        });
         (answer.last, answer.last_name) = (self.generation(), names.generation());
         match asks {
-            Asks::List(List { run, after, urgent, names: is_for_names }) => {
+            Asks::List(List { run, after, urgent, names: is_for_names, .. }) => {
                 let after = if *run == answer.run { *after } else { 0 };
                 let is_asked = |piece| is_urgent(piece) == *urgent && worth_listing(piece);
                 let pieces = self.since(after).filter(|it| is_asked(it.1));

@@ -96,8 +96,11 @@ impl Guests {
         self.answered += 1;
         let (asks, number) = (question.asks?, question.number);
         let mut answer = Answer { number, run: self.run, ticket, ..Answer::default() };
-        if matches!(&asks, Asks::List(list) if list.names) {
-            answer.told = names.words().for_hosts(&cx.trust, now);
+        if let Asks::List(list) = &asks
+            && list.names
+        {
+            answer.told = names.word_for_hosts(cx);
+            answer.seals = names.seals().tell(&list.seals_of, &cx.trust, now.mono);
         }
         cx.trust.answer(&asks, names.table(), answer, payload.len(), |piece| is_live(cx, piece))
     }

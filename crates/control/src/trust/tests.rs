@@ -4,6 +4,7 @@ mod alarms;
 mod deposits;
 mod flood;
 mod issuer;
+mod names;
 mod rollover;
 
 use std::path::Path;

@@ -21,6 +21,8 @@ const MAX_BICS_PER_DOMAIN: usize = 4096;
 const MAX_BICS_PER_MEMBER: usize = 256;
 /// Here a list whose key no longer counts gives way first.
 const MAX_LISTS_PER_DOMAIN: usize = 1024;
+/// So many moves of one BIC may overtake a seal.
+const MAX_EARLIER: usize = 8;
 
 /// Where an entry comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +52,15 @@ struct Held {
     /// What it was verified with.
     key: PublicKey,
     since: u64,
+    /// A BIC's earlier decisions and owners, the last first.
+    earlier: Box<[(Wall, Option<IsdAs>)]>,
+}
+
+impl Held {
+    fn decisions(&self) -> impl Iterator<Item = (Wall, Option<IsdAs>)> {
+        let head = self.entry.head();
+        std::iter::once((head.decided_at, head.given_to)).chain(self.earlier.iter().copied())
+    }
 }
 
 impl Table {
@@ -65,13 +76,15 @@ impl Table {
         let Some(key) = self.admit(head, source, trust, now)? else { return Ok(false) };
         entry.verify(key)?;
         let displaced = self.room_for(head, trust, now)?;
+        let replaced = self.held.get(&head.slot).filter(|_| head.slot.is_of_bic());
+        let earlier = replaced.into_iter().flat_map(Held::decisions).take(MAX_EARLIER).collect();
         self.remove(displaced);
         self.generation += 1;
         self.digest ^= u128::from_be_bytes(head.id.0);
         counted_for(head).for_each(|it| *self.bics.entry(it).or_default() += 1);
         self.changes.insert(self.generation, head.slot);
         self.ids.insert(head.id, head.slot);
-        let held = Held { entry: entry.clone(), key: key.clone(), since: self.generation };
+        let held = Held { entry: entry.clone(), key: key.clone(), since: self.generation, earlier };
         self.held.insert(head.slot, held);
         Ok(true)
     }
@@ -177,6 +190,25 @@ impl Table {
     pub(super) fn is_behind(&self, head: &Head) -> bool {
         self.get(head.slot).map(Entry::head).is_some_and(|held| {
             held.given_to.is_some() && held.given_to != head.given_to && head.overrides(held)
+        })
+    }
+
+    /// The date of the domain's last decision on any BIC.
+    pub(super) fn last_decision(&self, isd: Isd) -> Wall {
+        self.bics_of(isd).map(Entry::decided_at).max().unwrap_or_default()
+    }
+
+    /// The domain's BICs that count, with their owners by the decisions up to `date`.
+    pub(super) fn owners_as_of(
+        &self,
+        isd: Isd,
+        date: Wall,
+        trust: &TrustStore,
+        now: Wall,
+    ) -> impl Iterator<Item = (Slot, IsdAs)> {
+        let slots = self.bics_of(isd).map(Entry::slot);
+        slots.filter(move |&slot| self.standing(slot, trust, now).is_ok()).filter_map(move |slot| {
+            Some((slot, self.held[&slot].decisions().find(|it| it.0 <= date)?.1?))
         })
     }
 

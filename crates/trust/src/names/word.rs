@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now, Wall};
+use tessa_clock::{Mono, Wall};
 use tessa_proto::tessa::names::Told;
 use tessa_wire::{Isd, IsdAs};
 
+use super::Seals;
 use crate::{Kind, TrustStore};
 
 /// How long a witness's word counts, from when it was given: as long as a revocation may take.
@@ -132,10 +133,10 @@ impl Words {
         Witnesses::of(isd, trust, now).by_quorum(|it| self.of(it)).max(self.of(domain(isd)))
     }
 
-    /// One word for each domain, which is all that a host needs.
-    pub fn for_hosts(&self, trust: &TrustStore, now: Now) -> Vec<Told> {
-        let word = |isd| ((domain(isd), ITS_OWN), self.until(isd, trust, now.wall));
-        Words(trust.domains().map(word).collect()).tell(now.mono)
+    /// One word for each domain, as far as `seals` bear it out. That is all that a host needs.
+    pub fn sealed(&self, seals: &Seals, trust: &TrustStore, now: Wall) -> Words {
+        let until = |isd| self.until(isd, trust, now).min(seals.until(isd));
+        Words(trust.domains().map(|isd| ((domain(isd), ITS_OWN), until(isd))).collect())
     }
 
     fn raise(&mut self, key: (IsdAs, IsdAs), until: Mono) {

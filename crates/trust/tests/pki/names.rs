@@ -193,3 +193,57 @@ fn a_peer_that_keeps_offering_what_it_never_sends_holds_it_up_for_a_second() {
     }
     assert!(asked[0] == LIAR && asked.contains(&1), "{asked:?}");
 }
+
+const HOLDER: IsdAs = IsdAs::new(1, 1);
+
+fn after(seconds: u32) -> Now {
+    Now { mono: Mono::START, wall: NOW } + seconds * SECOND
+}
+
+impl World {
+    fn seal(&self, by: IsdAs, now: Now) -> Vec<bytes::Bytes> {
+        let mut seals = Seals::default();
+        seals.sign(&self.domains[0].signer(by), &self.table, &self.trust, now);
+        seals.tell(&[1], &self.trust, now.mono)
+    }
+
+    /// Whether a payer with `table` uses it, when it is told fresh word and `seal`.
+    fn is_believed(&self, table: &Table, seal: &[bytes::Bytes], now: Now) -> bool {
+        let (mut words, mut seals) = (Words::default(), Seals::default());
+        words.give_for(1, now.mono + WORD_LIFE);
+        seals.take(seal, table, &self.trust, now);
+        now.mono < words.sealed(&seals, &self.trust, now.wall).until(1, &self.trust, now.wall)
+    }
+}
+
+#[test]
+fn a_relay_that_withholds_a_move_keeps_the_former_owner_in_use_only_until_the_last_seal_ends() {
+    for next_owner in [Some(RIVAL), None] {
+        let mut world = World::new();
+        world.give(1, Some(BANK), 0);
+        let (stale, last) = (world.table.clone(), world.seal(HOLDER, after(0)));
+        world.give(1, next_owner, 1);
+        let (late, fresh) = (after(15), world.seal(HOLDER, after(15)));
+        assert!(world.is_believed(&world.table, &fresh, late));
+        assert!(world.is_believed(&stale, &last, after(14)));
+
+        world.table = stale.clone();
+        let mut forged = world.seal(HOLDER, late)[0].to_vec();
+        *forged.last_mut().unwrap() ^= 1;
+        let (its_own, ahead) = (world.seal(BANK, late), world.seal(HOLDER, after(60)));
+        for seal in [vec![], last, fresh, its_own, ahead, vec![forged.into()]] {
+            assert!(!world.is_believed(&stale, &seal, late));
+        }
+    }
+}
+
+#[test]
+fn a_seal_fits_a_table_that_later_gifts_and_moves_have_reached_first() {
+    let mut world = World::new();
+    world.give(1, Some(BANK), 0);
+    let seal = world.seal(HOLDER, after(0));
+    world.give(1, Some(RIVAL), 1);
+    world.give(1, None, 2);
+    world.add(&world.gift(1, "OTHRDEFF".parse().unwrap(), Some(BANK), 3).unwrap()).unwrap();
+    assert!(world.is_believed(&world.table, &seal, after(4)));
+}

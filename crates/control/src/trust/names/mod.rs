@@ -10,23 +10,25 @@ mod siblings;
 mod sources;
 mod votes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::names::names_message::Kind;
-use tessa_proto::tessa::names::{Footing, Ground, Have, NamesMessage, Scope, Vote, Word};
+use tessa_proto::tessa::names::{
+    self as wire, Footing, Ground, Have, NamesMessage, Scope, Told, Vote, WantSeals, Word,
+};
 use tessa_rpc::Peer;
-use tessa_trust::names::{Answer, Claimed, Exchange, Source, Table, Witnesses, Words};
-use tessa_wire::IsdAs;
+use tessa_trust::names::{Answer, Claimed, Exchange, Seals, Source, Table, Witnesses, Words};
+use tessa_wire::{Isd, IsdAs};
 
 use self::ground::Others;
 use self::own::Own;
 use self::saving::Saving;
 use self::siblings::Siblings;
-use self::sources::{Sources, is_central};
+use self::sources::{Sources, is_central, is_witness};
 use self::votes::Votes;
 use super::Credentials;
 use crate::context::{Cx, Event, Sender};
@@ -49,8 +51,11 @@ pub struct Names {
     sources: Sources,
     votes: Votes,
     words: Words,
+    seals: Seals,
     /// The other replicas that it is connected to.
     replicas: BTreeMap<Peer, Sender>,
+    /// Those whose seals are worth a signature check.
+    seals_asked: BTreeSet<Peer>,
     next_ask: Mono,
     /// Whether it follows every replica that it is connected to.
     has_begun: bool,
@@ -71,7 +76,9 @@ impl Names {
             sources: Sources::default(),
             votes: Votes::default(),
             words: Words::default(),
+            seals: Seals::default(),
             replicas: BTreeMap::new(),
+            seals_asked: BTreeSet::new(),
             next_ask: Mono::NEVER,
             starting: Some((cx.now.mono + CATCH_UP_WITHIN, BTreeMap::new())),
         }
@@ -127,6 +134,17 @@ impl Names {
             (Kind::WantVote(scope), _) if is_host => {
                 self.votes.on_asked(from, scope.try_into().unwrap_or(Scope::AfterMove), cx.now.mono)
             }
+            (Kind::WantSeals(WantSeals { domains }), _) if !is_host => {
+                let seals = self.seals.tell(&domains, &cx.trust, cx.now.mono);
+                if !seals.is_empty() {
+                    send(cx, from, Kind::Seals(wire::Seals { seals }));
+                }
+            }
+            (Kind::Seals(sent), _) => {
+                if self.seals_asked.remove(&from) {
+                    self.seals.take(&sent.seals, &self.table, &cx.trust, cx.now);
+                }
+            }
             (follow @ Kind::Follow(_), Some((_, waiting))) if is_host => {
                 _ = waiting.insert(from, follow)
             }
@@ -152,6 +170,7 @@ impl Names {
             }
             Event::Gone(peer) => {
                 self.replicas.remove(&peer);
+                self.seals_asked.remove(&peer);
                 self.exchange.on_gone(peer);
                 self.others.on_gone(peer);
                 self.votes.on_gone(peer);
@@ -212,7 +231,7 @@ impl Names {
         self.siblings.on_ground(self.ground(cx));
         self.give_word(cx);
         if self.has_begun && self.starting.is_none() {
-            self.sources.dial(cx, &self.words);
+            self.sources.dial(cx, &self.words, &self.seals);
         }
     }
 
@@ -235,10 +254,8 @@ impl Names {
             self.ask_all(cx);
         }
         due = due.min(self.exchange(cx));
-        let has_word = || cx.now.mono < self.words.until(cx.me.isd(), &cx.trust, cx.now.wall);
-        if let Some((_, waiting)) =
-            self.starting.take_if(|it| it.0 <= cx.now.mono || self.has_begun && has_word())
-        {
+        let is_sealed = cx.now.mono < self.seals.until(cx.me.isd());
+        if let Some((_, waiting)) = self.starting.take_if(|it| it.0 <= cx.now.mono || is_sealed) {
             for (host, follow) in waiting {
                 self.exchange.on_message(host, follow, &mut self.table, &cx.trust, cx.now);
             }
@@ -274,8 +291,15 @@ impl Names {
         due
     }
 
-    fn on_answer(&mut self, cx: &Cx, from: Peer, answer: Answer) {
+    fn on_answer(&mut self, cx: &mut Cx, from: Peer, mut answer: Answer) {
+        // What a witness seals and confirms must not rest on another's say-so.
+        if is_witness(cx, cx.me)
+            && self.replicas.get(&from).is_none_or(|it| !is_witness(cx, it.isd_as))
+        {
+            answer.words.forget(cx.me.isd());
+        }
         self.words.merge(&answer.words);
+        self.ask_for_seals(cx, from);
         self.sources.on_words(from, &answer.words);
         if let Peer::Sibling(sibling) = from {
             self.saving.on_claimed(answer.claimed);
@@ -286,10 +310,26 @@ impl Names {
         }
     }
 
+    fn has_word(&self, cx: &Cx, isd: Isd) -> bool {
+        cx.now.mono < self.words.until(isd, &cx.trust, cx.now.wall)
+    }
+
+    fn ask_for_seals(&mut self, cx: &mut Cx, replica: Peer) {
+        let wanted = self.seals.wanted(&self.table, &cx.trust, cx.now.mono).into_iter();
+        let domains = Vec::from_iter(wanted.filter(|&it| self.has_word(cx, it)).map(u32::from));
+        if self.has_begun && !domains.is_empty() {
+            self.seals_asked.insert(replica);
+            send(cx, replica, Kind::WantSeals(WantSeals { domains }));
+        }
+    }
+
     fn give_word(&mut self, cx: &Cx) {
-        if is_central(cx, cx.me) {
+        if is_witness(cx, cx.me) {
             self.siblings.give_word(cx, self.saving.is_stored(cx, &self.table), &mut self.words);
             deputy::stand_in(cx, &mut self.words);
+            if self.has_begun && cx.links.clock_ok() && self.has_word(cx, cx.me.isd()) {
+                self.seals.sign(&cx.signer, &self.table, &cx.trust, cx.now);
+            }
         }
     }
 
@@ -301,7 +341,7 @@ impl Names {
 
     fn word_for(&self, cx: &Cx, asker: Peer) -> Word {
         if matches!(asker, Peer::Host(_)) {
-            return Word { told: self.words.for_hosts(&cx.trust, cx.now), ..Word::default() };
+            return Word { told: self.word_for_hosts(cx), ..Word::default() };
         }
         let (mut told, is_fellow) = (self.words.tell(cx.now.mono), self.is_fellow(cx, asker));
         // What a witness has stored goes only where its claims do.
@@ -312,8 +352,12 @@ impl Names {
         Word { told, claimed: Some(self.saving.claimed().write()), footing: Some(footing) }
     }
 
-    pub fn words(&self) -> &Words {
-        &self.words
+    pub fn word_for_hosts(&self, cx: &Cx) -> Vec<Told> {
+        self.words.sealed(&self.seals, &cx.trust, cx.now.wall).tell(cx.now.mono)
+    }
+
+    pub fn seals(&self) -> &Seals {
+        &self.seals
     }
 
     pub fn table(&self) -> &Table {
@@ -326,7 +370,7 @@ impl Names {
         self.saving.report(snapshot);
         if self.starting.is_none() {
             self.own.report(cx, &self.table, snapshot);
-            sources::report(cx, &self.words, &self.table, snapshot);
+            sources::report(cx, (&self.words, &self.seals), &self.table, snapshot);
             if self.siblings.ground(cx) == Ground::Shared && self.table.has_bics_of(cx.me.isd()) {
                 snapshot.alarm(
                     "this root holder has lost the names on its disks, and vouches for no BIC until \

@@ -15,7 +15,7 @@ use tessa_path::Path;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
-use tessa_trust::names::{WORD_RUNS_LOW, Words};
+use tessa_trust::names::{Seals, WORD_RUNS_LOW, Words};
 use tessa_trust::news::{self, Answer, Asks};
 use tessa_trust::{Material, Signer, TrustStore};
 use tessa_wire::{Host as HostAddr, IsdAs, ScionAddr};
@@ -73,6 +73,8 @@ pub(super) struct Elsewhere {
     asking: Option<Asking>,
     /// As of when another member's replica has had no urgent piece that this host lacks, and whose.
     confirmed: Option<(Mono, IsdAs)>,
+    /// Word on names from another member counts only beside these.
+    seals: Seals,
     rng: fastrand::Rng,
 }
 
@@ -110,7 +112,8 @@ impl Asked {
 impl Elsewhere {
     pub fn new(seed: u64) -> Elsewhere {
         let rng = fastrand::Rng::with_seed(seed).fork();
-        Elsewhere { can_ask: false, ways: Ways::default(), asking: None, confirmed: None, rng }
+        let (ways, seals) = Default::default();
+        Elsewhere { can_ask: false, ways, asking: None, confirmed: None, seals, rng }
     }
 
     /// The member that has confirmed what this host trusts, if one has lately.
@@ -153,6 +156,12 @@ impl Directory {
                 // A policy may have been replaced since the round began.
                 && asker.allows(&it.path)
             {
+                if let (Some(Asks::List(list)), Some(table)) = (&mut question.asks, held.1)
+                    && list.names
+                {
+                    let wanted = self.elsewhere.seals.wanted(table, trust, now.mono);
+                    list.seals_of = wanted.into_iter().map(u32::from).collect();
+                }
                 // Nothing is signed for a replica that may be dead.
                 if matches!(question.asks, Some(Asks::List(_)))
                     && question.ticket.is_empty()
@@ -185,7 +194,7 @@ impl Directory {
 
     /// Takes the payload of a packet that [`news::is_news`].
     pub fn on_answer_from_elsewhere(&mut self, payload: &[u8], now: Now) {
-        let Elsewhere { asking, confirmed, .. } = &mut self.elsewhere;
+        let Elsewhere { asking, confirmed, seals, .. } = &mut self.elsewhere;
         let (Some(asking), Some(answer)) = (asking, news::read::<Answer>(payload)) else { return };
         let Some(it) = asking.asked.iter_mut().find(|it| it.source.awaits(&answer)) else { return };
         let (trust, is_small) = (&mut self.host.trust, answer.length as usize <= MAX_WAITING_BYTES);
@@ -196,13 +205,13 @@ impl Directory {
             if let Some(Piece::Names(entry)) = &piece {
                 asking.hurry |= names.learn(entry.clone(), trust, now);
             }
-            if let Some((asked, told)) = it.source.take_word() {
-                it.gave_word = if told.is_empty() { it.gave_word } else { now.mono };
-                names.on_words_from_elsewhere(
-                    Words::read(&told, asked, trust, now.wall),
-                    trust,
-                    now,
-                );
+            if let Some((asked, (told, sealed))) = it.source.take_word() {
+                seals.take(&sealed, &names.table, trust, now);
+                let words =
+                    Words::read(&told, asked, trust, now.wall).sealed(seals, trust, now.wall);
+                it.gave_word =
+                    if words.tell(now.mono).is_empty() { it.gave_word } else { now.mono };
+                names.on_words_from_elsewhere(words, trust, now);
             }
         }
         let Some(Piece::Trust(piece)) = piece else { return };

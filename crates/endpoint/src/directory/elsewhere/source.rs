@@ -30,8 +30,11 @@ pub(super) struct Source {
     /// How many new questions this round still allows.
     allowance: usize,
     /// What came with the last page of names.
-    told: Vec<Told>,
+    word: Word,
 }
+
+/// Unverified word on names, and the seals that came with it.
+pub(super) type Word = (Vec<Told>, Vec<Bytes>);
 
 #[derive(Default)]
 struct Listing {
@@ -107,6 +110,7 @@ impl Source {
                 after,
                 urgent: open.list == URGENT,
                 names: open.list == NAMES,
+                seals_of: Vec::new(),
             }),
         };
         open.is_due = false;
@@ -157,7 +161,7 @@ impl Source {
             listing.ids.extend(MaterialId::split(&answer.content).filter(|&id| lacks(held, id)));
             listing.ended = (answer.up_to == listing.last).then_some(open.asked);
             if open.list == NAMES {
-                self.told = answer.told;
+                self.word = (answer.told, answer.seals);
             }
             (listing.up_to, listing.is_due) = (answer.up_to, false);
             return None;
@@ -183,8 +187,8 @@ impl Source {
     }
 
     /// The same for its names, with the word that it gave for them.
-    pub fn take_word(&mut self) -> Option<(Mono, Vec<Told>)> {
-        self.take_end(NAMES).map(|asked| (asked, std::mem::take(&mut self.told)))
+    pub fn take_word(&mut self) -> Option<(Mono, Word)> {
+        self.take_end(NAMES).map(|asked| (asked, std::mem::take(&mut self.word)))
     }
 
     fn take_end(&mut self, list: usize) -> Option<Mono> {
