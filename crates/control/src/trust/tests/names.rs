@@ -48,6 +48,7 @@ fn a_parents_word_reaches_hosts_only_with_a_root_holders_seal() {
     bench.domain.add_to(&mut trust, START).unwrap();
     seals.sign(&bench.domain.signer(NEIGHBOURS[0]), &Table::default(), &trust, bench.now);
     bench.give(1, Material::Chain(bench.chain(NEIGHBOURS[0])));
+    bench.sent_after(SECOND);
     let seals = seals.tell(&[1], &trust, bench.now.mono);
     bench.replies(PARENT, [Kind::Seals(wire::Seals { seals })]);
     assert!(bench.has_word_for_hosts());

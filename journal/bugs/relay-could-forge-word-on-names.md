@@ -1,0 +1,7 @@
+# A parent or core that lied could keep a former owner in use
+
+- **Found by** reading, as the fresh word was built.
+- **Cause.** Word was unsigned, and said nothing of what the table should hold.
+- **Fix.** It counts only beside a root holder's recent [seal](../seals.md), which has the costs.
+- **Tests.** `a_parents_word_reaches_hosts_only_with_a_root_holders_seal` in `tessa-control`, and `a_relay_that_withholds_a_move_keeps_the_former_owner_in_use_only_until_the_last_seal_ends` in `tessa-trust`. No real process was made to lie.
+- **Left.** A liar stretches the bound from 5 s to 17 s.
