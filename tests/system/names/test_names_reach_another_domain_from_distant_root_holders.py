@@ -34,7 +34,7 @@ def test_names_reach_another_domain_from_distant_root_holders() -> None:
         return fetch((payer.ip, 8000), "/v1/names/payments@BANKDEFF", timeout=10)[0]
 
     wait("the name", lambda: status() == 200)
-    watching, until = Later(sample, status, 80, 0.25), time.monotonic() + 20
+    watching, until = Later(sample, status, 20, 0.25), time.monotonic() + 20
     holders[0].stop()
     number = 0
     while time.monotonic() < until:
