@@ -103,6 +103,13 @@ impl Resolver {
         found
     }
 
+    /// What `member` was last heard to list under `name`, whether or not it has the BIC. It is whom to ask about an
+    /// earlier message, and never where to send a new one.
+    pub fn listed_by(&self, name: &Name, member: IsdAs) -> Vec<Address> {
+        let service = self.known.borrow().book.as_listed(name, member).map(Service);
+        service.iter().flat_map(Service::instances).map(|(it, _)| it).collect()
+    }
+
     /// For a receiver: whether its own domain has `name` lead to that `instance`. A payer may have pinned the BIC, so
     /// no other domain has a say. Fails without fresh word.
     pub fn vouches_for(&self, name: &Name, instance: Address) -> Result<bool, Unresolved> {
@@ -146,7 +153,7 @@ impl Resolver {
     }
 
     /// Waits until `name` no longer resolves as it `did`, be that by news or for want of any.
-    pub async fn changed(
+    async fn changed(
         &self,
         name: &Name,
         did: &Result<Service, Unresolved>,

@@ -4,14 +4,12 @@ That must reach the new owner. Control: the client first waits for each old try 
 import time
 from collections import Counter
 
-import pytest
-
 from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import wait_for
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 from names.named import NAME, publish
 from names.stored import store, submit
 
@@ -40,7 +38,6 @@ def check():
     ), f"{arrived} of {len(keys)} reached the new owner: {dict(outcomes)}; the last POST got {replies[-1]}"
 
 
-@pytest.mark.xfail(raises=Fault, reason="HS-4: it only prolongs the try for the former owner")
 def test_later_deadline_after_a_move_goes_to_the_new_owner() -> None:
     start_network()
     judge(*check())

@@ -7,14 +7,12 @@ a new instance of the same ledger, and stops the old, as docs/names.md says. Con
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.domains import cut
 from harness.firewall import heal
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import wait_for
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 from names.ledgers import Door, Ledger, republish
 from names.named import NAME, publish
 
@@ -42,7 +40,6 @@ def check():
     ), f"after a GET and two repeats: {answers[-1].body['answer']}"
 
 
-@pytest.mark.xfail(raises=Fault, reason="RC-7: it is asked for only at former instances")
 def test_missing_answer_comes_from_a_new_instance() -> None:
     start_network()
     judge(*check())

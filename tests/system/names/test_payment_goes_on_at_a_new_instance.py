@@ -6,12 +6,10 @@ docs/names.md: the payment "goes on at the new ones". Control: the instance dies
 
 import time
 
-import pytest
-
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import Later
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 from names.ledgers import Door, Ledger, republish
 from names.named import NAME, publish
 
@@ -33,7 +31,6 @@ def check():
     return reply.outcome != "acknowledged", words
 
 
-@pytest.mark.xfail(raises=Fault, reason="RC-4: an offer stays with a dead instance until its deadline")
 def test_payment_goes_on_at_a_new_instance() -> None:
     start_network()
     judge(*check())

@@ -5,13 +5,11 @@ As in RC-4, a name's dead instance is replaced. Before the try's deadline the BI
 
 import time
 
-import pytest
-
 from harness.applications import Application
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import Later
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from names.ledgers import Door, Ledger, move, republish
 from names.named import NAME, publish
 
@@ -34,7 +32,6 @@ def check():
     return outcome == "unknown", f"the POST: {reply}; then a DELETE that may wait for 20 s: {outcome}"
 
 
-@pytest.mark.xfail(raises=Fault, reason="RC-4b: a payment never settles")
 def test_payment_settles_through_a_new_instance() -> None:
     start_network()
     judge(*check())

@@ -5,17 +5,14 @@ The payment waits for a receiver that is stopped, and the payer is killed and st
 
 import time
 
-import pytest
-
 from harness.applications import Application
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import Later, wait
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 from names.named import NAME, publish
 
 
-@pytest.mark.xfail(raises=Fault, reason="RA-6: after a restart, the reason says that nobody has the BIC")
 def test_restart_blames_no_name() -> None:
     start_network()
     alice = Gateway("alice")

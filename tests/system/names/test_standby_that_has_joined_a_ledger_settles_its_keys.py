@@ -7,12 +7,10 @@ as a payment sets off. Control: both have had the ledger from the start.
 import time
 from urllib.parse import quote
 
-import pytest
-
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import wait_for
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 from names.ledgers import Door, Ledger
 
 
@@ -39,7 +37,6 @@ def check():
     return reply.outcome != "acknowledged", f"the POST: {reply}; a DELETE that names the second instance: {void}"
 
 
-@pytest.mark.xfail(raises=Fault, reason="RC-5: the payer goes by the standby's former arbiter")
 def test_standby_that_has_joined_a_ledger_settles_its_keys() -> None:
     start_network()
     judge(*check())

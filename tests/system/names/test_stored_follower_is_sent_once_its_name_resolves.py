@@ -3,13 +3,11 @@ not_sent at once, or stored. The service is then published, and its lead acknowl
 
 import time
 
-import pytest
-
 from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from names.named import NAME, publish
 from names.stored import submit
 
@@ -31,7 +29,6 @@ def check():
     ), f"the POST got {first}, stored: {first.body.get('stored')}; then {last}"
 
 
-@pytest.mark.xfail(raises=Fault, reason="HS-5: a follower gets 202, and is never sent")
 def test_stored_follower_is_sent_once_its_name_resolves() -> None:
     start_network()
     judge(*check())

@@ -3,14 +3,12 @@ weight 0, so it may get only what the other does not take. Control: it has weigh
 
 import time
 
-import pytest
-
 from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import wait_for
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 from names.named import NAME, publish
 from names.stored import store
 
@@ -46,7 +44,6 @@ def check():
     return astray > 10, f"the instance of weight 0 got {astray} of {len(keys)}, while the other refused none"
 
 
-@pytest.mark.xfail(raises=Fault, reason="HS-3: stored messages keep the order of instances that they began with")
 def test_stored_messages_follow_new_weights() -> None:
     start_network()
     judge(*check())

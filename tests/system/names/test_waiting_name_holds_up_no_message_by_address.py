@@ -7,19 +7,16 @@ Control: none is stored by name.
 import asyncio
 import time
 
-import pytest
-
 from harness.applications import Application
 from harness.domains import Network, cut
 from harness.gateways import MEMBERS, Gateway
 from harness.payer import Payer, numbered
 from harness.setting import CONTROL
 from harness.timing import wait
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 from names.named import NAME, publish
 
 
-@pytest.mark.xfail(raises=Fault, reason="RA-10: each message that waits for its name holds its line for a minute")
 def test_waiting_name_holds_up_no_message_by_address() -> None:
     net = Network()
     cores = [net.add(f"core{n}", f"1-ff00:0:{n}", core=True) for n in (1, 2, 3)]

@@ -6,6 +6,7 @@ use std::time::Duration;
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 use percent_encoding::percent_decode_str;
+use tessa_endpoint::Address;
 
 use super::label::Label;
 use super::reply::{Refusal, Reply, Told, json};
@@ -20,20 +21,22 @@ pub(super) async fn get(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
     let (key, wait) = (key_in(key)?, call.query(&["wait"])?.wait);
     let record =
         call.waiting(wait.unwrap_or_default(), |wait| call.gateway.read(&key, wait)).await?;
-    Ok(tell(call, &*with_answer(call, record, wait).await))
+    Ok(tell(call, &*with_answer(call, record, &[], wait).await))
 }
 
 /// Asks once more for a record's answer, if that is missing and may still come, within the request's `wait`.
 pub(super) async fn with_answer(
     call: &Call<'_>,
     record: Arc<Record>,
+    to: &[Address],
     wait: Option<Duration>,
 ) -> Arc<Record> {
     if !record.lacks_answer() {
         return record;
     }
     let left = wait.map_or(Duration::MAX, |wait| (call.began + wait).left());
-    let fetching = call.waiting(left, |left| call.gateway.fetch_answer(Arc::clone(&record), left));
+    let fetching =
+        call.waiting(left, |left| call.gateway.fetch_answer(Arc::clone(&record), to, left));
     Box::pin(fetching).await.unwrap_or(record)
 }
 

@@ -137,8 +137,8 @@ impl Gateway {
             (options.application.is_some(), options.ledger.as_deref().map(ledger_id));
         let (threads, resolver) = (Threads::start()?, station.host.resolver());
         let names_in_use = lapses::NamesInUse::default();
-        let roll = names::roll(resolver.clone(), names_in_use.clone());
-        let senders = send::Senders::new(&book, here, &clock, roll, threads.count())
+        let names = names::HostNames(resolver.clone(), names_in_use.clone());
+        let senders = send::Senders::new(&book, here, &clock, names, threads.count())
             .map_err(io::Error::other)?;
         let receiver = deliver::Receiver::new(book.clone(), here, has_application, ledger)
             .map_err(io::Error::other)?;

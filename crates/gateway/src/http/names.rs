@@ -5,22 +5,30 @@ use std::time::Duration;
 use hyper::StatusCode;
 use percent_encoding::percent_decode_str;
 use serde_json::json;
-use tessa_endpoint::{Address, Name, Resolver, Unresolved};
+use tessa_endpoint::{Address, IsdAs, Name, Resolver, Service, Unresolved};
 
 use super::Gateway;
 use super::lapses::NamesInUse;
 use super::reply::{Refusal, Reply, json};
 use super::server::Call;
-use crate::settle::sender::Roll;
+use crate::settle::sender::Names;
 use crate::settle::{Key, State};
 
 /// How long a request waits for names that are on their way. A replica that has just started tells them within this.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// For the sending sides.
-pub(super) fn roll(resolver: Resolver, in_use: NamesInUse) -> Roll {
-    let resolve = move |name: &Name| resolver.resolve_now(name).inspect_err(|_| in_use.note(name));
-    Roll::new(resolve, fastrand::u32(..))
+/// The host's names, for the sending sides.
+pub(super) struct HostNames(pub Resolver, pub NamesInUse);
+
+impl Names for HostNames {
+    fn resolve(&self, name: &Name) -> Result<Service, Unresolved> {
+        // A stored message uses its name long after its POST.
+        self.0.resolve_now(name).inspect_err(|_| self.1.note(name))
+    }
+
+    fn listed_by(&self, name: &Name, member: IsdAs) -> Vec<Address> {
+        self.0.listed_by(name, member)
+    }
 }
 
 /// The instances to try for `key`. There are none if the name leads nowhere: the log must then say "not sent",

@@ -68,7 +68,7 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
     // The request that opened the try has just had its turn.
     let is_repeat = || system_time(record.time) < call.began.wall_at_most();
     if record.lacks_answer() && is_repeat() {
-        record = with_answer(call, record, wait).await;
+        record = with_answer(call, record, &order.to, wait).await;
     }
     tell(call, &record, wait)
 }

@@ -68,10 +68,11 @@ impl Senders {
         book: &Book,
         here: Address,
         clock: &Clock,
-        roll: Roll,
+        names: super::names::HostNames,
         threads: usize,
     ) -> Result<Senders, String> {
         let claims = Claims::for_sides(threads);
+        let roll = Roll::new(Some(Box::new(names)), fastrand::u32(..));
         let outbox = Outbox::open(book, Default::default())?;
         let mut each = Vec::<Driver<Sender>>::new();
         for side in &claims {
@@ -208,13 +209,17 @@ impl Gateway {
         Ok(inquiry.unknown())
     }
 
-    /// Asks again for the answer that a final `record` lacks.
+    /// Asks again for the answer that a final `record` lacks, also at those of `to` that may have it.
     pub(super) async fn fetch_answer(
         self: &Arc<Self>,
         record: Arc<Record>,
+        to: &[Address],
         wait: Duration,
     ) -> Told {
-        let Some((question, instances)) = record.question_for_answer() else { return Ok(record) };
+        let present = [to, &self.senders.roll.successors(&record)].concat();
+        let Some((question, instances)) = record.question_for_answer(&present) else {
+            return Ok(record);
+        };
         let ends = Deadline::after(wait.min(DEFAULT_TIMEOUT));
         for (left, to) in (1..=instances.len() as u32).rev().zip(instances) {
             if ends.has_passed() {

@@ -119,7 +119,8 @@ impl Book {
         self.as_listed(name, member).ok().filter(|_| self.gifts.contains(&(name.bic, member)))
     }
 
-    fn as_listed(&self, name: &Name, member: IsdAs) -> Result<Resolved, Unresolved> {
+    /// What `member` lists under `name`, whether or not it has the BIC.
+    pub fn as_listed(&self, name: &Name, member: IsdAs) -> Result<Resolved, Unresolved> {
         let instances = match self.lists.get(&member) {
             Some(Err(why)) => return Err(Unresolved::KeyEnded(member, why.clone().into())),
             list => list.and_then(|list| list.as_ref().ok()?.services()?.get(name)),

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::Mono;
+use tessa_endpoint::Address;
 use tessa_endpoint::pacing::Fate;
-use tessa_endpoint::{Address, Name, Service};
 
+use super::destination::Destination;
 use super::instances::{Doubt, Instance, Instances};
 use super::roll::{PROBE_AFTER, Roll, Standing};
 use super::{Call, Heard, Sent};
@@ -28,8 +29,8 @@ pub(super) struct Attempt {
     /// When it stops at the latest.
     ends: Mono,
     instances: Instances,
-    /// Why its name does not lead to its member now.
-    astray: Option<String>,
+    /// Why it is not offered, if that is no instance's doing.
+    hindrance: Option<String>,
     is_in_doubt: bool,
     /// Whether an application has answered an offer by putting it off. Before a ledger, that leaves doubt.
     is_deferred: bool,
@@ -100,12 +101,12 @@ impl Attempt {
     }
 
     /// The next round of a stored message.
-    pub fn of_round(record: &Record, ends: Mono, known: &Roll) -> Attempt {
+    pub fn of_round(record: &Record, to: &[Address], ends: Mono, known: &Roll) -> Attempt {
         let &Kept { ref kind, protected, is_bulk, .. } = record.kept().expect("it is stored");
-        let (kind, offers) = (kind.to_string(), record.to.len());
+        let (kind, offers) = (kind.to_string(), to.len());
         let message = Message { kind, body: Body::Stored, protected, is_bulk, offers };
         let route = record.route.clone().unwrap_or_default();
-        Attempt { route, ..Attempt::of(message, &record.to, ends, known) }
+        Attempt { route, ..Attempt::of(message, to, ends, known) }
     }
 
     fn of(message: Message, to: &[Address], ends: Mono, known: &Roll) -> Attempt {
@@ -122,7 +123,8 @@ impl Attempt {
         instances.add(&record.to, &known);
         let is_in_doubt = record.bound.is_some() || record.marks.is_inherited;
         let route = record.route.clone().unwrap_or(Route::default().estimated(is_in_doubt));
-        Attempt { is_in_doubt, route, ..Attempt::idle(instances) }
+        let hindrance = Some("the gateway was restarted before it was taken".to_owned());
+        Attempt { is_in_doubt, hindrance, route, ..Attempt::idle(instances) }
     }
 
     fn idle(instances: Instances) -> Attempt {
@@ -130,7 +132,7 @@ impl Attempt {
             message: None,
             ends: Mono::default(),
             instances,
-            astray: None,
+            hindrance: None,
             is_in_doubt: false,
             is_deferred: false,
             offering: None,
@@ -152,27 +154,41 @@ impl Attempt {
         self.instances.addresses()
     }
 
-    /// Takes up what the try's name leads to now. A try stays with one member, so that a restored log knows whom
-    /// to ask.
-    fn follow_name(&mut self, record: &Record, roll: &Roll) {
-        let Some(name) = &record.name else { return };
-        let member = record.to.first().map(|to| to.isd_as);
-        let (why, may_pass) = match roll.resolve(name) {
-            Ok(service) if Some(service.member()) == member => {
+    /// Takes up what the try's name leads to now.
+    fn follow_name(&mut self, record: &Record, roll: &Roll, now: Mono) {
+        let known = self.addresses().len();
+        if self.is_in_doubt {
+            self.instances.add(&roll.successors(record), roll);
+        }
+        let (why, may_pass) = match roll.destination(record) {
+            Destination::Addresses => return,
+            Destination::Listed(service) => {
                 let [offer, void] = [self.offering, self.voiding].map(|call| Some(call?.to));
                 let in_use = [record.bound.map(|(to, _)| to), offer, void];
-                let is_new =
-                    |&(to, _): &(Address, u32)| self.instances.addresses().all(|it| it != to);
-                let added = service.instances().filter(is_new).count();
-                self.message.iter_mut().for_each(|it| it.offers = it.offers.saturating_add(added));
-                self.instances.relist(service.instances().map(|(to, _)| to), &in_use, roll);
-                return self.astray = None;
+                let listed = service.instances().map(|(to, _)| to);
+                let is_new = |to: &Address| self.addresses().take(known).all(|it| it != *to);
+                let added = listed.clone().filter(is_new).count();
+                self.instances.relist(listed, &in_use, roll);
+                if let (Some(message), Some(name)) = (&mut self.message, &record.name) {
+                    message.offers = message.offers.saturating_add(added);
+                    if self.hindrance.take().is_some() || added > 0 {
+                        self.instances.reorder(&roll.in_turn(name, &service, now));
+                    }
+                }
+                return;
             }
-            Ok(service) => (moved(name, &service), false),
-            Err(why) => (why.to_string(), why.is_transient() && member.is_some()),
+            Destination::Nowhere { why, may_pass } => (why, may_pass),
+            Destination::Elsewhere(why) => (why, false),
         };
-        self.astray = Some(why);
-        self.message.take_if(|_| !may_pass);
+        if self.message.is_some() {
+            self.hindrance = Some(why);
+            self.message.take_if(|_| !may_pass);
+        }
+    }
+
+    /// The id and the instance of the offer or describe that is under way.
+    pub fn under_way(&self) -> Option<(u64, Address)> {
+        self.offering.map(|call| (call.id, call.to))
     }
 
     /// The arbiter for the try's first record, if it is known, which saves a sync.
@@ -248,9 +264,9 @@ impl Attempt {
                 )
             }
             Some((to, _)) => format!("{to}: it has not answered yet"),
+            None if let Some(why) = &self.hindrance => why.clone(),
             None if record.name.is_some() => {
-                let of_each = || self.instances.failures(&Vec::from_iter(self.addresses()));
-                self.astray.clone().unwrap_or_else(of_each)
+                self.instances.failures(&Vec::from_iter(self.addresses()))
             }
             None => self.instances.failures(&record.to),
         }
@@ -270,7 +286,7 @@ impl Attempt {
         roll: &Roll,
         now: Mono,
     ) -> Step {
-        self.follow_name(record, roll);
+        self.follow_name(record, roll, now);
         let is_spent = self.message.as_ref().is_some_and(|it| it.offers == 0);
         if now >= self.ends || record.voided == EVERY_TRY || is_spent {
             self.message = None;
@@ -288,7 +304,7 @@ impl Attempt {
                     Some(until) => Step::Wait(Some(until.min(self.ends))),
                     None => self.step(record, is_durable, id, roll, now),
                 };
-            } else if self.astray.is_some() {
+            } else if self.hindrance.is_some() {
                 return Step::Wait(Some(self.ends.min(now + PROBE_AFTER)));
             }
             self.instances.rank(roll, now);
@@ -410,8 +426,9 @@ impl Attempt {
         else {
             return Some(Mono::NEVER);
         };
-        let deputies = || self.instances.deputies((offer.to, bound.1), now, self.ends);
-        if deputies().next().is_none() {
+        // A name may gain an instance at any time.
+        let may_have_deputy = record.name.is_some() || self.addresses().len() > 1;
+        if !(may_have_deputy && matches!(bound.1, Arbiter::Ledger(_))) {
             return Some(Mono::NEVER);
         } else if now < self.check_at {
             return Some(self.check_at);
@@ -419,7 +436,11 @@ impl Attempt {
         // One that has not left comes back by itself, and leaves no doubt.
         let has_left = trail.has_begun() || offer.leave_by + PROBE_AFTER <= now;
         let is_out = |address| roll.health_of(address).standing(now) == Standing::Out;
-        if !(has_left && is_out(offer.to) && !deputies().all(is_out)) {
+        let is_silent = has_left && is_out(offer.to);
+        if is_silent {
+            self.instances.forget_hearsay(bound.1);
+        }
+        if !is_silent || self.instances.deputies((offer.to, bound.1), now, self.ends).all(is_out) {
             let out_at = roll.health_of(offer.to).out_at().filter(|&at| now < at);
             self.check_at = out_at.unwrap_or(now + PROBE_AFTER);
             return Some(self.check_at);
@@ -460,6 +481,12 @@ impl Attempt {
         }
         self.trail.take_if(|_| is_offer);
         let is_ledger = matches!(record.bound, Some((_, Arbiter::Ledger(_))));
+        if let Some((_, arbiter)) = record.bound
+            && (matches!(heard, Heard::Lost(_))
+                || self.is_in_doubt && matches!(heard, Heard::Unsent { .. }))
+        {
+            self.instances.forget_hearsay(arbiter);
+        }
         let (why, may_pass, may_have_acted) = match heard {
             Heard::Word(
                 Word::Decided(State::Void | State::Conflict)
@@ -511,11 +538,6 @@ impl Attempt {
         }
         None
     }
-}
-
-/// Why a try ends whose name has come to lead to another member.
-pub(super) fn moved(name: &Name, service: &Service) -> String {
-    format!("the BIC {} has since been given to {}", name.bic, service.member())
 }
 
 pub(super) fn about(record: &Record, arbiter: Arbiter) -> About {

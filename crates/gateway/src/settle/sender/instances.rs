@@ -21,6 +21,8 @@ const MAX_INSTANCES: usize = 32;
 pub(super) struct Instance {
     pub address: Address,
     pub arbiter: Option<Arbiter>,
+    /// Whether it has said that to this try, and not to an earlier one.
+    has_told: bool,
     pub patience: Duration,
     pub not_before: Mono,
     /// Why its last call failed.
@@ -62,6 +64,7 @@ impl Instances {
                 self.0.push(Instance {
                     address,
                     arbiter: roll.arbiter_at(address),
+                    has_told: false,
                     patience: FIRST_PATIENCE,
                     not_before: Mono::default(),
                     failure: None,
@@ -147,7 +150,23 @@ impl Instances {
 
     pub fn learn(&mut self, address: Address, arbiter: Arbiter) {
         let at = self.place(address);
-        self.0[at].arbiter = Some(arbiter);
+        (self.0[at].arbiter, self.0[at].has_told) = (Some(arbiter), true);
+    }
+
+    /// An instance of the `bound` arbiter is silent. If that is a ledger, others may have joined it since they last
+    /// named theirs.
+    pub fn forget_hearsay(&mut self, bound: Arbiter) {
+        for it in self.0.iter_mut().filter(|it| !it.has_told && matches!(bound, Arbiter::Ledger(_)))
+        {
+            it.arbiter.take_if(|own| *own != bound);
+        }
+    }
+
+    /// Puts those that have yet to fail in this order.
+    pub fn reorder(&mut self, order: &[Address]) {
+        let place =
+            |it: &Instance| order.iter().position(|&to| to == it.address && it.failure.is_none());
+        self.0.sort_by_key(|it| place(it).unwrap_or(usize::MAX));
     }
 
     /// Its call, which `began` then, has failed, and it goes to the back.

@@ -15,13 +15,17 @@ use crate::settle::wire::{Enclosed, Question, Word};
 use crate::settle::{Arbiter, Key, NoOutcome, Record, SETTLE_WAIT};
 
 impl Record {
-    /// The question that may bring its missing answer, and the instances to ask, the one that gave it first.
-    pub fn question_for_answer(&self) -> Option<(Question, Vec<Address>)> {
+    /// The question that may bring its missing answer, and the instances to ask, the one that gave it first, and then
+    /// the `present` ones.
+    pub fn question_for_answer(&self, present: &[Address]) -> Option<(Question, Vec<Address>)> {
         let (by, arbiter) = self.bound.filter(|_| self.lacks_answer())?;
-        let shares_ledger = |it: &Address| {
-            matches!(arbiter, Arbiter::Ledger(_)) && it.isd_as == by.isd_as && *it != by
-        };
-        let to = [by].into_iter().chain(self.to.iter().copied().filter(shares_ledger)).collect();
+        let mut to = vec![by];
+        for &it in present.iter().chain(&self.to) {
+            if matches!(arbiter, Arbiter::Ledger(_)) && it.isd_as == by.isd_as && !to.contains(&it)
+            {
+                to.push(it);
+            }
+        }
         let about = about(self, arbiter);
         Some((Question::Void { about, fingerprint: self.content.map(|it| it.fingerprint) }, to))
     }

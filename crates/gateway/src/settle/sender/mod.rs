@@ -9,6 +9,7 @@
 
 mod attempt;
 mod claims;
+mod destination;
 mod inherited;
 mod instances;
 mod missing;
@@ -30,6 +31,7 @@ use tessa_endpoint::{Address, IsdAs, MAX_LATENESS};
 
 use self::attempt::Attempt;
 pub(crate) use self::claims::{Claim, Claims};
+pub(crate) use self::destination::Names;
 pub(crate) use self::outbox::{Outbox, Unread};
 use self::payment::Payment;
 pub(crate) use self::roll::Roll;

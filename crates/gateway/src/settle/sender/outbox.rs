@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::Mono;
-use tessa_endpoint::{Address, pacing};
+use tessa_endpoint::{Address, IsdAs, Name, pacing};
 
 use crate::bodies::{Bodies, Limits};
 use crate::settle::{Book, Content, Key, Record};
@@ -36,8 +36,23 @@ pub(crate) enum Unread {
     ForNow(String),
 }
 
-/// By the receiver's instances.
-type Lines = pacing::Lines<BTreeSet<Address>, Key>;
+/// Whom a line leads to. What waits for a name holds up nothing that goes by address.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Payee {
+    Named(Name, Option<IsdAs>),
+    At(BTreeSet<Address>),
+}
+
+impl Payee {
+    pub fn of(record: &Record) -> Payee {
+        match &record.name {
+            Some(name) => Payee::Named(name.clone(), record.payee()),
+            None => Payee::At(record.to.iter().copied().collect()),
+        }
+    }
+}
+
+type Lines = pacing::Lines<Payee, Key>;
 /// The keys that wait for each key.
 type Followers = BTreeMap<Key, BTreeSet<Key>>;
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::{Mono, Wall};
-use tessa_endpoint::MAX_LATENESS;
 use tessa_endpoint::pacing::Seat;
+use tessa_endpoint::{Address, MAX_LATENESS};
 
 use super::attempt::Attempt;
 use super::{Claim, Claims, Told};
@@ -28,6 +28,8 @@ pub(super) struct Payment<W> {
     pub seat: Option<Seat<Key>>,
     /// Whether a round of it has been offered in vain.
     pub has_failed: bool,
+    /// The instances that have each used up a round, the latest last.
+    pub hung: Vec<Address>,
     /// Whether the application has put its last round off.
     pub was_deferred: bool,
     /// What is wrong with the key that it waits for.
@@ -71,6 +73,7 @@ impl<W> Payment<W> {
             unsent: None,
             seat: None,
             has_failed: false,
+            hung: Vec::new(),
             was_deferred: false,
             lead_trouble: None,
             began: now,

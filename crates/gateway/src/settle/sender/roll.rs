@@ -12,9 +12,10 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_endpoint::{Address, Name, Service, Unresolved};
+use tessa_endpoint::{Address, Name, Service};
 
 use super::Heard;
+use super::destination::Names;
 use crate::settle::Arbiter;
 use crate::settle::wire::{Why, Word};
 
@@ -36,14 +37,12 @@ const FEW_CALLS: u32 = 16;
 /// Names share so many counts of turns. Two that share one are still spread by weight, only less evenly.
 const TURN_COUNTS: usize = 4096;
 
-type Resolve = dyn Fn(&Name) -> Result<Service, Unresolved> + Send + Sync;
-
 /// Clones share it.
 #[derive(Clone)]
 pub(crate) struct Roll(Arc<Known>);
 
 struct Known {
-    resolve: Box<Resolve>,
+    names: Option<Box<dyn Names>>,
     turns: Vec<AtomicU32>,
     /// As last heard. It may be out of date, since each call names its arbiter.
     arbiters: RwLock<HashMap<Address, Arbiter>>,
@@ -88,23 +87,20 @@ impl Health {
 
 impl Default for Roll {
     fn default() -> Roll {
-        Roll::new(|name| Err(Unresolved::NoOwner(name.bic)), 0)
+        Roll::new(None, 0)
     }
 }
 
 impl Roll {
-    /// `resolve` must answer at once. Gateways that start together differ in their `first_turn`.
-    pub fn new(
-        resolve: impl Fn(&Name) -> Result<Service, Unresolved> + Send + Sync + 'static,
-        first_turn: u32,
-    ) -> Roll {
+    /// Gateways that start together differ in their `first_turn`.
+    pub fn new(names: Option<Box<dyn Names>>, first_turn: u32) -> Roll {
         let (arbiters, health) = Default::default();
         let turns = (0..TURN_COUNTS).map(|_| first_turn.into()).collect();
-        Roll(Arc::new(Known { resolve: Box::new(resolve), turns, arbiters, health }))
+        Roll(Arc::new(Known { names, turns, arbiters, health }))
     }
 
-    pub(super) fn resolve(&self, name: &Name) -> Result<Service, Unresolved> {
-        (self.0.resolve)(name)
+    pub(super) fn names(&self) -> Option<&dyn Names> {
+        self.0.names.as_deref()
     }
 
     /// The order in which the next payment to `name` tries its instances. It goes by weight among those that are
@@ -176,7 +172,7 @@ pub(super) struct Watch {
 }
 
 impl Watch {
-    /// A try that may use all of `among` has begun the call `id`.
+    /// A try that may use all of `among` has the call `id` under way.
     pub fn begin(
         &mut self,
         id: u64,
@@ -184,10 +180,9 @@ impl Watch {
         among: impl ExactSizeIterator<Item = Address>,
         now: Mono,
     ) {
-        if among.len() < 2 {
+        if among.len() < 2 || self.calls.insert(id, false).is_some() {
             return;
         }
-        self.calls.insert(id, false);
         for address in among {
             let is_to_watch = self.roll.change(address, |it| {
                 if address == to {

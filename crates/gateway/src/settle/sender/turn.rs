@@ -127,7 +127,13 @@ impl<W> Shared<W> {
             self.last_call += 1;
             let (is_durable, roll) = (payment.seq <= durable, &self.watch.roll);
             match attempt.step(&payment.record, is_durable, self.last_call, roll, now.mono) {
-                Step::Wait(until) => return until,
+                Step::Wait(until) => {
+                    // Its instance may have had no alternative as it began.
+                    if let Some((id, to)) = attempt.under_way() {
+                        self.watch.begin(id, to, attempt.addresses(), now.mono);
+                    }
+                    return until;
+                }
                 Step::Bind(to, arbiter) => {
                     let next = (Some((to, arbiter)), attempt.route_to_record(self.routes.get(&to)));
                     let lasts = attempt.ends() - now.mono;
@@ -268,7 +274,9 @@ impl<W> Shared<W> {
             None if is_open => Attempt::resume(&payment.record).widen(&to, &self.watch.roll),
             None => None,
         };
-        if let Some(all) = all {
+        if let Some(mut all) = all {
+            let payee = payment.record.payee().filter(|_| payment.record.name.is_some());
+            all.sort_by_key(|it| Some(it.isd_as) != payee);
             self.put(payment, Stage::Open, |record| record.to = all);
             if payment.attempt.is_none() {
                 self.leave_line(payment, Fate::Withdrawn, now);

@@ -9,7 +9,9 @@ use tessa_endpoint::MAX_LATENESS;
 use tessa_endpoint::pacing::{Fate, Seat};
 
 use super::Action;
-use super::attempt::{Attempt, moved};
+use super::attempt::Attempt;
+use super::destination::Destination;
+use super::outbox::Payee;
 use super::payment::Payment;
 use super::roll::Roll;
 use super::turn::{Proof, Shared};
@@ -41,11 +43,8 @@ impl<W> Shared<W> {
             () if record.voided == EVERY_TRY => Err(BY_DELETE.to_owned()),
             () if ends < payment.began => Err("the timeout passed before it was tried".to_owned()),
             () if ends <= now.mono => Err(too_late(payment)),
-            () if let Some(name) = &record.name
-                && let Ok(service) = self.watch.roll.resolve(name)
-                && record.to.iter().all(|to| to.isd_as != service.member()) =>
-            {
-                Err(moved(name, &service))
+            () if let Destination::Elsewhere(why) = self.watch.roll.destination(&record) => {
+                Err(why)
             }
             () => self.has_its_lead(payment),
         };
@@ -82,7 +81,9 @@ impl<W> Shared<W> {
             let has_failed = payment.seat.as_ref().and_then(Seat::failure).is_some();
             let known = if has_failed { &Roll::default() } else { &self.watch.roll };
             let ends = ends.min(now.mono + payment.record.round_time());
-            Some(Box::new(Attempt::of_round(&payment.record, ends, known)))
+            let mut to = self.watch.roll.for_round(&payment.record, now.mono);
+            to.sort_by_key(|to| payment.hung.iter().position(|it| it == to));
+            Some(Box::new(Attempt::of_round(&payment.record, &to, ends, known)))
         });
         Continue(())
     }
@@ -127,7 +128,7 @@ impl<W> Shared<W> {
             };
             // One that is turned down again and again must not hold the others up.
             let since = if payment.was_deferred { now.wall } else { record.time };
-            let to = record.to.iter().copied().collect();
+            let to = Payee::of(record);
             let mut seat = self.outbox.lines().seat(to, is_bulk, payment.has_failed, since);
             let bytes = record.content.map_or(0, |content| content.bytes as usize);
             let keys = seat.join(record.key.clone(), bytes, now.mono);
@@ -172,7 +173,8 @@ impl<W> Shared<W> {
         record.void_round();
         // An instance whose application hangs would use up the next round too.
         let bound = record.bound.map(|(to, _)| to);
-        record.to.sort_by_key(|&to| Some(to) == bound);
+        payment.hung.retain(|&to| Some(to) != bound);
+        payment.hung.extend(bound);
         self.end_round(
             payment,
             Fate::Withdrawn,
@@ -216,6 +218,7 @@ impl<W> Shared<W> {
             record.deadline = order.deadline.expect("only a deadline stores a message");
             record.marks.latest = record.marks.latest.max(record.deadline);
             follow_order(record, order, now);
+            follow_move(record, order);
         });
         old.into_iter().for_each(|place| self.outbox.bodies.free(place, payment.seq));
         self.open_tries.remove(payment.mark);
@@ -230,6 +233,16 @@ impl<W> Shared<W> {
 
 fn too_late<W>(payment: &Payment<W>) -> String {
     format!("its time ran out while {}", payment.hold_up())
+}
+
+/// A later deadline is for the BIC's new owner. A round that is in doubt first settles with the former one.
+fn follow_move(record: &mut Record, order: &Order) {
+    let is_by_name = record.name.is_some() && order.name.is_some();
+    if is_by_name && order.to.first().is_some_and(|to| Some(to.isd_as) != record.payee()) {
+        let in_doubt = record.bound.map(|(to, _)| to.isd_as);
+        record.to.retain(|it| Some(it.isd_as) == in_doubt && !order.to.contains(it));
+        record.to.splice(..0, order.to.iter().copied());
+    }
 }
 
 /// Notes what the `order` follows, unless it leaves that as it was, and takes its stored body.
