@@ -1,0 +1,87 @@
+"""A BIC's former owner is not paid after a confirmed move, although the domain's root holders change in a partition.
+
+`first` and `second` hold roots, and the link between them is cut. The operator of `second` then ends the lapse of its
+names as names.md says, by a ban of `first`, or else by a TRC without that root. Any of these commands may refuse.
+Control: the link is not cut.
+"""
+
+import time
+from collections.abc import Callable
+
+import pytest
+
+from harness import joining
+from harness.commands import pki, tessa
+from harness.machines import Member, Network
+from harness.setting import CONTROL, write
+from harness.timing import comes_true, wait
+from harness.verdict import Fault, held, judge
+
+NAME = "payments@BANKDEFF"
+KNOWN = pytest.mark.xfail(raises=Fault, reason="OR-6: a former owner is paid after root holders change in a partition")
+
+
+def succeeds(line: str) -> bool:
+    return tessa(line, check=False).returncode == 0
+
+
+def parted(side: int) -> tuple[Member, Member, Callable[[], bool]]:
+    """The payer and the BIC's owner are children of the holder on that `side`. The last tells whether the owner is paid."""
+    net = Network()
+    holders = first, second = net.member("first"), net.member("second", core=True)
+    payer, owner = net.member("payer"), net.member("owner")
+    trunk = net.link(first, second)
+    for child in payer, owner:
+        net.link(holders[side], child)
+    second.replicas[0].role = "ca"
+    trc = joining.found(holders, holders)
+    for member in second, first, payer, owner:
+        joining.enrol(member, second, trc)
+        member.describe()
+    net.start()
+    sender, till = payer.host(start=False), owner.host()
+    wait("the gift", lambda: succeeds(f"name give BANKDEFF {owner.ia} --net second"))
+    wait("the service", lambda: succeeds(f"name publish {NAME} {till.address} --net owner"))
+    payment = write("payment", bytes(200))
+
+    def is_paid() -> bool:
+        return succeeds(f"send {NAME} {payment} --net {sender.dir} --timeout 3")
+
+    wait("a first payment", is_paid)
+    if not CONTROL:
+        net.cut(trunk)
+    time.sleep(6)
+    return first, second, is_paid
+
+
+def move(by: Member) -> None:
+    if not comes_true(15, lambda: succeeds(f"name give BANKDEFF {by.ia} --move --net {by.name}")):
+        held("the move is refused")
+    time.sleep(10)
+
+
+@KNOWN
+def test_after_a_ban_of_the_holder_that_the_payer_hears() -> None:
+    first, second, is_paid = parted(0)
+    succeeds(f"pki ban {first.ia} --net second")
+    move(second)
+    judge(is_paid(), "the former owner is paid 10 s after the move", "it is not paid")
+
+
+@KNOWN
+def test_after_a_trc_without_the_holder_that_the_payer_hears() -> None:
+    first, second, is_paid = parted(0)
+    build = f"--grace 2h --remove {first.ia} --quorum 1"
+    update = joining.ceremony("S2", [first, second], build, after="ISD1-S1.trc")
+    pki(f"trc publish {update} --net second", check=False)
+    move(second)
+    judge(is_paid(), "the former owner is paid 10 s after the move", "it is not paid")
+
+
+@KNOWN
+def test_after_a_ban_of_the_dead_holder_that_confirmed_the_move() -> None:
+    first, _, is_paid = parted(1)
+    move(first)
+    first.replicas[0].kill()
+    succeeds(f"pki ban {first.ia} --net second")
+    judge(comes_true(10, is_paid), "the ban has undone the move, and the former owner is paid", "it is not paid")
