@@ -1,31 +1,28 @@
 """A BIC's former owner is not paid after a confirmed move, although the domain's root holders change in a partition.
 
 `first` and `second` hold roots, and the link between them is cut. The operator of `second` then ends the lapse of its
-names as names.md says, by a ban of `first`, or else by a TRC without that root. Any of these commands may refuse.
+names by a ban of `first`, or else by a TRC without that root. Any of these commands may refuse.
 Control: the link is not cut.
 """
 
 import time
 from collections.abc import Callable
 
-import pytest
-
 from harness import joining
 from harness.commands import pki, tessa
 from harness.machines import Member, Network
 from harness.setting import CONTROL, write
 from harness.timing import comes_true, wait
-from harness.verdict import Fault, held, judge
+from harness.verdict import fault, held, judge
 
 NAME = "payments@BANKDEFF"
-KNOWN = pytest.mark.xfail(raises=Fault, reason="OR-6: a former owner is paid after root holders change in a partition")
 
 
 def succeeds(line: str) -> bool:
     return tessa(line, check=False).returncode == 0
 
 
-def parted(side: int) -> tuple[Member, Member, Callable[[], bool]]:
+def parted(side: int, cuts: bool = not CONTROL) -> tuple[Member, Member, Callable[[], bool]]:
     """The payer and the BIC's owner are children of the holder on that `side`. The last tells whether the owner is paid."""
     net = Network()
     holders = first, second = net.member("first"), net.member("second", core=True)
@@ -48,7 +45,7 @@ def parted(side: int) -> tuple[Member, Member, Callable[[], bool]]:
         return succeeds(f"send {NAME} {payment} --net {sender.dir} --timeout 3")
 
     wait("a first payment", is_paid)
-    if not CONTROL:
+    if cuts:
         net.cut(trunk)
     time.sleep(6)
     return first, second, is_paid
@@ -60,7 +57,6 @@ def move(by: Member) -> None:
     time.sleep(10)
 
 
-@KNOWN
 def test_after_a_ban_of_the_holder_that_the_payer_hears() -> None:
     first, second, is_paid = parted(0)
     succeeds(f"pki ban {first.ia} --net second")
@@ -68,7 +64,6 @@ def test_after_a_ban_of_the_holder_that_the_payer_hears() -> None:
     judge(is_paid(), "the former owner is paid 10 s after the move", "it is not paid")
 
 
-@KNOWN
 def test_after_a_trc_without_the_holder_that_the_payer_hears() -> None:
     first, second, is_paid = parted(0)
     build = f"--grace 2h --remove {first.ia} --quorum 1"
@@ -78,10 +73,30 @@ def test_after_a_trc_without_the_holder_that_the_payer_hears() -> None:
     judge(is_paid(), "the former owner is paid 10 s after the move", "it is not paid")
 
 
-@KNOWN
 def test_after_a_ban_of_the_dead_holder_that_confirmed_the_move() -> None:
     first, _, is_paid = parted(1)
     move(first)
     first.replicas[0].kill()
     succeeds(f"pki ban {first.ia} --net second")
     judge(comes_true(10, is_paid), "the ban has undone the move, and the former owner is paid", "it is not paid")
+
+
+def test_the_operator_can_take_over_from_a_holder_that_is_gone() -> None:
+    first, second, is_paid = parted(1, cuts=True)
+    first.replicas[0].kill()
+    pki(f"ban {first.ia} --net second")
+    gift = f"name give OTHRDEFF {second.ia} --net second"
+    if "--take-over" not in (said := tessa(gift, check=False).stdout):
+        fault(f"the refusal names no way out: {said}")
+    tessa(f"{gift} --take-over")
+    judge(not comes_true(30, is_paid), "names stay lapsed after the take-over", "they count again")
+
+
+def test_a_holder_that_is_in_reach_hands_over_by_itself() -> None:
+    first, second, is_paid = parted(1, cuts=False)
+    update = joining.ceremony("S2", [first, second], f"--grace 2h --remove {first.ia} --quorum 1", after="ISD1-S1.trc")
+    pki(f"trc publish {update} --net second")
+    tessa(f"name give OTHRDEFF {second.ia} --net second")
+    first.replicas[0].kill()
+    time.sleep(6)
+    judge(not comes_true(30, is_paid), "names have lapsed", "they still count")

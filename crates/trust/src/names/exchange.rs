@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tessa_clock::{Budget, Mono, Now, Wall};
 use tessa_proto::tessa::names::names_message::Kind;
-use tessa_proto::tessa::names::{Entries, Footing, Have};
+use tessa_proto::tessa::names::{Entries, Footing, Have, Holders};
 
 use super::entry::Head;
 use super::{Claimed, Entry, Slot, Source, Table, Words};
@@ -63,6 +63,8 @@ pub struct Answer {
     pub claimed: Claimed,
     /// How far it had caught up.
     pub footing: Footing,
+    /// What it knows of its domain's witnesses.
+    pub holders: Holders,
 }
 
 struct Link {
@@ -206,6 +208,7 @@ impl<P: Copy + Ord> Exchange<P> {
                         words: Words::read(&word.told, asked, trust, now.wall),
                         claimed: Claimed::read(word.claimed, now.wall),
                         footing: word.footing.unwrap_or_default(),
+                        holders: word.holders.unwrap_or_default(),
                     };
                     (answer, link.offers.keys().copied().collect())
                 });
@@ -300,7 +303,7 @@ impl<P: Copy + Ord> Exchange<P> {
             if let Some((mut answer, _)) = link.answer.take_if(is_paid_up) {
                 for head in link.refused.values().filter(|it| table.is_behind(it)) {
                     answer.words.forget(head.signer.isd());
-                    answer.footing = Footing::default();
+                    (answer.footing, answer.holders) = Default::default();
                 }
                 link.word_asked = None;
                 answers.push((peer, answer));

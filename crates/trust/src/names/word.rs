@@ -22,6 +22,7 @@ pub const WORD_RUNS_LOW: Duration = Duration::from_millis(2_500);
 const ITS_OWN: IsdAs = IsdAs(0);
 
 /// The members that hold a domain's roots and are not banned, in order. If there are none, its cores.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Witnesses(Vec<IsdAs>);
 
 impl Witnesses {
@@ -44,6 +45,16 @@ impl Witnesses {
     pub fn is_central(member: IsdAs, trust: &TrustStore, now: Wall) -> bool {
         trust.cores(member.isd(), now).contains(&member)
             || Witnesses::of(member.isd(), trust, now).0.contains(&member)
+    }
+
+    /// Reads what [`Witnesses::write`] made, unless that is empty.
+    pub fn read(members: &[u64]) -> Option<Witnesses> {
+        (!members.is_empty()).then(|| Witnesses(members.iter().copied().map(IsdAs).collect()))
+    }
+
+    /// For a message or a file.
+    pub fn write(&self) -> Vec<u64> {
+        self.0.iter().map(|it| it.0).collect()
     }
 
     /// Each of them.
@@ -133,10 +144,17 @@ impl Words {
         Witnesses::of(isd, trust, now).by_quorum(|it| self.of(it)).max(self.of(domain(isd)))
     }
 
-    /// One word for each domain, as far as `seals` bear it out. That is all that a host needs.
+    /// One word for each domain. Only witnesses get more, since only they know whether their quorums are in charge.
+    pub fn by_domain(&self, trust: &TrustStore, now: Wall) -> Words {
+        let word = |isd| ((domain(isd), ITS_OWN), self.until(isd, trust, now));
+        Words(trust.domains().map(word).collect())
+    }
+
+    /// The same, as far as `seals` bear it out.
     pub fn sealed(&self, seals: &Seals, trust: &TrustStore, now: Wall) -> Words {
-        let until = |isd| self.until(isd, trust, now).min(seals.until(isd));
-        Words(trust.domains().map(|isd| ((domain(isd), ITS_OWN), until(isd))).collect())
+        let mut words = self.by_domain(trust, now);
+        words.0.iter_mut().for_each(|((by, _), until)| *until = seals.until(by.isd()).min(*until));
+        words
     }
 
     fn raise(&mut self, key: (IsdAs, IsdAs), until: Mono) {

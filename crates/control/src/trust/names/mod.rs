@@ -4,6 +4,7 @@
 
 mod deputy;
 mod ground;
+mod handover;
 mod own;
 mod saving;
 mod siblings;
@@ -25,6 +26,7 @@ use tessa_trust::names::{Answer, Claimed, Exchange, Seals, Source, Table, Witnes
 use tessa_wire::{Isd, IsdAs};
 
 use self::ground::Others;
+use self::handover::Handover;
 use self::own::Own;
 use self::saving::Saving;
 use self::siblings::Siblings;
@@ -48,6 +50,7 @@ pub struct Names {
     saving: Saving,
     siblings: Siblings,
     others: Others,
+    handover: Handover,
     sources: Sources,
     votes: Votes,
     words: Words,
@@ -73,6 +76,7 @@ impl Names {
             has_begun: false,
             siblings: Siblings::default(),
             others: Others::default(),
+            handover: Handover::default(),
             sources: Sources::default(),
             votes: Votes::default(),
             words: Words::default(),
@@ -100,6 +104,7 @@ impl Names {
     pub fn on_saved(&mut self, cx: &Cx, file: &[u8]) {
         if let Some(saved) = saving::read(file) {
             self.own.word = self.saving.restore(cx, &saved, &mut self.table);
+            self.handover.restore(&saved.in_charge);
             if !saved.is_partial {
                 self.siblings.on_restored();
             }
@@ -123,12 +128,11 @@ impl Names {
             (Kind::Save(sent), _) if is_host => {
                 self.saving.on_save(cx, from, &sent, &mut self.table)
             }
-            (Kind::Claim(claim), _) if is_host => {
-                let before = self.saving.claimed().bics;
-                self.saving.on_claim(cx, from, &claim, &self.table);
-                // A root's command has first handed over what its folder has confirmed.
-                if self.saving.claimed().bics > before {
-                    self.siblings.on_ground(Ground::Whole);
+            (Kind::Claim(claim), _) if is_host => _ = self.on_claim(cx, from, &claim),
+            (Kind::TakeOver(claim), _) if is_host => {
+                if self.on_claim(cx, from, &claim) {
+                    self.handover.complete();
+                    self.follow_witnesses(cx);
                 }
             }
             (Kind::WantVote(scope), _) if is_host => {
@@ -153,6 +157,17 @@ impl Names {
                 self.exchange.on_message(from, kind, &mut self.table, &cx.trust, cx.now);
             }
         }
+    }
+
+    /// Returns whether a root's claim was taken. Its command has first handed over what its folder has confirmed.
+    fn on_claim(&mut self, cx: &mut Cx, host: Peer, claim: &[u8]) -> bool {
+        let before = self.saving.claimed().bics;
+        self.saving.on_claim(cx, host, claim, &self.table);
+        let is_taken = self.saving.claimed().bics > before;
+        if is_taken {
+            self.siblings.on_ground(Ground::Whole);
+        }
+        is_taken
     }
 
     pub fn on_event(&mut self, cx: &mut Cx, event: &Event) {
@@ -232,13 +247,20 @@ impl Names {
         self.give_word(cx);
         if self.has_begun && self.starting.is_none() {
             self.sources.dial(cx, &self.words, &self.seals);
+            for former in self.handover.awaited() {
+                if cx.watches_links && !cx.trust.is_banned(former) {
+                    cx.dial(former);
+                }
+            }
         }
     }
 
     /// Follows another replica, and asks it for word if that would be believed.
     fn ask(&mut self, cx: &mut Cx, replica: Sender) {
         self.follow(cx, replica.peer);
-        if sources::is_believed(cx, replica) {
+        if sources::is_believed(cx, replica)
+            || self.handover.awaited().any(|it| it == replica.isd_as)
+        {
             let ask = self.exchange.ask(replica.peer, self.has_begun, cx.now.mono);
             ask.into_iter().for_each(|it| send(cx, replica.peer, it));
         }
@@ -261,12 +283,15 @@ impl Names {
             }
             due = due.min(self.exchange(cx));
         }
+        if self.votes.are_awaited() {
+            self.follow_witnesses(cx);
+        }
         let vote = |cx: &Cx| Vote {
             claimed: Some(self.saving.claimed().write()),
             listed_at: self.own.listed_at(cx, &self.table).unwrap_or_default().0,
             ..Vote::default()
         };
-        due = due.min(self.votes.poll(cx, (&self.siblings, &self.words), vote));
+        due = due.min(self.votes.poll(cx, (&self.siblings, &self.handover, &self.words), vote));
         let is_whole = self.siblings.is_whole(cx);
         due = due.min(self.saving.poll(cx, &self.table, self.own.word.as_ref(), is_whole));
         let waits = self.starting.iter().filter(|it| !it.1.is_empty()).map(|it| it.0);
@@ -292,10 +317,14 @@ impl Names {
     }
 
     fn on_answer(&mut self, cx: &mut Cx, from: Peer, mut answer: Answer) {
+        self.follow_witnesses(cx);
+        let Some(member) = self.replicas.get(&from).map(|it| it.isd_as) else { return };
+        let is_first_hand = is_witness(cx, member);
+        if is_first_hand || self.handover.awaited().any(|it| it == member) {
+            self.handover.on_answer(member, &answer.holders);
+        }
         // What a witness seals and confirms must not rest on another's say-so.
-        if is_witness(cx, cx.me)
-            && self.replicas.get(&from).is_none_or(|it| !is_witness(cx, it.isd_as))
-        {
+        if is_witness(cx, cx.me) && (!is_first_hand || self.handover.check().is_err()) {
             answer.words.forget(cx.me.isd());
         }
         self.words.merge(&answer.words);
@@ -323,8 +352,15 @@ impl Names {
         }
     }
 
+    fn follow_witnesses(&mut self, cx: &Cx) {
+        let has_bics = self.siblings.is_whole(cx) && self.table.has_bics_of(cx.me.isd());
+        self.handover.update(cx, &mut self.words, has_bics);
+        self.saving.on_handover(self.handover.saved());
+    }
+
     fn give_word(&mut self, cx: &Cx) {
-        if is_witness(cx, cx.me) {
+        self.follow_witnesses(cx);
+        if is_witness(cx, cx.me) && self.handover.check().is_ok() {
             self.siblings.give_word(cx, self.saving.is_stored(cx, &self.table), &mut self.words);
             deputy::stand_in(cx, &mut self.words);
             if self.has_begun && cx.links.clock_ok() && self.has_word(cx, cx.me.isd()) {
@@ -343,13 +379,17 @@ impl Names {
         if matches!(asker, Peer::Host(_)) {
             return Word { told: self.word_for_hosts(cx), ..Word::default() };
         }
-        let (mut told, is_fellow) = (self.words.tell(cx.now.mono), self.is_fellow(cx, asker));
-        // What a witness has stored goes only where its claims do.
-        told.retain(|it| it.of == 0 || is_fellow);
+        let mut words = self.words.by_domain(&cx.trust, cx.now.wall);
+        let is_to_witness = self.replicas.get(&asker).is_some_and(|it| is_witness(cx, it.isd_as));
+        if is_to_witness {
+            words.merge(&self.words);
+        }
+        let knows = is_to_witness && self.siblings.is_whole(cx) && cx.has_majority();
+        let (told, holders) = (words.tell(cx.now.mono), knows.then(|| self.handover.tell()));
         let ground = if matches!(asker, Peer::Sibling(_)) { self.ground(cx) } else { Ground::None };
         let footing = self.siblings.footing(cx, self.saving.is_stored(cx, &self.table));
         let footing = Footing { ground: ground.into(), ..footing };
-        Word { told, claimed: Some(self.saving.claimed().write()), footing: Some(footing) }
+        Word { told, claimed: Some(self.saving.claimed().write()), footing: Some(footing), holders }
     }
 
     pub fn word_for_hosts(&self, cx: &Cx) -> Vec<Told> {

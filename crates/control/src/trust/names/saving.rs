@@ -35,7 +35,8 @@ pub struct Saving {
     /// Each with the version that it waits for.
     waiting: Vec<(Peer, Version)>,
     claimed: Claimed,
-    /// What the file says of that.
+    in_charge: Vec<u64>,
+    /// Whether the file says so.
     is_partial: bool,
     other_changes: u64,
     /// Saved entries that the table would not take at the start, as during a ban, and the trust store's generation
@@ -56,6 +57,7 @@ impl Default for Saving {
             not_before,
             waiting,
             claimed,
+            in_charge: Vec::new(),
             is_partial: false,
             other_changes,
             dormant,
@@ -81,6 +83,7 @@ impl Saving {
         self.dormant.0 = saved.entries.iter().flat_map(|raw| Entry::parse(raw)).collect();
         self.wake(cx, table);
         self.claimed = Claimed::read(saved.claimed, cx.now.wall);
+        self.in_charge.clone_from(&saved.in_charge);
         (self.written, self.is_partial) = (self.version(table), saved.is_partial);
         Entry::parse(&saved.own).ok().filter(|it| it.signed_by() == cx.me)
     }
@@ -112,6 +115,12 @@ impl Saving {
         let raised =
             Claimed { list: list.max(self.claimed.list), bics: bics.max(self.claimed.bics) };
         self.other_changes += u64::from(std::mem::replace(&mut self.claimed, raised) != raised);
+    }
+
+    /// These witnesses are in charge of the domain's BICs.
+    pub fn on_handover(&mut self, in_charge: Vec<u64>) {
+        self.other_changes += u64::from(self.in_charge != in_charge);
+        self.in_charge = in_charge;
     }
 
     /// Whether the disk has the claims, and all that the table has of the domain's BICs.
@@ -197,6 +206,7 @@ impl Saving {
         (self.writing, self.not_before) = (Some(self.version(table)), cx.now.mono + WRITE_GAP);
         self.is_partial = !is_whole;
         let saved = SavedNames {
+            in_charge: self.in_charge.clone(),
             is_partial: self.is_partial,
             entries: table.entries().chain(&self.dormant.0).map(Entry::encode).collect(),
             own: word.map(Entry::encode).unwrap_or_default(),

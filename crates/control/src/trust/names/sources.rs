@@ -77,9 +77,9 @@ pub fn report(cx: &Cx, (words, seals): (&Words, &Seals), table: &Table, snapshot
             let witnesses = Witnesses::of(isd, trust, now.wall);
             let silent = witnesses.all().iter().filter(|&&it| words.of(it) <= now.mono);
             snapshot.alarm(format!(
-                "payments by name to domain {isd} are refused: there is no word on its BICs from {}; \
-                 their replicas are down, out of reach or of an earlier release, or a BIC was \
-                 changed by a root that has ended",
+                "payments by name to domain {isd} are refused: there is no word on its BICs from \
+                 enough of {}; their replicas are down, out of reach, of an earlier release or \
+                 have an alarm, or a BIC was changed by a root that has ended",
                 Vec::from_iter(silent.map(IsdAs::to_string)).join(", ")
             ));
         } else if seals.until(isd) <= now.mono {

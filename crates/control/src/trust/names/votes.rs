@@ -10,6 +10,7 @@ use tessa_rpc::Peer;
 use tessa_trust::names::{WORD_LIFE, Witnesses, Words};
 
 use super::deputy::{self, PARTED_AFTER};
+use super::handover::Handover;
 use super::send;
 use super::siblings::Siblings;
 use crate::context::Cx;
@@ -26,6 +27,10 @@ impl Votes {
         self.0.insert(host, (now, scope));
     }
 
+    pub fn are_awaited(&self) -> bool {
+        !self.0.is_empty()
+    }
+
     pub fn on_gone(&mut self, host: Peer) {
         self.0.remove(&host);
     }
@@ -33,12 +38,12 @@ impl Votes {
     pub fn poll(
         &mut self,
         cx: &mut Cx,
-        (siblings, words): (&Siblings, &Words),
+        (siblings, handover, words): (&Siblings, &Handover, &Words),
         vote: impl Fn(&Cx) -> Vote,
     ) -> Mono {
         self.0.retain(|&host, &mut (since, scope)| {
             let fit = siblings.caught_up(cx).map_err(str::to_owned);
-            let fit = fit.and_then(|()| spread(cx, words, since, scope));
+            let fit = fit.and_then(|()| spread(cx, handover, words, since, scope));
             let waits = fit.is_err() && cx.now.mono < since + PATIENCE + parting(scope);
             if !waits {
                 let vote = Vote { refusal: fit.err().unwrap_or_default(), ..vote(cx) };
@@ -55,10 +60,17 @@ fn parting(scope: Scope) -> Duration {
 }
 
 /// Whether enough witnesses have stored all that this member had at `since`, and have been read after that.
-fn spread(cx: &Cx, words: &Words, since: Mono, scope: Scope) -> Result<(), String> {
+fn spread(
+    cx: &Cx,
+    handover: &Handover,
+    words: &Words,
+    since: Mono,
+    scope: Scope,
+) -> Result<(), String> {
     if scope == Scope::Member {
         return Ok(());
     }
+    handover.check()?;
     let witnesses = Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall);
     let stored = |by| if by == cx.me { Mono::NEVER } else { words.stored_by(by, cx.me) };
     if witnesses.by_quorum(stored) >= since + WORD_LIFE {

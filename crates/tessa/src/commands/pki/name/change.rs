@@ -31,6 +31,8 @@ pub struct Known<'a> {
     pub now: Wall,
     /// Whether this command has handed an entry over, so that what it reads may be its own work.
     pub has_tried: bool,
+    /// Whether its claims end the wait for former root holders.
+    pub takes_over: bool,
     _lock: std::fs::File,
 }
 
@@ -41,7 +43,7 @@ impl Known<'_> {
             (tessa_config::Member::load(&net.dir)?.topology.isd_as, Clock::system().now().wall);
         let (saved, said) = (net.folder().names()?, net.folder().said_services()?);
         let held = Held::new(net.installed(now)?);
-        Ok(Known { net, me, held, saved, said, now, has_tried: false, _lock })
+        Ok(Known { net, me, held, saved, said, now, has_tried: false, takes_over: false, _lock })
     }
 
     /// Puts in force the entry that `plan` makes for a date. It is asked again whenever more is known.
@@ -77,7 +79,8 @@ impl Known<'_> {
             self.restore_bics()?;
         }
         let at = self.next_date(slot, claimed);
-        let is_staked = replicas::stake(self.net, &plan(self, at)?.1).context(self.outcome())?;
+        let is_staked = replicas::stake(self.net, &plan(self, at)?.1, self.takes_over)
+            .context(self.outcome())?;
         let before = self.scope(slot, Scope::BeforeMove);
         if !is_staked || self.read(slot, before)? > at || self.last_date(slot) >= at {
             return Ok(None);

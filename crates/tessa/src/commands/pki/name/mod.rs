@@ -51,6 +51,10 @@ pub struct GiveArgs {
     /// Go ahead although another member has it.
     #[arg(long = "move")]
     moves: bool,
+    /// Stop waiting for former root holders to hand the domain's BICs over. Only if their replicas are stopped for
+    /// good: a move that they alone know of is undone, and if they still run, they may vouch for former owners.
+    #[arg(long)]
+    take_over: bool,
 }
 
 #[derive(clap::Args)]
@@ -96,8 +100,9 @@ pub fn run(command: Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn give(&GiveArgs { bic, member, ref net, moves }: &GiveArgs) -> Result<()> {
+fn give(&GiveArgs { bic, member, ref net, moves, take_over }: &GiveArgs) -> Result<()> {
     let (mut known, ca) = (Known::open(net)?, authority(net)?);
+    known.takes_over = take_over;
     let others = |known: &Known| {
         let owners = known.held.trust.domains().filter_map(|isd| known.owner(isd, bic));
         Vec::from_iter(owners.filter(|&it| it != member))

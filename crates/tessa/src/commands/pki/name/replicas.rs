@@ -96,8 +96,9 @@ impl Held {
 }
 
 /// Returns whether a majority has `claim` on disk. If not, another command was ahead of it.
-pub fn stake(net: &Net, claim: &Claim) -> Result<bool> {
-    let answers = ask_majority(net, |call| call.save(Kind::Claim(claim.encode())))?;
+pub fn stake(net: &Net, claim: &Claim, takes_over: bool) -> Result<bool> {
+    let kind = if takes_over { Kind::TakeOver } else { Kind::Claim };
+    let answers = ask_majority(net, |call| call.save(kind(claim.encode())))?;
     let is_rivalled = answers.failures.iter().any(|it| it.1.kind() == ErrorKind::ResourceBusy);
     if is_rivalled && !answers.is_majority() {
         return Ok(false);
