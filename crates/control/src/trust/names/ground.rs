@@ -38,15 +38,17 @@ impl Others {
         // One that has no names on disk either, as in a new domain, gives no word.
         let has_told =
             |it: &IsdAs| *it == cx.me || has_word(*it) || self.0.values().any(|whole| whole == it);
-        let is_unused = witnesses.all().len() > 1 && !table.has_bics_of(cx.me.isd());
         if heard.is_empty() && neighbours().next().is_some() {
             Ground::None
         } else if !witnesses.all().contains(&cx.me) || witnesses.are_quorum(has_word) {
             Ground::Whole
+        } else if !table.has_bics_of(cx.me.isd()) && witnesses.are_quorum(|it| has_told(&it)) {
+            // A domain that has had no names.
+            let is_alone = witnesses.all().iter().filter(|it| has_told(it)).count() == 1;
+            if is_alone { Ground::Shared } else { Ground::Whole }
         } else if !witnesses.all().iter().all(has_told) {
             Ground::None
         } else if witnesses.are_quorum(|it| it == cx.me)
-            && !is_unused
             && neighbours().any(|it| !heard.contains(&it) && !cx.trust.is_banned(it))
         {
             Ground::Shared

@@ -1,6 +1,6 @@
 //! Spreads [names](tessa_trust::names) over every connection to another replica, and to the hosts that ask.
 //!
-//! A replica that holds none speaks only to its siblings and fellow witnesses until it is asked, and release 0.3 skips all of it.
+//! A replica that holds none speaks only to its siblings until it is asked, and release 0.3 skips all of it.
 
 mod deputy;
 mod ground;
@@ -22,7 +22,7 @@ use tessa_proto::tessa::names::{
     self as wire, Footing, Ground, Have, NamesMessage, Scope, Told, Vote, WantSeals, Word,
 };
 use tessa_rpc::Peer;
-use tessa_trust::names::{Answer, Claimed, Exchange, Seals, Source, Table, Witnesses, Words};
+use tessa_trust::names::{Answer, Claimed, Exchange, Seals, Source, Table, Words};
 use tessa_wire::{Isd, IsdAs};
 
 use self::ground::Others;
@@ -40,8 +40,6 @@ use crate::context::{Cx, Event, Sender};
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(5);
 /// How often a replica asks for word. That ages by so much at each of up to eight steps from a witness to a host.
 const ASK_GAP: Duration = Duration::from_millis(250);
-/// The same while no names are in use. Witnesses find that out early, so that the first name needs only a quorum.
-const IDLE_ASK_GAP: Duration = Duration::from_secs(1);
 
 pub struct Names {
     table: Table,
@@ -179,9 +177,6 @@ impl Names {
                 if self.has_begun || is_unread {
                     self.ask(cx, sender);
                 }
-                if self.awaits_witnesses(cx) {
-                    self.next_ask = self.next_ask.min(cx.now.mono + ASK_GAP);
-                }
             }
             Event::Gone(peer) => {
                 self.replicas.remove(&peer);
@@ -214,14 +209,6 @@ impl Names {
         }
     }
 
-    /// Whether it is one of several witnesses, and must hear the others before it votes.
-    fn awaits_witnesses(&self, cx: &Cx) -> bool {
-        self.siblings.ground(cx) == Ground::None && {
-            let witnesses = Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall);
-            witnesses.all().len() > 1 && witnesses.all().contains(&cx.me)
-        }
-    }
-
     /// What the other members that it hears now make up for.
     fn ground(&self, cx: &Cx) -> Ground {
         // Without their certificates it cannot tell who the witnesses are.
@@ -232,20 +219,20 @@ impl Names {
         self.others.ground(cx, (&self.table, &self.words), &heard)
     }
 
-    fn ask_all(&mut self, cx: &mut Cx) {
-        self.next_ask = match self.has_begun {
-            true => cx.now.mono + ASK_GAP,
-            false if self.awaits_witnesses(cx) => cx.now.mono + IDLE_ASK_GAP,
-            false => Mono::NEVER,
-        };
-        for replica in Vec::from_iter(self.replicas.values().copied()) {
-            if self.has_begun || self.is_fellow(cx, replica.peer) {
-                self.ask(cx, replica);
-            }
+    fn find_ground(&mut self, cx: &Cx) {
+        if self.siblings.ground(cx) != Ground::Whole {
+            self.siblings.on_ground(self.ground(cx));
         }
-        self.siblings.on_ground(self.ground(cx));
+    }
+
+    fn ask_all(&mut self, cx: &mut Cx) {
+        self.next_ask = cx.now.mono + ASK_GAP;
+        for replica in Vec::from_iter(self.replicas.values().copied()) {
+            self.ask(cx, replica);
+        }
+        self.find_ground(cx);
         self.give_word(cx);
-        if self.has_begun && self.starting.is_none() {
+        if self.starting.is_none() {
             self.sources.dial(cx, &self.words, &self.seals);
             for former in self.handover.awaited() {
                 if cx.watches_links && !cx.trust.is_banned(former) {
@@ -335,6 +322,7 @@ impl Names {
             self.siblings.on_read(sibling, answer);
         } else if self.is_fellow(cx, from) {
             self.others.on_answer(self.replicas[&from], answer.footing.follows_all_siblings);
+            self.find_ground(cx);
             self.saving.on_claimed(Claimed { bics: answer.claimed.bics, ..Claimed::default() });
         }
     }
@@ -411,6 +399,7 @@ impl Names {
         if self.starting.is_none() {
             self.own.report(cx, &self.table, snapshot);
             sources::report(cx, (&self.words, &self.seals), &self.table, snapshot);
+            self.handover.check().err().into_iter().for_each(|why| snapshot.alarm(why));
             if self.siblings.ground(cx) == Ground::Shared && self.table.has_bics_of(cx.me.isd()) {
                 snapshot.alarm(
                     "this root holder has lost the names on its disks, and vouches for no BIC until \
