@@ -23,7 +23,7 @@ an instance, an operator amid the faults, and a payer that forgets under a wrong
 
 The marks that this needs made version 2 of a record. Those of version 1 are read with the most careful marks that fit them.
 
-## A restored log cannot send its stored messages
+## A restored log cannot send its stored messages by itself
 
 The plan was to offer each again wherever its arbiter would know a repeat. That keeps a key from being booked twice, but not a payment
 from being made twice: a DELETE withdraws a stored message with no word from the receiver. The client hears `not_sent`, and pays another
@@ -33,6 +33,7 @@ the DELETE happened, so no rule at the gateway can be right in both cases.
 Asking the arbiter before each `not_sent` would mend that, but then nothing could be withdrawn from a receiver that is down, which is when
 it matters. So the copy fetches the verdicts that exist, raises an alarm for the rest, and leaves them to the operator. A log that was
 only moved could go on safely, if the move were a command that also disables the original. That was not built.
+The copy now [holds them for one command](bugs/restored-log-dropped-its-stored-messages.md).
 
 A restored log also says `not_sent`, under its new id, of a key that came after the backup. Only `Tessa-Log` tells it that a request is
 about the original.

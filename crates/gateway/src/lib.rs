@@ -19,7 +19,7 @@ pub mod tunnel;
 pub use http::testing::parse_as_each_input;
 pub use http::{
     Application, BadSite, Gateway, Identity, Options, RunError, ServerTls, Site, TlsError, Token,
-    settle_key,
+    resend_held, settle_key,
 };
 pub use station::Station;
 

@@ -101,7 +101,7 @@ async fn check_no_quoted_twin(call: &Call<'_>, key: &Key) -> Result<(), Refusal>
 }
 
 /// Another log would record a void of a key that it has never seen, and say "not sent".
-fn require_log(call: &Call) -> Result<(), Refusal> {
+pub(super) fn require_log(call: &Call) -> Result<(), Refusal> {
     let why =
         "the header Tessa-Log is missing; give the id of the log that the payment was sent to";
     call.head.headers.contains_key(TESSA_LOG).then_some(()).ok_or_else(|| Refusal::bad(why))
@@ -117,6 +117,6 @@ pub(super) fn key_in(escaped: &str) -> Result<Key, Refusal> {
     })
 }
 
-fn tell(call: &Call, record: &Record) -> Reply {
+pub(super) fn tell(call: &Call, record: &Record) -> Reply {
     json(StatusCode::OK, &Told::of(record, call.gateway.options.log.id()))
 }

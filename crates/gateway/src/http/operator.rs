@@ -1,4 +1,4 @@
-//! The operator's side of `PUT /v1/messages/KEY`.
+//! The operator's side of `PUT /v1/messages/KEY` and `PUT /v1/resend`.
 
 use std::io;
 use std::time::Duration;
@@ -34,13 +34,24 @@ pub async fn settle_key(
     outcome: &str,
     deadline: Option<&str>,
 ) -> io::Result<Value> {
-    let log = ask(at, token, Request::get("/v1/log")).await?;
     let [key, outcome] = [key, outcome].map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
     let from = from.map(|member| format!("&from={member}")).unwrap_or_default();
     let deadline = deadline.map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
     let deadline = deadline.map(|it| format!("&deadline={it}")).unwrap_or_default();
-    let request = Request::put(format!("/v1/messages/{key}?outcome={outcome}{from}{deadline}"));
-    ask(at, token, request.header(TESSA_LOG, log["log"].as_str().unwrap_or_default())).await
+    put(at, token, format!("/v1/messages/{key}?outcome={outcome}{from}{deadline}")).await
+}
+
+/// Has it send the stored messages that it holds since its log was copied, each if its receiver lacks it, or else
+/// one `key` without asking. Returns its reply.
+pub async fn resend_held(at: &Site, token: Option<&str>, key: Option<&str>) -> io::Result<Value> {
+    let key = key.map(|it| format!("/{}", utf8_percent_encode(it, NON_ALPHANUMERIC)));
+    put(at, token, format!("/v1/resend{}", key.unwrap_or_default())).await
+}
+
+async fn put(at: &Site, token: Option<&str>, target: String) -> io::Result<Value> {
+    let log = ask(at, token, Request::get("/v1/log")).await?;
+    let request = Request::put(target).header(TESSA_LOG, log["log"].as_str().unwrap_or_default());
+    ask(at, token, request).await
 }
 
 async fn ask(at: &Site, token: Option<&str>, mut request: Builder) -> io::Result<Value> {

@@ -174,6 +174,18 @@ impl Gateway {
         }
     }
 
+    /// Releases a stored message of a copied log. Returns whether the key is one.
+    pub(super) fn release(self: &Arc<Self>, key: &Key) -> bool {
+        let (claim, mut is_held) = (self.senders.claims[0].claim_for_any(key), false);
+        feed(self, claim.side, |sender, now| is_held = sender.release(key, now));
+        is_held
+    }
+
+    /// Sends one without asking its receiver first.
+    pub(super) async fn resend(self: &Arc<Self>, key: Key) -> Told {
+        self.request(&key, |sender, who, now| sender.resend(who, &key, now)).await
+    }
+
     /// A DELETE for another log's key, which only the ledger behind `to` can answer.
     pub(super) async fn void_at_ledger(
         self: &Arc<Self>,

@@ -20,7 +20,7 @@ use super::reply::{Refusal, Reply, close_after, json, typed};
 use super::request::{BODY_TIMEOUT, Room};
 use super::seats::{Doing, Seat};
 use super::tls::Caller;
-use super::{Gateway, guard, keys, outcomes, post};
+use super::{Gateway, guard, keys, outcomes, post, resend};
 
 pub(super) const TESSA_LOG: HeaderName = HeaderName::from_static("tessa-log");
 
@@ -112,12 +112,18 @@ async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
     }
     call.check_log()?;
     let name = path.strip_prefix("/v1/names/");
+    let held = path.strip_prefix("/v1/resend/");
     let refusal = match (path, key) {
         ("/v1/messages", _) if method == Method::POST => return post::post(call, body).await,
         ("/v1/messages", _) => Refusal::of_method("POST"),
         (_, Some(key)) if is_get => return Box::pin(keys::get(call, key)).await,
         (_, Some(key)) if method == Method::PUT => return Box::pin(keys::put(call, key)).await,
         (_, Some(_)) => Refusal::of_method("GET, DELETE, PUT"),
+        ("/v1/resend", _) if method == Method::PUT => return Box::pin(resend::all(call)).await,
+        _ if let Some(key) = held.filter(|_| method == Method::PUT) => {
+            return Box::pin(resend::one(call, key)).await;
+        }
+        _ if path == "/v1/resend" || held.is_some() => Refusal::of_method("PUT"),
         ("/v1/outcomes", _) if is_get => return Box::pin(outcomes::get(call)).await,
         ("/v1/log", _) if is_get => {
             call.query(&[])?;
@@ -132,7 +138,7 @@ async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
         _ => Refusal::new(
             StatusCode::NOT_FOUND,
             "no such path; there are /v1/messages, /v1/messages/KEY, /v1/outcomes, /v1/log, \
-             /v1/names/NAME, /health, /metrics and /status",
+             /v1/names/NAME, /v1/resend, /v1/resend/KEY, /health, /metrics and /status",
         ),
     };
     match *method {

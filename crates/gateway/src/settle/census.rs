@@ -18,7 +18,7 @@ pub(crate) struct Mark {
     pub member: IsdAs,
     second: u64,
     pub is_overdue: bool,
-    is_inherited: bool,
+    pub is_inherited: bool,
 }
 
 #[derive(Clone, Default)]
@@ -64,8 +64,9 @@ impl Census {
         let inherited = total(&mut all.iter().filter(|(mark, _)| mark.is_inherited));
         if inherited > 0.0 {
             snapshot.alarm(format!(
-                "{inherited} sent keys that were open when this log was copied are unknown, and are not offered again; \
-                 `tessa gateway audit` lists them last, and `tessa gateway settle` ends them"
+                "{inherited} sent keys that were open when this log was copied are unknown, and are not being offered; \
+                 `tessa gateway audit` lists them last, `tessa gateway resend` sends those that are stored, and \
+                 `tessa gateway settle` ends any"
             ));
         }
         for keys in all.chunk_by(|one, next| one.0.member == next.0.member) {

@@ -88,6 +88,15 @@ impl Record {
         self.voided = self.voided.max(self.round());
     }
 
+    /// Makes its voids cover all that another log may have offered by now, and leaves room for further rounds.
+    pub fn cover_rounds(&mut self, now: Wall) {
+        let ends = (now.max(self.opened) + self.round_time()).min(self.deadline - RESERVE);
+        if let Some(plan) = &mut self.plan {
+            let round = plan.round.max(deadline_at(system_time(ends))).max(Some(Wall(1)));
+            plan.round = plan.kept.as_ref().and(round);
+        }
+    }
+
     /// Names a round that is offered for so long. No earlier one may be in doubt.
     pub fn begin_round(&mut self, now: Wall, lasts: Duration) {
         let ends = (now + lasts).min(self.deadline - RESERVE);

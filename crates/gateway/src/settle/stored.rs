@@ -59,11 +59,11 @@ impl Record {
         }
         put_option(&mut out, &self.plan, |out, plan| Plan::put(out, plan));
         put_option(&mut out, &self.answer, |out, answer| answer.write(out));
-        let Marks { latest, horizon, settled, is_inherited } = self.marks;
+        let Marks { latest, horizon, settled, is_inherited, is_released } = self.marks;
         for time in [latest, horizon, settled] {
             out.put_u64(time.0);
         }
-        out.put_u8(is_inherited.into());
+        out.put_u8(if is_released { 2 } else { is_inherited.into() });
         out.into()
     }
 
@@ -103,14 +103,15 @@ impl Record {
             latest: if self.deadline == EVERY_TRY { self.time } else { self.deadline },
             horizon: self.time.min(Wall(self.deadline.0.saturating_sub(1))),
             settled: if is_settled && self.state == State::Void { self.deadline } else { Wall(0) },
-            is_inherited: false,
+            ..Marks::default()
         }
     }
 }
 
 fn marks(bytes: &mut &[u8]) -> Option<Marks> {
     let (latest, horizon, settled) = (wall(bytes)?, wall(bytes)?, wall(bytes)?);
-    Some(Marks { latest, horizon, settled, is_inherited: flag(bytes)? })
+    let origin = bytes.try_get_u8().ok().filter(|&it| it <= 2)?;
+    Some(Marks { latest, horizon, settled, is_inherited: origin > 0, is_released: origin == 2 })
 }
 
 pub(super) fn flag(bytes: &mut &[u8]) -> Option<bool> {

@@ -49,6 +49,8 @@ pub(crate) enum Word {
     Decided(State),
     /// A void that the receiver's operator has made, after which no round may follow.
     Settled,
+    /// The reply to a void: the try is void, but the key has had a later one.
+    Overtaken,
     /// The application may have it, and has not said.
     Open,
     /// The same, and another offer might be booked too, since it took this one as if it had no ledger.
@@ -170,9 +172,9 @@ impl Word {
                 let networks = if networks.len() > MAX_NETWORKS { &[] } else { networks };
                 put_networks(&mut out, networks);
             }
-            Word::Settled => {
+            Word::Settled | Word::Overtaken => {
                 out = Word::Decided(State::Void).to_bytes(networks);
-                out.put_u8(1);
+                out.put_u8(if self == Word::Settled { 1 } else { 2 });
             }
             Word::Open => out.put_u8(2),
             Word::Forgotten => out.put_u8(3),
@@ -193,11 +195,12 @@ impl Word {
             1 => {
                 let state = state(bytes).filter(|it| it.is_verdict() || *it == State::Void)?;
                 let networks = networks(bytes)?;
-                let is_settled = state == State::Void && bytes.first() == Some(&1);
-                return Some((
-                    if is_settled { Word::Settled } else { Word::Decided(state) },
-                    networks,
-                ));
+                let word = match (state, bytes.first()) {
+                    (State::Void, Some(1)) => Word::Settled,
+                    (State::Void, Some(2)) => Word::Overtaken,
+                    _ => Word::Decided(state),
+                };
+                return Some((word, networks));
             }
             2 => Some(Word::Open),
             3 => Some(Word::Forgotten),
@@ -274,6 +277,7 @@ mod tests {
             (Word::Decided(State::Rejected(409)), "01 06 0199 0000"),
             (Word::Decided(State::Conflict), "01 07 01a6 0000"),
             (Word::Settled, "01 04 0000 0000 01"),
+            (Word::Overtaken, "01 04 0000 0000 02"),
             (Word::Open, "02"),
             (Word::Taken, "06"),
             (Word::Forgotten, "03"),

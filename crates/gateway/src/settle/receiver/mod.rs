@@ -294,7 +294,12 @@ impl<C: Caller> Receiver<C> {
         // Another message under the same key does not get this one's answer.
         let answer = record.answer.filter(|_| state.agrees_with(record.state));
         let is_settled = state == State::Void && request.deadline <= record.marks.settled;
-        let word = if is_settled { Word::Settled } else { Word::Decided(state) };
+        let is_overtaken = request.message.is_none() && request.deadline < record.deadline;
+        let word = match state {
+            _ if is_settled => Word::Settled,
+            State::Void if is_overtaken => Word::Overtaken,
+            _ => Word::Decided(state),
+        };
         let reply = Action::Reply(caller, word, Enclosed { networks, answer });
         match seq <= self.book.durable() {
             true => self.actions.push(reply),

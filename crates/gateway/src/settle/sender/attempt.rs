@@ -256,7 +256,7 @@ impl Attempt {
 
     pub fn failures(&self, record: &Record) -> String {
         match record.bound.filter(|_| self.is_in_doubt || self.offering.is_some()) {
-            _ if record.marks.is_inherited => super::inherited::REASON.to_owned(),
+            _ if record.marks.is_inherited => super::inherited::reason(record),
             Some((to, _)) if self.instances.has_failed(to) => self.instances.failures(&[to]),
             Some((to, Arbiter::Nobody)) if !self.is_offering() => {
                 format!(
@@ -338,6 +338,11 @@ impl Attempt {
                 self.to_void(record).map_or(Step::Wait(None), |it| Step::Void(it.address))
             }
         }
+    }
+
+    /// Whether no instance is left to ask about an inherited try.
+    pub fn has_asked_all(&self) -> bool {
+        self.instances.unspent().is_none()
     }
 
     /// An inherited try is voided at each instance in turn, until none is left.
@@ -491,10 +496,13 @@ impl Attempt {
             Heard::Word(
                 Word::Decided(State::Void | State::Conflict)
                 | Word::Settled
+                | Word::Overtaken
                 | Word::Arbiter(Arbiter::Nobody),
             ) if record.marks.is_inherited => ("it has no verdict".to_owned(), false, false),
             Heard::Word(Word::Decided(state)) if !is_describe => return Some(state),
-            Heard::Word(Word::Settled) if !is_describe => return Some(State::Void),
+            Heard::Word(Word::Settled | Word::Overtaken) if !is_describe => {
+                return Some(State::Void);
+            }
             Heard::Word(Word::Arbiter(arbiter)) => {
                 self.instances.learn(to, arbiter);
                 if is_describe {
@@ -515,7 +523,7 @@ impl Attempt {
             Heard::Word(Word::Forgotten) => {
                 ("its log has forgotten so far back".into(), false, true)
             }
-            Heard::Word(Word::Open | Word::Settled | Word::Decided(_)) => {
+            Heard::Word(Word::Open | Word::Settled | Word::Overtaken | Word::Decided(_)) => {
                 // A log never hands a message over twice.
                 ("its application has given no final answer".to_owned(), offer.is_none(), true)
             }

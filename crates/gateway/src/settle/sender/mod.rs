@@ -149,10 +149,10 @@ impl<W> Sender<W> {
             shared: Shared::new(book, address, outbox),
         };
         for last in open {
-            let (record, seq) = sender.shared.take_up(last)?;
+            let (record, seq) = sender.shared.take_up(last, now.wall)?;
             let (key, is_stored) = (record.key.clone(), record.kept().is_some());
             let mut payment = Payment::new(record, seq, &sender.claims, now.mono);
-            if !is_stored || payment.record.bound.is_some() {
+            if !is_stored || payment.record.bound.is_some() || payment.record.is_held() {
                 payment.attempt = Some(Box::new(Attempt::resume(&payment.record)));
             }
             payment.overdue = (!is_stored).then_some(now.mono + MAX_LATENESS);
@@ -185,6 +185,7 @@ impl<W> Sender<W> {
             self.shared.watch.roll.learn(call.to, arbiter);
         }
         self.shared.watch.hear(call.id, call.to, &heard, now.mono);
+        self.payments.get_mut(&call.key).into_iter().for_each(|it| it.note_void(call, &heard));
         let is_settled = matches!(heard, Heard::Word(Word::Settled));
         if let Some(payment) = self.payments.get_mut(&call.key)
             && let Some(attempt) = &mut payment.attempt

@@ -117,6 +117,7 @@ impl<W> Shared<W> {
         loop {
             // Those who wait for a try that finds no room are told so.
             let _ = self.open_next(payment, now);
+            self.review_release(payment);
             if payment.is_open() && payment.attempt.is_none() {
                 match self.set_off(payment, now) {
                     Break(until) => return Some(until),
@@ -245,7 +246,12 @@ impl<W> Shared<W> {
             route: None,
             plan: None,
             answer: None,
-            marks: Marks { latest: marks.latest.max(deadline), is_inherited: false, ..marks },
+            marks: Marks {
+                latest: marks.latest.max(deadline),
+                is_inherited: false,
+                is_released: false,
+                ..marks
+            },
         };
         if let Some(after) = last.and_then(Record::after) {
             record.plan_mut().after = Some(after.clone());

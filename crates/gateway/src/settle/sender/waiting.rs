@@ -214,7 +214,9 @@ impl<W> Shared<W> {
         let old =
             payment.record.kept().filter(|_| order.wishes.stored.is_some()).map(|kept| kept.place);
         self.put(payment, Stage::Open, |record| {
-            record.plan_mut().round = Some(record.round());
+            if record.kept().is_none() {
+                record.plan_mut().round = Some(record.round());
+            }
             record.deadline = order.deadline.expect("only a deadline stores a message");
             record.marks.latest = record.marks.latest.max(record.deadline);
             follow_order(record, order, now);

@@ -112,6 +112,11 @@ impl Books {
         self.told.get(&payment).is_some_and(|all| all.iter().any(|it| it.asked != Asked::Foreign))
     }
 
+    pub fn has_told_not_sent(&self, payment: Payment, deadline: Wall) -> bool {
+        let covers = |it: &Statement| it.state == State::Void && deadline <= it.covers;
+        self.told.get(&payment).is_some_and(|all| all.iter().any(covers))
+    }
+
     /// The first thing that is wrong.
     pub fn judge(&self) -> Result<(), String> {
         if let Some((payment, tries)) = self.decided.iter().find(|(_, tries)| tries.len() > 1) {

@@ -11,6 +11,7 @@ mod node;
 mod outbox;
 mod plain;
 mod proofs;
+mod restores;
 mod rollout;
 mod spread;
 mod voids;
@@ -67,6 +68,7 @@ fn trial(seed: u64, uses_outbox: bool) -> Result<BTreeSet<String>, String> {
     operate(&mut world);
     world.run_for(Duration::from_secs(if uses_outbox { 20 } else { 5 }));
     let unsettled = outbox::undelivered(&world, forgets).or(ask_for_all(&mut world, forgets));
+    world.void_held();
     let unsettled = unsettled.or(outbox::left_over(&world));
     world.books.judge()?;
     world.fault.or(unsettled).map_or(Ok(world.seen), Err)

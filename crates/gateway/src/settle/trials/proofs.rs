@@ -204,24 +204,6 @@ fn a_rejections_answer_is_taken_whatever_its_status() {
     assert_eq!(world.record(PAYMENT).unwrap().answer, enclosed.answer);
 }
 
-/// `journal/proofs-of-not-sent.md` says why it may not.
-#[test]
-#[should_panic(expected = "the stored message was not sent")]
-fn known_issue_a_moved_log_sends_its_stored_messages() {
-    let mut world = World::calm(1, |_, _| 0.01);
-    world.unreachable = Some(0);
-    world.store(0..1, HOUR, false);
-    world.run_for(SECOND);
-    let node = &mut world.senders[0];
-    (node.process, node.disk, node.is_restored) = (None, node.disk.backup(), true);
-    world.unreachable = None;
-    world.start(0).unwrap();
-    world.run_for(60 * SECOND);
-    let state = world.reply_to(Asked::Get).unwrap();
-    assert_ne!(state, State::Void);
-    assert!(state == State::Acknowledged, "the stored message was not sent");
-}
-
 #[test]
 fn a_repeat_that_is_told_a_verdict_on_a_full_disk_is_never_not_sent() {
     let mut world = World::calm(1, |_, _| 0.01);

@@ -1,14 +1,14 @@
-//! `tessa gateway audit` and `tessa gateway settle`.
+//! `tessa gateway audit`, `settle` and `resend`.
 
-use std::io::{BufWriter, ErrorKind, Write};
+use std::io::{self, BufWriter, ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use tessa_endpoint::IsdAs;
-use tessa_gateway::Site;
 use tessa_gateway::audit::{AuditError, print_refusals, print_tries};
 use tessa_gateway::log::default_folders;
+use tessa_gateway::{Site, resend_held, settle_key};
 
 use super::tls::identity;
 use crate::commands::host::block_on;
@@ -19,6 +19,11 @@ pub enum Command {
     Audit(Audit),
     /// Record the outcome of a key that is unknown, once you have found it out.
     Settle(Settle),
+    /// Send the stored messages that a log has held since --new-id.
+    ///
+    /// First stop the original log for good. If it ran on after the copy was made, settle each key that a client
+    /// has since been told is not_sent, or it will be paid after all.
+    Resend(Resend),
 }
 
 #[derive(clap::Args)]
@@ -35,7 +40,7 @@ pub struct Audit {
 }
 
 #[derive(clap::Args)]
-pub struct Settle {
+pub struct Access {
     /// Where the gateway listens: IP:PORT, or with TLS https://NAME:PORT.
     #[arg(long, value_name = "PLACE")]
     at: String,
@@ -51,6 +56,20 @@ pub struct Settle {
     /// Its token, if it has one.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct Resend {
+    #[command(flatten)]
+    access: Access,
+    /// Send only this one, without asking its receiver [default: all that their receivers lack].
+    key: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Settle {
+    #[command(flatten)]
+    access: Access,
     /// The member from which it received the key [default: it sent the key].
     #[arg(long, value_name = "ISD-AS")]
     from: Option<IsdAs>,
@@ -67,7 +86,14 @@ pub struct Settle {
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Audit(args) => audit(args)?,
-        Command::Settle(args) => settle(args)?,
+        Command::Settle(Settle { access, from, deadline, key, outcome }) => {
+            access.ask(async |site, token| {
+                settle_key(site, token, from, &key, &outcome, deadline.as_deref()).await
+            })?
+        }
+        Command::Resend(Resend { access, key }) => {
+            access.ask(async |site, token| resend_held(site, token, key.as_deref()).await)?
+        }
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -86,19 +112,19 @@ fn audit(Audit { net, state, refused }: Audit) -> Result<()> {
     }
 }
 
-fn settle(args: Settle) -> Result<()> {
-    let Settle { at, tls_ca, tls_cert, tls_key, token_file, from, deadline, key, outcome } = args;
-    let url = if at.contains("://") { at.clone() } else { format!("http://{at}") };
-    let site = Site::new(&url, tls_ca, identity(&tls_cert, &tls_key)).context("--at")?;
-    let token = token_file.as_deref().map(tessa_config::read_text).transpose()?;
-    let settling = tessa_gateway::settle_key(
-        &site,
-        token.as_deref(),
-        from,
-        &key,
-        &outcome,
-        deadline.as_deref(),
-    );
-    let reply = block_on(async { settling.await.with_context(|| format!("the gateway at {at}")) })?;
-    Ok(writeln!(tessa_ops::stdout(), "{reply}")?)
+impl Access {
+    /// Prints the gateway's reply to a `request`.
+    fn ask(
+        self,
+        request: impl AsyncFnOnce(&Site, Option<&str>) -> io::Result<serde_json::Value>,
+    ) -> Result<()> {
+        let Access { at, tls_ca, tls_cert, tls_key, token_file } = self;
+        let url = if at.contains("://") { at.clone() } else { format!("http://{at}") };
+        let site = Site::new(&url, tls_ca, identity(&tls_cert, &tls_key)).context("--at")?;
+        let token = token_file.as_deref().map(tessa_config::read_text).transpose()?;
+        let asking = request(&site, token.as_deref());
+        let reply =
+            block_on(async { asking.await.with_context(|| format!("the gateway at {at}")) })?;
+        Ok(writeln!(tessa_ops::stdout(), "{reply}")?)
+    }
 }

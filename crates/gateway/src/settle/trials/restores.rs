@@ -1,0 +1,180 @@
+//! Stored messages in a log that was moved or restored.
+
+use std::time::Duration;
+
+use super::books::Asked;
+use super::world::{NODES, World, at_node};
+use super::{KEYS, QUIET, SPAN, keep_house, seeds, strike};
+use crate::log::sim::SimDisk;
+use crate::settle::{Book, Key, Ruling, State};
+
+const SECOND: Duration = Duration::from_secs(1);
+const DAY: Duration = Duration::from_secs(86_400);
+
+impl World {
+    fn restore_sender(&mut self, backup: SimDisk) {
+        let node = &mut self.senders[0];
+        (node.process, node.disk, node.is_restored) = (None, backup, true);
+        self.start(0).unwrap();
+    }
+
+    fn held(&self) -> Vec<Key> {
+        let process = self.senders[0].process.as_ref();
+        process.map_or_else(Vec::new, |it| Book(it.log.clone()).held().unwrap())
+    }
+
+    fn release_all(&mut self) {
+        self.held().iter().for_each(|key| self.send(0, |it, now| assert!(it.release(key, now))));
+    }
+
+    /// Their clients' DELETEs name the original log, and so do not reach this one.
+    pub fn void_held(&mut self) {
+        for at in 0..2 {
+            let book = Book(self.senders[at].process.as_ref().unwrap().log.clone());
+            for key in book.held().unwrap() {
+                let who = ((key.name.parse().unwrap(), at), Asked::Get);
+                self.send(at, |sender, now| sender.void(who, &key, None, now.mono, now));
+            }
+        }
+        self.run_for(5 * SECOND);
+    }
+
+    /// Returns a backup that has the `keys` stored for a receiver which is out of reach.
+    fn back_up_stored(&mut self, keys: usize) -> SimDisk {
+        self.unreachable = Some(0);
+        self.store(0..keys, DAY, false);
+        self.run_for(SECOND);
+        self.senders[0].disk.backup()
+    }
+}
+
+#[test]
+fn a_moved_log_holds_its_stored_messages_and_sends_them_once_they_are_released() {
+    let mut world = World::calm(1, |_, _| 0.01);
+    world.books.leads.insert((0, 0), (1, 0));
+    let copy = world.back_up_stored(3);
+    world.restore_sender(copy);
+    world.release_all();
+    world.run_for(60 * SECOND);
+    world.restart_sender();
+    world.unreachable = None;
+    world.run_for(20 * SECOND);
+    assert_eq!(world.count(0..3, State::Acknowledged), 3);
+    assert_eq!(super::outbox::left_over(&world), None);
+}
+
+#[test]
+fn a_restored_log_does_not_by_itself_send_what_the_original_has_withdrawn() {
+    let mut world = World::calm(1, |_, _| 0.01);
+    let backup = world.back_up_stored(1);
+    world.request((0, 0), Asked::Delete, SECOND);
+    world.run_for(5 * SECOND);
+    assert_eq!(world.count(0..1, State::Void), 1);
+    world.unreachable = None;
+    world.restore_sender(backup);
+    world.run_for(600 * SECOND);
+    assert_eq!((world.count(0..1, State::Bound), world.held().len()), (1, 1));
+}
+
+#[test]
+fn one_that_its_receiver_may_have_forgotten_is_sent_only_if_it_is_named() {
+    let mut world = World::calm(1, |_, _| 0.01);
+    let backup = world.back_up_stored(2);
+    (world.unreachable, world.defers) = (None, |_, key| key == 1);
+    world.run_for(20 * SECOND);
+    (world.senders[0].process, world.defers) = (None, |_, _| false);
+    world.run_for(3600 * SECOND);
+    world.restore_sender(backup);
+    world.release_all();
+    world.run_for(20 * SECOND);
+    assert_eq!(world.count(0..2, State::Bound), 2);
+    assert!(world.record((0, 0)).unwrap().reason.unwrap().contains("cannot say"));
+    world.send(0, |sender, now| sender.resend(((1, 0), Asked::Get), &Key::sent("1"), now));
+    world.run_for(20 * SECOND);
+    assert_eq!((world.count(0..1, State::Bound), world.count(1..2, State::Acknowledged)), (1, 1));
+}
+
+#[test]
+fn an_earlier_rounds_void_does_not_hide_a_later_round_from_a_clock_that_is_behind() {
+    let mut world = World::new(1, true, DAY);
+    (world.has_two_ledgers, world.rejects, world.defers) = (true, false, |_, _| true);
+    [0, 2].into_iter().try_for_each(|at| world.start(at)).unwrap();
+    let backup = world.back_up_stored(1);
+    world.run_for(3600 * SECOND);
+    world.unreachable = None;
+    world.run_for(20 * SECOND);
+    world.senders[0].epoch = world.senders[0].epoch - 3600 * SECOND;
+    world.restore_sender(backup);
+    world.release_all();
+    world.run_for(20 * SECOND);
+    assert_eq!((world.count(0..1, State::Bound), world.held().len()), (1, 1));
+}
+
+/// The original runs on amid faults after its backup, and so does the copy. Returns how many the copy has sent.
+fn trial(seed: u64) -> Result<usize, String> {
+    let mut world = World::new(seed, seed.is_multiple_of(2), 100 * QUIET);
+    (world.has_proxy, world.has_two_ledgers) = (world.has_ledger, seed.is_multiple_of(4));
+    (world.uses_outbox, world.unreachable) = (true, Some(0));
+    world.faults = [0, 5, 15, 30][world.rng.usize(..4)];
+    (0..NODES).try_for_each(|at| world.start(at))?;
+    (0..NODES).for_each(|at| keep_house(&mut world, at));
+    for key in 0..KEYS {
+        world.add_client((key, 0), SPAN / 2);
+        let time = (2 * SPAN).mul_f64(world.rng.f64());
+        world.after(time, |world| strike(world, false));
+    }
+    let returns = (2 * SPAN).mul_f64(world.rng.f64());
+    world.after(returns, |world| world.unreachable = None);
+    world.run_for(SPAN / 2);
+    let (backup, runs_on) = (world.senders[0].disk.backup(), world.delay(1000) * 10);
+    backup.kill();
+    world.run_for(runs_on);
+    world.restore_sender(backup);
+    let payment = |key: &Key| (key.name.parse().unwrap(), 0);
+    let (ended, held): (Vec<_>, Vec<_>) = world.held().into_iter().partition(|key| {
+        world.books.has_told_not_sent(payment(key), world.record(payment(key)).unwrap().deadline)
+    });
+    for key in ended {
+        let (who, ruling) =
+            ((payment(&key), Asked::Get), Ruling { state: State::Void, deadline: None });
+        world.send(0, |sender, now| sender.settle(who, &key, ruling, now));
+    }
+    let unsent = held.iter().filter(|key| world.books.look_up(payment(key)) == State::Void).count();
+    world.release_all();
+    world.run_for(2 * SPAN);
+    world.faults = 0;
+    for at in 0..NODES {
+        at_node!(world, at, |node| node.mend());
+        world.start(at)?;
+    }
+    // The clock is put right, and then the operator finishes.
+    world.senders[0].epoch += DAY;
+    for _ in 0..3 {
+        world.release_all();
+        world.run_for(QUIET);
+        super::operate(&mut world);
+    }
+    held.iter().for_each(|key| world.request(payment(key), Asked::Get, SECOND));
+    world.run_for(5 * SECOND);
+    world.books.judge()?;
+    let mut records = held.iter().map(|key| (payment(key), world.record(payment(key)).unwrap()));
+    let left = records.find(|(payment, it)| {
+        let is_for_days = it.deadline - it.time > 2 * DAY;
+        let client = &world.clients[payment];
+        let is_excused = it.awaited().is_some() || client.is_settled || client.has_voided;
+        is_for_days && !is_excused && !it.state.is_verdict()
+    });
+    left.map_or(Ok(unsent), |(_, record)| Err(format!("not delivered: {record:?}")))
+}
+
+#[test]
+fn a_restored_log_delivers_what_is_released_and_nothing_twice() {
+    let ends =
+        Vec::from_iter(seeds(200).map(|it| trial(it).map_err(|why| format!("seed {it}: {why}"))));
+    let failures = Vec::from_iter(ends.iter().filter_map(|it| it.clone().err()));
+    assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
+    assert!(
+        ends.iter().flatten().sum::<usize>() > ends.len(),
+        "few were left for the copy to send"
+    );
+}
