@@ -23,7 +23,7 @@ pub(crate) const MAX_STORING: Duration = Duration::from_secs(7 * 24 * 3600);
 const THINNEST_LINE: u32 = 32 << 10;
 /// Deadlines are told in these.
 const STEP: Duration = Duration::from_millis(1);
-/// A round's deadline stays so far before its message's, which leaves room for a thousand more.
+/// A round's deadline stays so far before its message's if it can, so that few outrun that.
 const RESERVE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -88,22 +88,22 @@ impl Record {
         self.voided = self.voided.max(self.round());
     }
 
-    /// Makes its voids cover all that another log may have offered by now, and leaves room for further rounds.
-    pub fn cover_rounds(&mut self, now: Wall) {
-        let ends = (now.max(self.opened) + self.round_time()).min(self.deadline - RESERVE);
-        if let Some(plan) = &mut self.plan {
-            let round = plan.round.max(deadline_at(system_time(ends))).max(Some(Wall(1)));
-            plan.round = plan.kept.as_ref().and(round);
+    /// Notes that somebody else has voided the last round, who may not have voided the whole try. Returns whether a
+    /// later round can tell.
+    pub fn skip_rounds(&mut self) -> bool {
+        let may_pass = self.kept().is_some() && self.round() < self.deadline;
+        if may_pass {
+            self.voided = self.voided.max(self.deadline - STEP);
         }
+        may_pass
     }
 
     /// Names a round that is offered for so long. No earlier one may be in doubt.
+    ///
+    /// A round's deadline is only its name. It must pass every void, even if it then passes the message's own.
     pub fn begin_round(&mut self, now: Wall, lasts: Duration) {
         let ends = (now + lasts).min(self.deadline - RESERVE);
         let round = deadline_at(system_time(ends)).unwrap_or_default().max(self.voided + STEP);
-        // A client's next try must be later than every round.
-        let round = round.min(self.deadline);
-        assert!(round > self.voided, "no round follows a void of the whole try");
         // A void from a backup has an earlier round's time, and must not pass a horizon that this one raises.
         (self.plan_mut().round, self.opened) = (Some(round), self.opened.max(now));
     }

@@ -359,10 +359,14 @@ impl Attempt {
         others.any(|it| roll.health_of(it).standing(now) == Standing::In)
     }
 
+    /// Its arbiter has said that it is void.
+    pub fn end_doubt(&mut self) {
+        self.is_in_doubt = false;
+    }
+
     /// Takes the arbiter's reply to a void of the try's own. Returns whether the try goes on at other arbiters.
     pub fn pass_over(&mut self, record: &Record) -> bool {
-        let is_last_round = record.kept().is_some() && record.round() >= record.deadline;
-        let goes_on = self.message.is_some() && !is_last_round;
+        let goes_on = self.message.is_some();
         (self.is_in_doubt, self.is_deferred) = (false, self.is_deferred && !goes_on);
         if goes_on {
             self.instances.rule_out(record.bound);
@@ -398,7 +402,7 @@ impl Attempt {
                     _ => return Some(Step::Wait(Some(self.ends))),
                 };
                 message.offers -= 1;
-                let (about, until) = (about(record, arbiter), record.deadline);
+                let (about, until) = (about(record, arbiter), record.deadline.max(record.round()));
                 let named = record.name.clone().map(|name| (name, to));
                 match arbiter {
                     // A stop waits for this one, since nobody could be asked afterwards.

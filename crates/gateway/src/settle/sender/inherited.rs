@@ -7,8 +7,6 @@
 //! A stored message is **held**, with its body. Once the operator has **released** it, its instances are asked again.
 //! If each then voids it, it becomes this log's own, and is sent like any other.
 
-use std::sync::Arc;
-
 use tessa_clock::{Now, Wall};
 
 use super::attempt::Attempt;
@@ -44,7 +42,6 @@ impl<W> Payment<W> {
         if let Sent::Call(Question::Void { about, .. }, _) = &call.sent
             && let Heard::Word(Word::Decided(State::Void)) = heard
             && self.record.marks.is_released
-            && about.deadline == self.record.round()
         {
             self.voided_at.push((call.to, about.arbiter));
         }
@@ -53,7 +50,7 @@ impl<W> Payment<W> {
 
 impl<W> Shared<W> {
     /// An open try that a start has found, as it is to be settled.
-    pub fn take_up(&mut self, (mut record, seq): Last, now: Wall) -> Result<Last, String> {
+    pub fn take_up(&mut self, (mut record, seq): Last) -> Result<Last, String> {
         let (member, is_inherited) = (record.from.isd_as, self.book.is_inherited(seq));
         // A key's scope at its arbiter is the sending member, so another's calls would be about another key.
         let is_foreign = member != self.address.isd_as;
@@ -70,7 +67,9 @@ impl<W> Shared<W> {
         }
         (record.marks.is_inherited, record.marks.is_released) = (true, false);
         record.reason = Some(if record.is_held() { HELD } else { OPEN }.to_owned());
-        record.cover_rounds(now);
+        // No clock tells how far the original's rounds have come.
+        let last = record.round().max(record.deadline);
+        record.plan.iter_mut().for_each(|plan| plan.round = Some(last));
         let seq = self.book.put(&record, Stage::Open);
         Ok((record, seq))
     }
@@ -116,7 +115,6 @@ impl<W> Sender<W> {
             // The original may have run on since the instances were last asked.
             self.shared.put(payment, Stage::Open, |record| {
                 (record.marks.is_released, record.reason) = (true, Some(RELEASED.to_owned()));
-                record.cover_rounds(now.wall);
             });
             payment.attempt = Some(Box::new(Attempt::resume(&payment.record)));
             payment.voided_at.clear();
@@ -130,7 +128,6 @@ impl<W> Sender<W> {
         let is_held = self.find(key, now).map(|found| found.map(|it| it.record.is_held()));
         let taken = match (is_held, self.payments.get_mut(key)) {
             (Ok(Some(true)), Some(payment)) => {
-                Arc::make_mut(&mut payment.record).cover_rounds(now.wall);
                 self.shared.adopt(payment);
                 Ok(Wall::default())
             }

@@ -149,7 +149,7 @@ impl<W> Sender<W> {
             shared: Shared::new(book, address, outbox),
         };
         for last in open {
-            let (record, seq) = sender.shared.take_up(last, now.wall)?;
+            let (record, seq) = sender.shared.take_up(last)?;
             let (key, is_stored) = (record.key.clone(), record.kept().is_some());
             let mut payment = Payment::new(record, seq, &sender.claims, now.mono);
             if !is_stored || payment.record.bound.is_some() || payment.record.is_held() {
@@ -191,12 +191,16 @@ impl<W> Sender<W> {
             && let Some(attempt) = &mut payment.attempt
             && let Some(state) = attempt.hear(&payment.record, call.id, heard, &route)
         {
-            // An offer that finds itself void was voided by somebody else, such as a DELETE at another gateway.
+            // An offer that finds itself void was voided by somebody else, such as another gateway with that key.
             let is_void = matches!(call.sent, Sent::Call(Question::Void { .. }, _));
             let is_own_void = is_void && state == State::Void && !is_settled;
             if is_own_void && attempt.pass_over(&payment.record) {
                 Arc::make_mut(&mut payment.record).void_round();
-            } else if is_own_void && payment.record.kept().is_some() {
+            } else if is_own_void && payment.record.kept().is_some()
+                || state == State::Void
+                    && !is_settled
+                    && Arc::make_mut(&mut payment.record).skip_rounds()
+            {
                 self.shared.void_round(payment, now);
             } else {
                 self.shared.decide(payment, (state, enclosed.answer), call, is_settled, now);

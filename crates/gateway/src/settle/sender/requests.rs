@@ -94,7 +94,9 @@ impl<W> Sender<W> {
         }
         shared.widen(payment, &order.to, now);
         let (record, waiting) = (&payment.record, payment.next_deadline());
-        let latest = waiting.max(Some(record.deadline.max(record.voided)));
+        // The voids of an open try's own rounds bar no request.
+        let is_barred = !payment.is_open() || record.voided == EVERY_TRY;
+        let latest = waiting.max(Some(record.deadline)).max(is_barred.then_some(record.voided));
         if order.deadline <= latest || record.state.is_verdict() {
             return Ok(());
         }

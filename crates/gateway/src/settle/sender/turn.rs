@@ -295,11 +295,8 @@ impl<W> Shared<W> {
         if !payment.is_open()
             && let Some((order, ends)) = payment.next.take().map(|next| *next)
             && payment.record.state == State::Void
+            && order.deadline > Some(payment.record.voided)
         {
-            assert!(
-                order.deadline > Some(payment.record.voided),
-                "only a later try follows a void"
-            );
             let (record, seq, attempt) = self.open(order, Some(&payment.record), ends, now)?;
             (payment.record, payment.seq) = (Arc::new(record), seq);
             payment.begin(attempt, now.mono);
@@ -358,6 +355,8 @@ impl<W> Shared<W> {
             kept = record.plan.as_mut().and_then(|plan| plan.kept.take());
             (record.state, record.reason, record.route) = (state, why, route);
             if state == State::Void {
+                // The client's next try must be later than every round.
+                record.void_round();
                 record.voided = record.voided.max(settled.unwrap_or(record.deadline));
                 (record.bound, record.marks.settled) =
                     (None, settled.unwrap_or(record.marks.settled));

@@ -34,10 +34,8 @@ impl<W> Shared<W> {
         let record = Arc::clone(&payment.record);
         let ends = match (&payment.unsent, record.kept()) {
             (Some(attempt), _) => attempt.ends(),
-            (None, Some(kept)) if record.voided < record.deadline => {
-                now.mono + (kept.until - now.wall)
-            }
-            (None, _) => now.mono,
+            (None, Some(kept)) => now.mono + (kept.until - now.wall),
+            (None, None) => now.mono,
         };
         let ready = match () {
             () if record.voided == EVERY_TRY => Err(BY_DELETE.to_owned()),
@@ -171,6 +169,7 @@ impl<W> Shared<W> {
     pub fn void_round(&mut self, payment: &mut Payment<W>, now: Now) {
         let record = Arc::make_mut(&mut payment.record);
         record.void_round();
+        payment.attempt.iter_mut().for_each(|attempt| attempt.end_doubt());
         // An instance whose application hangs would use up the next round too.
         let bound = record.bound.map(|(to, _)| to);
         payment.hung.retain(|&to| Some(to) != bound);

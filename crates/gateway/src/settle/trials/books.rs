@@ -139,6 +139,9 @@ impl Books {
         let of = |payment| self.decided.get(&payment).map(|tries| tries[0]);
         let other = (payment.0, 1 - payment.1);
         let truth = of(payment).or(of(other).filter(|_| it.asked == Asked::Foreign));
+        // A round may be named by a later time than its try.
+        let try_of = |round| self.rounds.get(&(payment, round)).map_or(round, |&it| round.min(it));
+        let truth = truth.map(|(round, state)| (try_of(round), state));
         let was_named = |deadline| {
             let whole = self.rounds.get(&(payment, deadline)).unwrap_or(&deadline);
             self.named.get(&payment).is_some_and(|it| it.contains(whole))

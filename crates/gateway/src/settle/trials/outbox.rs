@@ -307,3 +307,31 @@ fn a_stop_waits_only_a_moment_for_a_stored_message_and_its_client() {
     world.run_for(60 * SECOND);
     assert_eq!(world.count(0..1, State::Acknowledged), 1);
 }
+
+#[test]
+fn the_void_of_an_earlier_try_ends_no_stored_message() {
+    for keeps_log in [true, false] {
+        let mut world = World::new(1, true, HOUR);
+        (world.defers, world.rejects) = (|_, _| true, false);
+        [0, 2].into_iter().try_for_each(|at| world.start(at)).unwrap();
+        let first = world.senders[0].now(world.now).wall + HOUR;
+        world.clients.entry((0, 0)).or_default().to = vec![world.receivers[0].address];
+        let order =
+            super::clients::order(Key::sent("0"), vec![world.receivers[0].address], vec![0].into());
+        let (who, ends) = (((0, 0), Asked::Post(Some(first))), world.now + 2 * SECOND);
+        let order = crate::settle::Order { deadline: Some(first), ..order };
+        world.send(0, |sender, now| sender.offer(who, order, ends, ends, now));
+        world.run_for(10 * SECOND);
+        assert_eq!(world.count(0..1, State::Void), 1);
+        if !keeps_log {
+            (world.senders[0].process, world.senders[0].disk) =
+                (None, crate::log::sim::SimDisk::new(2));
+            world.start(0).unwrap();
+        }
+        world.store(0..1, HOUR - 10 * SECOND + SECOND / 1000, false);
+        world.run_for(60 * SECOND);
+        world.defers = |_, _| false;
+        world.run_for(20 * SECOND);
+        assert_eq!(world.count(0..1, State::Acknowledged), 1, "{keeps_log}");
+    }
+}

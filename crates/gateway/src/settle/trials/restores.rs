@@ -95,19 +95,18 @@ fn one_that_its_receiver_may_have_forgotten_is_sent_only_if_it_is_named() {
 }
 
 #[test]
-fn an_earlier_rounds_void_does_not_hide_a_later_round_from_a_clock_that_is_behind() {
+fn a_second_copy_does_not_take_the_void_of_the_first_for_the_last_word() {
     let mut world = World::new(1, true, DAY);
-    (world.has_two_ledgers, world.rejects, world.defers) = (true, false, |_, _| true);
+    world.defers = |_, _| true;
     [0, 2].into_iter().try_for_each(|at| world.start(at)).unwrap();
     let backup = world.back_up_stored(1);
-    world.run_for(3600 * SECOND);
     world.unreachable = None;
-    world.run_for(20 * SECOND);
-    world.senders[0].epoch = world.senders[0].epoch - 3600 * SECOND;
-    world.restore_sender(backup);
-    world.release_all();
-    world.run_for(20 * SECOND);
-    assert_eq!((world.count(0..1, State::Bound), world.held().len()), (1, 1));
+    for held in [0, 1] {
+        world.restore_sender(backup.backup());
+        world.release_all();
+        world.run_for(20 * SECOND);
+        assert_eq!((world.count(0..1, State::Bound), world.held().len()), (1, held));
+    }
 }
 
 /// The original runs on amid faults after its backup, and so does the copy. Returns how many the copy has sent.
@@ -147,8 +146,6 @@ fn trial(seed: u64) -> Result<usize, String> {
         at_node!(world, at, |node| node.mend());
         world.start(at)?;
     }
-    // The clock is put right, and then the operator finishes.
-    world.senders[0].epoch += DAY;
     for _ in 0..3 {
         world.release_all();
         world.run_for(QUIET);
