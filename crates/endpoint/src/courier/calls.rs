@@ -1,30 +1,18 @@
-//! The calls that wait for answers, and the peers whose policies steer them.
-//!
-//! Only its caller's policy binds a call. But while a path works that the answerer allows too, the call
-//! keeps to such paths: it is **steered**. The sender leaves them when a failover needs that, and the next answer
-//! shows that they work again.
-
-use std::time::Duration;
+//! The calls that wait for answers.
 
 use foldhash::HashMap;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 use super::Answered;
 use crate::Address;
 
-/// Calls are steered anew this often at most.
-const STEER_GAP: Duration = Duration::from_secs(1);
-
-/// Each entry belongs to a call under way, or to a policy that is held.
+/// Each entry belongs to a call under way.
 #[derive(Default)]
 pub(super) struct Calls {
     last_number: u64,
     waiting: HashMap<(Address, u64), oneshot::Sender<Answered>>,
     /// With how many calls each has.
     called: HashMap<Address, usize>,
-    /// With when each was last.
-    pub steered: HashMap<Address, Instant>,
 }
 
 impl Calls {
@@ -62,13 +50,6 @@ impl Calls {
 
     pub fn called(&self) -> Vec<Address> {
         self.called.keys().copied().collect()
-    }
-
-    /// Whether calls to `peer`, which has answered, are to be steered now.
-    pub fn steer(&mut self, peer: Address, now: Instant) -> bool {
-        let is_due = self.steered.get(&peer).is_none_or(|&at| now >= at + STEER_GAP);
-        self.steered.extend(is_due.then_some((peer, now)));
-        is_due
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::wire::{self, twin};
 use super::{Answered, Shared, lock};
@@ -56,13 +56,7 @@ impl Desk {
         let (from, body) = (twin(pending.message.from), &pending.message.body);
         if let Some((number, (reply, answer))) = wire::parse_message(body) {
             let answer = Some(answer.by_way_of(pending.message.networks.clone()));
-            let policy = self.shared.policies.of(twin(from));
-            let mut calls = lock(&self.shared.calls);
-            if policy.is_some() && calls.is_called(from) && calls.steer(from, Instant::now()) {
-                self.shared.endpoint.prefer(from, policy);
-            }
-            calls.answer(from, number, Answered { reply, answer });
-            drop(calls);
+            lock(&self.shared.calls).answer(from, number, Answered { reply, answer });
             // Only now, so that the call's own reply cannot overtake it.
             pending.acknowledge();
         } else if body.starts_with(&[wire::STATEMENT])
@@ -85,7 +79,8 @@ impl Desk {
         if !crate::message::admits(&self.allow, carrier.isd_as) && !is_connected(carrier) {
             return pending.decline();
         }
-        shared.policies.hear(carrier, statement, is_connected, |it| shared.unsteer(twin(it)));
+        let steer = |(it, policy)| shared.endpoint.prefer(twin(it), policy);
+        shared.policies.hear(carrier, statement, is_connected, steer);
         if !statement.asks {
             return drop(pending.acknowledge());
         }

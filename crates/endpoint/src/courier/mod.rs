@@ -245,15 +245,6 @@ impl Answered {
     }
 }
 
-impl Shared {
-    /// Lets the calls to `peer` take every path that this end allows.
-    fn unsteer(&self, peer: Address) {
-        if lock(&self.calls).steered.remove(&peer).is_some() {
-            self.endpoint.prefer(peer, None);
-        }
-    }
-}
-
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         lock(self.calls).end(self.to, self.number);

@@ -81,6 +81,8 @@ struct Endpoint {
     policy: Policy,
     /// The policies that peers have stated.
     peers: BTreeMap<Address, PeerPolicy>,
+    /// Those that only steer.
+    preferred: BTreeMap<Address, PeerPolicy>,
     allow: Vec<IsdAs>,
     opened: Mono,
     is_receiving: bool,
@@ -90,6 +92,12 @@ impl Endpoint {
     /// What binds the packets that it sends to `peer`.
     fn policy_to(&self, peer: Address) -> Policy {
         self.peers.get(&peer).map_or_else(|| self.policy.clone(), |it| self.policy.and(it))
+    }
+
+    /// What they keep to while they can, if that is stricter.
+    fn steering_to(&self, peer: Address) -> Option<Policy> {
+        let preferred = self.preferred.get(&peer).filter(|_| !self.peers.contains_key(&peer))?;
+        Some(self.policy.and(preferred)).filter(|both| *both != self.policy)
     }
 
     fn admits(&self, member: IsdAs) -> bool {
@@ -166,6 +174,7 @@ impl Engine {
                 identity,
                 policy,
                 peers: BTreeMap::new(),
+                preferred: BTreeMap::new(),
                 allow,
                 opened,
                 is_receiving: true,
@@ -212,7 +221,12 @@ impl Engine {
         now: Now,
     ) {
         self.sender.cx.now = now;
-        self.sender.prefer(number, peer, policy);
+        let Some(endpoint) = self.sender.cx.endpoints.get_mut(&number) else { return };
+        match policy {
+            Some(policy) => endpoint.preferred.insert(peer, policy),
+            None => endpoint.preferred.remove(&peer),
+        };
+        self.sender.reroute(number);
     }
 
     /// Whether the host may send its own questions over `path`: it has endpoints, and each one's policy allows that.

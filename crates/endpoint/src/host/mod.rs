@@ -437,8 +437,8 @@ impl Endpoint {
         self.crew.tell_all(|| Command::SetPeerPolicy(number, life.clone(), peer, policy.clone()));
     }
 
-    /// Has what goes to the host of `peer`, with which this endpoint has a session, keep to those of its paths that
-    /// `policy` allows. That binds nothing, and ends as soon as a failover needs another path.
+    /// Has what goes to `peer` keep to the paths that `policy` allows, for as long as one of them works.
+    /// It is kept, and costs, as with [`set_peer_policy`](Self::set_peer_policy), which overrides it.
     pub fn prefer(&self, peer: Address, policy: Option<PeerPolicy>) {
         self.crew.tell_all(|| Command::Prefer(self.address.endpoint, peer, policy.clone()));
     }

@@ -14,7 +14,7 @@ use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use self::stated::Stated;
+use self::stated::{Binding, Stated};
 pub use self::statement::{Mark, Statement};
 use crate::directory::NoPaths;
 use crate::{
@@ -29,7 +29,7 @@ pub const TELLING: Duration = Duration::from_secs(2);
 pub struct Policies {
     /// The endpoint that they bind.
     bound: Arc<Endpoint>,
-    /// A second endpoint, which only the own policy binds. It carries nothing but statements, where
+    /// A second endpoint, which the far ends' policies only steer. It carries nothing but statements, also where
     /// no path that both ends allow will, since those may be what ends that.
     herald: Endpoint,
     tag: u8,
@@ -92,11 +92,6 @@ impl Policies {
         Some([self.mark(), self.stated().mark(peer)?])
     }
 
-    /// What `peer` has stated, if that forbids anything.
-    pub(crate) fn of(&self, peer: Address) -> Option<PeerPolicy> {
-        self.stated().policy(peer)
-    }
-
     /// Whether more than the own policy binds what goes to `peer`.
     pub fn is_bound_by(&self, peer: Address) -> bool {
         self.stated().mark(peer) != Some(Mark::NO_POLICY)
@@ -155,11 +150,11 @@ impl Policies {
         peer: Address,
         statement: &Statement,
         is_connected: impl Fn(Address) -> bool,
-        mut changed: impl FnMut(Address),
+        mut changed: impl FnMut((Address, Option<PeerPolicy>)),
     ) -> bool {
-        let bind = |(peer, policy)| {
-            self.bound.set_peer_policy(peer, policy);
-            changed(peer);
+        let bind = |(peer, policy): Binding| {
+            self.bind(peer, policy.clone());
+            changed((peer, policy));
         };
         let taken = self.stated().take((peer, statement), is_connected, Instant::now(), bind);
         if let Err(error) = &taken {
@@ -182,8 +177,13 @@ impl Policies {
     /// The end at `peer` runs a release that states no policy. So what an earlier one there stated is void.
     pub fn unbind(&self, peer: Address) {
         if self.stated().forget(peer, Instant::now()) {
-            self.bound.set_peer_policy(peer, None);
+            self.bind(peer, None);
         }
+    }
+
+    fn bind(&self, peer: Address, policy: Option<PeerPolicy>) {
+        self.bound.set_peer_policy(peer, policy.clone());
+        self.herald.prefer(peer, policy);
     }
 
     fn stated(&self) -> MutexGuard<'_, Stated> {

@@ -58,13 +58,6 @@ impl Stated {
         end.map_or(Some(Mark::NO_POLICY), |end| Some(Mark::of(end.version, end.text.as_ref()?)))
     }
 
-    /// The policy that is held for `peer`, if it forbids anything.
-    pub fn policy(&self, peer: Address) -> Option<PeerPolicy> {
-        let share = self.members.get(&peer.isd_as)?;
-        let text = share.ends.get(&peer)?.text.as_ref().filter(|text| !text.is_empty())?;
-        share.policies.get(text).map(|(policy, _)| policy.clone())
-    }
-
     /// Takes a statement of `peer`, unless a later one is held. Ends that are neither `is_connected`
     /// nor recent make room for it.
     pub fn take(

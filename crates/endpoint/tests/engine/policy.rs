@@ -233,8 +233,7 @@ fn preferred_paths_are_left_in_time_if_all_are_lossy_narrow_or_slow() {
 }
 
 #[test]
-#[should_panic = "left == right"]
-fn known_issue_a_stall_is_no_reason_to_leave_the_last_preferred_path() {
+fn a_stall_is_no_reason_to_leave_the_last_preferred_path() {
     for (rtt, gap) in [(2, 5), (2, 500), (40, 20)] {
         let mut world = with_preference(rtt);
         world.link(4).faults = [Fault::CUT; 2];
@@ -248,8 +247,7 @@ fn known_issue_a_stall_is_no_reason_to_leave_the_last_preferred_path() {
 }
 
 #[test]
-#[should_panic = "left == right"]
-fn known_issue_a_peer_returns_to_a_preferred_path_that_works_again() {
+fn a_peer_returns_to_a_preferred_path_that_works_again() {
     for is_stall in [true, false] {
         let mut world = with_preference(20);
         match is_stall {
@@ -265,23 +263,97 @@ fn known_issue_a_peer_returns_to_a_preferred_path_that_works_again() {
     }
 }
 
-#[test]
-#[should_panic = "left == right"]
-fn known_issue_a_route_with_no_preferred_path_asks_for_more_and_takes_one_at_once() {
-    let mut world = diamond();
-    let (_, route) = *world.routes.last().unwrap();
-    let give = |world: &mut World, policy| {
-        let (paths, now) = (world.paths(ALICE, BOB, &policy), world.now);
-        world.host(ALICE).set_paths(route, Ok(paths.into()), now);
-    };
-    give(&mut world, without(FAR));
+fn prefer_far(world: &mut World) {
     let now = world.now;
     world.host(ALICE).prefer(0, World::address(BOB), stated(&without(NEAR)), now);
-    stream(&mut world, 100, ms(100), SECOND);
-    assert_eq!(world.pleas.len(), 1);
-    give(&mut world, Policy::default());
     world.link(1).packets = 0;
+}
+
+#[test]
+fn a_preferred_path_that_the_route_lacks_is_looked_up_before_anything_leaves() {
+    let mut world = diamond();
+    let (paths, now) = (world.paths(ALICE, BOB, &without(FAR)), world.now);
+    let (_, route) = *world.routes.last().unwrap();
+    world.host(ALICE).set_paths(route, Ok(paths.into()), now);
+    prefer_far(&mut world);
     stream(&mut world, 100, ms(200), SECOND);
     assert_eq!(world.link(1).packets, 0);
     assert_all_delivered(&world, SECOND);
+}
+
+#[test]
+fn a_preferred_path_that_turns_up_later_is_taken_at_once() {
+    let mut world = diamond();
+    prefer_far(&mut world);
+    world.run(SECOND);
+    let give = |world: &mut World, policy| {
+        for (_, route) in world.routes.clone().into_iter().filter(|it| it.0 == ALICE) {
+            let (paths, now) = (world.paths(ALICE, BOB, &policy), world.now);
+            world.host(ALICE).set_paths(route, Ok(paths.into()), now);
+        }
+    };
+    give(&mut world, without(FAR));
+    stream(&mut world, 100, ms(100), SECOND);
+    give(&mut world, Policy::default());
+    assert!(std::mem::take(&mut world.link(1).packets) > 0);
+    stream(&mut world, 100, ms(200), SECOND);
+    assert_eq!(world.link(1).packets, 0);
+    assert_all_delivered(&world, SECOND);
+}
+
+#[test]
+fn a_preference_outlasts_its_session_and_a_new_policy() {
+    let mut world = diamond();
+    prefer_far(&mut world);
+    world.run(900 * SECOND);
+    stream(&mut world, 100, ms(200), SECOND);
+    let now = world.now;
+    world.host(ALICE).set_policy(0, without(IsdAs::new(9, 9)), now);
+    stream(&mut world, 100, ms(200), SECOND);
+    assert_eq!(world.link(1).packets, 0);
+    assert_all_delivered(&world, SECOND);
+}
+
+#[test]
+fn only_the_copy_of_a_protected_message_leaves_the_one_preferred_path() {
+    let mut world = diamond();
+    prefer_far(&mut world);
+    stream(&mut world, 100, ms(200), SECOND);
+    for copies in 1..=3 {
+        let message = world.send_as(ALICE, BOB, 100, |it| it.protected = true);
+        stream(&mut world, 100, ms(200), SECOND);
+        assert_eq!(world.messages[message].packets.len(), 2);
+        assert_eq!(world.link(1).packets, 2 * copies, "each has a receipt");
+    }
+    assert_all_delivered(&world, SECOND);
+}
+
+#[test]
+fn slight_loss_is_no_reason_to_leave_the_last_preferred_path() {
+    for (rtt, gap) in [(2, 5), (40, 20), (90, 20), (90, 200), (160, 20)] {
+        let mut world = with_preference(rtt);
+        world.link(4).faults = [Fault::CUT; 2];
+        stream(&mut world, 2425, ms(gap), 2 * SECOND);
+        world.link(6).faults = [Fault { loss: 0.01, ..Fault::default() }; 2];
+        stream(&mut world, 2425, ms(gap), 60 * SECOND);
+        world.run(SECOND);
+        assert_all_delivered(&world, SECOND);
+        assert_eq!(world.link(1).packets, 0, "at {rtt} ms, with gaps of {gap} ms");
+    }
+}
+
+#[test]
+fn a_heavy_loss_on_the_last_preferred_path_is_left_within_a_second_and_for_good() {
+    for (rtt, gap) in [(2, 5), (2, 200), (40, 20), (90, 20), (90, 200), (160, 20), (260, 20)] {
+        let mut world = with_preference(rtt);
+        world.link(4).faults = [Fault::CUT; 2];
+        stream(&mut world, 1028, ms(gap), 12 * SECOND);
+        world.link(6).faults[0].loss = 0.25;
+        let first = world.messages.len();
+        stream(&mut world, 1028, ms(gap), 60 * SECOND);
+        let messages = || world.messages[first..].iter();
+        let lost = messages().find(|it| it.resent_at.is_some()).unwrap().submitted;
+        let stayed = messages().filter_map(|it| it.last_use(6)).max().unwrap() - lost;
+        assert!(stayed < SECOND, "{stayed:?} at {rtt} ms, with gaps of {gap} ms");
+    }
 }

@@ -20,6 +20,10 @@ pub(super) struct Judged {
     pub place: usize,
     pub key: Option<PathKey>,
     pub is_current: bool,
+    /// The peer has a [`preference`](super::preference), which allows it.
+    pub is_shared: bool,
+    /// Its own packets have shown a heavy loss.
+    pub is_lossy: bool,
     /// Its usual round trip, and how much slower it has been measured.
     pub delay: f32,
     pub surplus: f32,
@@ -192,19 +196,21 @@ impl Peer {
                 has_answered: !record.is_failing() && record.passed >= since.max(Mono(1)),
                 is_awaited: state.awaited > 0 && record.missed < search.widened,
                 lost: record.lost,
+                is_lossy: record.is_lossy(),
                 used_at: state.used_at,
                 ..it
             })
         };
         let mut paths = keys.into_iter().enumerate().filter_map(judge).collect();
-        self.keep_preferred(&mut paths, cx);
+        self.keep_shared(&mut paths, cx);
         paths
     }
 
     fn judge_parts(&self, place: usize, node_delay: Duration, cx: &Context) -> Option<Judged> {
         let (route, estimate) = (&cx.routes.all[self.route], &cx.health.estimate);
         let candidate = Some(&route.candidates[place]).filter(|it| cx.now.wall < it.expiry)?;
-        let (mut it, mut hash) = (Judged { place, ..Judged::default() }, self.steering.salt);
+        let mut it = Judged { place, is_shared: candidate.is_shared, ..Judged::default() };
+        let mut hash = self.steering.salt;
         it.is_noticed = cx.links.is_any_reported(route.links(place));
         if it.is_noticed && route.links(place).iter().any(|&id| cx.links[id].down) {
             return None;

@@ -128,8 +128,11 @@ impl Sender {
     fn join(&mut self, key: SessionKey) {
         let cx = &mut self.cx;
         let session = &mut cx.sessions[key];
-        let (host, policy) = (session.to.host, &cx.endpoints[&session.from].policy_to(session.to));
-        let route = cx.routes.find_or_want(session.to.isd_as, policy);
+        let (host, endpoint) = (session.to.host, &cx.endpoints[&session.from]);
+        let mut route = cx.routes.find_or_want(session.to.isd_as, &endpoint.policy_to(session.to));
+        if let Some(both) = endpoint.steering_to(session.to) {
+            route = cx.routes.steer(route, both, &mut cx.links, cx.now.mono);
+        }
         let salt = self.random.u32(..);
         let new = || self.peers.insert_with_key(|key| Peer::new(key, route, host, salt));
         let joined = *cx.routes.all[route].peers.entry(host).or_insert_with(new);

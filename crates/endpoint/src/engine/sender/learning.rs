@@ -57,7 +57,7 @@ impl Peer {
         let is_timely = !is_late || now - sent.at < GRACE;
         if is_late && is_timely {
             health.estimate.withdraw(|path, at| (path, at) == (sent.path, sent.at));
-            state.record.lost = state.record.lost.saturating_sub(1);
+            state.record.take_back();
             if steering.is_message(sent) {
                 steering.suspects.withdraw(&state.parts, sent.at);
             }
@@ -133,7 +133,7 @@ impl Peer {
         if estimate.blame(sent.path, parts, sent.at, sent.size) {
             let wholes = parts.iter().filter(|&&id| !matches!(cx.links[id].name, Name::Link(_)));
             wholes.for_each(|&id| estimate.fails_whole(id));
-            (state.record.lost, state.record.run) = (state.record.lost.saturating_add(1), 0);
+            state.record.count_loss();
         }
         if is_message {
             let unavoidable = &cx.routes.all[self.route].unavoidable;

@@ -1,74 +1,179 @@
-//! Keeping to the paths that a peer prefers, for as long as that costs no failover.
+//! Keeping to the paths that a peer prefers, for as long as one of them works.
 //!
-//! Its route has the other paths all the same, so leaving the preferred ones needs no lookup and no new search.
+//! A stall of either host looks like a failure of every path, and only a packet on another path could tell them
+//! apart at once. So a doubt must outlast a stall before those are used. They are in the route all along, and need no
+//! lookup then. A [`trial`](super::trial) brings the peer back. See `journal/keeping-to-shared-paths.md`.
 
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::{PeerPolicy, Policy};
 
 use super::choice::{Judged, Paths};
+use super::flight::{Cargo, Sent};
 use super::peer::Peer;
-use super::tuning::UNCONFIRMED;
-use super::{Context, PROMISE, Sender};
-use crate::{Address, EndpointId};
+use super::tuning::{FEW, RETRY, UNCONFIRMED};
+use super::{Context, PROMISE};
 
-/// Once a search has tried them, no rung that would end later than this keeps to them. A shorter silence may be a stall.
+/// A shorter trouble may be a stall. The rest of promise 4's second is enough for a search of the other paths.
 const PATIENCE: Duration = Duration::from_millis(PROMISE.as_millis() as u64 / 3);
 /// A path that is so much slower than usual, or holds messages for so long, has a queue that a spare may lack.
-const MOST_WAIT: Duration = Duration::from_millis(PROMISE.as_millis() as u64 / 5);
+const MOST_WAIT: f32 = PROMISE.as_secs_f32() / 5.0;
 
 #[derive(Default)]
 pub(super) struct Preference {
-    policy: Option<PeerPolicy>,
-    /// Once one has been given up, none is taken before this, since a bad path may still pass a packet.
-    not_before: Mono,
-    /// The paths that it kept out have yet to be probed.
-    lacks_probes: bool,
+    /// The paths that it keeps out, if the peer is sent protected messages. Their copies may take one.
+    pub kept_out: Vec<Judged>,
+    standing: Standing,
+    /// It has returned to its paths, and they are on probation until then.
+    probation: Mono,
+    /// For how long they were last left at least.
+    held_for: Duration,
 }
 
-impl Sender {
-    pub fn prefer(&mut self, from: EndpointId, to: Address, policy: Option<PeerPolicy>) {
-        let Some(&session) = self.flows.get(&(from, to)) else { return };
-        let (now, steering) =
-            (self.cx.now.mono, &mut self.peers[self.cx.sessions[session].peer].steering);
-        if now >= steering.preference.not_before && steering.preference.policy != policy {
-            (steering.preference.policy, steering.plan_at) = (policy, now);
+#[derive(Clone, Copy, Default)]
+enum Standing {
+    #[default]
+    Kept,
+    /// None of its paths has seemed sound `since` then. They are judged again when that is `due`.
+    Doubted { since: Mono, due: Mono },
+    /// All paths are used, `until` then at least. The search has yet to take in the others, if that is `due`.
+    Left { until: Mono, due: Mono },
+}
+
+/// What has waited `since` then still has time for a probe of the other paths, and for its way.
+fn last_chance(since: Mono, rto: Duration) -> Mono {
+    since + PROMISE - rto * 3 / 2
+}
+
+impl Preference {
+    /// A narrow line passes any trial once it has been left. It shows by a queue, or by failing again.
+    fn left(&mut self, is_queued: bool, now: Mono) -> Standing {
+        self.held_for = match now < self.probation {
+            _ if is_queued => UNCONFIRMED,
+            true => (2 * self.held_for).clamp(PROMISE, UNCONFIRMED),
+            false => Duration::ZERO,
+        };
+        Standing::Left { until: now + self.held_for, due: now }
+    }
+
+    #[inline]
+    pub fn due(&self) -> Mono {
+        match self.standing {
+            Standing::Kept => Mono::NEVER,
+            Standing::Doubted { due, .. } | Standing::Left { due, .. } => due,
         }
     }
 }
 
 impl Peer {
-    /// Leaves only the preferred `paths`, or else gives the preference up.
-    pub fn keep_preferred(&mut self, paths: &mut Paths, cx: &Context) {
-        let Some(policy) = &self.steering.preference.policy else { return };
-        let (now, route, policy) =
-            (cx.now.mono, &cx.routes.all[self.route], Policy::default().and(policy));
-        let is_preferred = |it: &Judged| policy.check(route.path(it.place).hops()).is_ok();
-        let preferred: Paths = paths.iter().copied().filter(is_preferred).collect();
-        let is_sound = |it: &&Judged| {
-            let wait = it.surplus + self.toll(it.place, cx).as_secs_f32();
-            !it.is_noticed && !it.is_convicted() && wait < MOST_WAIT.as_secs_f32()
-        };
-        let (sound, search) = (preferred.iter().filter(is_sound).count(), &self.steering.search);
-        let has_spare = preferred.iter().filter(is_sound).any(|it| it.key != Some(search.lost_on));
-        let is_spent =
-            (search.rung > 1 || !has_spare) && now + self.rto(cx) > search.since + PATIENCE;
-        if sound <= usize::from(self.steering.is_protected)
-            || self.is_searching() && (search.is_late || is_spent)
-            || now < self.steering.greeted.1
-        {
-            self.steering.preference =
-                Preference { policy: None, not_before: now + UNCONFIRMED, lacks_probes: true };
-        } else {
-            *paths = preferred;
+    /// Leaves only the shared `paths` of a steered route, unless none of them works.
+    pub fn keep_shared(&mut self, paths: &mut Paths, cx: &Context) {
+        let Some(sources) = cx.routes.all[self.route].sources else { return };
+        let source = &cx.routes.all[sources.shared];
+        let is_sought = source.paths.is_empty() && source.lack.is_none();
+        let shared: Paths = paths.iter().copied().filter(|it| it.is_shared).collect();
+        let standing = self.standing(&shared, is_sought, cx);
+        let (is_protected, preference) =
+            (self.steering.is_protected, &mut self.steering.preference);
+        let before = std::mem::replace(&mut preference.standing, standing);
+        preference.kept_out.clear();
+        if !matches!(standing, Standing::Left { .. }) {
+            preference.kept_out.extend(paths.iter().filter(|it| is_protected && !it.is_shared));
+            *paths = shared;
+            if matches!(before, Standing::Left { .. }) {
+                preference.probation = cx.now.mono + UNCONFIRMED;
+            }
         }
     }
 
-    /// Lets the paths that a preference has kept out catch up with the search.
-    pub fn probe_unpreferred(&mut self, cx: &mut Context) {
-        if std::mem::take(&mut self.steering.preference.lacks_probes) {
-            self.probe_new_paths(cx);
+    /// What becomes of the preference, by what is known of the `shared` paths. A lookup of more `is_sought`.
+    fn standing(&mut self, shared: &[Judged], is_sought: bool, cx: &Context) -> Standing {
+        let (now, steering) = (cx.now.mono, &self.steering);
+        let is_silent = steering.greeted.0 > 0
+            || self.is_searching() && shared.iter().all(|it| !it.has_answered);
+        // On a long path no rate is measured within promise 4's second.
+        let is_far = self.current().is_some() && self.rto(cx) > RETRY;
+        let is_lossy = |it: &Judged| it.is_lossy || is_far && it.is_convicted();
+        let delivers = |it: &Judged| !is_silent && !it.is_noticed && !is_lossy(it);
+        // Only the round trips of packets count that left `from` then on.
+        let is_quick = |it: &Judged, from: Mono| {
+            let counts = it.key.is_some_and(|key| cx.paths[key].record.sampled >= from);
+            self.toll(it.place, cx).as_secs_f32() + if counts { it.surplus } else { 0.0 }
+                < MOST_WAIT
+        };
+        let is_sound = |it: &Judged| delivers(it) && is_quick(it, Mono(0));
+        let since = match steering.preference.standing {
+            left @ Standing::Left { until, .. } => {
+                // Nothing speaks against a path that is new or forgotten, or has answered its latest packet.
+                let is_clean = |key| cx.paths[key].answered >= cx.paths[key].used_at;
+                let is_proved = |it: &Judged| match it.has_answered {
+                    _ if !is_sound(it) => false,
+                    true => it.owed == 0 || usize::from(it.lost) < FEW,
+                    false => it.owed == 0 && it.key.is_none_or(is_clean),
+                };
+                return if now >= until && shared.iter().any(is_proved) {
+                    Standing::Kept
+                } else {
+                    left
+                };
+            }
+            _ if shared.iter().any(is_sound) => return Standing::Kept,
+            Standing::Doubted { since, .. } => since,
+            Standing::Kept if self.is_searching() => steering.search.since,
+            Standing::Kept if is_silent => now - self.rto(cx),
+            Standing::Kept => now,
+        };
+        // No stall explains a report, or losses that are too old to be taken back.
+        let has_hope = |it: &Judged| !(it.is_noticed || is_lossy(it) && it.is_barred());
+        let has_spare = shared.iter().filter(|it| !it.is_noticed).count() > 1;
+        let due = self.end_of_patience(since, has_spare, cx);
+        if (is_sought || shared.iter().any(has_hope)) && now < due {
+            Standing::Doubted { since, due }
+        } else if shared.iter().any(|it| delivers(it) && is_quick(it, since + PATIENCE)) {
+            Standing::Doubted { since, due: Mono::NEVER }
+        } else {
+            let is_queued = shared.iter().any(delivers);
+            self.steering.preference.left(is_queued, now)
+        }
+    }
+
+    /// When a doubt ends that began `since` then. A shared spare has its try first, and all a second, if there is time.
+    fn end_of_patience(&self, since: Mono, has_spare: bool, cx: &Context) -> Mono {
+        let now = cx.now.mono;
+        let rto = self.current().map_or(RETRY, |key| cx.paths[key].rtt.rto(&cx.rtt, now));
+        let reported = self.lasting_strain(cx).max(self.socket_wait.at(now));
+        let latest = last_chance(since, rto);
+        let tries = rto * (1 + u32::from(has_spare));
+        latest.min(since + (tries + rto).clamp(PATIENCE, PROMISE / 2).max(tries) + reported)
+    }
+
+    /// Gives all paths to the last try of a message that has been `resent` in vain.
+    pub fn allow_last_tries(&mut self, resent: &[Sent], cx: &Context) {
+        let (now, preference) = (cx.now.mono, &self.steering.preference);
+        let is_last = |sent: &Sent| match sent.cargo {
+            Cargo::Lead(piece) if piece.losses > 0 && !piece.is_ask && !piece.is_large => {
+                let message = cx.messages.get(piece.message);
+                message.is_some_and(|it| now >= last_chance(it.submitted, self.rto(cx)))
+            }
+            _ => false,
+        };
+        if cx.routes.all[self.route].sources.is_some()
+            && !matches!(preference.standing, Standing::Left { .. })
+            && resent.iter().any(is_last)
+            && !self.is_overloaded(cx)
+        {
+            self.steering.preference.standing = self.steering.preference.left(false, now);
+        }
+    }
+
+    /// Ends a doubt, and lets the paths that the preference has kept out catch up with the search.
+    pub fn review_preference(&mut self, cx: &mut Context) {
+        let mut others = self.plan(cx);
+        if let Standing::Left { due, .. } = &mut self.steering.preference.standing {
+            *due = Mono::NEVER;
+            self.log("the shared paths are left", self.current(), cx);
+            others.retain(|it| !it.is_shared);
+            self.take_in(&others, cx);
         }
     }
 }

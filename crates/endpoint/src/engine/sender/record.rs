@@ -7,7 +7,7 @@ use tessa_clock::Mono;
 use super::PROMISE;
 use super::estimate::speaks_for;
 use super::rtt::LEAST_MARGIN;
-use super::tuning::PROOF;
+use super::tuning::{PROOF, STRIKE, STRIKES};
 
 /// All times are when a packet left.
 #[derive(Clone, Copy, Default)]
@@ -24,6 +24,8 @@ pub(super) struct Record {
     /// Its losses since it last had half a proof of answers in a row, and its answers since the last.
     pub lost: u8,
     pub run: u8,
+    /// Page's test for a heavy loss: each loss adds [`STRIKE`], and each answer takes one off.
+    strikes: u8,
     /// Its round trip of late, and the least since it was compared with another path.
     pub rtt: Duration,
     pub least_rtt: Duration,
@@ -34,6 +36,23 @@ impl Record {
     /// Whether the last that is known of it is a loss.
     pub fn is_failing(&self) -> bool {
         self.failing.is_some()
+    }
+
+    /// Whether it loses too much for chance.
+    pub fn is_lossy(&self) -> bool {
+        self.strikes >= STRIKES
+    }
+
+    /// Counts a loss that no queue or report explains.
+    pub fn count_loss(&mut self) {
+        (self.lost, self.run) = (self.lost.saturating_add(1), 0);
+        self.strikes = (self.strikes + STRIKE).min(STRIKES + PROOF as u8 / 2);
+    }
+
+    /// That packet was only late.
+    pub fn take_back(&mut self) {
+        (self.lost, self.strikes) =
+            (self.lost.saturating_sub(1), self.strikes.saturating_sub(STRIKE));
     }
 
     /// The size of that loss.
@@ -49,6 +68,7 @@ impl Record {
             return;
         }
         self.run = self.run.saturating_add((sent > self.passed).into());
+        self.strikes = self.strikes.saturating_sub((sent > self.passed).into());
         self.passed_size = if sent > self.passed { size } else { size.max(self.passed_size) };
         self.passed = sent;
         self.failing.take_if(|_| is_late || sent >= self.missed);

@@ -32,6 +32,7 @@ impl Sender {
         let Some(route) = self.cx.routes.all.get_mut(key) else { return };
         route.lack = found.as_ref().err().cloned();
         let lack = route.lack.clone().filter(|lack| !lack.is_transient());
+        let steered = route.steered.clone();
         self.replace(key, found.unwrap_or_default());
         let peers = self.cx.routes.all[key].peers.values();
         let sessions = peers.flat_map(|&peer| self.peers[peer].sessions.iter().copied());
@@ -43,10 +44,17 @@ impl Sender {
                 self.cx.wake_by(key, self.cx.now.mono);
             }
         }
+        for key in steered {
+            if let Some(sources) = self.cx.routes.all.get(key).and_then(|it| it.sources) {
+                self.set_paths(key, self.cx.routes.gather(sources));
+            }
+        }
     }
 
     pub fn last_use(&self, key: RouteKey) -> Mono {
-        let peers = self.cx.routes.all.get(key).into_iter().flat_map(|route| route.peers.values());
+        let (all, route) = (&self.cx.routes.all, self.cx.routes.all.get(key));
+        let steered = route.into_iter().flat_map(|it| &it.steered).map(|&it| &all[it]);
+        let peers = steered.chain(route).flat_map(|route| route.peers.values());
         peers.map(|&peer| self.peers[peer].carried_at).max().unwrap_or_default()
     }
 
@@ -130,7 +138,8 @@ impl Sender {
         let (links, estimate) = (&self.cx.links, &self.cx.health.estimate);
         let is_avoided =
             |id: PartId| links[id].is_reported() || estimate.convicted_at(id).is_some();
-        let routes = self.cx.routes.all.values().map(|route| {
+        // A steered route speaks for its sources.
+        let routes = self.cx.routes.all.values().filter(|it| it.steered.is_empty()).map(|route| {
             let is_sound = |&it: &usize| !route.links(it).iter().any(|&id| is_avoided(id));
             let sound = (0..route.candidates.len()).filter(is_sound).count();
             RouteStatus {

@@ -1,5 +1,6 @@
 //! The paths to one network under one policy, and the state of those that a peer has used.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -61,7 +62,8 @@ pub(super) struct Routes {
     pub requests: VecDeque<Request>,
     /// The router that owns each of this network's interfaces.
     pub routers: BTreeMap<IfId, SocketAddr>,
-    by_purpose: BTreeMap<(IsdAs, Policy), RouteKey>,
+    /// The second policy is that of both ends, for a route that it steers.
+    by_purpose: BTreeMap<(IsdAs, Policy, Option<Policy>), RouteKey>,
     /// Routes that have lost their last peer, and until when each is kept.
     unused: VecDeque<(Mono, RouteKey)>,
 }
@@ -70,7 +72,11 @@ pub(super) struct Routes {
 pub(super) struct Route {
     pub dst: IsdAs,
     pub policy: Policy,
-    /// As the directory gave them, fastest first.
+    /// Where a steered route has its paths from. Any other has them from the directory.
+    pub sources: Option<Sources>,
+    /// The steered routes of which it is a source.
+    pub steered: Vec<RouteKey>,
+    /// As the directory gave them, fastest first, and for a steered route one source after the other.
     pub paths: Arc<[Path]>,
     /// Why there are no paths, once the directory has said.
     pub lack: Option<NoPaths>,
@@ -87,8 +93,17 @@ pub(super) struct Route {
     pub unavoidable: Vec<PartId>,
 }
 
+/// The routes under this end's policy, and under both ends'. The first may have none of the second's paths.
+#[derive(Clone, Copy)]
+pub(super) struct Sources {
+    pub own: RouteKey,
+    pub shared: RouteKey,
+}
+
 pub(super) struct Candidate {
     pub expiry: Wall,
+    /// Its route is steered, and both ends allow it.
+    pub is_shared: bool,
     /// Twice the announced latency.
     pub announced: Duration,
     /// The networks on it. Each delays a packet about as much, whether by a host or a router.
@@ -153,20 +168,64 @@ impl PathState {
 
 impl Routes {
     pub fn find_or_want(&mut self, dst: IsdAs, policy: &Policy) -> RouteKey {
-        *self.by_purpose.entry((dst, policy.clone())).or_insert_with(|| {
+        *self.by_purpose.entry((dst, policy.clone(), None)).or_insert_with(|| {
             let route = self.all.insert(Route { dst, policy: policy.clone(), ..Route::default() });
             self.requests.push_back(Request::Want { route, dst, policy: policy.clone() });
             route
         })
     }
 
-    /// Forgets a peer. The route outlasts its last one, if it has paths.
+    /// The route that has the paths of `own`, and [prefers](super::preference) those that `both` allows.
+    pub fn steer(&mut self, own: RouteKey, both: Policy, known: &mut Links, now: Mono) -> RouteKey {
+        let (dst, policy) = (self.all[own].dst, self.all[own].policy.clone());
+        let shared = self.find_or_want(dst, &both);
+        let Entry::Vacant(entry) = self.by_purpose.entry((dst, policy.clone(), Some(both))) else {
+            return self.all[shared].steered[0];
+        };
+        let sources = Some(Sources { own, shared });
+        let key =
+            *entry.insert(self.all.insert(Route { dst, policy, sources, ..Route::default() }));
+        [own, shared].into_iter().for_each(|it| self.all[it].steered.push(key));
+        let found = self.gather(Sources { own, shared });
+        self.all[key].lack = found.as_ref().err().cloned();
+        self.replace(key, found.unwrap_or_default(), known, now);
+        key
+    }
+
+    /// What has been found for a steered route's sources.
+    pub fn gather(&self, sources: Sources) -> Result<Arc<[Path]>, NoPaths> {
+        let (own, shared) = (&self.all[sources.own], &self.all[sources.shared]);
+        let is_new = |path: &&Path| own.paths.iter().all(|it| it.hops() != path.hops());
+        match own.lack.clone().filter(|_| shared.paths.is_empty()) {
+            Some(lack) => Err(lack),
+            None => {
+                Ok(own.paths.iter().chain(shared.paths.iter().filter(is_new)).cloned().collect())
+            }
+        }
+    }
+
+    /// Asks the directory for paths that `avoid` some links.
+    pub fn want_more(&mut self, key: RouteKey, avoid: &[(IsdAs, IfId)]) {
+        let routes = self.all[key].sources.map_or(vec![key], |it| vec![it.shared, it.own]);
+        let more = |route| Request::More { route, avoid: avoid.to_vec() };
+        self.requests.extend(routes.into_iter().map(more));
+    }
+
+    /// Forgets a peer.
     pub fn leave(&mut self, key: RouteKey, host: SocketAddr, now: Mono) {
+        self.all[key].peers.remove(&host);
+        self.linger(key, now);
+    }
+
+    /// A route outlasts its last user, if it has paths that would take a lookup.
+    fn linger(&mut self, key: RouteKey, now: Mono) {
         let route = &mut self.all[key];
-        route.peers.remove(&host);
-        if route.peers.is_empty() && route.paths.is_empty() {
-            self.release(key);
-        } else if route.peers.is_empty() {
+        if route.is_used() {
+            return;
+        }
+        if route.paths.is_empty() || route.sources.is_some() {
+            self.release(key, now);
+        } else {
             route.kept_until = now + LINGER;
             self.unused.push_back((route.kept_until, key));
         }
@@ -175,8 +234,8 @@ impl Routes {
     /// Lets go of the routes that have had no peer for a while.
     pub fn release_unused(&mut self, now: Mono) {
         while let Some((_, key)) = self.unused.pop_front_if(|(until, _)| *until <= now) {
-            if self.all.get(key).is_some_and(|it| it.peers.is_empty() && it.kept_until <= now) {
-                self.release(key);
+            if self.all.get(key).is_some_and(|it| !it.is_used() && it.kept_until <= now) {
+                self.release(key, now);
             }
         }
     }
@@ -185,16 +244,23 @@ impl Routes {
         self.unused.front().map_or(Mono::NEVER, |&(until, _)| until)
     }
 
-    fn release(&mut self, key: RouteKey) {
-        if let Some(route) = self.all.remove(key) {
-            self.by_purpose.remove(&(route.dst, route.policy));
-            self.requests.push_back(Request::Release(key));
+    fn release(&mut self, key: RouteKey, now: Mono) {
+        let Some(route) = self.all.remove(key) else { return };
+        let both = route.sources.map(|it| self.all[it.shared].policy.clone());
+        self.by_purpose.remove(&(route.dst, route.policy, both));
+        let Some(Sources { own, shared }) = route.sources else {
+            return self.requests.push_back(Request::Release(key));
+        };
+        for source in [own, shared] {
+            self.all[source].steered.retain(|&it| it != key);
+            self.linger(source, now);
         }
     }
 
     /// Gives a route new paths. Only those that its policy permits become candidates, whatever the
     /// directory handed over.
     pub fn replace(&mut self, key: RouteKey, paths: Arc<[Path]>, known: &mut Links, now: Mono) {
+        let both = self.all[key].sources.map(|it| self.all[it.shared].policy.clone());
         let route = &mut self.all[key];
         (route.candidates, route.parts) = (Vec::with_capacity(paths.len()), Vec::new());
         let bottlenecks = bottlenecks(&paths);
@@ -234,6 +300,7 @@ impl Routes {
             }
             route.candidates.push(Candidate {
                 expiry: path.expiry(),
+                is_shared: both.as_ref().is_some_and(|it| it.check(hops).is_ok()),
                 announced: path.latency() * 2,
                 nodes: hops.len() as u8,
                 index,
@@ -298,8 +365,8 @@ impl Routes {
 }
 
 impl Route {
-    pub fn path(&self, place: usize) -> &Path {
-        &self.paths[self.candidates[place].index as usize]
+    fn is_used(&self) -> bool {
+        !self.peers.is_empty() || !self.steered.is_empty()
     }
 
     /// A candidate's first router and its links.

@@ -17,7 +17,7 @@ use super::choice::{Judged, Paths, in_turn};
 use super::flight::{Cargo, Sent};
 use super::links::Name;
 use super::peer::Peer;
-use super::route::{PathKey, Request, SAFE_MTU};
+use super::route::{PathKey, SAFE_MTU};
 use super::tuning::{AFTERMATH, COPIED, FEW, RETRY, UNCONFIRMED};
 use super::{Context, PROMISE};
 
@@ -71,6 +71,7 @@ impl Peer {
 
     /// Takes the overdue leads whose pieces have been queued again.
     pub fn note_resends(&mut self, resent: &[Sent], cx: &mut Context) {
+        self.allow_last_tries(resent, cx);
         let (now, search) = (cx.now.mono, &self.steering.search);
         // A loss on a path that has been left is old news, unless a resend has failed since.
         let is_news = |it: &&Sent| {
@@ -246,6 +247,19 @@ impl Peer {
         }
     }
 
+    /// Goes on with `paths` that the search has had to do without. What waits on others goes again at once.
+    pub fn take_in(&mut self, paths: &[Judged], cx: &mut Context) {
+        if self.is_searching() && self.held > 0 && !paths.is_empty() {
+            self.look_at(paths, true, cx);
+            self.steering.search.copies = self.steering.search.copies.max(COPIED.0);
+            self.plan(cx);
+        }
+        let is_new = |key: PathKey| paths.iter().any(|it| Some(it.place) == cx.paths[key].place);
+        if self.current().is_some_and(is_new) {
+            self.recall(|sent| !is_new(sent.path), cx);
+        }
+    }
+
     /// The current path has answered. What has waited for that goes again, and what is under way on
     /// a path that has fallen silent.
     pub fn end_search(&mut self, cx: &mut Context) {
@@ -358,7 +372,7 @@ impl Peer {
         let blame = |id| (cx.links[id].is_reported(), estimate.guilt(id).to_bits());
         ids.sort_by_key(|&id| std::cmp::Reverse(blame(id)));
         let end = |id| if let Name::Link([end, _]) = cx.links[id].name { Some(end) } else { None };
-        let avoid = ids.into_iter().filter_map(end).collect();
-        cx.routes.requests.push_back(Request::More { route: key, avoid });
+        let avoid = Vec::from_iter(ids.into_iter().filter_map(end));
+        cx.routes.want_more(key, &avoid);
     }
 }

@@ -62,6 +62,8 @@ pub(super) struct Steering {
     /// Where messages go, and where their copies go.
     pub current: Option<PathKey>,
     pub spares: SmallVec<[PathKey; 2]>,
+    /// Where the copies of protected messages go, and nothing else, while it keeps to its only sound shared path.
+    outsider: Option<PathKey>,
     /// Where they may go while the current path has a toll: each place and its extra cost, the least first.
     detours: Option<Vec<(usize, f32)>>,
     /// Its paths are compared again by the next flush, or else for the first message from this time on.
@@ -108,7 +110,7 @@ impl Steering {
     }
 
     pub fn is_in_use(&self, path: PathKey) -> bool {
-        self.current == Some(path) || self.spares.contains(&path)
+        self.current == Some(path) || self.spares.contains(&path) || self.outsider == Some(path)
     }
 }
 
@@ -159,7 +161,7 @@ impl Peer {
         if std::mem::replace(&mut steering.convictions, estimate.convictions)
             != estimate.convictions
         {
-            let paths = steering.current.iter().chain(&steering.spares);
+            let paths = steering.current.iter().chain(&steering.spares).chain(&steering.outsider);
             let mut parts = paths.flat_map(|&key| &cx.paths[key].parts);
             steering.has_news |= parts.any(|&id| estimate.convicted_at(id).is_some());
         }
@@ -247,7 +249,9 @@ impl Peer {
         }
         // Spares are picked to go with the current path.
         let lead = self.current().filter(|_| copies > 0).unwrap_or(path);
-        [lead].into_iter().chain(self.steering.spares.iter().copied().take(copies)).collect()
+        let spares = self.steering.spares.iter().copied().take(copies);
+        let outsider = self.steering.outsider.filter(|_| is_protected);
+        [lead].into_iter().chain(spares).chain(outsider).collect()
     }
 
     /// The state of the candidate at `place`, which is made on first use.
@@ -279,6 +283,7 @@ impl Peer {
         let steering = &mut self.steering;
         (steering.has_news, steering.planned, steering.detours) = (false, now, None);
         steering.spares.clear();
+        steering.outsider = None;
         let Some(best) = choice::best(&paths, steering.search.rung) else {
             steering.current = None;
             return paths;
@@ -350,6 +355,10 @@ impl Peer {
         if let Some(twin) = others.filter(|it| it.is_fit()).min_by_key(apart) {
             spares.retain(|it| it.place != twin.place);
             spares.insert(0, *twin);
+        } else {
+            let fit = self.steering.preference.kept_out.iter().filter(|it| it.is_fit());
+            let outsider = fit.min_by_key(apart).map(|it| it.place);
+            self.steering.outsider = outsider.map(|it| self.state(it, cx));
         }
         self.steering.spares = spares.iter().map(|it| self.state(it.place, cx)).collect();
     }
@@ -409,7 +418,7 @@ impl Peer {
     #[inline]
     pub fn steer_at(&self) -> Mono {
         let search = if self.is_searching() { self.steering.search.next_at } else { Mono::NEVER };
-        search.min(self.steering.trials.due())
+        search.min(self.steering.trials.due()).min(self.steering.preference.due())
     }
 
     /// Sends those that are.
@@ -417,7 +426,9 @@ impl Peer {
         self.take_news(cx);
         if self.is_searching() && self.steering.search.next_at <= cx.now.mono {
             self.climb(cx);
-            self.probe_unpreferred(cx);
+        }
+        if self.steering.preference.due() <= cx.now.mono {
+            self.review_preference(cx);
         }
         if self.steering.trials.due() <= cx.now.mono {
             self.go_on_trial(cx);

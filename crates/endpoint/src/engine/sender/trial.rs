@@ -62,8 +62,10 @@ fn gap(rtt: &HostRtt) -> Duration {
 
 /// The paths whose trial cannot wait: that in use while it is in doubt, and its rivals if it may well be hostile.
 fn urgent(own: &Judged, paths: &[Judged], has_rivals: bool) -> Paths {
-    // After a third loss more probes would tell nothing new.
-    let is_open = |it: &Judged| usize::from(it.lost) < FEW && (it.owed > 0 || !it.has_answered);
+    // After a third loss more probes would tell nothing new, but a shared path is left only for a measured rate.
+    let is_settled =
+        |it: &Judged| if it.is_shared { it.is_lossy } else { usize::from(it.lost) >= FEW };
+    let is_open = |it: &Judged| !is_settled(it) && (it.owed > 0 || !it.has_answered);
     let mut picked = Paths::new();
     if own.owed_by_suspects > 0 && has_rivals && own.guilt > ONSET {
         picked.extend(paths.iter().copied().filter(|it| it.place != own.place && !it.is_noticed));
@@ -95,6 +97,7 @@ impl Peer {
         let is_detour = |it: &Judged| {
             own_toll > 0.0 && !it.is_fit() && it.delay + toll(it).as_secs_f32() < present + own_toll
         };
+        let has_left = paths.iter().any(|it| !it.is_shared);
         let is_wanted = |it: &&Judged| {
             // The operator is told which link it is, so a path that has only some of the suspects is tried.
             let is_telling =
@@ -106,8 +109,8 @@ impl Peer {
                     && !it.is_noticed
                     && it.owed > 0
                     && route.links(it.place).iter().any(is_accused);
-            it.place != own.place
-                && (it.delay < present || is_detour(it) || is_spare(it) || is_telling)
+            let is_better = it.delay < present || it.is_shared && has_left;
+            it.place != own.place && (is_better || is_detour(it) || is_spare(it) || is_telling)
         };
         let wanted = Paths::from_iter(paths.iter().filter(is_wanted).copied());
         let is_content = wanted.is_empty() && own.owed == 0;
@@ -125,9 +128,11 @@ impl Peer {
         let barred_at = self.steering.suspects.changes_at(now).min(now + GRACE);
         let takes = Duration::from_secs_f32(present) + 2 * TOGETHER * own.owed_by_suspects;
         let starts_at = if can_wait { barred_at - takes } else { now };
-        // Protection is wanted back at once, however often its path has failed.
-        let longest = if wanted.iter().any(is_spare) { PROMISE } else { FORGOTTEN };
-        let first = |it: &&Judged| (!is_spare(it), it.is_noticed, it.lost, order(it.cost()));
+        // Protection and shared paths are wanted back at once, however often they have failed.
+        let is_missed = |it: &Judged| is_spare(it) || it.is_shared && has_left;
+        let longest = if wanted.iter().any(is_missed) { PROMISE } else { FORGOTTEN };
+        let first =
+            |it: &&Judged| (!is_spare(it), it.is_noticed, !it.is_shared, it.lost, order(it.cost()));
         let next = wanted.iter().min_by_key(first).copied();
 
         let trials = &mut self.steering.trials;
@@ -140,6 +145,7 @@ impl Peer {
                 if it.owed > 0
                     || it.is_noticed
                     || !it.has_answered
+                    || it.is_shared && it.key.is_some_and(|key| cx.paths[key].awaited > 0)
                     || it.used_at < trials.failed_at =>
             {
                 picked.push(*it)

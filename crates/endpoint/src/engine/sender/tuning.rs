@@ -97,6 +97,10 @@ pub(super) const RETRY: Duration = Duration::from_millis(250);
 pub(super) const HEAVY: f32 = 0.2;
 /// So many answers in a row clear a link of any losses. With a heavy loss they come once in a million.
 pub(super) const PROOF: u32 = 62;
+/// A loss undoes so many answers, so the count of a path rises from half of the heavy loss on.
+pub(super) const STRIKE: u8 = 10;
+/// A heavy loss takes the count here in about 50 packets. One of 3% does so once in a million.
+pub(super) const STRIKES: u8 = 6 * STRIKE;
 /// Packets that leave within this time share their fate, as a router's shortest round bundles them.
 pub(super) const TOGETHER: Duration = Duration::from_millis(4);
 /// The odds that a link has just turned hostile, before a loss on it is weighed.
