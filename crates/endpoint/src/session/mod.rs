@@ -20,8 +20,10 @@ use tessa_trust::{TrustError, TrustStore};
 use tessa_wire::IsdAs;
 
 pub(crate) use self::authority::{Authorities, Authority, Peer};
+use self::identity::random;
 pub(crate) use self::identity::{HostKey, Identity};
 pub(crate) use self::key::{Key, TAG_LEN};
+use self::primitives::Resolver;
 use crate::{Address, EndpointId};
 
 const PATTERN: &str = "Noise_IX_25519_AESGCM_SHA256";
@@ -62,6 +64,9 @@ impl From<snow::Error> for HandshakeError {
 pub(crate) struct Opening {
     state: HandshakeState,
     hello: Vec<u8>,
+    /// What makes that state again, since the library cannot copy one.
+    own: Identity,
+    resolver: Resolver,
 }
 
 /// What a receiver can say of the session that a hello asks about.
@@ -90,12 +95,17 @@ impl Opening {
         hello.put_u16(from);
         hello.put_u16(to);
         hello.put_u64(replaces.unwrap_or(0));
+        Opening::of(own.clone(), Resolver { ephemeral: random() }, hello)
+    }
+
+    /// `hello` holds only its head.
+    fn of(own: Identity, resolver: Resolver, mut hello: Vec<u8>) -> Opening {
         let mut start = || {
-            let mut state = handshake(own, &hello, true)?;
+            let mut state = handshake(&own, resolver, &hello, true)?;
             write(&mut state, own.credential(), &mut hello).map(|()| state)
         };
         let state = start().expect("a first handshake message depends on no outside input");
-        Opening { state, hello }
+        Opening { state, hello, own, resolver }
     }
 
     pub fn hello(&self) -> &[u8] {
@@ -106,7 +116,7 @@ impl Opening {
         session_of(&self.hello)
     }
 
-    /// Reads `peer`'s welcome. After a damaged one, the handshake can still take the real one.
+    /// Reads `peer`'s welcome. After one that fails, it can still take the real one: whoever has seen the hello can forge one.
     pub fn finish(
         &mut self,
         welcome: &[u8],
@@ -122,7 +132,10 @@ impl Opening {
         let knows_replaced = flags & 1 == 1;
         let memory =
             Memory { knows_replaced, unbroken_for: Duration::from_millis(head.get_u32().into()) };
-        let authority = authorities.admit(peer_of(&self.state, peer)?, credential, trust, now)?;
+        let admit = |peer| authorities.admit(peer, credential, trust, now);
+        let authority = peer_of(&self.state, peer).and_then(admit).inspect_err(|_| {
+            *self = Opening::of(self.own.clone(), self.resolver, self.hello[..HELLO_HEAD].to_vec());
+        })?;
         let (sealing, opening) = self.state.dangerously_get_raw_split();
         let keys = Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) };
         let incarnation = head.get_u64();
@@ -160,7 +173,7 @@ impl<'a> Hello<'a> {
         now: Wall,
     ) -> Result<(Keys, Arc<Authority>, Vec<u8>), HandshakeError> {
         let (head, message) = self.bytes.split_at(HELLO_HEAD);
-        let mut state = handshake(own, head, false)?;
+        let mut state = handshake(own, Resolver { ephemeral: random() }, head, false)?;
         let mut credential = [0; MAX_LEN];
         let len = state.read_message(message, &mut credential)?;
         let authority =
@@ -197,9 +210,14 @@ pub(crate) fn millis(time: Duration) -> u32 {
     time.as_millis().try_into().unwrap_or(u32::MAX)
 }
 
-fn handshake(own: &Identity, head: &[u8], initiator: bool) -> Result<HandshakeState, snow::Error> {
+fn handshake(
+    own: &Identity,
+    resolver: Resolver,
+    head: &[u8],
+    initiator: bool,
+) -> Result<HandshakeState, snow::Error> {
     let prologue = [PROLOGUE, head].concat();
-    let builder = Builder::with_resolver(PATTERN.parse()?, Box::new(primitives::Resolver))
+    let builder = Builder::with_resolver(PATTERN.parse()?, Box::new(resolver))
         .local_private_key(own.private_key())?
         .prologue(&prologue)?;
     if initiator { builder.build_initiator() } else { builder.build_responder() }

@@ -16,11 +16,15 @@ pub(super) fn public_key(private: &[u8; 32]) -> [u8; 32] {
     curve.public
 }
 
-pub(super) struct Resolver;
+/// For one handshake, whose only random input is its ephemeral key.
+#[derive(Clone, Copy)]
+pub(super) struct Resolver {
+    pub ephemeral: [u8; 32],
+}
 
 impl CryptoResolver for Resolver {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
-        Some(Box::new(SystemRandom))
+        Some(Box::new(*self))
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
@@ -36,11 +40,10 @@ impl CryptoResolver for Resolver {
     }
 }
 
-struct SystemRandom;
-
-impl Random for SystemRandom {
+impl Random for Resolver {
     fn try_fill_bytes(&mut self, dest: &mut [u8]) -> Result<(), Error> {
-        aws_lc_rs::rand::fill(dest).map_err(|_| Error::Rng)
+        *<&mut [u8; 32]>::try_from(dest).map_err(|_| Error::Rng)? = self.ephemeral;
+        Ok(())
     }
 }
 

@@ -3,7 +3,6 @@
 //! A refusal is unsigned, so it credits no path and ends nothing. A refused hello goes again as if it
 //! had been lost, on a cover and then on every path.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -16,7 +15,7 @@ use super::peer::Peer;
 use super::session::{Answered, Session, Stage};
 use super::signpost::Signpost;
 use super::tuning::{FEW, RETRY};
-use super::{Context, PROMISE, PathKey, Sender, SessionKey};
+use super::{Context, PROMISE, Sender, SessionKey};
 use crate::engine::channel::Greeting;
 use crate::engine::{LINGER, SENDER_IDLE};
 use crate::packet::Prefix;
@@ -39,8 +38,6 @@ pub(super) struct Hello {
     /// The older session that the peer seems to have forgotten.
     pub replaces: Option<SessionKey>,
     pub attempts: u8,
-    /// How many greetings a welcome has used up that did not verify. Whoever sees a hello can forge one.
-    spoiled: usize,
     pub first_at: Mono,
     /// When the last attempt counts as lost, and when the next is due if no message waits.
     overdue_at: Mono,
@@ -52,19 +49,15 @@ impl Hello {
     pub fn hurry(&self) -> Mono {
         self.overdue_at
     }
+
+    /// Either end's credential has failed, so a later handshake must have them as they are by then. Most rungs
+    /// keep their greeting, so that a forger cannot void every welcome. Returns whether this one is dropped.
+    fn forget_credentials(&mut self) -> bool {
+        self.greeting.take_if(|_| self.attempts > 3 && self.attempts % 2 == 1).is_some()
+    }
 }
 
 impl Peer {
-    /// Another path than the current one, by `turn`: first those that share least with it.
-    fn other_path(&mut self, turn: usize, cx: &mut Context) -> Option<PathKey> {
-        let (base, ranked) = (cx.paths[self.current()?].place?, self.judge(cx));
-        let mut places = Vec::from_iter(self.cover(&ranked, base, 2, cx).iter().map(|it| it.place));
-        let others =
-            ranked.iter().map(|it| it.place).filter(|it| *it != base && !places.contains(it));
-        places.extend(BTreeSet::from_iter(others));
-        Some(self.state(places[turn.checked_rem(places.len())?], cx))
-    }
-
     /// Sends a session's hello on other paths too. If it seems lost and a message waits for it, the
     /// next attempt is `due` then. Such hellos climb one ladder for all the peer's sessions, and one
     /// more path is tried whatever is left of the budget.
@@ -289,8 +282,6 @@ impl Sender {
             }
             return;
         }
-        // One such welcome is common: the peer's chain may be yet to come.
-        let turn = hello.spoiled.checked_sub(2).filter(|_| hello.greeting.is_none());
         if hello.greeting.is_none() {
             let greeting =
                 Greeting::new(&cx.endpoints[from].identity, *from, to.endpoint, replaces);
@@ -304,15 +295,6 @@ impl Sender {
         hello.first_at = if rung == 0 { now } else { hello.first_at };
         hello.attempts = rung.saturating_add(1);
         let overdue_at = hello.overdue_at;
-        // The forger would win each race, so a new greeting first tries one path alone.
-        if let Some(path) = turn.and_then(|turn| peer.other_path(turn, cx)) {
-            let wait = cx.paths[path].rtt.rto(&cx.rtt, now);
-            if let Stage::Greeting(hello) = &mut cx.sessions[key].stage {
-                hello.overdue_at = overdue_at.max(now + wait);
-            }
-            peer.transmit(key, path, Cargo::Hello, 0, cx);
-            return peer.settle(cx);
-        }
         peer.transmit(key, current, Cargo::Hello, 0, cx);
         if rung > 0 {
             let is_lost = is_urgent && !(is_refused && rung > 2);
@@ -340,10 +322,10 @@ impl Sender {
                 Ok(welcome) => welcome,
                 Err(HandshakeError::Damaged) => return None,
                 Err(error) => {
-                    (hello.greeting, hello.obstacle) =
-                        (None, Some(NotSent::Unverified(error.to_string())));
-                    hello.spoiled += 1;
-                    self.cx.by_id.remove(&prefix.session);
+                    hello.obstacle = Some(NotSent::Unverified(error.to_string()));
+                    if hello.forget_credentials() {
+                        self.cx.by_id.remove(&prefix.session);
+                    }
                     return None;
                 }
             };
@@ -391,10 +373,7 @@ impl Sender {
                 if refusal == Refusal::Busy {
                     peer.turned_away_at = self.cx.now.mono;
                 }
-                // A later hello must carry the endpoint's credential as it is by then. The first rungs
-                // keep theirs, so that a forged refusal cannot void every welcome.
-                if refusal == Refusal::Untrusted && hello.attempts > 3 && hello.attempts % 2 == 1 {
-                    hello.greeting = None;
+                if refusal == Refusal::Untrusted && hello.forget_credentials() {
                     self.cx.by_id.remove(&prefix.session);
                 }
             }
