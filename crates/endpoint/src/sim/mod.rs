@@ -5,6 +5,7 @@
 //! plays one of the lab's scenarios on them. A seed fixes everything but the keys.
 
 mod bound;
+mod carriers;
 mod crowd;
 mod directory;
 mod host;

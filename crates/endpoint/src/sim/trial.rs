@@ -7,7 +7,7 @@ use tessa_clock::Mono;
 use tessa_path::{Path, Policy};
 use tessa_wire::{IfId, IsdAs};
 
-use super::{Fault, Link, Record, World, bound, crowd, tangle};
+use super::{Fault, Link, Record, World, bound, carriers, crowd, tangle};
 use crate::{EndpointOptions, Outcome};
 
 /// The promised bound on a message's delay, and on a flow's use of a link that loses its packets.
@@ -33,11 +33,15 @@ pub enum Trouble {
     Crowd,
     /// A link turns hostile under one host's 20 busy flows, while all links lose 1%.
     Noise,
+    /// All links of one carrier of three turn hostile, while all others lose 1%.
+    Grey,
+    /// They lose 20%, and those of a second carrier are cut one by one.
+    CutSpares,
 }
 
 impl Trouble {
     /// Every kind.
-    pub const ALL: [Trouble; 7] = [
+    pub const ALL: [Trouble; 9] = [
         Self::OneLink,
         Self::TwoLinks,
         Self::Machine,
@@ -45,6 +49,8 @@ impl Trouble {
         Self::Routers,
         Self::Crowd,
         Self::Noise,
+        Self::Grey,
+        Self::CutSpares,
     ];
 }
 
@@ -88,6 +94,8 @@ pub fn trial_of(trouble: Trouble, seed: u64) -> Result<Trial, String> {
         Trouble::Routers => tangle::dead_routers(random),
         Trouble::Crowd => crowd::hostile_in_turn(random),
         Trouble::Noise => crowd::hostile_among_lossy(random),
+        Trouble::Grey => carriers::grey(random),
+        Trouble::CutSpares => carriers::cut_spares(random),
         _ => play(trouble, random),
     };
     played.map_err(|broken| format!("seed {seed}: {broken}"))
