@@ -16,9 +16,7 @@ from harness import timing
 from harness.bank import read_message
 from harness.domains import Network
 from harness.gateways import MEMBERS, Gateway
-from harness.pages import fetch
 from harness.setting import WORK
-from harness.verdict import fault
 
 CARRIERS = [f"1-ff00:0:{n}" for n in range(1, 5)]
 KINDS = {1: "hello", 2: "data", 3: "renewal", 4: "inquiry", 9: "welcome", 10: "receipt", 11: "refusal", 12: "renewal"}
@@ -113,15 +111,3 @@ def answering(size):
 def gateway(name, forbidden, application=None):
     (policy := WORK / f"{name}.yaml").write_text(f"acl: ['- {forbidden}', '+']")
     return Gateway(name, application, policy=policy)
-
-
-def paths_held(gateway):
-    """How many paths its fullest route has."""
-    lines = fetch(("127.0.0.1", gateway.port), "/metrics")[1].splitlines()
-    return max((int(it.split()[-1]) for it in lines if it.startswith("tessa_paths{")), default=0)
-
-
-def wait_for_paths(gateway, count):
-    """In a young network a route may lack the shared paths at first, which is RT-21."""
-    if not timing.within(30, lambda: paths_held(gateway) >= count):
-        fault(f"after 30 s the route has {paths_held(gateway)} of {count} paths (RT-21)")

@@ -14,7 +14,7 @@ from harness.gateways import Gateway
 from harness.payer import Payer, numbered
 from harness.setting import CONTROL, PORTS, WORK
 from harness.verdict import Fault, fault, judge, need
-from policy.taps import CARRIERS, Tap, answering, describe, four_carriers, wait_for_paths, with_bodies
+from policy.taps import CARRIERS, Tap, answering, describe, four_carriers, with_bodies
 
 GAP = 0.2
 
@@ -38,7 +38,6 @@ def test_protected_payment_ends_no_steering() -> None:
             return [it for tap in forbidden for it in tap.since(began)]
 
         await payer.post("opening")
-        await asyncio.to_thread(wait_for_paths, payer.gateway, 16)
         await pay_for(1, "first")
         if with_bodies(await pay_for(2, "before"), "alice"):
             fault("payments were not steered to begin with (RT-21, RT-25)")

@@ -14,7 +14,7 @@ from harness.domains import cut
 from harness.payer import Payer, at_rate, numbered
 from harness.setting import CONTROL, PORTS
 from harness.verdict import Fault, judge, need, say
-from policy.taps import CARRIERS, Tap, answering, describe, four_carriers, gateway, wait_for_paths, with_bodies
+from policy.taps import CARRIERS, Tap, answering, describe, four_carriers, gateway, with_bodies
 
 RATE, SECONDS, STALL = 200, 8, 0.1
 
@@ -28,7 +28,6 @@ def test_short_stall_sends_no_payment_astray() -> None:
         payer = Payer(gateway("alice", CARRIERS[0]), gateway("bob", CARRIERS[1], port))
         await payer.post("first")
         need("body" in payer.answers.get("first", {}), "the first payment had no answer")
-        await asyncio.to_thread(wait_for_paths, payer.gateway, 3)
         await asyncio.sleep(1)
         began, load = time.monotonic(), asyncio.create_task(at_rate(RATE, numbered(RATE * SECONDS), payer.post))
         await asyncio.sleep(1)

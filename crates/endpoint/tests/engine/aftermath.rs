@@ -294,3 +294,20 @@ fn a_peer_whose_messages_have_ended_asks_for_no_path() {
     world.run(SECOND);
     assert!(pleas > 0 && world.pleas.len() == pleas, "{:?}", world.pleas);
 }
+
+#[test]
+fn a_flow_returns_ever_later_to_a_link_that_drops_in_bursts() {
+    let (mut world, mut hit) = (diamond(), 0);
+    for burst in 0..15 {
+        let first = world.messages.len();
+        for loss in [1.0, 0.0] {
+            world.link(2).faults[0].loss = loss;
+            stream(&mut world, 1028, ms(20), if loss > 0.0 { SECOND } else { 2 * SECOND });
+        }
+        let has_lost = world.messages[first..].iter().any(|it| it.resent_at.is_some());
+        hit += usize::from(burst >= 5 && has_lost);
+    }
+    world.run(SECOND);
+    assert_all_delivered(&world, SECOND);
+    assert!(hit <= 3, "it lost messages in {hit} of the last 10 bursts");
+}

@@ -68,6 +68,25 @@ fn a_hostile_link_is_left_in_time_while_all_links_lose_a_little() {
     assert_eq!(broken(Trouble::Noise, 0..400), [""; 0], "among lossy links");
 }
 
+/// Without debts, 86 and 20 of these seeds break.
+#[test]
+fn flows_stay_off_a_lossy_carrier_amid_slight_loss_and_when_their_spares_are_cut() {
+    for trouble in [Trouble::Grey, Trouble::CutSpares] {
+        let broken = broken(trouble, 0..150);
+        assert!(
+            broken.len() <= 2 && broken.iter().all(|it| it.contains("used link")),
+            "{broken:#?}"
+        );
+    }
+}
+
+/// RT-24 and RT-26, in about one seed of 100: a sound link runs up a debt beside hostile ones.
+#[test]
+#[should_panic(expected = "used link")]
+fn known_issue_no_flow_returns_to_a_lossy_carrier() {
+    trial_of(Trouble::CutSpares, 129).unwrap();
+}
+
 /// The sound path has answered since the loss, but over a second ago.
 #[test]
 fn no_quiet_flow_stays_on_a_second_hostile_link() {

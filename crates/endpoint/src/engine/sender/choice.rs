@@ -9,7 +9,8 @@ use super::links::PartId;
 use super::peer::Peer;
 use super::route::{PathKey, PathState};
 use super::tuning::{
-    AFTERMATH, BREACH, GRACE, HEAVY, ONSET, RETRY, SETBACK, TOGETHER, UNCONFIRMED,
+    AFTERMATH, BREACH, GRACE, HEAVY, ONSET, OVERDRAFT, RETRY, SETBACK, STRIKES, TOGETHER,
+    UNCONFIRMED,
 };
 use super::{Context, PROMISE};
 use crate::spread;
@@ -30,6 +31,8 @@ pub(super) struct Judged {
     /// The chances that it has a hostile part, and that a message on it would break promise 4.
     pub guilt: f32,
     pub exposure: f32,
+    /// By how many packets the largest lasting debt of its parts passes what chance explains.
+    pub excess: f32,
     /// The answers that would clear its suspects, and all its parts.
     pub owed_by_suspects: u32,
     pub owed: u32,
@@ -50,7 +53,7 @@ pub(super) type Paths = SmallVec<[Judged; 32]>;
 impl Judged {
     /// Whether messages keep off it while they have any other way.
     pub fn is_barred(&self) -> bool {
-        self.exposure > ONSET / 4.0
+        self.exposure > ONSET / 4.0 || self.excess > 0.0
     }
 
     /// Whether it may take a message that has a path already.
@@ -69,7 +72,7 @@ impl Judged {
         let breach = self.exposure.sqrt() + (1.0 - (1.0 - self.guilt) / HEAVY).clamp(0.0, 1.0);
         // A hostile part that lets an answer through is not dead.
         let loss = self.guilt * if self.has_answered { HEAVY } else { 1.0 };
-        SETBACK * (loss + facts) + BREACH * breach
+        SETBACK * (loss + facts) + BREACH * breach + OVERDRAFT * self.excess
     }
 
     pub fn cost(&self) -> f32 {
@@ -187,6 +190,7 @@ impl Peer {
             it.is_unheard = answered < cut_at;
             it.exposure += if answered < barred_by { ONSET } else { 0.0 };
             let Some(state @ PathState { record, .. }) = state else { return Some(it) };
+            it.exposure += if record.drops_replies(now) { ONSET } else { 0.0 };
             let since = if search.rung > 0 { search.since } else { now - PROMISE - record.rtt };
             Some(Judged {
                 key,
@@ -196,7 +200,7 @@ impl Peer {
                 has_answered: !record.is_failing() && record.passed >= since.max(Mono(1)),
                 is_awaited: state.awaited > 0 && record.missed < search.widened,
                 lost: record.lost,
-                is_lossy: record.is_lossy(),
+                is_lossy: record.lossy_since().is_some(),
                 used_at: state.used_at,
                 ..it
             })
@@ -223,6 +227,14 @@ impl Peer {
             if estimate.guilt(id) > 0.0 && !route.unavoidable.contains(&id) {
                 (it.guilt, it.owed) =
                     (it.guilt + estimate.guilt(id), it.owed.max(estimate.owed(id)));
+            }
+            // Only a part that has lost this peer's messages can cost it the promise, whoever is blamed.
+            let (debt, is_suspect) = (estimate.debt(id), self.steering.suspects.has(id));
+            let lost =
+                debt.lasting(cx.now.mono) * if is_suspect { 1.0 } else { estimate.guilt(id) };
+            if lost > STRIKES.into() && !route.unavoidable.contains(&id) {
+                (it.excess, it.owed) =
+                    (it.excess.max(lost - f32::from(STRIKES)), it.owed.max(debt.owed()));
             }
             let (exposure, owed) = self.steering.suspects.get(id);
             (it.exposure, it.owed_by_suspects) =

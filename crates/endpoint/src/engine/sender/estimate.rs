@@ -9,10 +9,12 @@
 use smallvec::SmallVec;
 use tessa_clock::{Budget, Mono};
 
+use super::debt::Debt;
 use super::links::PartId;
 use super::route::PathKey;
 use super::tuning::{
-    AFTERMATH, CLEARED, FORGOTTEN, HEAVY, ONSET, PROOF, STRAY, TOGETHER, WEIGHED, WEIGHINGS,
+    AFTERMATH, CLEARED, FORGOTTEN, HEAVY, ONSET, PROOF, STRAY, STRIKES, TOGETHER, WEIGHED,
+    WEIGHINGS,
 };
 
 /// The chance that a hostile part passes so many packets in a row.
@@ -47,7 +49,8 @@ struct Answers {
 }
 
 impl Answers {
-    fn add(&mut self, sent: Mono) {
+    /// Returns whether it counts.
+    fn add(&mut self, sent: Mono) -> bool {
         let ahead = slot(sent).saturating_sub(self.latest);
         self.slots = self.slots.unbounded_shl(ahead.min(128) as u32);
         self.latest += ahead;
@@ -57,6 +60,7 @@ impl Answers {
         self.skipped =
             (self.skipped + (f32::from(!counts) - self.skipped) / PROOF as f32).max(f32::EPSILON);
         self.slots |= bit;
+        counts
     }
 
     /// The count of those that left before a packet.
@@ -70,6 +74,7 @@ impl Answers {
 #[derive(Clone, Copy, Default)]
 struct Account {
     answers: Answers,
+    debt: Debt,
     /// The smallest of its lost packets, and when the latest left.
     size: u16,
     lost_at: Mono,
@@ -157,8 +162,11 @@ impl Estimate {
         let known: f32 = parts.iter().map(|&id| self.guilt(id)).sum();
         let surprise = (1.0 - known).max(0.0) * STRAY.0 / 2.0;
         self.strays += surprise;
+        let misses = parts.iter().map(|&id| self.debt(id).misses).max().unwrap_or(0);
         let blame = |&part: &PartId| {
             let account = self.watch(part);
+            // Beside a part that passes nothing, a loss says nothing.
+            account.debt.miss(sent, misses.saturating_sub(account.debt.misses) >= STRIKES);
             account.lost_at = account.lost_at.max(sent);
             account.convicted_at.take_if(|_| account.odds < ONSET);
             Blame {
@@ -210,13 +218,17 @@ impl Estimate {
     /// Takes back the losses that `is_false` picks by their path and time.
     pub fn withdraw(&mut self, is_false: impl Fn(PathKey, Mono) -> bool) {
         while let Some(place) = self.losses.iter().rposition(|it| is_false(it.path, it.sent)) {
-            self.strays = (self.strays - self.remove(place).surprise).max(0.0);
+            let loss = self.remove(place);
+            self.strays = (self.strays - loss.surprise).max(0.0);
+            loss.blames.iter().for_each(|it| self.accounts[it.part as usize].debt.remit());
         }
     }
 
     /// A part has been reported down, so it alone takes the blame for what it has lately lost.
     pub fn explain(&mut self, part: PartId, now: Mono) {
         for loss in self.losses.iter_mut().filter(|it| now - it.sent < AFTERMATH && it.has(part)) {
+            let others = loss.blames.iter().filter(|it| it.part != part);
+            others.for_each(|it| self.accounts[it.part as usize].debt.remit());
             loss.blames.retain(|it| it.part == part);
             self.weighed_at = None;
         }
@@ -226,6 +238,7 @@ impl Estimate {
     pub fn clear(&mut self, part: PartId) {
         if let Some(account) = self.accounts.get_mut(part as usize) {
             account.answers.count = account.answers.count.saturating_add(PROOF);
+            account.debt = Debt::default();
             self.weighed_at = None;
         }
     }
@@ -236,8 +249,10 @@ impl Estimate {
         // Numbers that fade without end become slow to compute with.
         self.strays = (self.strays * (1.0 - STRAY.0 / 2.0)).max(f32::EPSILON);
         for &part in parts {
-            if self.account(part).is_some_and(|it| speaks_for(size, it.size)) {
-                self.accounts[part as usize].answers.add(sent);
+            if self.account(part).is_some_and(|it| speaks_for(size, it.size))
+                && self.accounts[part as usize].answers.add(sent)
+            {
+                self.accounts[part as usize].debt.pass();
             }
         }
     }
@@ -387,6 +402,10 @@ impl Estimate {
         let later = &self.losses[self.losses.partition_point(|it| slot(it.sent) < slot(sent))..];
         let blame = later.iter().flat_map(|it| &it.blames).find(|it| it.part == part);
         blame.map_or((0.0, 0), |it| (account.share * it.odds / (1.0 + it.odds), owed(it.odds)))
+    }
+
+    pub fn debt(&self, part: PartId) -> Debt {
+        self.account(part).map(|it| it.debt).unwrap_or_default()
     }
 
     /// A count of a part's answers, which runs for as long as any loss on it is remembered.

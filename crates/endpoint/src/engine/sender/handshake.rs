@@ -10,7 +10,7 @@ use tessa_trust::TrustStore;
 
 use super::backlog::Piece;
 use super::choice::in_turn;
-use super::flight::Cargo;
+use super::flight::{Cargo, Sent};
 use super::peer::Peer;
 use super::session::{Answered, Session, Stage};
 use super::signpost::Signpost;
@@ -37,6 +37,8 @@ pub(super) struct Hello {
     pub connects: Vec<Mono>,
     /// The older session that the peer seems to have forgotten.
     pub replaces: Option<SessionKey>,
+    /// The packet of that which was refused.
+    pub refused: Option<Sent>,
     pub attempts: u8,
     pub first_at: Mono,
     /// When the last attempt counts as lost, and when the next is due if no message waits.
@@ -364,7 +366,8 @@ impl Sender {
         let key = *self.cx.by_id.get(&prefix.session)?;
         let session = &mut self.cx.sessions[key];
         let peer = &mut self.peers[session.peer];
-        peer.flight.get(session.at_peer(prefix.number)).filter(|sent| sent.session == key)?;
+        let sent =
+            *peer.flight.get(session.at_peer(prefix.number)).filter(|sent| sent.session == key)?;
         let is_forgotten = matches!(refusal, Refusal::UnknownSession | Refusal::OtherVersion(_));
         match &mut session.stage {
             Stage::Greeting(_) if refusal == Refusal::UnknownSession => return None,
@@ -378,7 +381,7 @@ impl Sender {
                 }
             }
             Stage::Open(_) if !is_forgotten => return None,
-            Stage::Open(_) => self.disown(key),
+            Stage::Open(_) => self.disown(key, sent),
         }
         Some(())
     }

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use super::backlog::Piece;
 use super::estimate::speaks_for;
 use super::flight::{Cargo, Sent};
 use super::links::{Name, PartId};
@@ -58,6 +59,7 @@ impl Peer {
         if is_late && is_timely {
             health.estimate.withdraw(|path, at| (path, at) == (sent.path, sent.at));
             state.record.take_back();
+            state.record.lost_reply_at.take_if(|at| *at == sent.at);
             if steering.is_message(sent) {
                 steering.suspects.withdraw(&state.parts, sent.at);
             }
@@ -127,17 +129,23 @@ impl Peer {
         if is_excused || steering.search.rung > 2 || steering.away.contains(&sent.at) {
             return;
         }
-        let named = state.links.iter().copied().filter(|&id| cx.links[id].is_reported());
+        let route = &cx.routes.all[self.route];
+        let named = state.links.iter().copied().filter(|&id| route.is_explained_by(id, &cx.links));
         let named = SmallVec::<[PartId; 2]>::from_iter(named);
         let parts = if named.is_empty() { &state.parts[..] } else { &named };
         if estimate.blame(sent.path, parts, sent.at, sent.size) {
             let wholes = parts.iter().filter(|&&id| !matches!(cx.links[id].name, Name::Link(_)));
             wholes.for_each(|&id| estimate.fails_whole(id));
-            state.record.count_loss();
+            state.record.count_loss(sent.at);
+        }
+        if let Cargo::Lead(Piece { is_ask: true, message, .. }) = sent.cargo
+            && named.is_empty()
+            && cx.messages.get(message).is_some_and(|it| it.lacks_reply)
+        {
+            state.record.lost_reply_at = Some(sent.at);
         }
         if is_message {
-            let unavoidable = &cx.routes.all[self.route].unavoidable;
-            let avoidable = parts.iter().copied().filter(|id| !unavoidable.contains(id));
+            let avoidable = parts.iter().copied().filter(|id| !route.unavoidable.contains(id));
             steering.suspects.add(avoidable, sent.at, estimate);
         }
     }

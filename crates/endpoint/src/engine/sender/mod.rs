@@ -14,6 +14,7 @@ mod backlog;
 mod busy;
 mod choice;
 mod congestion;
+mod debt;
 mod estimate;
 mod fate;
 mod flight;

@@ -37,7 +37,7 @@ enum Standing {
     /// None of its paths has seemed sound `since` then. They are judged again when that is `due`.
     Doubted { since: Mono, due: Mono },
     /// All paths are used, `until` then at least. The search has yet to take in the others, if that is `due`.
-    Left { until: Mono, due: Mono },
+    Left { until: Mono, due: Mono, have_failed: bool },
 }
 
 /// What has waited `since` then still has time for a probe of the other paths, and for its way.
@@ -53,7 +53,7 @@ impl Preference {
             true => (2 * self.held_for).clamp(PROMISE, UNCONFIRMED),
             false => Duration::ZERO,
         };
-        Standing::Left { until: now + self.held_for, due: now }
+        Standing::Left { until: now + self.held_for, due: now, have_failed: true }
     }
 
     #[inline]
@@ -70,7 +70,8 @@ impl Peer {
     pub fn keep_shared(&mut self, paths: &mut Paths, cx: &Context) {
         let Some(sources) = cx.routes.all[self.route].sources else { return };
         let source = &cx.routes.all[sources.shared];
-        let is_sought = source.paths.is_empty() && source.lack.is_none();
+        let is_sought =
+            source.paths.is_empty() && source.lack.as_ref().is_none_or(|it| it.is_transient());
         let shared: Paths = paths.iter().copied().filter(|it| it.is_shared).collect();
         let standing = self.standing(&shared, is_sought, cx);
         let (is_protected, preference) =
@@ -80,7 +81,7 @@ impl Peer {
         if !matches!(standing, Standing::Left { .. }) {
             preference.kept_out.extend(paths.iter().filter(|it| is_protected && !it.is_shared));
             *paths = shared;
-            if matches!(before, Standing::Left { .. }) {
+            if matches!(before, Standing::Left { have_failed: true, .. }) {
                 preference.probation = cx.now.mono + UNCONFIRMED;
             }
         }
@@ -123,14 +124,21 @@ impl Peer {
             Standing::Kept if is_silent => now - self.rto(cx),
             Standing::Kept => now,
         };
-        // No stall explains a report, or losses that are too old to be taken back.
-        let has_hope = |it: &Judged| !(it.is_noticed || is_lossy(it) && it.is_barred());
+        // A heavy loss has been in doubt from its start.
+        let lossy_since = |it: &Judged| cx.paths[it.key?].record.lossy_since();
+        let hopes = shared
+            .iter()
+            .filter(|it| !it.is_noticed && !(is_far && it.is_convicted() && it.is_barred()));
+        let last_hope = hopes.map(|it| lossy_since(it).map_or(since, |it| it.min(since))).max();
+        let since = last_hope.unwrap_or(since);
         let has_spare = shared.iter().filter(|it| !it.is_noticed).count() > 1;
         let due = self.end_of_patience(since, has_spare, cx);
-        if (is_sought || shared.iter().any(has_hope)) && now < due {
+        if (is_sought || last_hope.is_some()) && now < due {
             Standing::Doubted { since, due }
         } else if shared.iter().any(|it| delivers(it) && is_quick(it, since + PATIENCE)) {
             Standing::Doubted { since, due: Mono::NEVER }
+        } else if shared.is_empty() {
+            Standing::Left { until: now, due: now, have_failed: false }
         } else {
             let is_queued = shared.iter().any(delivers);
             self.steering.preference.left(is_queued, now)

@@ -5,9 +5,10 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::PROMISE;
+use super::debt::Debt;
 use super::estimate::speaks_for;
 use super::rtt::LEAST_MARGIN;
-use super::tuning::{PROOF, STRIKE, STRIKES};
+use super::tuning::{FORGOTTEN, PROOF, STRIKES};
 
 /// All times are when a packet left.
 #[derive(Clone, Copy, Default)]
@@ -24,8 +25,10 @@ pub(super) struct Record {
     /// Its losses since it last had half a proof of answers in a row, and its answers since the last.
     pub lost: u8,
     pub run: u8,
-    /// Page's test for a heavy loss: each loss adds [`STRIKE`], and each answer takes one off.
-    strikes: u8,
+    /// What it has lost beyond chance.
+    debt: Debt,
+    /// When it last lost a reply twice over. No probe clears it of that, since a probe's receipt is short.
+    pub lost_reply_at: Option<Mono>,
     /// Its round trip of late, and the least since it was compared with another path.
     pub rtt: Duration,
     pub least_rtt: Duration,
@@ -38,21 +41,30 @@ impl Record {
         self.failing.is_some()
     }
 
-    /// Whether it loses too much for chance.
-    pub fn is_lossy(&self) -> bool {
-        self.strikes >= STRIKES
+    /// Since when it has lost too much for chance.
+    pub fn lossy_since(&self) -> Option<Mono> {
+        (self.debt.lost() >= STRIKES.into()).then_some(self.debt.since)
     }
 
-    /// Counts a loss that no queue or report explains.
-    pub fn count_loss(&mut self) {
+    /// Counts the loss of a packet that left at `sent`.
+    pub fn count_loss(&mut self, sent: Mono) {
         (self.lost, self.run) = (self.lost.saturating_add(1), 0);
-        self.strikes = (self.strikes + STRIKE).min(STRIKES + PROOF as u8 / 2);
+        self.owe(sent);
+    }
+
+    /// The same, for its rate of loss alone.
+    pub fn owe(&mut self, sent: Mono) {
+        self.debt.miss(sent, false);
     }
 
     /// That packet was only late.
     pub fn take_back(&mut self) {
-        (self.lost, self.strikes) =
-            (self.lost.saturating_sub(1), self.strikes.saturating_sub(STRIKE));
+        self.lost = self.lost.saturating_sub(1);
+        self.debt.remit();
+    }
+
+    pub fn drops_replies(&self, now: Mono) -> bool {
+        self.lost_reply_at.is_some_and(|at| now - at < FORGOTTEN)
     }
 
     /// The size of that loss.
@@ -68,7 +80,9 @@ impl Record {
             return;
         }
         self.run = self.run.saturating_add((sent > self.passed).into());
-        self.strikes = self.strikes.saturating_sub((sent > self.passed).into());
+        if sent > self.passed {
+            self.debt.pass();
+        }
         self.passed_size = if sent > self.passed { size } else { size.max(self.passed_size) };
         self.passed = sent;
         self.failing.take_if(|_| is_late || sent >= self.missed);

@@ -10,6 +10,7 @@ use super::flight::{Cargo, Flight, Sent};
 use super::peer::{Peer, TIMER_GRAIN};
 use super::route::PathKey;
 use super::rtt::LEAST_MARGIN;
+use super::tuning::GRACE;
 
 impl Peer {
     /// Deals with the packets that are overdue.
@@ -70,7 +71,7 @@ impl Peer {
             return false;
         }
         cx.out.stats.timeouts += 1;
-        let is_excused = self.met_a_queue(sent, cx);
+        let is_excused = self.met_a_queue(sent, cx) && self.believes_the_queue(sent, cx);
         if is_excused && cx.paths[sent.path].answered > sent.at {
             // Its path is full and goes on delivering, so its limit decides how much goes elsewhere.
             return false;
@@ -79,6 +80,18 @@ impl Peer {
             self.count_lost(sent, cx);
         }
         self.note_loss(sent, is_excused, cx);
+        true
+    }
+
+    /// Counts a loss at a reported queue. Its limit ends the losses of a real one, so the report is no
+    /// excuse for a heavy loss that lasts, unless there is no other path.
+    fn believes_the_queue(&self, sent: &Sent, cx: &mut Context) -> bool {
+        let record = &mut cx.paths[sent.path].record;
+        let has_lasted = record.lossy_since().is_some_and(|since| sent.at - since >= GRACE);
+        if has_lasted && cx.routes.all[self.route].candidates.len() > 1 {
+            return false;
+        }
+        record.owe(sent.at);
         true
     }
 

@@ -112,7 +112,9 @@ impl Sender {
     pub(super) fn heed_notice(&mut self, link: PartId, at: Mono) {
         let cx = &mut self.cx;
         if cx.links.notice(link, at) {
-            cx.health.estimate.explain(link, cx.now.mono);
+            if cx.links[link].has_failed() {
+                cx.health.estimate.explain(link, cx.now.mono);
+            }
             self.has_reports = true;
         }
     }

@@ -6,6 +6,7 @@
 
 use tessa_clock::Mono;
 
+use super::flight::Sent;
 use super::handshake::Hello;
 use super::session::{Session, Stage};
 use super::tuning::RETRY;
@@ -14,7 +15,7 @@ use crate::NotSent;
 
 impl Sender {
     /// The peer says that it does not know an open session. Another is opened to find out.
-    pub(super) fn disown(&mut self, key: SessionKey) {
+    pub(super) fn disown(&mut self, key: SessionKey, refused: Sent) {
         let session = &mut self.cx.sessions[key];
         if std::mem::replace(&mut session.is_disowned, true) {
             return;
@@ -22,7 +23,8 @@ impl Sender {
         let Session { from, to, is_retired, .. } = *session;
         // The pair's present session may be open, and then has no hello to ask with.
         let successor = if is_retired { self.start_retired(from, to) } else { self.succeed(key) };
-        self.hello(successor).expect("a new session is not open").replaces = Some(key);
+        let hello = self.hello(successor).expect("a new session is not open");
+        (hello.replaces, hello.refused) = (Some(key), Some(refused));
     }
 
     /// Acts on what the welcome that has opened session `key` says of others.
@@ -46,6 +48,11 @@ impl Sender {
             if is_known && channel.incarnation == new.incarnation {
                 cx.sessions[old].is_disowned = false;
                 cx.wake_by(old, now);
+                // Only somebody on its path can have forged the refusal.
+                if let Some(refused) = hello.refused.filter(|it| peer.known().contains(&it.path)) {
+                    peer.note_loss(&refused, false, cx);
+                    peer.settle(cx);
+                }
             } else {
                 gone.push(old);
             }

@@ -387,6 +387,12 @@ impl Route {
         &self.parts[parts.start as usize..parts.end as usize + usize::from(*other_routers)]
     }
 
+    /// Whether a report of a link clears the others on its paths. A notice is unsigned, so a carrier that drops
+    /// packets can blame any link with it, and gains most by one that cannot be left.
+    pub fn is_explained_by(&self, link: PartId, known: &Links) -> bool {
+        known[link].down || known[link].has_failed() && !self.unavoidable.contains(&link)
+    }
+
     /// How many parts two candidates have in common. A border does not count, since the way round it is far.
     pub fn shared(&self, one: usize, other: usize, known: &Links) -> usize {
         let shared = self.parts(one).iter().filter(|id| self.parts(other).contains(id));

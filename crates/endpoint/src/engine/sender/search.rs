@@ -311,7 +311,8 @@ impl Peer {
             if !state.links.iter().copied().any(is_reported) {
                 continue;
             }
-            if now - state.record.missed < AFTERMATH {
+            let explains = |id| cx.routes.all[self.route].is_explained_by(id, &cx.links);
+            if now - state.record.missed < AFTERMATH && state.links.iter().copied().any(explains) {
                 self.steering
                     .suspects
                     .explain(|id| state.parts.contains(&id) && !is_reported(id), now);

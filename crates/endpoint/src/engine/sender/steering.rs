@@ -299,6 +299,9 @@ impl Peer {
             let is_beaten =
                 |it: &Sent| it.at + slow > now + fast + RETRY || has_failed && it.losses() > 0;
             self.recall(|sent| sent.path == left && is_beaten(sent), cx);
+            if cx.paths[left].record.is_failing() {
+                self.steering.trials.relapse(left, now);
+            }
             self.log("the peer moves", Some(path), cx);
         }
         if self.is_searching() && best.has_answered {
@@ -369,7 +372,8 @@ impl Peer {
         self.steering.links = Sketch::default();
         known.retain(|&key| {
             let state = &cx.paths[key];
-            let kept_for = if state.record.lost > 0 { FORGOTTEN } else { UNCONFIRMED };
+            let has_lost = state.record.lost > 0 || state.record.drops_replies(cx.now.mono);
+            let kept_for = if has_lost { FORGOTTEN } else { UNCONFIRMED };
             let is_needed = cx.now.mono - state.used_at < kept_for
                 || state.awaited > 0
                 || self.steering.is_in_use(key)

@@ -1,8 +1,8 @@
 //! The parts on which one peer may have lost a message.
 //!
 //! Promise 4 counts from a flow's own first loss. So a hostile link costs other peers a timeout, and this
-//! one the promise. Each part of a lost message's path stays suspect until answers have cleared it,
-//! whatever the estimate makes of that loss.
+//! one the promise. Each part of a lost message's path stays suspect until answers have cleared it
+//! and paid its [debt](super::debt), whatever the estimate makes of that loss.
 
 use tessa_clock::Mono;
 
@@ -34,6 +34,10 @@ impl Suspects {
     pub fn get(&self, part: PartId) -> (f32, u32) {
         let all = self.0.iter().filter(|it| it.part == part);
         all.fold((0.0, 0), |most, it| (it.exposure.max(most.0), it.owed.max(most.1)))
+    }
+
+    pub fn has(&self, part: PartId) -> bool {
+        self.0.iter().any(|it| it.part == part)
     }
 
     /// A message that left at `sent` over these `parts` is overdue.
@@ -86,7 +90,7 @@ impl Suspects {
             // The estimate may be wrong.
             it.exposure = if now - it.first >= GRACE { guilt + ONSET * luck(answers) } else { 0.0 };
             it.owed = owed.max((PROOF / 2).saturating_sub(answers));
-            it.owed > 0
+            it.owed > 0 || now - it.last < FORGOTTEN && estimate.debt(it.part).lost() > 1.0
         });
     }
 

@@ -11,7 +11,7 @@ use super::choice::{Judged, Paths, order};
 use super::peer::Peer;
 use super::route::PathKey;
 use super::rtt::HostRtt;
-use super::tuning::{AFTERMATH, FEW, FORGOTTEN, GRACE, ONSET, PROOF, TOGETHER};
+use super::tuning::{AFTERMATH, FEW, FORGOTTEN, GRACE, ONSET, PROOF, TOGETHER, UNCONFIRMED};
 use super::{Context, PROMISE};
 
 #[derive(Default)]
@@ -28,6 +28,8 @@ pub(super) struct Trials {
     /// The hold-down: how long it was last, and when it ends. Each failure doubles it.
     held_for: Duration,
     failed_at: Mono,
+    /// The path that passed last, when it did, and the hold-down before that.
+    passed: Option<(PathKey, Mono, Duration)>,
 }
 
 impl Trials {
@@ -49,9 +51,21 @@ impl Trials {
     pub fn fail(&mut self, path: PathKey, now: Mono) {
         if self.is_leisurely && self.has(path) {
             self.paths.clear();
-            self.held_for = (2 * self.held_for).clamp(PROMISE, FORGOTTEN / 4);
-            self.failed_at = now;
+            self.hold_down(self.held_for, now);
         }
+    }
+
+    /// The peer leaves a path that is failing. If it has only lately returned there, the trial has failed after all.
+    pub fn relapse(&mut self, path: PathKey, now: Mono) {
+        if let Some((_, at, held_for)) = self.passed.take_if(|it| it.0 == path)
+            && now - at < UNCONFIRMED
+        {
+            self.hold_down(held_for, now);
+        }
+    }
+
+    fn hold_down(&mut self, before: Duration, now: Mono) {
+        (self.held_for, self.failed_at) = ((2 * before).clamp(PROMISE, FORGOTTEN / 4), now);
     }
 }
 
@@ -139,7 +153,8 @@ impl Peer {
         let going = paths.iter().find(|it| it.key.is_some_and(|key| trials.has(key)));
         match going.filter(|_| trials.is_leisurely && is_leisurely) {
             Some(it) if wanted.iter().all(|other| other.place != it.place) => {
-                trials.held_for = Duration::ZERO;
+                let held_for = std::mem::take(&mut trials.held_for);
+                trials.passed = it.key.map(|key| (key, now, held_for));
             }
             Some(it)
                 if it.owed > 0

@@ -97,10 +97,10 @@ pub(super) const RETRY: Duration = Duration::from_millis(250);
 pub(super) const HEAVY: f32 = 0.2;
 /// So many answers in a row clear a link of any losses. With a heavy loss they come once in a million.
 pub(super) const PROOF: u32 = 62;
-/// A loss undoes so many answers, so the count of a path rises from half of the heavy loss on.
-pub(super) const STRIKE: u8 = 10;
-/// A heavy loss takes the count here in about 50 packets. One of 3% does so once in a million.
-pub(super) const STRIKES: u8 = 6 * STRIKE;
+/// A loss undoes so many answers, so a [debt](super::debt) grows from a loss of 14% on.
+pub(super) const STRIKE: u16 = 6;
+/// A heavy loss runs up a debt of so many packets in about 75. One of 3% does so after under one loss in 10,000.
+pub(super) const STRIKES: u8 = 5;
 /// Packets that leave within this time share their fate, as a router's shortest round bundles them.
 pub(super) const TOGETHER: Duration = Duration::from_millis(4);
 /// The odds that a link has just turned hostile, before a loss on it is weighed.
@@ -126,6 +126,8 @@ pub(super) const UNCONFIRMED: Duration = Duration::from_secs(10);
 pub(super) const SETBACK: f32 = 0.5;
 /// What it costs to break promise 4. Even odds of that then outweigh a notice and a lost packet together.
 pub(super) const BREACH: f32 = 10.0 * SETBACK;
+/// What each packet of a lasting debt costs beyond those that chance explains. Two outweigh a path's latest loss.
+pub(super) const OVERDRAFT: f32 = 1.4 * SETBACK;
 /// So many packets of a rung go with copies: two payments. The rest follow the first answer, since the
 /// copies of all who lose a link together can overload its spares. A last try covers what a busy flow has in flight.
 pub(super) const COPIED: (u8, u8) = (4, 128);
