@@ -1,6 +1,6 @@
 # Keeping to shared paths through stalls
 
-This design caused GW-88, and is reverted.
+A first version of this caused GW-88, and was reverted. [The second](#the-second-version) is in use.
 
 ## Problem
 
@@ -54,3 +54,21 @@ The late runs took 1.0 to 1.6 s, with medians of 86 to 563 ms where a calmer mac
 - I thought that stalls were the whole cause. Three more traces showed payments straying for their first 0.3 s, with no loss. Just after the network's start, the payer's route lacked one of its three paths in 4 runs
   of 30, and presumably both shared ones in those three. A route with fewer than two shared paths now asks for more, once, and takes one that turns up without a trial. Then 1 route of 84 was short.
   That request does not name the receiver's policy, so a large route can still lack a shared path that exists.
+
+## The second version
+
+The invariant: a steered peer's packet takes a path that is not shared only while no shared path works. `Peer::keep_shared` owns it, and every choice of a path goes through that.
+
+| Change | Why |
+| --- | --- |
+| The endpoint keeps the preference, and a steered peer has a route of its own, made of two looked-up ones | A filter cannot find a path. A peer forgot its preference with its sessions, and two endpoints of one host overwrote each other's. The courier's repeats of it are deleted |
+| It begins when the policy is heard, not at the first answer | The lookup is then done before the next payment |
+| A heavy loss is a path's measured [debt](debts.md), not a conviction | Two losses by chance convict |
+| A notice is only a doubt | The simulator has no notices. A real neighbour sends one 70 ms into a router's stall, and the test failed 4 of 4 |
+| The shared paths get a second try, within half a second | A dead spare took the resend, and the probe of the sound path was still under way at a third of a second |
+| One answer brings the peer back, unless the path has lost three packets | Else it chose the fastest of all paths while it waited for a trial |
+
+Why the first version took 1.9 s is still not traced. The second does not: see [GW-88](bugs/gw-88-late-failover-from-shared-paths.md).
+In simulation the worst delay with both shared paths cut is 336, 426 and 524 ms at round trips of 2, 100 and 220 ms.
+
+Not built: a choice for each message, with the peer staying on its dead paths. Every payment would then pay the third of a second, and promise 4 has a flow leave.

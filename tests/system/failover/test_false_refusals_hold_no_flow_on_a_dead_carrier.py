@@ -5,17 +5,14 @@ north passes hellos, 50 ms late. From 2 s on, no payment may be sent there. Cont
 
 import threading
 
-import pytest
-
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 from .carrier import DATA, Carrier, Packet, crosses_north
 
 RATE, REFUSAL, UNKNOWN_SESSION = 20, b"\x2b", b"\1"
 
 
-@pytest.mark.xfail(raises=Fault, reason="CO-9: losses in a session that is said to be unknown blame no path")
 def test_false_refusals_hold_no_flow_on_a_dead_carrier() -> None:
     def passes(packet: Packet) -> bool:
         if packet.kind != DATA:

@@ -7,18 +7,15 @@ Control: the link loses half of them at random.
 
 import time
 
-import pytest
-
 from harness.lab import ALICE, BOB, NORTH, Network
 from harness.library import LabHost
 from harness.setting import CONTROL
 from harness.timing import Later, sleep_until
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 RATE, BURSTS = 50, 15
 
 
-@pytest.mark.xfail(raises=Fault, reason="RT-30: a return that fails counts against no link")
 def test_flow_does_not_return_at_once() -> None:
     net = Network()
     alice, bob = LabHost(net, ALICE, 31300, None), LabHost(net, BOB, 31301, None)

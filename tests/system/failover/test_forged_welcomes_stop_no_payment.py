@@ -7,13 +7,12 @@ of its own making, which nobody vouches for. south is sound, and 20 ms further. 
 import hmac
 from hashlib import sha256
 
-import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from harness.setting import CONTROL
 from harness.timing import tally
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 from .carrier import DATA, Carrier, Packet
 
@@ -37,7 +36,6 @@ def forge_welcome(hello: bytes) -> bytes:
     return message
 
 
-@pytest.mark.xfail(raises=Fault, reason="CO-7: in one run of three on a busy machine, the forger still wins")
 def test_forged_welcomes_stop_no_payment() -> None:
     def passes(packet: Packet) -> bool:
         port = int.from_bytes(packet.datagram[2:4])

@@ -7,21 +7,18 @@ on that link, which costs it over 0.2 s. Control: the link drops large packets i
 
 import time
 
-import pytest
-
 from harness import timing
 from harness.applications import Application
 from harness.gateways import Gateway
 from harness.lab import NORTH
 from harness.setting import CONTROL
 from harness.timing import Later
-from harness.verdict import Fault, judge, need, say
+from harness.verdict import judge, need, say
 from policy.carriers_lab import start_lab
 
 RATE, SECONDS, BODY = 5, 20, bytes(2425)
 
 
-@pytest.mark.xfail(raises=Fault, reason="RT-23: a lost reply blames no link")
 def test_payments_stay_off_a_link_that_drops_their_replies() -> None:
     def answer(delivery):
         delivery.answer = b"a" * 400

@@ -12,15 +12,13 @@ import time
 from contextlib import suppress
 from threading import Thread
 
-import pytest
-
 from harness import timing
 from harness.bank import read_message
 from harness.domains import Network, cut
 from harness.gateways import MEMBERS, Gateway
 from harness.payer import Payer, at_rate, numbered
 from harness.setting import CONTROL, FULL, PORTS, WORK
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 COUNT, RATE = (10_000, 500) if FULL else (1_000, 200)
 CARRIERS = [f"1-ff00:0:{n}" for n in range(1, 5)]
@@ -130,8 +128,5 @@ def test_answers_obey_both_ends_across_a_cut() -> None:
     judge(*asyncio.run(check(counts_packets=False)))
 
 
-@pytest.mark.xfail(
-    raises=Fault, reason="PAY-9: after about one cut in five, packets cross a carrier that one end forbids"
-)
 def test_no_packet_crosses_what_either_end_forbids() -> None:
     judge(*asyncio.run(check(counts_packets=True)))

@@ -12,20 +12,17 @@ import re
 import time
 from itertools import combinations, product
 
-import pytest
-
 from harness import timing
 from harness.applications import Application
 from harness.commands import run
 from harness.gateways import MEMBERS, Gateway
 from harness.setting import CONTROL, TESSA, WORK
-from harness.verdict import Fault, judge, need, say
+from harness.verdict import judge, need, say
 
 CORES, HERS, HIS = ([f"1-ff00:0:{base}{n}" for n in range(1, count + 1)] for base, count in ((1, 3), (4, 4), (5, 4)))
 ALICE, BOB = MEMBERS["alice"], MEMBERS["bob"]
 
 
-@pytest.mark.xfail(raises=Fault, reason="RT-21: the payer only filters the paths that it has")
 def test_payer_looks_for_a_path_that_both_allow() -> None:
     def start_lab():
         lines = ["ASes:", *(f'  "{it}": {{core: true, replicas: 1}}' for it in CORES)]

@@ -8,19 +8,16 @@ Control: she pays 20 times a second.
 import asyncio
 import time
 
-import pytest
-
 from harness.gateways import MEMBERS, Gateway
 from harness.payer import Payer, at_rate, numbered
 from harness.setting import CONTROL, PORTS, WORK
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 from policy.carriers_lab import start_far_lab
 from policy.taps import Tap, answering, describe, gateway
 
 RATE, SECONDS = 20 if CONTROL else 200, 20
 
 
-@pytest.mark.xfail(raises=Fault, reason="RT-27: probes and receipts cross what the payer forbids")
 def test_probes_obey_the_payer() -> None:
     async def check():
         link, port = start_far_lab(), next(PORTS)

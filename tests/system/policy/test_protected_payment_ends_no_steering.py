@@ -8,18 +8,15 @@ Control: that one payment is not protected.
 import asyncio
 import time
 
-import pytest
-
 from harness.gateways import Gateway
 from harness.payer import Payer, numbered
 from harness.setting import CONTROL, PORTS, WORK
-from harness.verdict import Fault, fault, judge, need
+from harness.verdict import fault, judge, need
 from policy.taps import CARRIERS, Tap, answering, describe, four_carriers, with_bodies
 
 GAP = 0.2
 
 
-@pytest.mark.xfail(raises=Fault, reason="RT-22: one protected payment ends it for all later ones")
 def test_protected_payment_ends_no_steering() -> None:
     async def check():
         (links, _), port = four_carriers(), next(PORTS)

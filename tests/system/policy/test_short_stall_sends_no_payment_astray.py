@@ -8,18 +8,15 @@ so no payment may cross the carrier that Bob forbids. Control: no cut and no sto
 import asyncio
 import time
 
-import pytest
-
 from harness.domains import cut
 from harness.payer import Payer, at_rate, numbered
 from harness.setting import CONTROL, PORTS
-from harness.verdict import Fault, judge, need, say
+from harness.verdict import judge, need, say
 from policy.taps import CARRIERS, Tap, answering, describe, four_carriers, gateway, with_bodies
 
 RATE, SECONDS, STALL = 200, 8, 0.1
 
 
-@pytest.mark.xfail(raises=Fault, reason="RT-25: a stall ends the steering for 10 s")
 def test_short_stall_sends_no_payment_astray() -> None:
     async def check():
         (links, members), port = four_carriers(), next(PORTS)

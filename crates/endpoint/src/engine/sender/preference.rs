@@ -1,8 +1,8 @@
 //! Keeping to the paths that a peer prefers, for as long as one of them works.
 //!
 //! A stall of either host looks like a failure of every path, and only a packet on another path could tell them
-//! apart at once. So a doubt must outlast a stall before those are used. They are in the route all along, and need no
-//! lookup then. A [`trial`](super::trial) brings the peer back. See `journal/keeping-to-shared-paths.md`.
+//! apart at once. So a doubt must outlast a stall before those are used. A steered route has the paths under
+//! either policy, so that needs no lookup. A [`trial`](super::trial) brings the peer back. See `journal/keeping-to-shared-paths.md`.
 
 use std::time::Duration;
 
@@ -124,11 +124,9 @@ impl Peer {
             Standing::Kept if is_silent => now - self.rto(cx),
             Standing::Kept => now,
         };
-        // A heavy loss has been in doubt from its start.
+        // A heavy loss has been in doubt from its start. A notice is only a doubt too: a router's stall brings one.
         let lossy_since = |it: &Judged| cx.paths[it.key?].record.lossy_since();
-        let hopes = shared
-            .iter()
-            .filter(|it| !it.is_noticed && !(is_far && it.is_convicted() && it.is_barred()));
+        let hopes = shared.iter().filter(|it| !(is_far && it.is_convicted() && it.is_barred()));
         let last_hope = hopes.map(|it| lossy_since(it).map_or(since, |it| it.min(since))).max();
         let since = last_hope.unwrap_or(since);
         let has_spare = shared.iter().filter(|it| !it.is_noticed).count() > 1;
