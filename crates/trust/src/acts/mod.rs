@@ -183,7 +183,7 @@ impl Acts {
         }
     }
 
-    fn on(&self, topic: &Topic) -> impl DoubleEndedIterator<Item = &Act> + use<'_> {
+    pub(crate) fn on(&self, topic: &Topic) -> impl DoubleEndedIterator<Item = &Act> + use<'_> {
         self.by_topic.get(topic).into_iter().flatten().map(|&at| &self.list[at])
     }
 

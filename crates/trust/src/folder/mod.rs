@@ -26,6 +26,7 @@ mod acts;
 mod ca;
 mod catch_up;
 mod decisions;
+mod edits;
 mod export;
 mod files;
 mod granted;
@@ -74,10 +75,13 @@ fn at<T>(path: &Path, result: Result<T, impl ToString>) -> Result<T, FolderError
 }
 
 impl Credentials {
-    /// Like [`Credentials::load`], but refuses keys that are not this member's.
+    /// Like [`Credentials::load`], but refuses keys that are not this member's, and a host's files that undo an edit.
     pub fn of(member: &Member) -> Result<Credentials, FolderError> {
         let (root, me) = (member.dir.root(), member.topology.isd_as);
         let own = Credentials::load(root)?;
+        if own.keys().is_empty() {
+            Folder::new(root).check_edits()?;
+        }
         let owner = own.installed.isd_as();
         let foreign = format!("holds the certificate of {owner}, but topology.json is for {me}");
         at(&root.join(MEMBER), (owner == me).then_some(own).ok_or(foreign))

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use tessa_config::NetDir;
 
+use super::edits::GIVEN;
 use super::{CERTS, Folder, GRANTS, HOST_KEY, MEMBER, read_trc, trc_name};
 use crate::Trc;
 
@@ -46,14 +47,14 @@ impl Folder {
     /// Take it before reading the files.
     pub fn stamp(&self) -> Stamp {
         let dir = NetDir::new(&self.root);
-        let single =
-            [dir.topology(), dir.settings(), self.root.join(HOST_KEY), self.root.join(GRANTS)];
+        let own = [HOST_KEY, GRANTS, GIVEN].map(|name| self.root.join(name));
+        let single = [dir.topology(), dir.settings()].into_iter().chain(own);
         let listed = [CERTS, MEMBER].map(|place| self.entries(place).unwrap_or_default()).concat();
         let listed = listed.into_iter().filter(|path| !has_extension(path, "tmp"));
         let stamp = |path: PathBuf| {
             let file = path.metadata().ok();
             (path, file.map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec())))
         };
-        Stamp(single.into_iter().chain(listed).map(stamp).collect())
+        Stamp(single.chain(listed).map(stamp).collect())
     }
 }
