@@ -70,6 +70,20 @@ impl Authority {
         Ok(Chain::new(cert, ca.cert)?)
     }
 
+    /// One that has ended already. The member can start with it, and gets a real one from a running CA.
+    pub fn issue_placeholder(
+        &mut self,
+        member: IsdAs,
+        trc: &Trc,
+        now: Wall,
+    ) -> Result<Chain, CannotIssue> {
+        let real = self.issue(member, trc, now)?;
+        let ca = Identity { cert: real.ca().clone(), key: self.key.clone() };
+        let from = real.validity().from;
+        let ended = Validity { from, until: from + Duration::from_secs(1) };
+        Ok(Chain::new(ca.certify_as(Kind::Member, member, real.key(), ended, true)?, ca.cert)?)
+    }
+
     /// Signs a decision, or its lifting, with this member's root in `trc`.
     pub fn decide(
         &self,

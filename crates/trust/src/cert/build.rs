@@ -87,8 +87,8 @@ impl Identity {
 }
 
 impl Certificate {
-    /// Whether its CA had only a discredited word for it that the member has moved on to this key. It
-    /// counts like any other, but is no evidence of that move.
+    /// Whether its CA could not be sure that the member uses this key. While valid, it
+    /// counts like any other, but is no evidence of that.
     pub fn is_provisional(&self) -> bool {
         self.serial().len() == SERIAL_BYTES && self.serial()[0] == PROVISIONAL
     }

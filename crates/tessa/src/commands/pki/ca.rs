@@ -7,12 +7,12 @@ use anyhow::{Context, Result, bail, ensure};
 use tessa_clock::Wall;
 use tessa_trust::folder::{chain_pem, read_blocks};
 use tessa_trust::{
-    Authority, CannotIssue, Change, Enrolment, Kind, PublicKey, Topic, Trc, TrustStore,
+    Authority, CannotIssue, Chain, Change, Enrolment, Kind, PublicKey, Topic, Trc, TrustStore,
 };
 use tessa_wire::IsdAs;
 
-use super::member::{REQUEST_LABEL, request_digest};
-use super::{Net, acts, check_digest, out, parse_member};
+use super::member::{REQUEST_LABEL, request_digest, worth};
+use super::{Net, acts, check_digest, out, parse_member, replicas};
 
 const RELOAD: &str = "the CA's replicas take it up on SIGHUP, once their folders have it";
 
@@ -48,7 +48,8 @@ pub fn approve(args: ApproveArgs, now: Wall) -> Result<()> {
         seconds.context("--lifetime must be at least 5s, and under a century")
     };
     let (mut rank, mut lifetime_s) = (args.rank, args.lifetime.map(seconds).transpose()?);
-    let (mut authority, trust) = (authority(&args.net)?, args.net.current(now)?);
+    let (mut authority, mut trust) = (authority(&args.net)?, args.net.installed(now)?);
+    let (_, has_heard) = replicas::learn(&args.net, &mut trust, now)?;
     let trc = own_trc(&authority, member, &trust, now)?;
     ensure!(!trust.is_banned(member), "{member} is banned; see `tessa pki ban --lift`");
     let is_revoked = |key: &PublicKey| trust.is_revoked(member.isd(), key);
@@ -98,14 +99,35 @@ pub fn approve(args: ApproveArgs, now: Wall) -> Result<()> {
     entry.catch_up(&args.net.folder().chains()?, is_revoked);
     authority.register.insert(member, entry);
     authority.unenrolled.remove(&member);
-    let chain = authority.issue(member, trc, now)?;
+    let mut chain = authority.issue(member, trc, now)?;
     trust.verify_chain(&chain, now)?;
+    if !(args.replace || has_heard)
+        && may_be_enrolled_elsewhere(&args.net, &authority, member, trc)?
+    {
+        chain = authority.issue_placeholder(member, trc, now)?;
+    }
     out::write(&args.out, &chain_pem(&chain))?;
     args.net.folder().save_issued(&chain)?;
     args.net.folder().save_authority(&authority)?;
     say!("enrolled {member}, digest {digest}; {RELOAD}");
-    say!("wrote {}, valid {}", args.out.display(), chain.validity());
+    say!("wrote {}, {}", args.out.display(), worth(&chain, now));
     Ok(())
+}
+
+/// Whether another CA may have other keys for this member, for all that the folder shows.
+fn may_be_enrolled_elsewhere(net: &Net, ca: &Authority, member: IsdAs, trc: &Trc) -> Result<bool> {
+    let is_founding = trc.id().predecessor().is_none() && !net.folder().is_exported();
+    let Enrolment { keys, former_keys, .. } = &ca.register[&member];
+    let is_for_it = |it: &Chain| {
+        it.isd_as() == member && keys.iter().chain(former_keys).any(|key| key == it.key())
+    };
+    let has_had_one =
+        net.folder().chains()?.iter().any(|it| is_for_it(it) && !it.member().is_provisional());
+    Ok(!(is_only_ca(ca, trc) || is_founding || member == ca.isd_as || has_had_one))
+}
+
+fn is_only_ca(ca: &Authority, trc: &Trc) -> bool {
+    trc.payload().of_kind(Kind::Root).all(|root| root.isd_as() == Some(ca.isd_as))
 }
 
 fn read_request(path: &Path) -> Result<(IsdAs, Vec<PublicKey>)> {
@@ -141,8 +163,7 @@ pub fn retire(args: RetireArgs, now: Wall) -> Result<()> {
     ensure!(!members.is_empty(), "the register lists no member");
     let (me, mut moved) = (authority.isd_as, Vec::new());
     let trc = trust.latest(me.isd(), now);
-    let mut roots = trc.into_iter().flat_map(|trc| trc.payload().of_kind(Kind::Root));
-    let is_only_ca = roots.all(|root| root.isd_as() == Some(me));
+    let is_only_ca = trc.is_none_or(|trc| is_only_ca(&authority, trc));
     let (acts, handed_out) = (args.net.folder().acts()?, acts::handed_out(&args.net)?);
     for &member in &members {
         let entry = authority.register.get_mut(&member).ok_or(CannotIssue::NotEnrolled(member))?;

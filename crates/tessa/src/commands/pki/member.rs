@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use tessa_clock::Wall;
 use tessa_config::{NetDir, Secret};
 use tessa_trust::folder::{read_chain, to_pem};
-use tessa_trust::{Authority, Chain, Credentials, PrivateKey, PublicKey, TrustStore};
+use tessa_trust::{Authority, Chain, Credentials, PrivateKey, PublicKey, TrustError, TrustStore};
 use tessa_wire::IsdAs;
 
 use super::{Net, acts, digest, host, out, parse_member, replicas};
@@ -127,7 +127,11 @@ pub fn accept(args: AcceptArgs, now: Wall) -> Result<()> {
     let (me, keys, trust) = (chain.isd_as(), folder.member_keys()?, args.net.current(now)?);
     let place = |it: &Chain| keys.iter().position(|key| key.public() == it.key());
     ensure!(place(&chain).is_some(), "{file} certifies a key of {me} that is not in {dir}");
-    trust.verify_chain(&chain, now).with_context(|| {
+    let verified = trust.verify_chain(&chain, now).or_else(|error| match error {
+        TrustError::NotValidNow(..) if is_placeholder(&chain, now) => Ok(()),
+        error => Err(error),
+    });
+    verified.with_context(|| {
         format!(
             "{file} is not trusted; are the domain's TRCs in {dir}? See `tessa pki trc publish`"
         )
@@ -137,8 +141,30 @@ pub fn accept(args: AcceptArgs, now: Wall) -> Result<()> {
         trusted.all(|it| place(it) <= place(&chain)),
         "{file} certifies a key that {me} has retired; `tessa pki pull` fetches the chain in use"
     );
-    say!("installed {}, valid {}", folder.save_chain(&chain)?.display(), chain.validity());
+    if is_placeholder(&chain, now)
+        && trust.newest_is_for(me, std::slice::from_ref(chain.key()), now) == Some(true)
+        && Credentials::load(&args.net.dir).is_ok()
+    {
+        say!("that key has a valid certificate already");
+        return Ok(());
+    }
+    say!("installed {}, {}", folder.save_chain(&chain)?.display(), worth(&chain, now));
     Ok(())
+}
+
+fn is_placeholder(chain: &Chain, now: Wall) -> bool {
+    chain.member().is_provisional() && chain.validity().until < now
+}
+
+pub fn worth(chain: &Chain, now: Wall) -> String {
+    match is_placeholder(chain, now) {
+        true => format!(
+            "which only lets {} start: off line, its CA could not tell whether another has enrolled it. \
+             That CA's replicas certify it unless one has",
+            chain.isd_as()
+        ),
+        false => format!("valid {}", chain.validity()),
+    }
 }
 
 pub fn pull(net: Net, now: Wall) -> Result<()> {
