@@ -32,15 +32,13 @@ pub fn give_near(cx: &mut Cx, to: Sender) {
     }
 }
 
-/// One to each of the `ends`, as far as this core has one and the answer has room. A member gets the spares
+/// One to each of the `ends`, as far as this core has one and the answer has room. The spares come
 /// after them.
 pub fn give_to(cx: &mut Cx, to: Sender, ends: &Ends) {
     if cx.member.topology.core && (to.isd_as.isd() == cx.me.isd() || is_core(cx, to.isd_as)) {
         let ways = ends.members.iter().take(MAX_ENDS).filter_map(|&end| to_end(cx, IsdAs(end)));
         let mut ways = Vec::from_iter(ways.take(MAX_WAYS));
-        if !is_core(cx, to.isd_as) {
-            add_spares(cx, &mut ways);
-        }
+        add_spares(cx, &mut ways);
         let answer = answer(ways);
         send(cx, to.peer, answer);
     }
@@ -100,11 +98,14 @@ fn add_spares<'a>(cx: &'a Cx, ways: &mut Vec<Way<'a>>) {
     ways.extend(Vec::from_iter(ways.iter().filter_map(|way| spare_for(cx, way))));
 }
 
-/// Of this core's own segments with the same ends, the one that shares least with `way`.
+/// Of the segments that this core has with the same ends, the one that shares least with `way`.
 fn spare_for<'a>(cx: &'a Cx, way: Way) -> Option<Way<'a>> {
     let mut others = match way.last() == cx.me {
         true => Vec::from_iter(cx.store.starting_at(Shelf::Core, way.first())),
-        false => Vec::from_iter(cx.store.ending_at(Shelf::Down, way.last())),
+        false => [Shelf::Down, Shelf::Beacon]
+            .into_iter()
+            .flat_map(|shelf| cx.store.ending_at(shelf, way.last()))
+            .collect(),
     };
     let shared = |other: Way| {
         let is_shared = |it: &&Hop| {

@@ -215,8 +215,7 @@ fn passes_between_dead_cores(cuts: &[IfId]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it has stopped")]
-fn known_issue_a_revocation_takes_second_links_below_two_dead_cores() {
+fn a_revocation_takes_second_links_below_two_dead_cores() {
     assert!(passes_between_dead_cores(&[]), "it does not pass with no cut");
     let passes = [[1, 1], [1, 2], [2, 1], [2, 2]].map(|cuts| passes_between_dead_cores(&cuts));
     assert_eq!(passes, [true; 4], "it has stopped");
