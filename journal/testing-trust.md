@@ -31,14 +31,14 @@ binary. The steps are the manual's. The code was read to choose orders that its 
 | Id | What happened | Now |
 | --- | --- | --- |
 | U1 | With folders of 0.3, the restore runbook put stolen secrets and an unenrolled member back, with exit 0. `catch-up` found no export, and no chain guarded them | Mended in ac9250d0 |
-| U2 | A machine's backup with no chain was unpacked over its folder. The replica ran on the stolen keys beside a chain that knew better, and said `ok` | Mended there for replicas. **Open for routers: OP-94** |
+| U2 | A machine's backup with no chain was unpacked over its folder. The replica ran on the stolen keys beside a chain that knew better, and said `ok` | Mended there for replicas. For routers later, [as far as can be](bugs/op-94-router-on-replaced-secrets.md) |
 | U3 | "A member's own folder", begun from a backup: the `catch-up` that `export` asked for put the stolen forwarding key into the fresh folder | Mended in ac9250d0 |
 | U4 | After two copies had each made a CA key, `export` asked for `catch-up` for ever | The same |
 | U5 | One failed command, while the base TRC's file was damaged, made an update the base. With the file back, no step that the refusal named let the folder be exported | The same |
 | U6 | `catch-up` took a stale machine of 0.3 for the newest, and brought its replaced secrets back | The same, and e6f1f38d where `master1.key` had been dropped |
 | U7 | `retire` failed on a full disk after it had taken effect, so a repeat retired a second key. `pull` called a whole backup of 0.3 behind | Mended in ac9250d0. A `retire` that is killed just then has still taken effect |
 | U8 | A tunnel's end reloaded a policy that left no working path. Its far end could not be told, and pushed data through the forbidden network for 40 s, with no word in a log | Mended in 2bd4d9df: the connection is reset |
-| U9 | For the first seconds after a router with no pages has hung or stopped, `doctor` finds no fault. From 5 s on it names the router | **Open: OP-95** |
+| U9 | For the first seconds after a router with no pages has hung or stopped, `doctor` finds no fault. From 5 s on it names the router | [Mended later](bugs/op-95-doctor-missed-a-hung-router.md) |
 | U10 | From the fix of U6: an operator who obeyed one refusal at a time could not export the CA, since `catch-up` passed over its folder once the router's had a chain | Mended in e6f1f38d |
 | U11 | From the fix of U1: "A member's own folder" stopped at `export replica` on folders of 0.3, with all keys already revoked. One of the six shuffled orders showed it | The same |
 

@@ -20,6 +20,8 @@
   ([TR-43](tr-43-retired-keys-lost-their-time.md)), and a thief can date his chain like one of those.
 - **Which is worse.** A host cannot tell a thief's key from one whose replacement is late. Ending both stalls every payment of the domain, which the brief forbids.
   Keeping both adds 6 s to a theft that has lasted until a quorum had signed. The stall is the worse.
+- **Why no rule at a host can do both.** When the TRC comes, an honest member whose new chain is late and a thief who will get none show the host the same: a chain under the old root, and no other.
+  They differ only in what arrives later, so any wait that spares the one spares the other. An operator who knows the thief's keys can revoke them, which has no wait.
 - **Not tried.** The new CA's roster could name the keys that it has retired, so that only those get the 6 s. But the period is needed most when that roster is late.
 - **Test.** `a_ban_a_revocation_or_a_withdrawal_ends_paths_in_the_next_poll`.
   `no_path_outlives_a_root_that_was_replaced_without_grace` shows what is kept.

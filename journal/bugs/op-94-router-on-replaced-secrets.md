@@ -9,5 +9,8 @@
 - **A start while no replica answers** was first left open (OP-94b). The router now forwards, asks each second, and acts on the first answer as it would have at its start.
   Only that one answer can end it, so nobody gains a power that they lacked. Until then no running process knows better.
   To forward nothing until then would stop every restarted router while the replicas are down. `tests/system/restores/test_restored_router_forwards_nothing_on_replaced_secrets.py` expects that failure.
+- **Why no fix is possible.** Take two routers that start while no replica answers. One was restarted, and the other restored from before a replacement. Their disks are equal byte for byte, and so is all that they hear:
+  sibling routers may be down or restored too, and neighbours' routers know nothing of the member's secrets. So both do the same. The first must forward, since paths are promised to outlive every replica.
+  An expiry on the secrets would only turn that into an outage whenever the operator is late.
 - **Cost.** One connection to each replica at a start, and those 200 ms if one hangs.
-- **Test.** `tests/system/restores/test_router_refuses_replaced_secrets.py`, `tests/system/restores/test_restored_router_stops_once_a_replica_is_back.py` and `tests/system/restores/test_restored_router_stops_once_a_replica_is_back.py`, which failed before, and `a_router_takes_no_folder_from_before_its_secrets_were_replaced`.
+- **Test.** `tests/system/restores/test_router_refuses_replaced_secrets.py` and `tests/system/restores/test_restored_router_stops_once_a_replica_is_back.py`, which failed before, and `a_router_takes_no_folder_from_before_its_secrets_were_replaced`.
