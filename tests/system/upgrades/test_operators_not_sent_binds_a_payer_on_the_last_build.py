@@ -1,0 +1,34 @@
+"""A stored message that an upgraded receiver's operator has settled as not_sent is never POSTed again.
+
+Its payer still runs the build 4f7809c1. The command may refuse instead. Control: the payer has upgraded too.
+"""
+
+import time
+
+import pytest
+
+from harness.applications import Application
+from harness.commands import tessa
+from harness.gateways import MEMBERS, Gateway, start_network
+from harness.setting import BIN, CONTROL, TESSA
+from harness.timing import comes_true, wait
+from harness.verdict import Fault, held, judge, need
+
+
+@pytest.mark.needs_release("4f7809c1")
+@pytest.mark.xfail(raises=Fault, reason="OR-1: an earlier build's stored message is paid after the operator's not_sent")
+def test_operators_not_sent_binds_a_payer_on_the_last_build() -> None:
+    start_network()
+    statuses = {"failed": 500}
+    books = Application(lambda it: statuses.pop(it.key, 204))
+    alice, bob = Gateway("alice", program=TESSA if CONTROL else str(BIN / "tessa-4f7809c1")), Gateway("bob", books)
+    alice.warm(bob)
+    target = alice.target(bob, deadline=time.time() + 86400, wait="0")
+    need(alice.ask("POST", target, {"Idempotency-Key": "failed"}).status == 202, "it was not stored")
+    wait("the first POST", lambda: books.has("failed"))
+    settle = f"gateway settle --at 127.0.0.1:{bob.port} --from {MEMBERS['alice']} failed not_sent"
+    if not comes_true(10, lambda: tessa(settle, check=False).returncode == 0):
+        held("the command refuses")
+    outcome = alice.outcome("failed", wait=30)
+    posts = sum(it.key == "failed" for it in books.deliveries)
+    judge(posts > 1, f"it was settled as not_sent; POSTs: {posts}; the payer learns {outcome}")
