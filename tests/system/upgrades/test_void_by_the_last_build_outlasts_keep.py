@@ -1,0 +1,40 @@
+"""A key that the build 4f7809c1 has voided stays void after the upgrade, for a POST whose deadline is days ahead.
+
+That POST is repeated once --keep has passed. Control: the gateway has upgraded before.
+"""
+
+import struct
+import time
+
+import pytest
+
+from gateway_log.retiring import Retiring
+from harness.applications import Application
+from harness.commands import shell
+from harness.gateways import Gateway, start_network
+from harness.setting import BIN, CONTROL, TESSA, WORK
+from harness.verdict import Fault, judge_faults, need
+
+
+@pytest.mark.needs_release("4f7809c1")
+@pytest.mark.xfail(raises=Fault, reason="OR-7: a key that an earlier build has voided is paid after --keep")
+def test_void_by_the_last_build_outlasts_keep() -> None:
+    start_network()
+    books, deadline = Application(), time.time() + 6 * 86400
+    alice, bob = Retiring("alice", WORK / "log"), Gateway("bob", books)
+    alice.stop()
+    shell("rm -r log")
+    alice.command[0] = TESSA if CONTROL else str(BIN / "tessa-4f7809c1")
+    alice.start()
+    need(alice.void("voided") == "not_sent", "it was not voided")
+    alice.stop()
+    alice.command[0] = TESSA
+    alice.start()
+    time.sleep(5)
+    # No segment need be forgotten, so this does not wait for that.
+    for ahead in 61, 731:
+        with alice.dial.open("r+b") as file:
+            file.write(struct.pack("l", ahead))
+        time.sleep(4)
+    reply = alice.post(bob, "voided", deadline=deadline)
+    judge_faults(books.has("voided") and f"the voided key is paid: {reply}", f"it gets {reply}")
