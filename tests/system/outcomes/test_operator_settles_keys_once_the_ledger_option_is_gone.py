@@ -1,0 +1,39 @@
+"""A gateway was given --ledger by mistake, and is started without it, as its alarm asks. Its operator can settle.
+
+Meanwhile the application has booked one payment, and put off another with 429. The payer must learn of the first, and
+be able to try the second again. Control: the gateway never has the option, and the application answers both with 500.
+"""
+
+import time
+
+import pytest
+
+from harness.applications import Application
+from harness.commands import tessa
+from harness.gateways import MEMBERS, Gateway, start_network
+from harness.setting import CONTROL
+from harness.verdict import Fault, judge_faults, need
+
+
+@pytest.mark.xfail(raises=Fault, reason="OR-2: keys from a run with --ledger can never be settled or tried again")
+def test_operator_settles_keys_once_the_ledger_option_is_gone() -> None:
+    start_network()
+    statuses = {"booked": 500, "deferred": 500} if CONTROL else {"booked": 204, "deferred": 429}
+    books = Application(lambda it: statuses.get(it.key, 204))
+    alice, bob = Gateway("alice"), Gateway("bob", books, ledger=not CONTROL)
+    for key in statuses:
+        need(alice.post(bob, key, timeout=4).outcome == "unknown" and books.has(key), f"{key} is not in doubt")
+    statuses.clear()
+    bob.stop()
+    bob.command = [it for it in bob.command if it not in ("--ledger", "books")]
+    bob.start()
+
+    faults = []
+    for key, outcome in ("booked", "acknowledged"), ("deferred", "not_sent"):
+        done = tessa(f"gateway settle --at 127.0.0.1:{bob.port} --from {MEMBERS['alice']} {key} {outcome}", check=False)
+        if done.returncode or alice.outcome(key, wait=20) != outcome:
+            faults.append(f"{key} stays unknown: {done.stdout}")
+            tessa(f"gateway settle --at 127.0.0.1:{alice.port} {key} {outcome}")
+    again = alice.post(bob, "deferred", deadline=time.time() + 5)
+    faults += [f"a new try gets {again}, and /health says {bob.health()}"] * (again.outcome != "acknowledged")
+    judge_faults(faults, "both keys are settled, and the new try is acknowledged")
