@@ -12,11 +12,10 @@ from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import BIN, CONTROL, TESSA
 from harness.timing import comes_true, wait
-from harness.verdict import Fault, held, judge, need
+from harness.verdict import held, judge, need
 
 
 @pytest.mark.needs_release("4f7809c1")
-@pytest.mark.xfail(raises=Fault, reason="OR-1: an earlier build's stored message is paid after the operator's not_sent")
 def test_operators_not_sent_binds_a_payer_on_the_last_build() -> None:
     start_network()
     statuses = {"failed": 500}

@@ -11,7 +11,7 @@ use super::stored::{
     address, arbiter, array, networks, option, put_address, put_arbiter, put_networks, put_option,
     put_state, put_text, state, text, wall,
 };
-use super::{Arbiter, Fingerprint, State};
+use super::{Arbiter, EVERY_TRY, Fingerprint, State};
 
 const VERSION: u8 = 2;
 /// The longest key or type.
@@ -148,7 +148,8 @@ impl Question {
                 Some(Question::Offer {
                     kind: text(bytes).filter(|it| it.is_empty() || is_header_value(it))?.to_owned(),
                     is_bulk: bytes.try_get_u8().ok()? != 0,
-                    until: wall(bytes).unwrap_or_default().max(about.deadline),
+                    // An earlier release does not say whether rounds will follow.
+                    until: wall(bytes).unwrap_or(EVERY_TRY).max(about.deadline),
                     named: if bytes.is_empty() { None } else { option(bytes, named)? },
                     about,
                 })
@@ -267,7 +268,7 @@ mod tests {
             assert_eq!(question.to_bytes(), bytes(&text));
             assert_eq!(Question::parse(&bytes(&format!("{text}ff"))), Some(question));
         }
-        for (earlier_form, until) in [("", 2), ("0000000000000003", 3)] {
+        for (earlier_form, until) in [("", EVERY_TRY.0), ("0000000000000003", 3)] {
             let label = bytes(&format!("0201{about_k}000174 01 {earlier_form}"));
             assert_eq!(Question::parse(&label), Some(offer(until, None)));
         }
