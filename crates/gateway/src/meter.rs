@@ -65,11 +65,19 @@ impl Meter {
     /// Also counts it for the `member` at the other end, or for 0-0 if there are too many.
     pub fn record_payment(&self, member: IsdAs, outcome: Outcome, delay: Duration) {
         self.record(outcome, delay);
-        let count = |counts: &[AtomicU64; 4]| counts[outcome as usize].fetch_add(1, Relaxed);
-        if self.payments.read().expect(UNPOISONED).get(&member).map(count).is_none() {
+        self.with_counts(member, |counts| _ = counts[outcome as usize].fetch_add(1, Relaxed));
+    }
+
+    /// Has a member's counters reported before its first outcome. A series that first appears with failures shows no rise.
+    pub fn expect(&self, member: IsdAs) {
+        self.with_counts(member, |_| {});
+    }
+
+    fn with_counts(&self, member: IsdAs, change: impl Fn(&[AtomicU64; 4])) {
+        if self.payments.read().expect(UNPOISONED).get(&member).map(&change).is_none() {
             let mut payments = self.payments.write().expect(UNPOISONED);
             let member = if payments.len() < MAX_MEMBERS { member } else { IsdAs::default() };
-            count(payments.entry(member).or_default());
+            change(payments.entry(member).or_default());
         }
     }
 

@@ -88,7 +88,10 @@ fn report(status: &Status, member: IsdAs, snapshot: &mut Snapshot) {
     for (dst, route) in routes {
         let labels = [("to", &*dst.to_string())];
         snapshot.gauge("tessa_paths", &labels, route.paths as f64);
-        snapshot.gauge("tessa_spare_paths", &labels, route.spares as f64);
+        // No link can fail within the member.
+        if dst != member {
+            snapshot.gauge("tessa_spare_paths", &labels, route.spares as f64);
+        }
     }
     let is_own = |it: &AvoidedLink| it.declared_down && it.link.0.iter().any(|end| end.0 == member);
     if status.routes.iter().map(|it| it.usable).max() == Some(0)

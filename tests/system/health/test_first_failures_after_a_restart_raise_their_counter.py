@@ -7,19 +7,16 @@ that they follow is voided. Control: a payment to that member comes first.
 import re
 import time
 
-import pytest
-
 from harness.applications import Application
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.pages import get
 from harness.setting import CONTROL
 from harness.timing import wait
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 SERIES = f'tessa_gateway_payments_total{{direction="sent",member="{MEMBERS["bob"]}",outcome="not_sent"}}'
 
 
-@pytest.mark.xfail(raises=Fault, reason="OR-8: a member's counter first appears with its failures, so no alert fires")
 def test_first_failures_after_a_restart_raise_their_counter() -> None:
     start_network()
     alice, bob = Gateway("alice"), Gateway("bob", Application())

@@ -5,17 +5,14 @@ Control: it pays another member, which has two ways.
 
 import re
 
-import pytest
-
 from harness.applications import Application
 from harness.gateways import Gateway, start_network
 from harness.pages import get
 from harness.setting import BIN, CONTROL
 from harness.timing import comes_true
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 
-@pytest.mark.xfail(raises=Fault, reason="OR-4: payments within a member fire TessaNoSparePath")
 def test_payment_within_a_member_needs_no_spare_path() -> None:
     rules = (BIN / "checkout" / "deploy" / "monitoring" / "alerts.yml").read_text()
     need("expr: tessa_spare_paths == 0\n" in rules, "the rule has changed")

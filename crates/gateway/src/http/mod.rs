@@ -257,6 +257,7 @@ impl Gateway {
             ("sent", &self.station.sent, self.senders.open_keys()),
             ("received", &self.received, self.receiver.look(|it| it.open_keys(now))),
         ] {
+            open.members().for_each(|it| meter.expect(it));
             meter.report_payments(direction, &mut snapshot);
             open.report(direction, now.wall, &mut snapshot);
         }

@@ -55,6 +55,11 @@ impl Census {
         other.0.iter().for_each(|(mark, count)| *self.0.entry(*mark).or_default() += count);
     }
 
+    /// The other ends, some of them more than once.
+    pub fn members(&self) -> impl Iterator<Item = IsdAs> {
+        self.0.keys().map(|it| it.member)
+    }
+
     pub fn report(&self, direction: &str, now: Wall, snapshot: &mut Snapshot) {
         let (direction, all) = (("direction", direction), Vec::from_iter(&self.0));
         let total = |keys: &mut dyn Iterator<Item = &(&Mark, &usize)>| {
