@@ -6,14 +6,12 @@ but not ended. Then the first returns, and the payer's traffic moves to core2. C
 
 import time
 
-import pytest
-
 from harness.domains import cut
 from harness.firewall import drop, heal
 from harness.gateways import MEMBERS, Gateway, logged, start_network
 from harness.setting import CONTROL, WORK
 from harness.timing import wait_for
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 from names.ledgers import Door, Ledger
 
 
@@ -49,7 +47,6 @@ def check():
     )
 
 
-@pytest.mark.xfail(raises=Fault, reason="RC-9: its offer goes on after the try has ended")
 def test_settled_payment_crosses_no_unlisted_network() -> None:
     start_network()
     judge(*check())

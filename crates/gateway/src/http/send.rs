@@ -390,9 +390,16 @@ async fn make(gateway: Arc<Gateway>, thread: usize, call: Box<Call>) {
         let grace = if let Sent::Plain { .. } = call.sent { PLAIN_GRACE } else { Duration::ZERO };
         Box::pin(gateway.resolver.astray(name, call.to, has_begun, grace)).await
     };
+    let unwanted = async {
+        let Some(trail) = &call.trail else { return astray.await };
+        tokio::select! {
+            () = trail.withdrawn() => {}
+            () = astray => {}
+        }
+    };
     let (heard, networks) = tokio::select! {
         biased;
-        ended = gateway.transmit(call.to, call.sent.clone(), terms, astray) => ended,
+        ended = gateway.transmit(call.to, call.sent.clone(), terms, unwanted) => ended,
         never = tracing => never,
         () = gateway.senders.woken[thread].is_over.notified() => return,
     };

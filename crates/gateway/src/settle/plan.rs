@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use tessa_clock::Wall;
+use tessa_endpoint::Address;
 
 use super::stored::{flag, option, put_option, put_text, text, wall};
 use super::{Key, Record, deadline_at, system_time};
@@ -33,6 +34,8 @@ pub(crate) struct Plan {
     pub round: Option<Wall>,
     /// There is one while further rounds may follow.
     pub kept: Option<Kept>,
+    /// The instances that repeats have given by address, beside those of its name.
+    pub added: Vec<Address>,
 }
 
 /// The key that a message follows.
@@ -61,6 +64,10 @@ impl Record {
 
     pub fn after(&self) -> Option<&After> {
         self.plan.as_ref()?.after.as_ref()
+    }
+
+    pub fn added(&self) -> &[Address] {
+        self.plan.as_ref().map_or(&[], |plan| &plan.added)
     }
 
     /// The key that it still waits for.
@@ -134,6 +141,6 @@ impl Plan {
             Some(Kept { place, until, kind, protected: flag(bytes)?, is_bulk: flag(bytes)? })
         };
         let (after, round) = (option(bytes, after)?, option(bytes, wall)?);
-        Some(Box::new(Plan { after, round, kept: option(bytes, kept)? }))
+        Some(Box::new(Plan { after, round, kept: option(bytes, kept)?, added: Vec::new() }))
     }
 }

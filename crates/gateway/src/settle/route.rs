@@ -33,6 +33,7 @@ pub(crate) struct Trail {
     recorded: Route,
     paths: Mutex<Vec<SharedPath>>,
     strayed: Notify,
+    withdrawn: Notify,
 }
 
 impl Route {
@@ -106,6 +107,15 @@ impl Trail {
     /// Waits until it has taken a path that the log may lack.
     pub async fn strayed(&self) {
         self.strayed.notified().await;
+    }
+
+    /// Its try has no more use for the offer, which must take no further path.
+    pub fn withdraw(&self) {
+        self.withdrawn.notify_one();
+    }
+
+    pub async fn withdrawn(&self) {
+        self.withdrawn.notified().await;
     }
 
     fn paths(&self) -> MutexGuard<'_, Vec<SharedPath>> {

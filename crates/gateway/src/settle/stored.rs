@@ -1,6 +1,6 @@
 //! A record's bytes in the log, which stores the key beside them. Every later release must read these.
 //!
-//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to name bound content reason route plan answer marks`,
+//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to name bound content reason route plan answer marks added`,
 //! big-endian. A list starts with its length in two bytes, and so does text. An optional part starts
 //! with 0 or 1, and a route that is an estimate with 2.
 
@@ -64,6 +64,9 @@ impl Record {
             out.put_u64(time.0);
         }
         out.put_u8(if is_released { 2 } else { is_inherited.into() });
+        if !self.added().is_empty() {
+            put_list(&mut out, self.added(), put_address);
+        }
         out.into()
     }
 
@@ -93,6 +96,9 @@ impl Record {
             marks: Marks::default(),
         };
         record.marks = if version == 1 { record.marks_of_version_1() } else { marks(bytes)? };
+        if version > 1 && !bytes.is_empty() {
+            record.plan.as_mut()?.added = list(bytes, address).filter(|it| !it.is_empty())?;
+        }
         bytes.is_empty().then_some(record)
     }
 

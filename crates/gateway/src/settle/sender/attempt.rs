@@ -46,6 +46,8 @@ pub(super) struct Attempt {
     route: Route,
     /// That of the offer that is under way.
     trail: Option<Arc<Trail>>,
+    /// Those of offers that were given up, by call, until their ends come.
+    given_up: Vec<(u64, Arc<Trail>)>,
 }
 
 struct Message {
@@ -142,12 +144,22 @@ impl Attempt {
             void_pause: VOID_PAUSES.0,
             route: Route::default(),
             trail: None,
+            given_up: Vec::new(),
         }
     }
 
     /// A repeat may name an instance's new address. Returns all instances if it did.
-    pub fn widen(&mut self, to: &[Address], roll: &Roll) -> Option<Vec<Address>> {
+    pub fn widen(&mut self, record: &Record, to: &[Address], roll: &Roll) -> Option<Vec<Address>> {
+        // Any instance may have an inherited try.
+        if !record.marks.is_inherited {
+            self.instances.make_room(to, &self.in_use(record));
+        }
         self.instances.add(to, roll).then(|| self.instances.addresses().collect())
+    }
+
+    fn in_use(&self, record: &Record) -> [Option<Address>; 3] {
+        let [offer, void] = [self.offering, self.voiding].map(|call| Some(call?.to));
+        [record.bound.map(|(to, _)| to), offer, void]
     }
 
     pub fn addresses(&self) -> impl ExactSizeIterator<Item = Address> {
@@ -163,12 +175,11 @@ impl Attempt {
         let (why, may_pass) = match roll.destination(record) {
             Destination::Addresses => return,
             Destination::Listed(service) => {
-                let [offer, void] = [self.offering, self.voiding].map(|call| Some(call?.to));
-                let in_use = [record.bound.map(|(to, _)| to), offer, void];
-                let listed = service.instances().map(|(to, _)| to);
+                let listed =
+                    service.instances().map(|(to, _)| to).chain(record.added().iter().copied());
                 let is_new = |to: &Address| self.addresses().take(known).all(|it| it != *to);
                 let added = listed.clone().filter(is_new).count();
-                self.instances.relist(listed, &in_use, roll);
+                self.instances.relist(listed, &self.in_use(record), roll);
                 if let (Some(message), Some(name)) = (&mut self.message, &record.name) {
                     message.offers = message.offers.saturating_add(added);
                     if self.hindrance.take().is_some() || added > 0 {
@@ -233,7 +244,9 @@ impl Attempt {
     /// Where its offers went, unless one may have left of which nothing is known.
     pub fn route(&self) -> Option<Route> {
         let mut route = self.route.clone();
-        self.trail.iter().for_each(|trail| route.add(&trail.route()));
+        let given_up = self.given_up.iter().map(|(_, trail)| trail);
+        self.trail.iter().chain(given_up).for_each(|trail| route.add(&trail.route()));
+        route.is_estimate |= !self.given_up.is_empty();
         (!self.may_lack_route() || !route.networks().is_empty()).then_some(route)
     }
 
@@ -255,9 +268,14 @@ impl Attempt {
     }
 
     pub fn failures(&self, record: &Record) -> String {
+        let untried = match self.is_offering() {
+            true => "it has not answered yet",
+            false => "the timeout passed before it was tried",
+        };
+        let failures = |named: &[Address]| self.instances.failures(named, untried);
         match record.bound.filter(|_| self.is_in_doubt || self.offering.is_some()) {
             _ if record.marks.is_inherited => super::inherited::reason(record),
-            Some((to, _)) if self.instances.has_failed(to) => self.instances.failures(&[to]),
+            Some((to, _)) if self.instances.has_failed(to) => failures(&[to]),
             Some((to, Arbiter::Nobody)) if !self.is_offering() => {
                 format!(
                     "{to}: it settles no keys, or this log was restored; the operator must ask it"
@@ -265,10 +283,8 @@ impl Attempt {
             }
             Some((to, _)) => format!("{to}: it has not answered yet"),
             None if let Some(why) = &self.hindrance => why.clone(),
-            None if record.name.is_some() => {
-                self.instances.failures(&Vec::from_iter(self.addresses()))
-            }
-            None => self.instances.failures(&record.to),
+            None if record.name.is_some() => failures(&Vec::from_iter(self.addresses())),
+            None => failures(&record.to),
         }
     }
 
@@ -327,6 +343,10 @@ impl Attempt {
         // A DELETE's void does not wait for the offer that is under way, but the end of the try does. At the
         // deadline that offer is about to end by itself.
         self.offering.take_if(|call| call.is_describe);
+        // Nobody could be asked about a plain message that was withdrawn.
+        if record.voided == EVERY_TRY && !matches!(record.bound, Some((_, Arbiter::Nobody))) {
+            self.trail.iter().for_each(|trail| trail.withdraw());
+        }
         match (self.offering, record.bound) {
             (None, _) if !self.is_in_doubt => Step::End,
             (Some(_), _) if record.voided != EVERY_TRY => Step::Wait(None),
@@ -387,6 +407,7 @@ impl Attempt {
         // There is time to ask whether it shares the ledger, unless the bound instance has fallen silent.
         let is_to_describe = self.is_deferred && instance.arbiter.is_none();
         let arbiter = doubt.map(|(_, it)| it).or(instance.arbiter).filter(|_| !is_to_describe);
+        let name = record.name.clone().filter(|_| !record.added().contains(&to));
         let (deadline, sent) = match arbiter {
             None => (leave_by, Sent::Call(Question::Describe, Bytes::new())),
             Some(arbiter) if doubt.is_none() && record.bound != Some((to, arbiter)) => {
@@ -403,7 +424,7 @@ impl Attempt {
                 };
                 message.offers -= 1;
                 let (about, until) = (about(record, arbiter), record.deadline.max(record.round()));
-                let named = record.name.clone().map(|name| (name, to));
+                let named = name.clone().map(|name| (name, to));
                 match arbiter {
                     // A stop waits for this one, since nobody could be asked afterwards.
                     Arbiter::Nobody => (
@@ -423,7 +444,6 @@ impl Attempt {
         let trail =
             arbiter.map(|_| Arc::new(Trail::after(record.route.clone().unwrap_or_default())));
         (self.trail, self.check_at) = (trail.clone(), now + PROBE_AFTER);
-        let name = record.name.clone();
         let call = Call { id, key, to, sent, deadline, leave_by, protected, is_bulk, trail, name };
         Some(Step::Call(Box::new(call)))
     }
@@ -454,10 +474,10 @@ impl Attempt {
             self.check_at = out_at.unwrap_or(now + PROBE_AFTER);
             return Some(self.check_at);
         }
-        // It may yet take further paths.
-        let route = trail.route();
-        self.route.is_estimate = true;
+        let (route, trail) = (trail.route(), Arc::clone(trail));
+        trail.withdraw();
         self.hear(record, offer.id, Heard::Lost("it has fallen silent".to_owned()), &route);
+        self.given_up.push((offer.id, trail));
         None
     }
 
@@ -481,6 +501,9 @@ impl Attempt {
 
     /// Takes the end of a call, with an offer's way or what a void's reply says of that. Returns the arbiter's record, if that has come.
     pub fn hear(&mut self, record: &Record, id: u64, heard: Heard, route: &Route) -> Option<State> {
+        if self.given_up.extract_if(.., |(call, _)| *call == id).count() > 0 {
+            self.route.add(route);
+        }
         let offer = self.offering.take_if(|call| call.id == id);
         let UnderWay { to, began, is_describe, .. } =
             offer.or_else(|| self.voiding.take_if(|call| call.id == id))?;

@@ -76,6 +76,18 @@ impl Instances {
         self.0.len() > before
     }
 
+    /// Drops the last in line, unless they are `in_use`, so that those `wanted` fit.
+    pub fn make_room(&mut self, wanted: &[Address], in_use: &[Option<Address>]) {
+        let new = wanted.iter().filter(|&&to| self.addresses().all(|it| it != to)).count();
+        let is_spare =
+            |it: &Instance| !wanted.contains(&it.address) && !in_use.contains(&Some(it.address));
+        while self.0.len() + new > MAX_INSTANCES
+            && let Some(at) = self.0.iter().rposition(is_spare)
+        {
+            self.0.remove(at);
+        }
+    }
+
     /// The try's name now leads to the `listed` ones. Those `in_use` stay even if there is no room.
     pub fn relist(
         &mut self,
@@ -183,10 +195,10 @@ impl Instances {
     }
 
     /// What went wrong at each of `named`, which gives the order.
-    pub fn failures(&self, named: &[Address]) -> String {
+    pub fn failures(&self, named: &[Address], untried: &str) -> String {
         let instances = named.iter().filter_map(|&to| self.0.iter().find(|it| it.address == to));
         let line = |it: &Instance| {
-            let why = it.failure.as_deref().unwrap_or("the timeout passed before it was tried");
+            let why = it.failure.as_deref().unwrap_or(untried);
             format!("{}: {why}", it.address)
         };
         instances.map(line).collect::<Vec<_>>().join("; ")

@@ -37,7 +37,7 @@ impl<W> Sender<W> {
 
     /// Names further instances through which the key's open try may settle.
     pub fn widen(&mut self, key: &Key, to: &[Address], now: Now) {
-        self.payments.get_mut(key).into_iter().for_each(|it| self.shared.widen(it, to, now));
+        self.payments.get_mut(key).into_iter().for_each(|it| self.shared.widen(it, to, true, now));
     }
 
     /// Ends a try with the operator's word.
@@ -92,7 +92,7 @@ impl<W> Sender<W> {
         if !payment.record.matches(&order.to, order.name.as_ref(), &order.content) {
             return Err(NoOutcome::Conflict);
         }
-        shared.widen(payment, &order.to, now);
+        shared.widen(payment, &order.to, order.name.is_none(), now);
         let (record, waiting) = (&payment.record, payment.next_deadline());
         // The voids of an open try's own rounds bar no request.
         let is_barred = !payment.is_open() || record.voided == EVERY_TRY;

@@ -270,20 +270,33 @@ impl<W> Shared<W> {
         Ok((record, seq, attempt))
     }
 
-    /// Adds those of `to` to an open try that are of its receiving members.
-    pub fn widen(&mut self, payment: &mut Payment<W>, to: &[Address], now: Now) {
+    /// Adds those of `to` to an open try that are of its receiving members. `is_given` says that the client
+    /// gave them, and no name.
+    pub fn widen(&mut self, payment: &mut Payment<W>, to: &[Address], is_given: bool, now: Now) {
         let is_member = |new: &Address| payment.record.to.iter().any(|it| it.isd_as == new.isd_as);
         let to: Vec<_> = to.iter().copied().filter(is_member).collect();
         let is_open = payment.is_open();
         let all = match payment.attempt.as_mut().or(payment.unsent.as_mut()) {
-            Some(attempt) => attempt.widen(&to, &self.watch.roll),
-            None if is_open => Attempt::resume(&payment.record).widen(&to, &self.watch.roll),
+            Some(attempt) => attempt.widen(&payment.record, &to, &self.watch.roll),
+            None if is_open => {
+                Attempt::resume(&payment.record).widen(&payment.record, &to, &self.watch.roll)
+            }
             None => None,
         };
         if let Some(mut all) = all {
             let payee = payment.record.payee().filter(|_| payment.record.name.is_some());
             all.sort_by_key(|it| Some(it.isd_as) != payee);
-            self.put(payment, Stage::Open, |record| record.to = all);
+            self.put(payment, Stage::Open, |record| {
+                if payee.is_some() {
+                    let is_new =
+                        |it: &Address| is_given && to.contains(it) && !record.to.contains(it);
+                    let is_added = |it: &Address| {
+                        record.added().contains(it) || is_new(it) && Some(it.isd_as) == payee
+                    };
+                    record.plan_mut().added = all.iter().copied().filter(is_added).collect();
+                }
+                record.to = all;
+            });
             if payment.attempt.is_none() {
                 self.leave_line(payment, Fate::Withdrawn, now);
             }

@@ -242,6 +242,7 @@ fn follow_move(record: &mut Record, order: &Order) {
     if is_by_name && order.to.first().is_some_and(|to| Some(to.isd_as) != record.payee()) {
         let in_doubt = record.bound.map(|(to, _)| to.isd_as);
         record.to.retain(|it| Some(it.isd_as) == in_doubt && !order.to.contains(it));
+        record.plan_mut().added.clear();
         record.to.splice(..0, order.to.iter().copied());
     }
 }
