@@ -6,6 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use tessa_endpoint::IsdAs;
 
+use super::ahead::Ahead;
 use super::disk::{Access, Disk, Stamp, if_found};
 use super::tag::FOLDER as TAG;
 use super::{LogError, Seq};
@@ -45,6 +46,8 @@ pub(super) struct Head {
     pub remembered_from: Seq,
     /// Of those keys.
     pub horizons: Vec<(Option<IsdAs>, u64)>,
+    #[serde(default, skip_serializing_if = "Ahead::is_empty")]
+    pub ahead: Ahead,
     /// The log has at least the records up to this one.
     pub durable: Seq,
     /// The records up to this one were written under another id.
@@ -76,6 +79,7 @@ impl Head {
             stamps,
             remembered_from,
             horizons,
+            ahead: Ahead::default(),
             durable,
             inherited,
             member: None,

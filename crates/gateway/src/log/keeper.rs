@@ -8,6 +8,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use tessa_endpoint::IsdAs;
 
+use super::ahead::Ahead;
 use super::disk::if_found;
 use super::entry::{Entry, Horizons, Item, LONGEST_TRY, Stage, millis, raise};
 use super::head::Head;
@@ -150,14 +151,24 @@ impl Keeper {
                 break;
             }
             let summary = self.summary([oldest, next])?;
-            let Some(mut raised) = self.carry(&summary, [oldest, next], keep, now)? else { break };
+            let mut ahead = self.head.ahead.clone();
+            let Some(mut raised) = self.carry(&summary, [oldest, next], keep, &mut ahead, now)?
+            else {
+                break;
+            };
             self.head.horizons.iter().for_each(|&(from, millis)| raise(&mut raised, from, millis));
+            ahead.trim(&raised);
             let horizons = raised.clone().into_iter().collect();
-            let head = Head { remembered_from: next.first, horizons, ..self.head.clone() };
+            let head = Head {
+                remembered_from: next.first,
+                horizons,
+                ahead: ahead.clone(),
+                ..self.head.clone()
+            };
             head.write(&*self.shared.disk)?;
             self.head = head;
             // First, so that whoever misses a key then sees a horizon that covers it.
-            self.shared.table().horizons = raised;
+            self.shared.change(|table| (table.horizons, table.ahead) = (raised, ahead));
             for places in summary.places.chunks(CHUNK) {
                 let index = &mut self.shared.table().index;
                 places.iter().for_each(|&(id, place)| index.remove(id, place));
@@ -191,12 +202,13 @@ impl Keeper {
     /// Writes again the keys that are to outlast a segment. Once none needs it, returns the others' horizons.
     ///
     /// A key goes only once both clocks allow it: running time, which no step of the wall clock shortens, and the
-    /// wall clock, so that no horizon comes to lie in the future.
+    /// wall clock, so that no horizon comes to lie in the future. One that must go all the same is noted in `ahead`.
     fn carry(
         &mut self,
         summary: &Summary,
         [segment, next]: [Header; 2],
         keep: Duration,
+        ahead: &mut Ahead,
         now: Now,
     ) -> Result<Option<Horizons>, LogError> {
         let (shared, limits) = (&self.shared, &self.shared.limits);
@@ -228,7 +240,14 @@ impl Keeper {
             let must_stay =
                 is_open || is_within(keep, since) || may_wait && is_ahead(millis(entry.deadline));
             if !(must_stay || is_spared && is_young(since)) {
-                raise(&mut horizons, entry.key.from, millis(entry.deadline));
+                match (entry.key.from, millis(entry.deadline)) {
+                    (Some(member), time) if is_ahead(time) => {
+                        ahead.add(member, time, &mut horizons);
+                        // A backup of its sender may have it under a time from before the clock went wrong.
+                        raise(&mut horizons, Some(member), millis(stored.written.min(now.wall)));
+                    }
+                    (from, time) => raise(&mut horizons, from, time),
+                }
                 continue;
             }
             let id = KeyId::of(&entry.key, &shared.secret);

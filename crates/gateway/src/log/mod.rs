@@ -12,6 +12,7 @@
 //! all later ones. So nothing may be done or told on the strength of an entry before it is
 //! [`synced`](Log::synced).
 
+mod ahead;
 pub(crate) mod disk;
 mod elsewhere;
 mod entry;
@@ -216,7 +217,7 @@ impl Log {
     /// Opens the log on `disk`, or makes one.
     pub fn open(disk: impl Disk, setup: Setup) -> Result<(Log, Writer), LogError> {
         let Recovered { head, mut table, age, end, forgotten } = recover(&disk, &setup)?;
-        table.inherited = head.inherited;
+        (table.inherited, table.ahead) = (head.inherited, head.ahead.clone());
         let shared = Arc::new(Shared {
             disk: Arc::new(disk),
             id: head.id,
@@ -354,9 +355,15 @@ impl Log {
         self.0.table().open_entries()
     }
 
-    /// The latest deadline of any key with this [`Key::from`] that has been forgotten.
+    /// The latest deadline of any key with this [`Key::from`] that has been forgotten, but for those
+    /// [ahead](Self::has_forgotten_ahead).
     pub fn horizon(&self, from: Option<IsdAs>) -> SystemTime {
         entry::time(self.0.table().horizons.get(&from).copied().unwrap_or(0))
+    }
+
+    /// Whether a key from `member` with this deadline may be forgotten, although that is past the horizon.
+    pub fn has_forgotten_ahead(&self, member: IsdAs, deadline: SystemTime) -> bool {
+        self.0.table().ahead.covers(member, entry::millis(deadline))
     }
 
     /// What its operator must know.

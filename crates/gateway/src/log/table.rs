@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use foldhash::HashMap;
 use tessa_endpoint::IsdAs;
 
+use super::ahead::Ahead;
 use super::entry::{Horizons, Item, Overdue};
 use super::index::{Index, KeyId, Place};
 use super::limits::Shares;
@@ -67,6 +68,7 @@ pub(super) struct Table {
     /// Those whose keys are remembered, oldest first.
     pub segments: VecDeque<Header>,
     pub horizons: Horizons,
+    pub ahead: Ahead,
     pub open: Shares,
     pub kept: Shares,
     /// What those take of the disk.
@@ -99,6 +101,7 @@ impl Table {
             index,
             segments: VecDeque::new(),
             horizons,
+            ahead: Ahead::default(),
             open: Shares::default(),
             kept: Shares::default(),
             kept_bytes: Shares::default(),

@@ -114,6 +114,13 @@ impl Book {
         }
     }
 
+    /// Whether it may have forgotten a received try that was `opened` then.
+    pub(super) fn may_have_forgotten(&self, key: &Key, opened: Wall) -> bool {
+        // In this order, since a time that leaves the first is in the second.
+        key.member.is_some_and(|it| self.0.has_forgotten_ahead(it, system_time(opened)))
+            || opened.max(Wall(1)) <= self.horizon(key)
+    }
+
     /// Checks that the log has all that ever became of a sent key's try with this `deadline`, given the key's
     /// `last` record. Otherwise "not sent" would be a guess, and a new try might pay twice.
     pub(super) fn check_complete(

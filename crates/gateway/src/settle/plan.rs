@@ -19,9 +19,10 @@ use crate::bodies::Place;
 pub(crate) const MAX_OFFERING: Duration = Duration::from_secs(60);
 /// The longest that a message is stored, which outlasts any run of holidays.
 pub(crate) const MAX_STORING: Duration = Duration::from_secs(7 * 24 * 3600);
-/// A round has time for its body at so many bytes a second. The longest then takes 512 s, which is within the 10
-/// minutes for which any receiver remembers a key.
-const THINNEST_LINE: u32 = 32 << 10;
+/// A first round has time for its body at so many bytes a second, and the longest at so many.
+const THIN_LINES: (u32, u32) = (32 << 10, 1 << 10);
+/// A message may be offered again in a round that ends so soon, since any receiver remembers a key for 10 minutes.
+pub(super) const REMEMBERED: Duration = Duration::from_secs(512);
 /// Deadlines are told in these.
 const STEP: Duration = Duration::from_millis(1);
 /// A round's deadline stays so far before its message's if it can, so that few outrun that.
@@ -84,10 +85,11 @@ impl Record {
         self.plan.as_ref().and_then(|plan| plan.round).unwrap_or(self.deadline)
     }
 
-    /// For how long a round is offered. The next sends the body from its start.
-    pub fn round_time(&self) -> Duration {
+    /// For how long a round is offered, once so many were `too_short`. Each sends the body from its start.
+    pub fn round_time(&self, too_short: u32) -> Duration {
         let bytes = self.content.map_or(0, |content| content.bytes);
-        MAX_OFFERING.max(Duration::from_secs((bytes / THINNEST_LINE).into()))
+        let at = |rate: u32| MAX_OFFERING.max(Duration::from_secs((bytes / rate).into()));
+        (at(THIN_LINES.0) * 2u32.saturating_pow(too_short)).min(at(THIN_LINES.1))
     }
 
     /// Notes that the arbiter has voided the last round, so that the next has a later deadline.

@@ -39,6 +39,21 @@ fn a_time_from_a_wrong_clock_raises_no_horizon_before_it_has_come() {
 }
 
 #[test]
+fn nor_does_it_in_a_crowded_log_which_must_forget_it() {
+    let (disk, wrong) = (SimDisk::new(1), epoch() + 1000 * MINUTE);
+    let limits = Limits { kept: 0, ..Limits::tiny() };
+    let mut rig = Rig::with(&disk, limits.clone());
+    let key = Key { from: Some(BANK), ..key(0) };
+    rig.commit(Entry { deadline: wrong, key: key.clone(), ..entry(0, Stage::Ended) });
+    pass(&mut rig, 90);
+    for log in [rig.log, Rig::with(&disk, limits).log] {
+        assert_eq!((log.get(&key).unwrap(), log.horizon(key.from)), (None, epoch()));
+        let times = [wrong - MINUTE, wrong, wrong + MINUTE];
+        assert_eq!(times.map(|it| log.has_forgotten_ahead(BANK, it)), [false, true, false]);
+    }
+}
+
+#[test]
 fn an_open_try_from_a_backup_stays_inherited_however_long_the_start_takes() {
     let disk = SimDisk::new(1);
     rig(&disk).commit(entry(0, Stage::Open));

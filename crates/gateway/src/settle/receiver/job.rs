@@ -201,7 +201,11 @@ impl<C: Caller> Receiver<C> {
         let last = self.book.get(&request.key).ok()?;
         // A ledger may have answered another request for the key meanwhile. It gives a verdict to one message.
         let is_known = |it: &Record| match (it.state, request.decided_by(it)) {
-            (State::Acknowledged | State::Rejected(_), _) if it.state.agrees_with(state) => true,
+            (State::Acknowledged | State::Rejected(_), _)
+                if it.state.agrees_with(state) || state == State::Conflict =>
+            {
+                true
+            }
             (own, _) if own.is_verdict() && !state.is_verdict() => true,
             (own, _) if is_decided && own == state && request.is_about(it) => true,
             (_, decided) => decided.is_some_and(|it| it == state || !is_decided),

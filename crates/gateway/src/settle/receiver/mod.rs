@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now, Wall};
+use tessa_clock::{Mono, Now};
 use tessa_endpoint::Address;
 
 use self::job::Job;
@@ -260,7 +260,7 @@ impl<C: Caller> Receiver<C> {
         if request.message.is_none()
             && !request.is_for_ledger()
             && !last.as_ref().is_some_and(knows_try)
-            && request.opened.max(Wall(1)) <= self.book.horizon(&request.key)
+            && self.book.may_have_forgotten(&request.key, request.opened)
         {
             self.reply(caller, Word::Forgotten);
             return None;

@@ -15,7 +15,7 @@ use super::destination::Destination;
 use super::instances::{Doubt, Instance, Instances};
 use super::roll::{PROBE_AFTER, Roll, Standing};
 use super::{Call, Heard, Sent};
-use crate::settle::plan::{Kept, MAX_OFFERING};
+use crate::settle::plan::{Kept, MAX_OFFERING, REMEMBERED};
 use crate::settle::wire::{About, Question, Why, Word};
 use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Trail, Wishes};
 
@@ -566,8 +566,11 @@ impl Attempt {
         self.instances.fail(to, why, may_pass, began);
         if is_offer && may_have_acted {
             self.is_in_doubt = true;
-            // A peer without calls would take a second offer for a second message.
-            if matches!(record.bound, Some((_, Arbiter::Nobody))) {
+            // A peer without calls would take a second offer for a second message, and so would a log that has
+            // forgotten the first by the time it arrives.
+            if matches!(record.bound, Some((_, Arbiter::Nobody)))
+                || !is_ledger && began + REMEMBERED < self.ends
+            {
                 self.message = None;
             }
         }

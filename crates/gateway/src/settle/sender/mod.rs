@@ -185,7 +185,12 @@ impl<W> Sender<W> {
             self.shared.watch.roll.learn(call.to, arbiter);
         }
         self.shared.watch.hear(call.id, call.to, &heard, now.mono);
-        self.payments.get_mut(&call.key).into_iter().for_each(|it| it.note_void(call, &heard));
+        if let Some(payment) = self.payments.get_mut(&call.key) {
+            payment.note_void(call, &heard);
+            let is_unanswered = call.trail.is_some() && !matches!(heard, Heard::Word(_));
+            payment.short_rounds +=
+                u32::from(is_unanswered && call.deadline <= now.mono + MAX_LATENESS);
+        }
         let is_settled = matches!(heard, Heard::Word(Word::Settled));
         if let Some(payment) = self.payments.get_mut(&call.key)
             && let Some(attempt) = &mut payment.attempt

@@ -30,6 +30,8 @@ pub(super) struct Payment<W> {
     pub has_failed: bool,
     /// The instances that have each used up a round, the latest last.
     pub hung: Vec<Address>,
+    /// How many of its offers have used up their time with no reply.
+    pub short_rounds: u32,
     /// Whether the application has put its last round off.
     pub was_deferred: bool,
     /// What is wrong with the key that it waits for.
@@ -76,6 +78,7 @@ impl<W> Payment<W> {
             seat: None,
             has_failed: false,
             hung: Vec::new(),
+            short_rounds: 0,
             was_deferred: false,
             lead_trouble: None,
             voided_at: Vec::new(),

@@ -78,7 +78,7 @@ impl<W> Shared<W> {
             // A receiver that has failed is first asked whether it is there, which needs no record and no body.
             let has_failed = payment.seat.as_ref().and_then(Seat::failure).is_some();
             let known = if has_failed { &Roll::default() } else { &self.watch.roll };
-            let ends = ends.min(now.mono + payment.record.round_time());
+            let ends = ends.min(now.mono + payment.record.round_time(payment.short_rounds));
             let mut to = self.watch.roll.for_round(&payment.record, now.mono);
             to.sort_by_key(|to| payment.hung.iter().position(|it| it == to));
             Some(Box::new(Attempt::of_round(&payment.record, &to, ends, known)))

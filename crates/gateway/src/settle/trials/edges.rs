@@ -59,6 +59,7 @@ fn trial(seed: u64) -> Result<[usize; 2], String> {
     (0..KEYS).for_each(|key| ask_again(&mut world, (key, 0)));
     world.run_for(20 * SECOND);
     world.books.judge()?;
+    super::lines::check(&mut world, true)?;
     world.fault.map_or(Ok([barred.borrow().len(), forgotten]), Err)
 }
 

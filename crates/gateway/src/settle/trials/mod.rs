@@ -6,6 +6,7 @@
 mod books;
 mod clients;
 mod edges;
+mod lines;
 mod load;
 mod node;
 mod outbox;
@@ -71,6 +72,7 @@ fn trial(seed: u64, uses_outbox: bool) -> Result<BTreeSet<String>, String> {
     world.void_held();
     let unsettled = unsettled.or(outbox::left_over(&world));
     world.books.judge()?;
+    lines::check(&mut world, forgets)?;
     world.fault.or(unsettled).map_or(Ok(world.seen), Err)
 }
 

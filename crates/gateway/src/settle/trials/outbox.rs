@@ -293,6 +293,21 @@ fn a_body_that_takes_minutes_to_cross_its_line_arrives() {
 }
 
 #[test]
+fn so_does_one_on_a_line_that_its_first_rounds_are_too_short_for() {
+    for bytes in [1 << 20, 16 << 20] {
+        let mut world = World::calm(10, |_, _| 0.01);
+        (world.line_rate, world.body_bytes, world.receivers[0].keep) =
+            (Some(8000), Some(bytes), 24 * HOUR);
+        // This world's offers go on past their deadlines, so their voids must last.
+        world.receivers[0].process = None;
+        world.start(2).unwrap();
+        world.store(0..1, 24 * HOUR, false);
+        world.run_for(SECOND * (4 * bytes as u32 / 8000));
+        assert_eq!(world.count(0..1, State::Acknowledged), 1);
+    }
+}
+
+#[test]
 fn a_stop_waits_only_a_moment_for_a_stored_message_and_its_client() {
     let mut world = World::calm(10, |_, _| 50.0);
     world.store(0..1, HOUR, false);

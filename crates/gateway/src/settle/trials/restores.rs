@@ -154,6 +154,7 @@ fn trial(seed: u64) -> Result<usize, String> {
     held.iter().for_each(|key| world.request(payment(key), Asked::Get, SECOND));
     world.run_for(5 * SECOND);
     world.books.judge()?;
+    super::lines::check(&mut world, false)?;
     let mut records = held.iter().map(|key| (payment(key), world.record(payment(key)).unwrap()));
     let left = records.find(|(payment, it)| {
         let is_for_days = it.deadline - it.time > 2 * DAY;
