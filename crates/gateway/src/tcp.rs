@@ -26,6 +26,17 @@ pub(crate) fn unacknowledged(socket: &impl AsFd) -> io::Result<usize> {
     Ok(count as usize)
 }
 
+/// Whether every byte that was written has left this machine. If not, the socket next becomes writable once they have
+/// (TCP_NOTSENT_LOWAT, in which 0 is the system's default).
+pub(crate) fn has_sent_all(socket: &impl AsFd) -> io::Result<bool> {
+    SockRef::from(socket).set_tcp_notsent_lowat(1)?;
+    let has_sent = has(socket, PollFlags::POLLOUT)?;
+    if has_sent {
+        SockRef::from(socket).set_tcp_notsent_lowat(0)?;
+    }
+    Ok(has_sent)
+}
+
 /// Whether the other side's end has arrived, even behind data that is not yet read.
 pub(crate) fn has_ended(socket: &impl AsFd) -> io::Result<bool> {
     has(socket, PollFlags::from_bits_retain(libc::POLLRDHUP))

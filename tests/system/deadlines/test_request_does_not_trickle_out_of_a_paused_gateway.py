@@ -4,14 +4,11 @@ An application reads a message of 1 MB slowly, and the receiving gateway is paus
 Control: no pause, so the gateway resets the connection in time.
 """
 
-import pytest
-
 from deadlines.trickle import trickle
 from harness.gateways import start_network
-from harness.verdict import Fault, fault, held
+from harness.verdict import fault, held
 
 
-@pytest.mark.xfail(raises=Fault, reason="GW-17: a paused gateway's kernel goes on sending")
 def test_request_does_not_trickle_out_of_a_paused_gateway() -> None:
     start_network()
     delivery = trickle()[0].got("late")

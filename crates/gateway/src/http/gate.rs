@@ -30,6 +30,9 @@ use crate::tcp;
 const USER_TIMEOUTS: (Duration, Duration) =
     (Duration::from_millis(1), Duration::from_millis(i32::MAX as u64));
 
+/// A body up to this length fits the smallest receive buffer (tcp_rmem in tcp(7)) and any first window, so it leaves at once.
+const SHORT_BODY: usize = 4096;
+
 /// A connection to the application. Clones share it, and it ends with the last.
 #[derive(Clone)]
 pub(super) struct Gate(Arc<Shared>);
@@ -51,6 +54,8 @@ struct Opening {
     /// Whether the library awaits a reply. It does not if it has found the connection closed.
     is_awaited: bool,
     has_begun: bool,
+    /// A paused process's kernel goes on sending. So a long request's last byte is written only when the rest has left.
+    is_long: bool,
 }
 
 impl Gate {
@@ -78,8 +83,9 @@ impl Gate {
     }
 
     pub fn open(&self, permit: Permit, head: Bytes, body: Bytes) {
-        let rest = head.chain(body);
-        *self.0.opening() = Some(Opening { permit, rest, is_awaited: false, has_begun: false });
+        let (is_long, rest) = (body.len() > SHORT_BODY, head.chain(body));
+        *self.0.opening() =
+            Some(Opening { permit, rest, is_awaited: false, has_begun: false, is_long });
     }
 
     /// Whether the application can have seen a part of the request, which has failed.
@@ -152,10 +158,15 @@ impl Gate {
             // The kernel resends by itself, also while this process is paused.
             let patience = limit.left().clamp(USER_TIMEOUTS.0, USER_TIMEOUTS.1);
             SockRef::from(socket).set_tcp_user_timeout(Some(patience))?;
-            let rest =
-                [opening.rest.first_ref(), opening.rest.last_ref()].map(|it| IoSlice::new(it));
-            let write =
-                || cutoff::before(limit, socket, |fd| write(&mut &*SockRef::from(&fd), &rest));
+            let (head, body) = (opening.rest.first_ref(), opening.rest.last_ref());
+            let kept_back = usize::from(opening.is_long && body.len() > 1);
+            let rest = [IoSlice::new(head), IoSlice::new(&body[..body.len() - kept_back])];
+            let write = || {
+                if opening.is_long && body.len() == 1 && !tcp::has_sent_all(socket)? {
+                    return Err(ErrorKind::WouldBlock.into());
+                }
+                cutoff::before(limit, socket, |fd| write(&mut &*SockRef::from(&fd), &rest))
+            };
             match socket.try_io(Interest::WRITABLE, write) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 written => {
