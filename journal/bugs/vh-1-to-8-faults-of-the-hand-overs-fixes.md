@@ -11,4 +11,4 @@ A model tester found these in half an hour, by reading those fixes. Six were reg
 | VH-2 | A spare expired certificate stopped payments | The whole chain was judged | Only the first is | `test_spare_expired_certificate_stops_no_payment.py` |
 | VH-3 | An expired authority's clients paid | The library checks no anchor's time | We do, but for roots | `test_clients_of_an_expired_authority_are_refused.py` |
 | VH-7 | Refusals with a timeout of 1 s, on a busy machine | Not traced | None. It is part of the rule's cost, and the manual now advises 5 s at least | None |
-| VH-5 (open) | 88 of 100 unknown beside 50 quick queries a second, as on 4f7809c1 | Each quick answer still vouches for four slow requests | To try: count by member and type, or by how many were open at once | `test_quick_answers_vouch_for_no_slow_batch.py`, expected to fail |
+| VH-5 | 88 of 100 unknown beside 50 quick queries a second, as on 4f7809c1 | Each quick answer still vouches for four slow requests | [Mended between members](vh-5-quick-answers-vouched-for-a-batch.md) | `test_quick_answers_vouch_for_no_slow_batch.py` |

@@ -1,14 +1,14 @@
 """An application has two workers that take 1 s for a payment. It also answers another member's 50 queries a second at once.
 
-Those answers vouch for a whole batch of 100 payments, most of which are then answered far too late.
+Those answers must not vouch for a whole batch of 100 payments, most of which would be answered far too late.
 Control: there are no queries.
 """
 
 import asyncio
 import threading
-import time
 
 import pytest
+import time
 
 from harness.applications import Application
 from harness.bank import last_outcomes
@@ -20,7 +20,7 @@ from harness.verdict import Fault, judge
 FIRST_WINDOW = 10
 
 
-async def check():
+async def check(asking):
     workers = threading.Semaphore(2)
 
     def answer(delivery):
@@ -30,7 +30,7 @@ async def check():
         return 204
 
     bob = Gateway("bob", Application(answer))
-    payer, asker = Payer(Gateway("alice"), bob), Payer(Gateway("carol"), bob)
+    payer, asker = Payer(Gateway("alice"), bob), Payer(Gateway(asking), bob)
     queries = asyncio.create_task(at_rate(50, numbered(0 if CONTROL else 300, "query"), asker.post))
     await asyncio.sleep(4)
     await asyncio.gather(*(await at_rate(2000, numbered(100), payer.post)).values())
@@ -39,7 +39,12 @@ async def check():
     return outcomes["unknown"] > FIRST_WINDOW, f"the batch: {dict(outcomes)}"
 
 
-@pytest.mark.xfail(raises=Fault, reason="VH-5: beside quick messages, a slow application is handed a whole batch")
 def test_quick_answers_vouch_for_no_slow_batch() -> None:
     start_network()
-    judge(*asyncio.run(check()))
+    judge(*asyncio.run(check("carol")))
+
+
+@pytest.mark.xfail(raises=Fault, reason="VH-5: a member's own quick messages vouch for its slow batch")
+def test_nor_do_the_same_members() -> None:
+    start_network()
+    judge(*asyncio.run(check("alice")))

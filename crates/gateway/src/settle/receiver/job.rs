@@ -6,8 +6,7 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 
 use super::pace::Sample;
-use super::queue::Ticket;
-use super::slots::Turn;
+use super::slots::{Slot, Turn};
 use super::{Action, Answer, Caller, JobId, Receiver, Request, rules};
 use crate::log::{Seq, Stage};
 use crate::settle::book::Last;
@@ -37,8 +36,8 @@ pub(super) struct Job<C> {
 #[derive(Clone, Copy)]
 enum Phase {
     Waiting,
-    Recording { seq: Seq, ticket: Ticket },
-    Asking { since: Mono, ticket: Ticket },
+    Recording { seq: Seq, slot: Slot },
+    Asking { since: Mono, slot: Slot },
 }
 
 impl<C> Job<C> {
@@ -79,7 +78,7 @@ impl<C: Caller> Receiver<C> {
     pub(super) fn fill_slots(&mut self, now: Now) {
         while let Some(turn) = self.slots.iter_mut().find_map(|slots| slots.next(now.mono)) {
             match turn {
-                Turn::Go(job, ticket) => self.begin(job, ticket, now),
+                Turn::Go(job, slot) => self.begin(job, slot, now),
                 Turn::TooLate(job) => self.expire(job, now),
             }
         }
@@ -90,7 +89,7 @@ impl<C: Caller> Receiver<C> {
     pub(super) fn wake(&mut self, id: JobId, durable: Seq, now: Now) {
         match self.jobs.get(&id).map(|job| job.phase) {
             Some(Phase::Waiting) => self.expire(id, now),
-            Some(Phase::Recording { seq, ticket }) if seq <= durable => self.ask(id, ticket, now),
+            Some(Phase::Recording { seq, slot }) if seq <= durable => self.ask(id, slot, now),
             Some(Phase::Recording { .. }) => {
                 let why = "the log has not reached the disk in time".to_owned();
                 self.finish(id, Answer::NotTaken(Why::NoRoom, why), now);
@@ -100,11 +99,11 @@ impl<C: Caller> Receiver<C> {
     }
 
     /// The job has got a slot.
-    fn begin(&mut self, id: JobId, ticket: Ticket, now: Now) {
+    fn begin(&mut self, id: JobId, slot: Slot, now: Now) {
         let job = self.jobs.get_mut(&id).expect("whatever waits for a slot is a job");
         let request = Arc::clone(&job.request);
         if request.message.is_none() {
-            return self.ask(id, ticket, now);
+            return self.ask(id, slot, now);
         }
         let is_free =
             |last: &Record| request.decided_by(last).is_none() && !request.is_held_by(last);
@@ -112,21 +111,21 @@ impl<C: Caller> Receiver<C> {
             Ok(last) if last.as_ref().is_none_or(is_free) => {
                 // A ledger is asked whether its verdict is this message's. It can book nothing more.
                 if last.as_ref().is_some_and(|it| it.state.is_verdict()) {
-                    return self.ask(id, ticket, now);
+                    return self.ask(id, slot, now);
                 }
                 let handed = last.as_ref().filter(|it| it.state == State::Handed);
                 job.is_repeat = handed.is_some_and(|it| it.deadline == request.deadline);
                 let record = request.record(last.as_ref(), State::Handed, self.address, now.wall);
                 let seq = self.put(&record, Stage::Open);
                 let job = self.jobs.get_mut(&id).expect("it is still a job");
-                job.phase = Phase::Recording { seq, ticket };
+                job.phase = Phase::Recording { seq, slot };
                 let expires = request.answer_by.max(now.mono + LEAST_WAIT);
                 self.agenda.move_time(&id, &mut job.expires, Some(expires));
                 self.agenda.after_sync(seq, &id);
             }
             // A void has overtaken it, or a plain message with its key.
             _ => {
-                self.slots[0].release(request.holder(), ticket, None, now.mono);
+                self.slots[0].release(request.holder(), slot, None, now.mono);
                 let Job { caller, parked, .. } = self.remove(id);
                 if let Some((caller, _)) = self.look_up(&request, caller) {
                     self.refuse(&request, caller, Why::NoRoom, "the log could not be read".into());
@@ -136,9 +135,9 @@ impl<C: Caller> Receiver<C> {
         }
     }
 
-    fn ask(&mut self, id: JobId, ticket: Ticket, now: Now) {
+    fn ask(&mut self, id: JobId, slot: Slot, now: Now) {
         let job = self.jobs.get_mut(&id).expect("only a job asks");
-        job.phase = Phase::Asking { since: now.mono, ticket };
+        job.phase = Phase::Asking { since: now.mono, slot };
         self.agenda.move_time(&id, &mut job.expires, None);
         self.actions.push(Action::Ask(id, Arc::clone(&job.request), job.caller.permit()));
     }
@@ -161,15 +160,15 @@ impl<C: Caller> Receiver<C> {
             Answer::Decided(..) => self.lacks_ledger = false,
             _ => {}
         }
-        let (ticket, sample) = match phase {
-            Phase::Asking { since, ticket } if state != State::Returned => {
+        let (slot, sample) = match phase {
+            Phase::Asking { since, slot } if state != State::Returned => {
                 let (took, had) = (now.mono - since, request.answer_by - since);
-                (ticket, Some(Sample { began: since, took, had, open: ticket.open }))
+                (slot, Some(Sample { began: since, took, had, open: slot.of_all.open }))
             }
-            Phase::Asking { ticket, .. } | Phase::Recording { ticket, .. } => (ticket, None),
+            Phase::Asking { slot, .. } | Phase::Recording { slot, .. } => (slot, None),
             Phase::Waiting => unreachable!("only a job with a slot is finished"),
         };
-        self.slots[usize::from(is_void)].release(request.holder(), ticket, sample, now.mono);
+        self.slots[usize::from(is_void)].release(request.holder(), slot, sample, now.mono);
         let has_ledger = matches!(self.arbiter, Some(Arbiter::Ledger(_)));
         let answer = if has_ledger { answer.before_ledger() } else { answer };
         let (state, word) = answer.meaning();

@@ -16,7 +16,7 @@ use super::queue::{Queue, Ticket};
 /// Enough that a few odd answers do not decide, and few enough to forget a stall at once.
 const SAMPLES: usize = 9;
 /// What an application that has shown nothing may have open: TCP's initial window (RFC 6928).
-const FIRST_WINDOW: u32 = 10;
+pub(super) const FIRST_WINDOW: u32 = 10;
 /// With no queue it may have so many more than it has shown, or one that needs all of the time could never show more.
 const GROWTH: usize = 2;
 /// One answer vouches for so many requests at most.
@@ -52,6 +52,7 @@ pub(super) struct Pace {
     /// The quickest answer since a request was alone. A queue holds up even the quickest.
     floor: Duration,
     answered_at: Mono,
+    last_begun: Mono,
     /// When the last silence ended that no message could have outlasted.
     stalled_until: Mono,
     /// Of the answers' number, their seconds and the squares of those. They fade over as many answers as are open.
@@ -77,7 +78,18 @@ impl Pace {
     }
 
     pub fn begin(&mut self, answer_by: Mono, now: Mono) -> Ticket {
+        self.last_begun = now;
         self.queue.begin(answer_by, now)
+    }
+
+    /// For how long no request has begun.
+    pub fn quiet(&self, now: Mono) -> Duration {
+        now - self.last_begun
+    }
+
+    /// Whether a message with so much time `left` is handed over now.
+    pub fn has_time(&self, left: Duration, now: Mono) -> bool {
+        self.quiet(now) >= 2 * self.drained_in(now) || self.admits(left, now)
     }
 
     /// There is a `sample` if the application has worked on it.
@@ -116,7 +128,7 @@ impl Pace {
 
     /// When the open requests should all have been answered, even one by one. Only a further one shows whether those
     /// that stand are slow by themselves, so that wait starts short, and grows with their age.
-    pub fn drained_in(&self, now: Mono) -> Duration {
+    fn drained_in(&self, now: Mono) -> Duration {
         let all = self.usual_time() * self.open() as u32;
         let standing = self.usual_time().max(self.queue.standing(now) / ROUNDS);
         if self.begun.is_empty() { all } else { all.min(standing) }
@@ -127,8 +139,8 @@ impl Pace {
         if self.begun.len() < 2 { Duration::ZERO } else { self.floor }
     }
 
-    /// Whether a message with so much time `left` is handed over now.
-    pub fn admits(&self, left: Duration, now: Mono) -> bool {
+    /// Whether its answers vouch for a message with so much time `left`.
+    fn admits(&self, left: Duration, now: Mono) -> bool {
         let (open, floor, usual) = (self.open(), self.floor, self.usual_time());
         let few = FIRST_WINDOW as usize;
         if left < floor {

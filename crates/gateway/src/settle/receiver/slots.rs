@@ -2,6 +2,9 @@
 //!
 //! Bulk waits for all others, and leaves them half of the slots. But a member's first takes its turn like any
 //! other, so none starves.
+//!
+//! One member's quick queries say nothing of another's payments. So past a first window, a request must fit both the
+//! application's pace and that of its answers to this member.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,7 +13,7 @@ use tessa_clock::Mono;
 use tessa_endpoint::IsdAs;
 
 use super::JobId;
-use super::pace::{Pace, Sample};
+use super::pace::{FIRST_WINDOW, Pace, Sample};
 use super::queue::Ticket;
 
 /// Time alone can give a message its turn, so those that wait are looked at this often.
@@ -19,10 +22,9 @@ const GLANCE: Duration = Duration::from_millis(50);
 pub(super) struct Slots {
     /// One member gets a quarter.
     most: usize,
-    last_taken: Mono,
     pace: Pace,
-    /// One for each proven member that has sent.
-    last_answers: BTreeMap<IsdAs, Sample>,
+    /// One for each proven member that has sent, of 25 KB at most.
+    shown: BTreeMap<IsdAs, Shown>,
     /// For other messages, and for bulk.
     shares: BTreeMap<IsdAs, [Share; 2]>,
     /// Those that wait and may have more: by whether they yield, by how many their member holds, and then by
@@ -40,17 +42,31 @@ struct Share {
     waiting: BTreeMap<JobId, Mono>,
 }
 
+/// What the answers to one member show.
+#[derive(Default)]
+struct Shown {
+    pace: Pace,
+    last_answer: Option<Sample>,
+}
+
+/// A request's place among all that are open, and among its member's.
+#[derive(Clone, Copy)]
+pub(super) struct Slot {
+    pub of_all: Ticket,
+    of_member: Ticket,
+}
+
 /// The end of a job's wait.
 pub(super) enum Turn {
     /// It holds a slot.
-    Go(JobId, Ticket),
+    Go(JobId, Slot),
     TooLate(JobId),
 }
 
 impl Slots {
     pub fn new(most: usize) -> Slots {
-        let (last_taken, pace, last_answers, shares, turns) = Default::default();
-        Slots { most, last_taken, pace, last_answers, shares, turns }
+        let (pace, shown, shares, turns) = Default::default();
+        Slots { most, pace, shown, shares, turns }
     }
 
     pub fn join(&mut self, holder: Holder, job: JobId, answer_by: Mono) {
@@ -61,31 +77,40 @@ impl Slots {
         self.change(holder, |share| _ = share.waiting.remove(&job));
     }
 
-    /// The member that holds least goes first, and nobody passes it.
+    /// The member that holds least goes first. Nobody passes it, unless it waits for answers of its own.
     pub fn next(&mut self, now: Mono) -> Option<Turn> {
-        let &(yields, own, job, holder @ (member, is_bulk)) = self.turns.first()?;
+        let mut turns = self.turns.iter();
+        let &(yields, own, job, holder @ (member, is_bulk)) =
+            turns.find(|&&(_, own, _, (member, _))| !self.outruns_itself(member, own, now))?;
         let answer_by = self.shares[&member][usize::from(is_bulk)].waiting[&job];
-        let left = answer_by - now;
-        let (pace, quiet) = (&self.pace, now - self.last_taken);
+        let (pace, left) = (&self.pace, answer_by - now);
         // Only an answer can correct an estimate, so now and then a request goes whatever that says.
-        if left < pace.least() && quiet < 2 * pace.least() {
+        if left < pace.least() && pace.quiet(now) < 2 * pace.least() {
             self.leave(holder, job);
             return Some(Turn::TooLate(job));
         }
         let open = pace.open();
-        let is_idle = quiet >= 2 * pace.drained_in(now);
         // The application may hang on some members' messages only, which must not shut the others out.
-        let last = self.last_answers.get(&member).filter(|_| own == 0);
-        let has_time =
-            is_idle || pace.admits(left, now) || last.is_some_and(|it| it.has_time(open, left));
+        let last = self.shown.get(&member).and_then(|it| it.last_answer).filter(|_| own == 0);
+        let has_time = pace.has_time(left, now) || last.is_some_and(|it| it.has_time(open, left));
         (has_time && open < if yields { self.most / 2 } else { self.most }).then(|| {
-            self.last_taken = now;
             self.change(holder, |share| {
                 share.waiting.remove(&job);
                 share.held += 1;
             });
-            Turn::Go(job, self.pace.begin(answer_by, now))
+            let of_member = self.shown.entry(member).or_default().pace.begin(answer_by, now);
+            Turn::Go(job, Slot { of_all: self.pace.begin(answer_by, now), of_member })
         })
+    }
+
+    /// Whether the next message of a member that has so many requests `open` must wait for their answers.
+    fn outruns_itself(&self, member: IsdAs, open: usize, now: Mono) -> bool {
+        let next = self.shares[&member].iter().find_map(|share| share.waiting.values().next());
+        let left = next.map_or(Duration::ZERO, |&answer_by| answer_by - now);
+        // One that is too late anyway is refused in its turn.
+        open >= FIRST_WINDOW as usize
+            && left >= self.pace.least()
+            && !self.shown[&member].pace.has_time(left, now)
     }
 
     /// When a job that waits may get its turn although nothing else has happened.
@@ -97,16 +122,19 @@ impl Slots {
     pub fn release(
         &mut self,
         holder @ (member, _): Holder,
-        ticket: Ticket,
+        slot: Slot,
         sample: Option<Sample>,
         now: Mono,
     ) {
         self.change(holder, |share| share.held -= 1);
-        self.pace.end(ticket, sample, now);
-        if let Some(sample) = sample {
-            let last = self.last_answers.entry(member).or_insert(sample);
-            *last = std::cmp::max_by_key(*last, sample, |it| it.began);
-        }
+        let shown = self.shown.get_mut(&member).expect("it has had a slot");
+        self.pace.end(slot.of_all, sample, now);
+        shown.pace.end(
+            slot.of_member,
+            sample.map(|it| Sample { open: slot.of_member.open, ..it }),
+            now,
+        );
+        shown.last_answer = shown.last_answer.into_iter().chain(sample).max_by_key(|it| it.began);
     }
 
     fn change(&mut self, (member, is_bulk): Holder, change: impl FnOnce(&mut Share)) {

@@ -131,6 +131,15 @@ fn so_is_one_whose_answers_take_very_different_times() {
 }
 
 #[test]
+fn one_members_quick_answers_vouch_for_no_batch_of_another() {
+    let service = |_, sender| if sender == 0 { 1.0 } else { 0.0 };
+    let flows = [Flow { batch: 100, ..usual(0.01) }, usual(50.0)];
+    let ends = run((2, service), &flows, 4.0..20.0, None);
+    assert!(ends[0].in_time >= 8 && ends[0].unknown < 10, "{ends:?}");
+    assert_eq!(ends[1], Ends { in_time: 50 * 16, ..Ends::default() });
+}
+
+#[test]
 fn one_with_many_workers_gets_a_members_whole_share() {
     let ends = &run((1000, |_, _| 0.5), &[usual(800.0)], 0.0..10.0, None)[0];
     assert!(ends.in_time >= 480 * 10 && ends.unknown == 0, "{ends:?}");

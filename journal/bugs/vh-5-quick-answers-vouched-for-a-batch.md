@@ -1,0 +1,11 @@
+# VH-5: Quick answers vouched for a slow batch (open within one member)
+
+- **Found by** a model tester.
+- **Showed as** 88 of 100 payments `unknown`, at two workers of 1 s, beside another member's 50 queries a second.
+- **Cause.** All answers were one body of evidence. Each query vouched for four payments, and by overtaking those that were open made them look slow by themselves.
+- **Fix.** Each member has a pace of its own too, and past ten open requests its next must fit both. One that waits for its own answers holds up no other.
+- **Measured** in the simulator, over five seeds: 4 to 6 of the batch are unknown, against 0 to 4 with no queries. No query is refused.
+- **Cost.** Each member shows the application's workers anew, so a first burst to a slow one starts with ten.
+- **Tests.** `one_members_quick_answers_vouch_for_no_batch_of_another`, and `tests/system/gateway_load/test_quick_answers_vouch_for_no_slow_batch.py`.
+- **Open.** If one member sends both, nothing has changed, and that file's second test is expected to fail. Until the first slow answer, this looks just like GW-98, where the slow ones need no worker and none may be refused.
+- **Rejected, by argument only.** Letting a quick answer count for less leaves the overtaking. A pace for each type needs a queue for each type, or a slow one would hold up its member's others.
