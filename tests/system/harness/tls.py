@@ -129,4 +129,6 @@ class TlsApplication(Application):
             super().converse(secured)
 
     def reply(self, connection: socket.socket, status: int, body: bytes = b"") -> None:
-        connection.sendall(f"HTTP/1.1 {status} X\r\nConnection: close\r\nContent-Length: 0\r\n\r\n".encode())
+        connection.sendall(
+            f"HTTP/1.1 {status} X\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
+        )

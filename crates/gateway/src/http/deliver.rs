@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::task::coop::consume_budget;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
+use super::answer::refusal_of_connection;
 use super::application::{Failure, KEEP_IDLE, Times};
 use super::label::{KEY, Label};
 use super::{Application, Gateway, STOP_POLL};
@@ -276,10 +277,18 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
     let answer = match &mut result {
         Ok(reply) => match meaning(reply.status, &reply.headers, has_ledger) {
             Answer::Decided(state @ (State::Acknowledged | State::Rejected(_)), _)
-                if !request.key.is_plain() =>
+                if !request.key.is_plain() || state == State::Rejected(400) =>
             {
                 let patience = (times.permit.answer_by.left() / 2).clamp(BODY_WAIT.0, BODY_WAIT.1);
-                Answer::Decided(state, reply.read(patience).await.map(Arc::new))
+                let said = reply.read(patience).await;
+                let may_be_servers = !has_ledger && state == State::Rejected(400);
+                match said.as_ref().filter(|_| may_be_servers).and_then(refusal_of_connection) {
+                    Some(title) => Answer::NotTaken(
+                        Why::Unreachable,
+                        format!("the application's server answered \"{title}\""),
+                    ),
+                    None => Answer::Decided(state, said.map(Arc::new)),
+                }
             }
             Answer::Decided(State::Conflict, _) if request.fingerprint.is_none() => {
                 let why = "the ledger answered `conflict` to a request that has no fingerprint";
