@@ -3,8 +3,8 @@
 - **Found by** a model tester.
 - **Showed as** 88 of 100 payments `unknown`, at two workers of 1 s, beside another member's 50 queries a second.
 - **Cause.** All answers were one body of evidence. Each query vouched for four payments, and by overtaking those that were open made them look slow by themselves.
-- **Fix.** Each member has a pace of its own too, and past ten open requests its next must fit both. One that waits for its own answers holds up no other.
-- **Measured** in the simulator, over five seeds: 4 to 6 of the batch are unknown, against 0 to 4 with no queries. No query is refused.
+- **Fix.** Each member has a pace of its own too, and with ten open requests, or most of those that are open, its next must fit both. One that waits for its own answers holds up no other.
+- **Measured** in the simulator: none of the batch is unknown, and no query is refused. A first version asked the member's pace only from ten on. It topped the queue up to ten after each answer, and left 3 to 8 unknown.
 - **Cost.** Each member shows the application's workers anew, so a first burst to a slow one starts with ten.
 - **Tests.** `one_members_quick_answers_vouch_for_no_batch_of_another`, and `tests/system/gateway_load/test_quick_answers_vouch_for_no_slow_batch.py`.
 - **Open.** If one member sends both, nothing has changed, and that file's second test is expected to fail. Until the first slow answer, this looks just like GW-98, where the slow ones need no worker and none may be refused.

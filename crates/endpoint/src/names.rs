@@ -222,7 +222,104 @@ impl Service {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::{Pin, pin};
+
+    use tessa_clock::Wall;
+    use tessa_trust::names::{Entry, Source, Table};
+    use tessa_trust::{Domain, TrustStore};
+
     use super::*;
+
+    const BANK: IsdAs = IsdAs::new(1, 2);
+    const RIVAL: IsdAs = IsdAs::new(1, 3);
+    const ABROAD: IsdAs = IsdAs::new(2, 2);
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    fn name() -> Name {
+        "pay@BANKDEFF".parse().unwrap()
+    }
+
+    fn at(port: u16) -> Address {
+        Address { isd_as: BANK, host: ([10, 0, 0, 1], port).into(), endpoint: 0 }
+    }
+
+    /// Fresh word that each of the `owners` has been given the BIC, and lists that port.
+    fn tell(publisher: &Publisher, owners: &[IsdAs], port: u16, pin: Option<Isd>) {
+        let (mut trust, mut table) = (TrustStore::new(), Table::default());
+        let now = Wall::from_secs(1_800_000_000);
+        let instance = Instance { host: at(port).host, endpoint: 0, weight: 1 };
+        for &owner in owners {
+            let core = IsdAs::new(owner.isd(), 1);
+            let domain = Domain::with_members(&[core], &[owner], now);
+            domain.add_to(&mut trust, now).unwrap();
+            let root = domain.authority(core).unwrap();
+            let gift = Entry::give(name().bic, Some(owner), now, root, domain.trc()).unwrap();
+            let list =
+                Entry::list(&[(name(), [instance].into())].into(), now, &domain.signer(owner));
+            for entry in [gift, list.unwrap()] {
+                table.add(&entry, Source::Anywhere, &trust, now).unwrap();
+            }
+        }
+        let pins = BTreeMap::from_iter(pin.map(|isd| (name().bic, isd)));
+        let terms = [1, 2].map(|isd| (isd, Deadline::after(HOUR)));
+        publisher.publish(Some(Book::new(&table, &pins, &trust, now)), Some(terms.into()));
+    }
+
+    fn resolver() -> (Publisher, Resolver) {
+        let publisher = Publisher::default();
+        tell(&publisher, &[BANK], 1, None);
+        let resolver = publisher.resolver(Waker::new().unwrap());
+        (publisher, resolver)
+    }
+
+    async fn is_ready(future: Pin<&mut impl Future>) -> bool {
+        tokio::time::timeout(Duration::from_secs(1), future).await.is_ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_message_is_withdrawn_after_a_move_or_a_lapse_but_may_finish_at_a_retired_instance() {
+        let changes: [fn(&Publisher); 3] = [
+            |it| tell(it, &[BANK], 2, None),
+            |it| tell(it, &[RIVAL], 1, None),
+            |it| it.publish(None, Some(BTreeMap::new())),
+        ];
+        for (has_begun, expected) in [(false, [true; 3]), (true, [false, true, true])] {
+            for (change, is_withdrawn) in changes.into_iter().zip(expected) {
+                let ((publisher, resolver), name) = (resolver(), name());
+                let mut astray = pin!(resolver.astray(&name, at(1), || has_begun, Duration::ZERO));
+                assert!(!is_ready(astray.as_mut()).await);
+                change(&publisher);
+                assert_eq!(is_ready(astray).await, is_withdrawn);
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lapse_that_ends_within_the_grace_withdraws_nothing() {
+        let ((publisher, resolver), name) = (resolver(), name());
+        let mut astray = pin!(resolver.astray(&name, at(1), || true, HOUR / 4));
+        publisher.publish(None, Some(BTreeMap::new()));
+        assert!(!is_ready(astray.as_mut()).await);
+        tell(&publisher, &[BANK], 1, None);
+        assert!(tokio::time::timeout(HOUR / 2, astray).await.is_err());
+    }
+
+    #[test]
+    fn a_receiver_goes_by_fresh_word_of_its_own_domain_alone() {
+        let (publisher, resolver) = resolver();
+        for (owners, port, pin, is_its) in [
+            (&[BANK][..], 1, None, true),
+            (&[BANK], 2, None, false),
+            (&[RIVAL], 1, None, false),
+            (&[BANK, ABROAD], 1, None, true),
+            (&[BANK, ABROAD], 1, Some(2), true),
+        ] {
+            tell(&publisher, owners, port, pin);
+            assert_eq!(resolver.vouches_for(&name(), at(1)), Ok(is_its));
+        }
+        publisher.publish(None, Some([(2, Deadline::after(HOUR))].into()));
+        assert_eq!(resolver.vouches_for(&name(), at(1)), Err(Unresolved::NotHeard));
+    }
 
     #[test]
     fn any_hundred_turns_follow_the_weights_of_those_that_are_fit() {

@@ -6,19 +6,16 @@ The payer's gateway must go on. That is done up to 40 times. Control: nothing is
 import resource
 import time
 
-import pytest
-
 from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
-from harness.verdict import Fault, fault, held
+from harness.verdict import fault, held
 from names.named import NAME, publish
 
 PAYMENTS, BODY = 4000, b"x" * 40_000
 
 
-@pytest.mark.xfail(raises=Fault, reason="WN-3: a gateway aborts if a name changes while its payments wait for room")
 def test_gateway_outlives_a_new_instance_while_payments_queue() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     start_network()

@@ -27,7 +27,7 @@ impl Withdrawal<'_> {
     }
 
     /// Waits for the send's `end`, and brings it about once `astray` is ready. Only the engine knows whether the
-    /// message had left by then.
+    /// message had left by then. From then on it never ends as busy, which would have it submitted again.
     pub async fn once(
         mut self,
         astray: Pin<&mut impl Future<Output = ()>>,
@@ -43,7 +43,7 @@ impl Withdrawal<'_> {
         }
         let mut settled = end.await.ok()?;
         match &mut settled.outcome {
-            Outcome::NotSent(why @ NotSent::Closed) => *why = NotSent::Withdrawn,
+            Outcome::NotSent(why @ (NotSent::Closed | NotSent::Busy)) => *why = NotSent::Withdrawn,
             Outcome::Unknown(why @ Unknown::SessionEnded) => *why = Unknown::Withdrawn,
             _ => {}
         }

@@ -3,8 +3,8 @@
 //! Bulk waits for all others, and leaves them half of the slots. But a member's first takes its turn like any
 //! other, so none starves.
 //!
-//! One member's quick queries say nothing of another's payments. So past a first window, a request must fit both the
-//! application's pace and that of its answers to this member.
+//! One member's quick queries say nothing of another's payments. So if a member has a first window open, or most of
+//! all that is open, its next must fit both the application's pace and that of its answers to this member.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -108,7 +108,7 @@ impl Slots {
         let next = self.shares[&member].iter().find_map(|share| share.waiting.values().next());
         let left = next.map_or(Duration::ZERO, |&answer_by| answer_by - now);
         // One that is too late anyway is refused in its turn.
-        open >= FIRST_WINDOW as usize
+        (open >= FIRST_WINDOW as usize || 2 * open > self.pace.open())
             && left >= self.pace.least()
             && !self.shown[&member].pace.has_time(left, now)
     }

@@ -135,7 +135,7 @@ fn one_members_quick_answers_vouch_for_no_batch_of_another() {
     let service = |_, sender| if sender == 0 { 1.0 } else { 0.0 };
     let flows = [Flow { batch: 100, ..usual(0.01) }, usual(50.0)];
     let ends = run((2, service), &flows, 4.0..20.0, None);
-    assert!(ends[0].in_time >= 8 && ends[0].unknown < 10, "{ends:?}");
+    assert!(ends[0].in_time >= 8 && ends[0].unknown <= 5, "{ends:?}");
     assert_eq!(ends[1], Ends { in_time: 50 * 16, ..Ends::default() });
 }
 
