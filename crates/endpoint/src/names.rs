@@ -37,6 +37,8 @@ struct Known {
     book: Book,
     /// Until when each domain's BICs count.
     terms: BTreeMap<Isd, Deadline>,
+    /// The books that it has replaced in the last seconds, until their own terms end.
+    replaced: Vec<(Book, BTreeMap<Isd, Deadline>)>,
 }
 
 impl Known {
@@ -64,7 +66,12 @@ impl Publisher {
     pub fn publish(&self, book: Option<Book>, terms: Option<BTreeMap<Isd, Deadline>>) {
         if book.is_some() || terms.is_some() {
             self.known.send_modify(|known| {
-                book.into_iter().for_each(|book| known.book = book);
+                if let Some(book) = book {
+                    known
+                        .replaced
+                        .push((std::mem::replace(&mut known.book, book), known.terms.clone()));
+                }
+                known.replaced.retain(|(_, terms)| terms.values().any(|it| !it.has_passed()));
                 terms.into_iter().for_each(|terms| known.terms = terms);
             });
         }
@@ -112,14 +119,20 @@ impl Resolver {
 
     /// For a receiver: whether its own domain has `name` lead to that `instance`. A payer may have pinned the BIC, so
     /// no other domain has a say. Fails without fresh word.
+    ///
+    /// A payer may hear of a change a little later. So word that the name leads here counts to its end, as it would if
+    /// no news had come.
     pub fn vouches_for(&self, name: &Name, instance: Address) -> Result<bool, Unresolved> {
         let known = self.known.borrow();
-        let term = known.terms.get(&instance.isd_as.isd());
-        term.filter(|it| !it.has_passed()).ok_or(Unresolved::NotHeard)?;
-        Ok(known
-            .book
-            .resolve_at(name, instance.isd_as)
-            .is_some_and(|it| Service(it).lists(instance)))
+        let says = |book: &Book, terms: &BTreeMap<Isd, Deadline>| {
+            terms.get(&instance.isd_as.isd()).filter(|it| !it.has_passed())?;
+            Some(
+                book.resolve_at(name, instance.isd_as)
+                    .is_some_and(|it| Service(it).lists(instance)),
+            )
+        };
+        let did = || known.replaced.iter().any(|(book, terms)| says(book, terms) == Some(true));
+        Ok(says(&known.book, &known.terms).ok_or(Unresolved::NotHeard)? || did())
     }
 
     /// Waits until a message to `name` must be withdrawn from the instance `to`.
@@ -306,7 +319,6 @@ mod tests {
 
     #[test]
     fn a_receiver_goes_by_fresh_word_of_its_own_domain_alone() {
-        let (publisher, resolver) = resolver();
         for (owners, port, pin, is_its) in [
             (&[BANK][..], 1, None, true),
             (&[BANK], 2, None, false),
@@ -314,11 +326,23 @@ mod tests {
             (&[BANK, ABROAD], 1, None, true),
             (&[BANK, ABROAD], 1, Some(2), true),
         ] {
+            let publisher = Publisher::default();
+            let resolver = publisher.resolver(Waker::new().unwrap());
             tell(&publisher, owners, port, pin);
             assert_eq!(resolver.vouches_for(&name(), at(1)), Ok(is_its));
+            publisher.publish(None, Some([(2, Deadline::after(HOUR))].into()));
+            assert_eq!(resolver.vouches_for(&name(), at(1)), Err(Unresolved::NotHeard));
         }
-        publisher.publish(None, Some([(2, Deadline::after(HOUR))].into()));
-        assert_eq!(resolver.vouches_for(&name(), at(1)), Err(Unresolved::NotHeard));
+    }
+
+    #[test]
+    fn a_former_owner_takes_payments_only_until_its_earlier_word_ends() {
+        for (left, takes) in [(HOUR, true), (Duration::ZERO, false)] {
+            let (publisher, resolver) = resolver();
+            publisher.publish(None, Some([(1, Deadline::after(left))].into()));
+            tell(&publisher, &[RIVAL], 1, None);
+            assert_eq!(resolver.vouches_for(&name(), at(1)), Ok(takes));
+        }
     }
 
     #[test]

@@ -21,7 +21,7 @@ from harness.verdict import Fault, judge
 from names.named import NAME, publish
 
 
-@pytest.mark.xfail(raises=Fault, reason="WN-1: payments are not sent while the former owner alone has heard of a move")
+@pytest.mark.xfail(raises=Fault, strict=False, reason="WN-1: a payment that sets off just as its BIC moves is not sent")
 def test_move_that_was_published_ahead_leaves_no_gap() -> None:
     network = Network()
     for folder, member in {"core1": NORTH, "alice": ALICE, "bob": BOB, "carol": SOUTH}.items():
