@@ -39,6 +39,7 @@ async def check(asking):
     return outcomes["unknown"] > FIRST_WINDOW, f"the batch: {dict(outcomes)}"
 
 
+@pytest.mark.full_only
 def test_quick_answers_vouch_for_no_slow_batch() -> None:
     start_network()
     judge(*asyncio.run(check("carol")))
