@@ -6,9 +6,9 @@ Control: there are no queries.
 
 import asyncio
 import threading
+import time
 
 import pytest
-import time
 
 from harness.applications import Application
 from harness.bank import last_outcomes
