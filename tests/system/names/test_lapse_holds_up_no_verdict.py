@@ -10,12 +10,11 @@ import pytest
 from harness.applications import Application
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from names.named import NAME, publish
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="WN-7: after a lapse of its name, a verdict is not asked for until the timeout")
 def test_lapse_holds_up_no_verdict() -> None:
     def status(delivery):
         if delivery.key == "slow":

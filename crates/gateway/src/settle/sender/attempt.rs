@@ -23,6 +23,9 @@ use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Trail, Wish
 /// its arbiter's return.
 const VOID_PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(3200));
 
+/// How long a try in doubt waits for its name, as after a pause. It is then settled, since a verdict may be waiting.
+const LAPSE_PATIENCE: Duration = Duration::from_secs(2);
+
 pub(super) struct Attempt {
     /// `None` once offering has stopped.
     message: Option<Message>,
@@ -31,6 +34,7 @@ pub(super) struct Attempt {
     instances: Instances,
     /// Why it is not offered, if that is no instance's doing.
     hindrance: Option<String>,
+    hindered_at: Mono,
     is_in_doubt: bool,
     /// Whether an application has answered an offer by putting it off. Before a ledger, that leaves doubt.
     is_deferred: bool,
@@ -135,6 +139,7 @@ impl Attempt {
             ends: Mono::default(),
             instances,
             hindrance: None,
+            hindered_at: Mono::default(),
             is_in_doubt: false,
             is_deferred: false,
             offering: None,
@@ -192,8 +197,11 @@ impl Attempt {
             Destination::Elsewhere(why) => (why, false),
         };
         if self.message.is_some() {
-            self.hindrance = Some(why);
-            self.message.take_if(|_| !may_pass);
+            if self.hindrance.replace(why).is_none() {
+                self.hindered_at = now;
+            }
+            let is_to_settle = self.is_in_doubt && self.hindered_at + LAPSE_PATIENCE <= now;
+            self.message.take_if(|_| !may_pass || is_to_settle);
         }
     }
 
