@@ -161,7 +161,7 @@ impl Upstreams {
     /// Gives up on silent members.
     pub fn check_patience(&mut self, now: Mono) {
         while let Some((_, member)) = self.client.next_timeout().filter(|(due, _)| *due <= now) {
-            self.client.give_up(member);
+            self.client.stop_waiting(member);
             self.shun(member, now);
             self.failed.entry(member).or_default().silent = true;
         }

@@ -1,8 +1,8 @@
 //! The asking side of the lookup protocol, for hosts and for replicas.
 //!
 //! Questions leave, and answers are verified, in the order of their [`Need`], but no need keeps the
-//! others out. Each question ends in exactly one [`Reply`]. Whom to ask, and what to do next, is the
-//! owner's business.
+//! others out. Each question ends in exactly one [`Reply`], unless its owner takes late answers too.
+//! Whom to ask, and what to do next, is the owner's business.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -95,6 +95,8 @@ pub struct Client<S, T> {
     /// What is added to that, since this process is run late itself.
     allowance: Duration,
     servers: BTreeMap<S, Server<T>>,
+    /// Questions that have ended in silence, and whose answers are still taken: a window of them for each server.
+    overdue: BTreeMap<S, BTreeMap<u64, Open<T>>>,
     intakes: BTreeMap<Turn, (S, Open<T>, Intake)>,
     intake_turns: Turns,
     ended: VecDeque<Ended<S, T>>,
@@ -121,6 +123,7 @@ struct Server<T> {
     progressed: Mono,
 }
 
+#[derive(Clone)]
 struct Open<T> {
     ask: Ask,
     tag: T,
@@ -138,6 +141,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
             patience,
             allowance: Duration::ZERO,
             servers: BTreeMap::new(),
+            overdue: BTreeMap::new(),
             intakes: BTreeMap::new(),
             intake_turns: Turns::default(),
             ended: VecDeque::new(),
@@ -192,12 +196,12 @@ impl<S: Copy + Ord, T> Client<S, T> {
 
     /// Takes in a server's answers. Only those with new segments wait for [`Client::verify`].
     pub fn on_answers(&mut self, name: S, answers: Vec<Answer>, now: Mono) {
-        let Some(server) = self.servers.get_mut(&name) else { return };
+        let (mut server, mut overdue) = (self.servers.get_mut(&name), self.overdue.get_mut(&name));
         for Answer { id, outcome } in each_answer(answers) {
-            let Some(open) = server.sent.iter_mut().find_map(|sent| sent.remove(&id)) else {
-                continue;
-            };
-            server.heard = now;
+            let open = server.iter_mut().flat_map(|it| &mut it.sent).find_map(|it| it.remove(&id));
+            let is_late = open.is_none();
+            let Some(open) = open.or_else(|| overdue.as_mut()?.remove(&id)) else { continue };
+            server.iter_mut().for_each(|it| it.heard = now);
             let reply = match outcome {
                 Some(Outcome::Segments(segments)) => {
                     let intake = Intake::new(&open.ask, self.asker, segments, now);
@@ -208,6 +212,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
                     }
                     Reply::Fetched(intake.finish())
                 }
+                _ if is_late => continue,
                 Some(Outcome::Busy(busy)) => {
                     let retry = Duration::from_millis(busy.retry_ms.into()).min(MAX_RETRY);
                     Reply::Busy(busy.cause(), retry)
@@ -301,6 +306,7 @@ impl<S: Copy + Ord, T> Client<S, T> {
 
     /// The connection to `server` has ended. What was sent on it is sent again on the next.
     pub fn resend(&mut self, server: S, now: Mono) {
+        self.overdue.remove(&server);
         let Some(server) = self.servers.get_mut(&server) else { return };
         server.queued_since = server.silent_since().min(now);
         for (id, open) in std::mem::take(&mut server.sent).into_iter().flatten() {
@@ -313,6 +319,20 @@ impl<S: Copy + Ord, T> Client<S, T> {
         let Some(Server { queued, sent, .. }) = self.servers.remove(&name) else { return };
         let all = sent.into_iter().flat_map(BTreeMap::into_values).chain(queued.into_values());
         self.ended.extend(all.map(|open| open.end(name, Reply::Silence)));
+    }
+
+    /// The same, but a set that comes after all ends its question a second time, dated from when that
+    /// was made. On a thin line each try may be late, and would only hold up the next if it were dropped.
+    pub fn stop_waiting(&mut self, name: S)
+    where
+        T: Clone,
+    {
+        let overdue = self.overdue.entry(name).or_default();
+        overdue.extend(self.servers.get(&name).into_iter().flat_map(|it| it.sent.clone()).flatten());
+        while overdue.len() > self.window {
+            overdue.pop_first();
+        }
+        self.give_up(name);
     }
 
     /// Since when `server` has owed a reply and sent none; never, if it owes none.
