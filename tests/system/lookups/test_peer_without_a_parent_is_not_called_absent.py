@@ -6,14 +6,11 @@ on paying bob over the peering link, and a new host tries to. Control: no cut.
 
 import time
 
-import pytest
-
 from harness.setting import CONTROL
 from harness.spaces import Network, wait_for_paths
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 
-@pytest.mark.xfail(raises=Fault, reason='CO-6: a final "no path exists" for a peer that is being paid')
 def test_peer_without_a_parent_is_not_called_absent() -> None:
     net = Network()
     house, alice, bob = net.member("house", core=True), net.member("alice"), net.member("bob")

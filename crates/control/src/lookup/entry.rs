@@ -1,6 +1,6 @@
 //! One cached set: its parts, and the requests that wait for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_clock::{Mono, Wall};
@@ -427,7 +427,10 @@ impl Entry {
         let then = if request.is_parked { cx.now.mono } else { request.arrived };
         let millis = |time: Duration| u32::try_from(time.as_millis()).unwrap_or(u32::MAX);
         let is_host = matches!(request.client, Peer::Host(_));
+        let fetched = self.parts.values().filter_map(|part| part.fetched.as_ref());
+        let stranded = fetched.flat_map(|it| &it.stranded).chain(&self.view.stranded);
         Segments {
+            stranded: BTreeSet::from_iter(stranded).into_iter().map(|it| it.0).collect(),
             segments: segments.iter().map(|segment| segment.bytes().clone()).collect(),
             unchanged,
             gaps: gaps.bits(),

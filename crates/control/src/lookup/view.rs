@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 use tessa_path::set::{Breadth, Gaps, SegmentSet, SetKind, SetName, Standing};
-use tessa_path::{Segment, Verified};
+use tessa_path::{LinkStates, Segment, Verified};
 use tessa_wire::IsdAs;
 
 use super::conditions::Conditions;
@@ -34,6 +34,8 @@ pub(super) struct View {
     pub silent: BTreeSet<IsdAs>,
     /// A beacon may be stuck on its way to this set.
     pub held_up: bool,
+    /// The members that may be reached without a core, by what is intact of the segments that are cut.
+    pub stranded: BTreeSet<IsdAs>,
     /// Some segments have expired, so their replacements should exist.
     pub expired: bool,
     /// The same, or some are losing trust.
@@ -127,6 +129,8 @@ impl View {
         let is_silent = |&member: &IsdAs| !cx.links.is_fresh(member, now);
         self.silent =
             if may_peer { members().filter(is_silent).collect() } else { BTreeSet::new() };
+        let cut = if may_peer && self.gaps.reduced { segments } else { &[] };
+        self.stranded = cut.iter().flat_map(|it| stranded(it, cx.store.link_states())).collect();
         self.held_up = owed::may_be_stuck(cx, name, members());
         self.expired = self.trusted.expired || !expired.is_empty();
         self.lapsed = self.expired || self.trusted.worst > Some(Standing::Good);
@@ -183,6 +187,25 @@ fn trusted<'a>(
     let to_replace = !left_out.is_empty();
     let lacks_pair = owed::pair_of_cores(cx, name, set.segments(), left_out, starting);
     Trusted { set, to_replace, lacks_pair, unheard, ..found }
+}
+
+/// The members below a segment's lowest dead link, and their peers over links that are up.
+fn stranded(segment: &Segment, states: &LinkStates) -> Vec<IsdAs> {
+    let hops = segment.hops();
+    let Some(cut) = hops.array_windows().rposition(|[upper, lower]| {
+        states.is_down(upper.isd_as, upper.egress) || states.is_down(lower.isd_as, lower.ingress)
+    }) else {
+        return Vec::new();
+    };
+    let mut members = Vec::new();
+    for (at, hop) in hops.iter().enumerate().skip(cut + 1) {
+        members.push(hop.isd_as);
+        for peer in segment.peers(at) {
+            let is_down = states.is_down(hop.isd_as, peer.ingress) || states.is_down(peer.isd_as, peer.remote);
+            members.extend((!is_down).then_some(peer.isd_as));
+        }
+    }
+    members
 }
 
 fn fitting(mut segments: Vec<Verified<Segment>>) -> Vec<Verified<Segment>> {

@@ -48,6 +48,8 @@ struct Reading {
     has_closed_peering: bool,
     /// A member on the way, or above it, may be unable to pass on a beacon, or to take back a "down".
     is_held_up: bool,
+    /// The two ends may meet below a dead link, where no segment is served.
+    may_meet_below_a_cut: bool,
     /// Some leave by an interface that the host's folder does not have yet.
     has_unknown_exit: bool,
     /// Some segments did not verify.
@@ -275,7 +277,14 @@ impl RouteState {
             let matters = cores_matter || matches!(kind, SetKind::Up | SetKind::Down(_));
             matters && fetched.held_up || !fetched.silent.is_empty()
         });
+        let stranded = |is_up| {
+            let sets = answers().filter(move |(kind, _)| (*kind == SetKind::Up) == is_up);
+            sets.flat_map(|(_, fetched)| fetched.stranded.iter().copied())
+        };
+        let leads_up = |to| ups.iter().flat_map(|it| it.hops()).any(|hop| hop.isd_as == to);
+        let is_near = |it| it == host.me || leads_up(it) || stranded(true).any(|own| own == it);
         Reading {
+            may_meet_below_a_cut: stranded(false).any(is_near) || stranded(true).any(leads_down),
             is_outdated,
             has_unknown_exit: exits.any(|id| id != 0 && !host.routers.contains_key(&id)),
             has_both_ends: stock.has_both_ends(are_cores, |it| !host.link_states.blocks(it)),
@@ -333,7 +342,8 @@ impl RouteState {
         let mut lacking =
             origins.filter(|&it| it != host.me && cores.iter().all(|core| core.first() != it));
         reading.is_outdated
-            || reading.has_unknown_exit
+ || reading.may_meet_below_a_cut && !is_forbidden
+           || reading.has_unknown_exit
             || reading.gaps.unheard
                 && reading.has_both_ends
                 && (!is_forbidden || lacking.next().is_some())

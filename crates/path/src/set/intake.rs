@@ -13,6 +13,9 @@ use super::name::MAX_SEGMENTS;
 use super::{Ask, Breadth, SegmentSet, SetName};
 use crate::{Rejected, Segment, Verified, Verifier};
 
+/// Ten times the members of a full network. It bounds what a lying server can have cached.
+const MAX_STRANDED: usize = 4_096;
+
 /// After so many forgeries, the rest of an answer is not worth its signature checks.
 const MAX_FORGED: u32 = 16;
 
@@ -46,6 +49,8 @@ pub struct Fetched {
     pub silent: Vec<IsdAs>,
     /// A beacon may be held up on its way to it, at a member that has no running replica.
     pub held_up: bool,
+    /// The members on what is intact of the segments that a dead link keeps out, and their peers.
+    pub stranded: Vec<IsdAs>,
 }
 
 /// Why a set may lack segments.
@@ -104,7 +109,7 @@ impl Intake {
     /// Starts on the answer to a question of `asker`. Segments past the protocol's limit are not
     /// looked at, and count as one forgery.
     pub fn new(ask: &Ask, asker: IsdAs, answer: Segments, now: Mono) -> Intake {
-        let Segments { mut segments, unchanged, gaps, parked_ms, age_ms, silent, held_up } = answer;
+        let Segments { mut segments, unchanged, gaps, parked_ms, age_ms, silent, held_up, stranded } = answer;
         let mut silent = Vec::from_iter(silent.into_iter().map(IsdAs));
         silent.sort_unstable();
         let (gaps, held) = (Gaps::from_bits(gaps), ask.held.clone());
@@ -128,6 +133,7 @@ impl Intake {
                 lapsed: 0,
                 silent,
                 held_up,
+ stranded: stranded.into_iter().take(MAX_STRANDED).map(IsdAs).collect(),
             },
         }
     }

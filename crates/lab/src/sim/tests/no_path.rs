@@ -116,6 +116,26 @@ fn a_cached_set_makes_no_refusal_final() {
 const PEERS: [(&str, IfId, &str, IfId, &str); 3] =
     [(A, 1, B, 1, "CHILD"), (A, 2, C, 1, "CHILD"), (B, 2, C, 2, "PEER")];
 
+/// CO-6. C loses its parent. B is its peer, and D is its child and the core's. E has only the core.
+#[test]
+fn a_member_without_a_way_to_a_core_is_absent_only_for_those_with_no_way_to_it() {
+    let more = [(C, 3, D, 1), (A, 3, D, 2), (A, 4, E, 1)].map(|it| (it.0, it.1, it.2, it.3, "CHILD"));
+    let mut script = Script::small(&[A], &[&PEERS[..], &more].concat());
+    script.world.begin(Fault::Cut(script.slot(A, 2)));
+    script.run_ms(70_000);
+    let told = |script: &mut Script, from| {
+        let route = script.want(from, C);
+        let told = script.refusals_in(Duration::from_secs(10)).remove(&route);
+        script.world.directory(script.host(from)).0.release(route);
+        told.unwrap()
+    };
+    let (maybe, absent) = (|| NoPaths::Partial(ia(C)), || NoPaths::NoneExists(ia(C)));
+    assert_eq!([B, D, E].map(|from| told(&mut script, from)), [maybe(), maybe(), absent()]);
+    script.world.begin(Fault::Cut(script.slot(B, 2)));
+    script.run_ms(12_000);
+    assert_eq!(told(&mut script, B), absent());
+}
+
 #[test]
 fn a_route_that_was_made_while_a_peering_link_was_down_takes_it_up() {
     let mut script = Script::small(&[A], &PEERS);
