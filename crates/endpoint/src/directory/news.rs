@@ -116,7 +116,7 @@ pub enum NoPaths {
 impl NoPaths {
     /// Whether the servers gave all that they have, and only beaconing or the map could still add to it.
     pub fn awaits_detour(&self) -> bool {
-        matches!(self, NoPaths::NoneForNow(_) | NoPaths::PolicyForNow(_))
+        matches!(self, NoPaths::NoneForNow(_) | NoPaths::PolicyForNow(_) | NoPaths::Unlisted(..))
     }
 
     /// Whether the next try may well end differently, so that a sender should wait for it.
@@ -126,7 +126,6 @@ impl NoPaths {
             NoPaths::NoneExists(_)
                 | NoPaths::Policy(_)
                 | NoPaths::NoneAllowed(_)
-                | NoPaths::Unlisted(..)
                 | NoPaths::Refused(_)
         )
     }

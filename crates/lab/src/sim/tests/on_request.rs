@@ -222,14 +222,14 @@ fn requested_paths_are_replaced_under_new_keys_before_the_old_ones_end() {
 }
 
 #[test]
-fn a_member_without_the_map_is_named_in_a_prompt_refusal_only_if_a_way_could_cross_it() {
+fn a_member_without_the_map_is_named_and_waited_for_only_if_a_way_could_cross_it() {
     let mut script = Script::line(21_600, None);
     let old = script.each_replica(Y, Fault::SkipMap);
     let route = script.want_the_slowest();
     script.assert_nothing_is_final(route, 19);
     let told = script.refusals_in(SECOND).remove(&route);
     assert!(matches!(told, Some(NoPaths::Unlisted(member, _)) if member == ia(Y)), "{told:?}");
-    assert!(!told.unwrap().is_transient());
+    assert!(told.unwrap().is_transient());
     let no_way_up = script.want_only(&[(D, &[17, 18])]);
     let told = script.refusals_in(3 * SECOND).remove(&no_way_up);
     assert!(matches!(told, Some(NoPaths::NoneAllowed(_))), "{told:?}");
