@@ -22,7 +22,7 @@ from harness.segments import isd_as_number
 from harness.setting import CONTROL
 from harness.stand_ins import udp_socket
 from harness.timing import Later, wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
 def start_impostor() -> Member:
@@ -37,7 +37,6 @@ def start_impostor() -> Member:
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="CR-1: a replica stays with whoever answers its call, though it is not trusted")
 def test_impostor_keeps_no_replica_from_its_core() -> None:
     def carry() -> None:
         call = None

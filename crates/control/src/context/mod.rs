@@ -91,7 +91,10 @@ impl Cx {
             self.work.spend(HANDSHAKE, self.now.mono);
             self.act(Action::Dial(Peer::Member(member)));
         }
-        if self.sessions.knocks(Peer::Member(member), self.now.mono) {
+        if self.sessions.has_failed_proof(member, self.now.mono) {
+            tracing::warn!(%member, "whoever answers for this member is not trusted; calling again by another route");
+            self.hang_up(Peer::Member(member));
+        } else if self.sessions.knocks(Peer::Member(member), self.now.mono) {
             self.send(Peer::Member(member), Body::Lookup(Default::default()));
         }
         self.is_connected(Peer::Member(member))

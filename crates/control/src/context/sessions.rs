@@ -21,6 +21,9 @@ use super::Sender;
 const DIAL_LIFETIME: Duration = Duration::from_secs(60);
 /// How often a connection that is waited for is tried while its far end is unproven.
 const KNOCK_GAP: Duration = Duration::from_millis(500);
+/// A dialled member that is waited for has so long to be proven, and as much more for each such connection
+/// in a row. Whoever has answered may be a network on the way.
+const PROOF_WAIT: Duration = Duration::from_secs(5);
 /// Longer than the pause between two calls to a member that does not answer.
 const UNANSWERED_FOR: Duration = Duration::from_millis(2_500);
 /// How much an unproven peer's messages may take up. Past that, it is hung up on.
@@ -32,6 +35,8 @@ pub(crate) struct Sessions {
     wanted_until: BTreeMap<IsdAs, Mono>,
     /// When each dialled member last left a call unanswered.
     unanswered: BTreeMap<IsdAs, Mono>,
+    /// How many connections in a row to each dialled member were left for want of proof.
+    unproven: BTreeMap<IsdAs, u32>,
 }
 
 struct Session {
@@ -43,6 +48,7 @@ struct Session {
     held: Vec<Body>,
     held_bytes: usize,
     knock_from: Mono,
+    prove_by: Option<Mono>,
 }
 
 /// What becomes of a message.
@@ -74,6 +80,7 @@ impl Sessions {
             held: vec![],
             held_bytes: 0,
             knock_from: Mono(0),
+prove_by: None,
         };
         self.open.insert(sender.peer, session);
         if let Peer::Member(member) = sender.peer {
@@ -146,6 +153,22 @@ impl Sessions {
     pub fn knocks(&mut self, peer: Peer, now: Mono) -> bool {
         let session = self.open.get_mut(&peer).filter(|it| !it.announced && it.knock_from <= now);
         session.map(|it| it.knock_from = now + KNOCK_GAP).is_some()
+    }
+
+    /// Whether it is time to leave whoever has answered for `member`, since it has never been proven.
+    pub fn has_failed_proof(&mut self, member: IsdAs, now: Mono) -> bool {
+        let Some(session) = self.open.get_mut(&Peer::Member(member)) else { return false };
+        if session.announced {
+            self.unproven.remove(&member);
+            return false;
+        }
+        let failures = self.unproven.entry(member).or_default();
+        let prove_by = session.prove_by.get_or_insert(now + PROOF_WAIT * (*failures + 1));
+        let has_failed = *prove_by <= now;
+        if has_failed {
+            (*prove_by, *failures) = (Mono::NEVER, *failures + 1);
+        }
+        has_failed
     }
 
     /// Returns whether `member` was not wanted before.

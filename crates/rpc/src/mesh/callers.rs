@@ -49,10 +49,12 @@ impl Callers {
 }
 
 impl Mesh {
-    /// Says whether a caller's chain is trusted, and is that of the member that its packets name.
+    /// Says whether a peer's chain is trusted, and is that of the member that its packets name.
     pub fn set_proven(&mut self, peer: Peer, proven: bool, now: Instant) {
-        let (Peer::Caller(_), Some(&handle)) = (peer, self.open.get(&peer)) else { return };
+        let Some(&handle) = self.open.get(&peer) else { return };
         let Some(connection) = self.connections.get_mut(&handle) else { return };
+        connection.was_proven |= proven;
+        let Peer::Caller(_) = peer else { return };
         connection.prove_by = (!proven).then(|| connection.prove_by.unwrap_or(now + PROOF_LIMIT));
         self.stirred.insert(handle);
         if proven && self.callers.unproven.remove(&handle).is_some() {

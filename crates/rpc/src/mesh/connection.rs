@@ -37,6 +37,8 @@ pub struct Connection {
     pub began: Instant,
     /// For a caller that is not proven: when it is closed.
     pub prove_by: Option<Instant>,
+    /// Whether its far end's chain has ever been trusted.
+    pub was_proven: bool,
     pub last_heard: Instant,
     /// When we first sent something that the far end has not reacted to.
     pub waiting_since: Option<Instant>,
@@ -90,6 +92,7 @@ impl Connection {
             stage: Stage::Handshake,
             began: now,
             prove_by: matches!(peer, Peer::Caller(_)).then(|| now + PROOF_LIMIT),
+            was_proven: false,
             last_heard: now,
             waiting_since: None,
             stuck_since: None,

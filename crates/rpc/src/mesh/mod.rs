@@ -430,6 +430,10 @@ impl Mesh {
             Stage::Open => {
                 self.open.remove(&peer);
                 self.events.push_back(MeshEvent::Closed(peer));
+                // Any network on the route can finish a handshake.
+                if let Some(dial) = self.dials.get_mut(&peer).filter(|_| !connection.was_proven) {
+                    dial.doubt(dial::Failure::Silent, now);
+                }
             }
             Stage::Handshake => {
                 if let Some(dial) = self.dials.get_mut(&peer) {
