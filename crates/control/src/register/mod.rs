@@ -51,6 +51,13 @@ impl Registration {
         self.recall.is_done()
     }
 
+    /// More of a long message has arrived, which may have an answer behind it.
+    pub fn on_progress(&mut self, peer: Peer, now: Mono) {
+        if let Peer::Member(core) = peer {
+            self.registrant.on_progress(core, now);
+        }
+    }
+
     pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: RegisterMessage) {
         match (message.kind, from.peer) {
             (Some(Kind::Register(request)), _) => self.registrar.on_register(cx, from, request),

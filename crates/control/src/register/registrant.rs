@@ -24,6 +24,9 @@ const BATCH: Duration = Duration::from_millis(20);
 /// After this long without an answer we try another of the core's replicas.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// The same while long messages keep arriving from it, behind which the answer may be.
+const PATIENCE_BEHIND_OTHERS: Duration = Duration::from_secs(60);
+
 /// The wait after a refusal, which doubles up to the limit.
 const BACKOFF: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(20)];
 
@@ -68,6 +71,7 @@ struct Core {
 
 struct Request {
     id: u64,
+    sent: Mono,
     deadline: Mono,
     segments: Vec<Segment>,
     /// It brings nothing, so the core has a majority confirm all that it holds.
@@ -106,6 +110,14 @@ impl Registrant {
             Event::Connected(sender) => self.start_over(sender.peer),
             Event::Gone(peer) => self.start_over(*peer),
             _ => {}
+        }
+    }
+
+    /// More of a long message from `core` has arrived. To hang up would lose it.
+    pub fn on_progress(&mut self, core: IsdAs, now: Mono) {
+        if let Some(request) = self.cores.get_mut(&core).and_then(|it| it.request.as_mut()) {
+            let later = (now + PATIENCE).min(request.sent + PATIENCE_BEHIND_OTHERS);
+            request.deadline = request.deadline.max(later);
         }
     }
 
@@ -250,7 +262,7 @@ impl Core {
         };
         send(cx, Peer::Member(isd_as), Kind::Register(request));
         let deadline = now.mono + PATIENCE + cx.work.allowance(now.mono);
-        self.request = Some(Request { id, deadline, segments, only_compares, expected });
+        self.request = Some(Request { id, sent: now.mono, deadline, segments, only_compares, expected });
         withdrawals.len() as u64
     }
 

@@ -193,6 +193,7 @@ impl Replica {
     /// More of a long message has arrived on an open connection.
     pub fn on_progress(&mut self, peer: Peer, now: Now) {
         self.modules.lookup.on_progress(peer, now.mono);
+        self.modules.registration.on_progress(peer, now.mono);
     }
 
     /// A member that is dialled has left a call unanswered, whether or not a connection is open.
