@@ -80,7 +80,7 @@ impl Sessions {
             held: vec![],
             held_bytes: 0,
             knock_from: Mono(0),
-prove_by: None,
+            prove_by: None,
         };
         self.open.insert(sender.peer, session);
         if let Peer::Member(member) = sender.peer {

@@ -201,7 +201,8 @@ fn stranded(segment: &Segment, states: &LinkStates) -> Vec<IsdAs> {
     for (at, hop) in hops.iter().enumerate().skip(cut + 1) {
         members.push(hop.isd_as);
         for peer in segment.peers(at) {
-            let is_down = states.is_down(hop.isd_as, peer.ingress) || states.is_down(peer.isd_as, peer.remote);
+            let is_down = states.is_down(hop.isd_as, peer.ingress)
+                || states.is_down(peer.isd_as, peer.remote);
             members.extend((!is_down).then_some(peer.isd_as));
         }
     }

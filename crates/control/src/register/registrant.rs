@@ -262,7 +262,8 @@ impl Core {
         };
         send(cx, Peer::Member(isd_as), Kind::Register(request));
         let deadline = now.mono + PATIENCE + cx.work.allowance(now.mono);
-        self.request = Some(Request { id, sent: now.mono, deadline, segments, only_compares, expected });
+        self.request =
+            Some(Request { id, sent: now.mono, deadline, segments, only_compares, expected });
         withdrawals.len() as u64
     }
 

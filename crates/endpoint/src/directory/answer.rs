@@ -342,8 +342,8 @@ impl RouteState {
         let mut lacking =
             origins.filter(|&it| it != host.me && cores.iter().all(|core| core.first() != it));
         reading.is_outdated
- || reading.may_meet_below_a_cut && !is_forbidden
-           || reading.has_unknown_exit
+            || reading.may_meet_below_a_cut && !is_forbidden
+            || reading.has_unknown_exit
             || reading.gaps.unheard
                 && reading.has_both_ends
                 && (!is_forbidden || lacking.next().is_some())

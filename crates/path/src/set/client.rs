@@ -328,7 +328,8 @@ impl<S: Copy + Ord, T> Client<S, T> {
         T: Clone,
     {
         let overdue = self.overdue.entry(name).or_default();
-        overdue.extend(self.servers.get(&name).into_iter().flat_map(|it| it.sent.clone()).flatten());
+        overdue
+            .extend(self.servers.get(&name).into_iter().flat_map(|it| it.sent.clone()).flatten());
         while overdue.len() > self.window {
             overdue.pop_first();
         }

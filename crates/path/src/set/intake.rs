@@ -109,7 +109,16 @@ impl Intake {
     /// Starts on the answer to a question of `asker`. Segments past the protocol's limit are not
     /// looked at, and count as one forgery.
     pub fn new(ask: &Ask, asker: IsdAs, answer: Segments, now: Mono) -> Intake {
-        let Segments { mut segments, unchanged, gaps, parked_ms, age_ms, silent, held_up, stranded } = answer;
+        let Segments {
+            mut segments,
+            unchanged,
+            gaps,
+            parked_ms,
+            age_ms,
+            silent,
+            held_up,
+            stranded,
+        } = answer;
         let mut silent = Vec::from_iter(silent.into_iter().map(IsdAs));
         silent.sort_unstable();
         let (gaps, held) = (Gaps::from_bits(gaps), ask.held.clone());
@@ -133,7 +142,7 @@ impl Intake {
                 lapsed: 0,
                 silent,
                 held_up,
- stranded: stranded.into_iter().take(MAX_STRANDED).map(IsdAs).collect(),
+                stranded: stranded.into_iter().take(MAX_STRANDED).map(IsdAs).collect(),
             },
         }
     }

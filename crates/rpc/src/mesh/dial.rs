@@ -13,6 +13,8 @@ const SILENT_DOUBT: Duration = Duration::from_secs(10);
 /// The same after a route let only some packets through, as small ones. No link state will tell of
 /// that, and only the next large message would show that it lasts.
 const STUCK_DOUBT: Duration = Duration::from_secs(600);
+/// A round trip that is so much longer than announced takes all of a lookup's time.
+const DRAG: Duration = Duration::from_secs(1);
 /// A route in use is chosen afresh this often, which keeps it clear of its expiry.
 const ROUTE_LIFETIME: Duration = Duration::from_secs(2);
 /// However quickly routes change, a route is not chosen afresh more often than this.
@@ -35,6 +37,8 @@ pub struct Dial {
     next_aside: Instant,
     last_called: Option<u16>,
     chosen: Option<Chosen>,
+    /// The round trip for which a route was last left, until there has been a good one.
+    dragged: Duration,
     /// Links on routes that went silent: how often, and until when that counts.
     doubts: BTreeMap<(IsdAs, IfId), (u32, Instant)>,
     /// Links on routes that got stuck, and until when that counts. Any silence weighs more.
@@ -45,12 +49,13 @@ pub struct Dial {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Failure {
     Silent,
-    /// It lets only some packets through.
+    /// It lets only some packets through, or all far too late.
     Stuck,
 }
 
 struct Chosen {
     links: Vec<(IsdAs, IfId)>,
+    latency: Duration,
     at: Instant,
     generation: u64,
 }
@@ -67,6 +72,7 @@ impl Dial {
             next_aside: now,
             last_called: None,
             chosen: None,
+            dragged: Duration::ZERO,
             doubts: BTreeMap::new(),
             stuck: BTreeMap::new(),
         }
@@ -134,6 +140,17 @@ impl Dial {
         })
     }
 
+    /// Doubts the route in use if the `measured` round trip is far too long. Patience grows with that, so a
+    /// delay that creeps up is never a silence. While the measure falls, it is still that of an earlier route.
+    pub fn judge_round_trip(&mut self, measured: Duration, now: Instant) {
+        if self.chosen.as_ref().is_none_or(|chosen| measured < chosen.latency * 2 + DRAG) {
+            self.dragged = Duration::ZERO;
+        } else if measured > self.dragged {
+            self.dragged = measured;
+            self.doubt(Failure::Stuck, now);
+        }
+    }
+
     /// Blames every link of the route last chosen.
     pub fn doubt(&mut self, failure: Failure, now: Instant) {
         for link in self.chosen.iter().flat_map(|chosen| &chosen.links) {
@@ -160,8 +177,10 @@ impl Dial {
         };
         let clear = routes.routes(peer).find(|route| doubt(route) == (0, Vec::new()));
         let route = clear.or_else(|| routes.routes(peer).min_by_key(doubt));
-        let links = route.as_ref().map(|route| route.links.clone()).unwrap_or_default();
-        self.chosen = Some(Chosen { links, at: now, generation: routes.routes_generation() });
+        let (links, latency) =
+            route.as_ref().map(|route| (route.links.clone(), route.latency)).unwrap_or_default();
+        self.chosen =
+            Some(Chosen { links, latency, at: now, generation: routes.routes_generation() });
         route
     }
 }

@@ -139,9 +139,14 @@ impl Mesh {
             && connection.stage == Stage::Open
             && let Some(dial) = self.dials.get_mut(&connection.peer)
             && dial.is_outdated(routes, now)
-            && let Some(route) = dial.choose(connection.peer, routes, now)
         {
-            connection.carrier = carrier(route, connection.carrier.to, connection.carrier.dial);
+            dial.judge_round_trip(
+                connection.quic.rtt().saturating_sub(self.strain.at(now) * 2),
+                now,
+            );
+            if let Some(route) = dial.choose(connection.peer, routes, now) {
+                connection.carrier = carrier(route, connection.carrier.to, connection.carrier.dial);
+            }
         }
     }
 

@@ -119,7 +119,8 @@ const PEERS: [(&str, IfId, &str, IfId, &str); 3] =
 /// CO-6. C loses its parent. B is its peer, and D is its child and the core's. E has only the core.
 #[test]
 fn a_member_without_a_way_to_a_core_is_absent_only_for_those_with_no_way_to_it() {
-    let more = [(C, 3, D, 1), (A, 3, D, 2), (A, 4, E, 1)].map(|it| (it.0, it.1, it.2, it.3, "CHILD"));
+    let more =
+        [(C, 3, D, 1), (A, 3, D, 2), (A, 4, E, 1)].map(|it| (it.0, it.1, it.2, it.3, "CHILD"));
     let mut script = Script::small(&[A], &[&PEERS[..], &more].concat());
     script.world.begin(Fault::Cut(script.slot(A, 2)));
     script.run_ms(70_000);

@@ -66,6 +66,8 @@ struct World {
     room: usize,
     /// Routes that drop large packets.
     narrowed: Vec<u16>,
+    /// What the first route adds to each packet's way.
+    drag: Duration,
     used: Vec<u16>,
     /// Whether the dialler's packets are lost.
     is_mute: bool,
@@ -92,6 +94,7 @@ impl World {
             queued: vec![],
             room: 0,
             narrowed: vec![],
+            drag: Duration::ZERO,
             used: vec![],
             is_mute: false,
             delay: Duration::ZERO,
@@ -143,7 +146,8 @@ impl World {
                     self.free_at = self.free_at.max(now) + self.byte_time * packet.len() as u32;
                     (due, self.bytes) = (self.free_at, self.bytes + packet.len());
                 }
-                self.line.push((due + self.delay, hop, packet));
+                let drag = self.drag * u32::from(hop.port() == 1);
+                self.line.push((due + self.delay + drag, hop, packet));
             }
             for (_, hop, packet) in self.line.extract_if(.., |it| it.0 <= now) {
                 assert!(packet.len() <= 1280);
@@ -178,6 +182,7 @@ impl World {
         let mut world = World::new();
         world.run(300);
         assert_eq!((world.seen(0), world.seen(1)), ("O".into(), "O".into()));
+        world.meshes[0].set_proven(PEER, true, world.now);
         world.meshes[1].set_proven(Peer::Caller(1), true, world.now);
         world
     }

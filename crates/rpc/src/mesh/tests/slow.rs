@@ -28,6 +28,35 @@ fn route_in_use(world: &mut World) -> u16 {
     *world.used.last().unwrap()
 }
 
+/// CR-5.
+#[test]
+fn a_route_whose_delay_creeps_up_is_left_for_good() {
+    let mut world = World::connected();
+    for second in 0..120 {
+        world.drag += Duration::from_millis(25);
+        world.used.clear();
+        for _ in 0..4 {
+            world.meshes[0].send(PEER, BEAT);
+            world.run(250);
+        }
+        assert!(second < 30 || !world.used.contains(&1), "after {second} s");
+    }
+    assert_eq!(world.seen(1), "m".repeat(480));
+}
+
+/// CR-1.
+#[test]
+fn a_route_is_doubted_if_whoever_answered_on_it_was_never_proven() {
+    for (is_proven, route) in [(true, 1), (false, 3)] {
+        let mut world = World::new();
+        world.run(300);
+        world.meshes[0].set_proven(PEER, is_proven, world.now);
+        world.meshes[1].hang_up(Peer::Caller(1), world.now);
+        world.run(500);
+        assert_eq!((world.seen(0), route_in_use(&mut world)), ("OCO".into(), route));
+    }
+}
+
 #[test]
 fn a_repeated_frame_is_no_stuck_route() {
     let mut left = vec![];
