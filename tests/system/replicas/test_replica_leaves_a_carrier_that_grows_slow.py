@@ -17,13 +17,12 @@ from harness.gateways import MEMBERS
 from harness.setting import CONTROL
 from harness.stand_ins import udp_socket
 from harness.timing import Later, sample, sleep_until, wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 GROWTH, LONGEST = 0.05, 2.5
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, strict=False, reason="CR-5: a connection stays on a route however slow it grows")
 def test_replica_leaves_a_carrier_that_grows_slow() -> None:
     def carry() -> None:
         while True:

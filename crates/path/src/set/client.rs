@@ -480,3 +480,40 @@ mod tests {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessa_proto::tessa::lookup::Segments;
+
+    use super::*;
+
+    /// STO-6.
+    #[test]
+    fn a_set_that_comes_late_is_taken_once_and_dated_from_its_own_question() {
+        let (made, late) = (Mono(5), Mono(5) + Duration::from_secs(9));
+        let mut client = Client::new(IsdAs(1), 8, Duration::from_secs(2));
+        let ask = Ask {
+            name: SetName::UP,
+            need: Need::NoPath,
+            ahead: 0,
+            max_age: Duration::ZERO,
+            made,
+            verify_by: Mono::NEVER,
+            held: SegmentSet::default(),
+            park: None,
+            avoid: Arc::default(),
+            confirm: false,
+        };
+        client.ask((), ask, (), made);
+        let id = client.flush((), made).unwrap().questions[0].id;
+        client.stop_waiting(());
+        assert!(matches!(client.next_ended().unwrap().reply, Reply::Silence));
+        assert!(client.is_idle());
+        let answer = Answer { id, outcome: Some(Outcome::Segments(Segments::default())) };
+        client.on_answers((), vec![answer; 2], late);
+        assert!(
+            matches!(client.next_ended().unwrap().reply, Reply::Fetched(it) if it.asked == made)
+        );
+        assert!(client.is_idle());
+    }
+}

@@ -411,3 +411,30 @@ fn a_greedy_host_delays_no_modest_one_and_leaves_no_questions_behind() {
     script.run_ms(3_000);
     assert_eq!(script.questions_between_members(), sent);
 }
+
+/// STO-6. The answer to a registration may be behind a long message, which a new call would lose.
+#[test]
+fn a_core_is_not_left_for_an_unanswered_registration_while_a_long_message_arrives() {
+    for is_arriving in [false, true] {
+        let links = [(A, 1, C, 1, "CHILD"), (C, 2, D, 1, "CHILD"), (C, 3, D, 2, "CHILD")];
+        let mut script = Script::small_and_cold(&[A], &links);
+        let cut = Fault::Cut(script.slot(C, 3));
+        script.world.begin(cut);
+        script.run_ms(5_000);
+        script.each_replica(A, Fault::Starve);
+        script.world.end(cut);
+        let mut has_left = false;
+        for _ in 0..20 {
+            script.world.run_for(Duration::from_secs(1));
+            for node in script.world.replicas_of(ia(D)) {
+                let now = script.world.now(node);
+                let replica = script.world.replica_mut(node).unwrap();
+                if is_arriving {
+                    replica.on_progress(tessa_rpc::Peer::Member(ia(A)), now);
+                }
+                has_left |= format!("{:?}", replica.snapshot(now)).contains("it does not answer");
+            }
+        }
+        assert_eq!(has_left, !is_arriving);
+    }
+}
