@@ -63,6 +63,8 @@ struct Reading {
     /// Both ends have a way to a core, so core segments may help.
     has_both_ends: bool,
     has_more_downs: bool,
+    /// Some core above the destination was not asked about by name.
+    has_more_origins: bool,
 }
 
 impl RouteState {
@@ -160,6 +162,7 @@ impl RouteState {
             || reading.stock.0.iter().flatten().any(is_blocked);
 
         if let Some(step) = next {
+            self.needs_far_origins |= self.plan.step == Step::All;
             let need = match need {
                 Need::NoPath if gaps.partial && step == Step::All => Need::NoSpare,
                 // A new route's sender may wait for it to settle, and this step is still bounded.
@@ -283,7 +286,11 @@ impl RouteState {
         };
         let leads_up = |to| ups.iter().flat_map(|it| it.hops()).any(|hop| hop.isd_as == to);
         let is_near = |it| it == host.me || leads_up(it) || stranded(true).any(|own| own == it);
+        let is_named = |core| self.names.iter().any(|name| name.kind == SetKind::Origin(core));
+        let has_more_origins = self.plan.step == Step::All
+            && !host.origins(sets, self.dst, &[], now).into_iter().all(is_named);
         Reading {
+            has_more_origins,
             may_meet_below_a_cut: stranded(false).any(is_near) || stranded(true).any(leads_down),
             is_outdated,
             has_unknown_exit: exits.any(|id| id != 0 && !host.routers.contains_key(&id)),
@@ -306,6 +313,12 @@ impl RouteState {
             Step::Few => return Some(Step::Usual),
             Step::Usual => Step::Wide,
             Step::Wide => Step::All,
+            Step::All
+                if reading.has_more_origins
+                    && !(self.needs_far_origins || self.is_rekeyed || reading.gaps.partial) =>
+            {
+                Step::All
+            }
             Step::All => return None,
         };
         // While keys are being replaced, everybody lacks what nobody has yet. Only a policy is

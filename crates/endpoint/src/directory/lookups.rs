@@ -119,8 +119,10 @@ impl Directory {
             let Some(route) = self.routes.get(id).filter(|_| due <= now.mono) else { return due };
             let (dst, number, Plan { step, max_age, park, .. }) =
                 (route.dst, route.lookups + 1, route.plan);
-            // With no policy in the way, the nearest cores have all the paths that a route can use.
-            let is_near_enough = !route.paths.is_empty() && route.policy == Policy::default();
+            // With no policy in the way, the nearest cores mostly have all the paths that a route can use.
+            let is_near_enough = !route.needs_far_origins
+                && !route.paths.is_empty()
+                && route.policy == Policy::default();
             // What a server has fetched for a try that it called busy must do for the next.
             let since = route.failed_since.unwrap_or(now.mono);
             let max_age = max_age.saturating_add(now.mono - since);

@@ -83,6 +83,8 @@ pub(super) struct RouteState {
     /// The least step that has left it lacking nothing. It goes back to that after a fault, and never
     /// to whole sets, which have no bound.
     pub enough_step: Step,
+    /// All that the nearest cores above its destination have has left it short.
+    pub needs_far_origins: bool,
     /// The number of its last lookup, whether that is still wanted, and the sets that it is for.
     pub lookups: u32,
     pub fetching: bool,
@@ -142,6 +144,7 @@ impl RouteState {
             fresh_since: host.options.fresh.then_some(now),
             plan: Plan { due: now, need: Need::NoPath, step, max_age, park: false },
             enough_step: Step::Wide,
+            needs_far_origins: false,
             lookups: 0,
             fetching: false,
             names: Names::new(),

@@ -438,3 +438,20 @@ fn a_core_is_not_left_for_an_unanswered_registration_while_a_long_message_arrive
         assert_eq!(has_left, !is_arriving);
     }
 }
+
+/// WL-7. D has five cores and C four of those, in a star. Three are near for each.
+#[test]
+fn a_route_that_is_short_of_paths_asks_the_further_cores_too() {
+    let cores = ["1-1", "1-2", "1-3", "1-4", "1-5"];
+    let mut links = Vec::new();
+    for (id, core) in (1..).zip(cores) {
+        links.extend([(core, 11, C, id, "CHILD"), (core, 12, D, id, "CHILD")]);
+        links.extend((id > 1).then_some((cores[0], id, core, 1, "CORE")));
+    }
+    links.retain(|it| (it.0, it.2) != (cores[4], C));
+    let mut script = Script::small(&cores, &links);
+    script.run_ms(65_000);
+    let route = script.want(C, D);
+    script.run_ms(3_000);
+    assert_eq!(script.paths(C, route), 20);
+}
