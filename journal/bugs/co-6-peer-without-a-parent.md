@@ -1,7 +1,10 @@
-# CO-6: A final "no path" for a peer that has lost its parents (open)
+# CO-6: A final "no path" for a peer that has lost its parents
 
 - **Found by** a model tester.
 - **Showed as** that refusal at new hosts, while a running gateway paid the same peer over a peering link.
-- **Cause,** by reading. Servers withhold a down segment with any dead link, although its lower part could be used.
-- **To try.** Make the refusal final only if no withheld segment has a peering link or a shortcut below the cut.
-- **Test.** `tests/system/lookups/test_peer_without_a_parent_is_not_called_absent.py`, expected to fail.
+- **Cause.** Servers withhold a segment with any dead link, although its lower part could be used. The host took the empty set for proof.
+- **Fix.** An answer names the members on those lower parts, and their peers over links that are up. If the other end is among them, or has a segment through one, the refusal is not final.
+- **Not chosen.** To serve the cut segment would deliver the payment, but no answer may hold a revoked link. One flag for all askers would make strangers wait out their timeout too.
+- **Cost.** One more field in answers, empty while no link is down. A server of an earlier release does not pass it on.
+- **Left.** The new host is told to try again, and cannot pay until the peer has a parent.
+- **Tests.** `tests/system/lookups/test_peer_without_a_parent_is_not_called_absent.py`, `a_member_without_a_way_to_a_core_is_absent_only_for_those_with_no_way_to_it`.

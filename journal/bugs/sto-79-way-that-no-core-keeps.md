@@ -30,3 +30,11 @@ since the host cannot know of links that it was never shown. The fault was the c
 - **Left.** A way through a member on 0.3 is not found. The refusal names that member.
 - **Tests.** The two above are now `a_way_over_known_links_that_is_not_kept_is_signed_on_request` and `a_way_that_no_core_keeps_is_found_on_the_map`, and demand a path.
   `on_request.rs` has renewals, cuts, new keys and limits. `sto79_allowed_way_that_no_member_keeps.py` failed before it, with no payment sent.
+
+## The fourth fix: a guess is not final
+
+- **Showed as** a payment that ended after 2 s, although the only allowed way led through a member whose replicas were restarting or slow.
+- **Fix.** "One may lead through ISD-AS" is no longer final. The sender waits until its own deadline, and the route searches again when that member's list comes.
+- **Cost.** Beside a member on 0.3, a payment that its policy truly forbids waits out its timeout.
+- **Left.** A way that nobody keeps cannot be signed by a member that is dead or on 0.3. The reason says so, and claims no absence.
+- **Test.** `a_member_without_the_map_is_named_and_waited_for_only_if_a_way_could_cross_it`. It used to demand the final refusal, against the promise that such a one is true.

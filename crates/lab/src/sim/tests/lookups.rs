@@ -424,7 +424,8 @@ fn a_core_is_not_left_for_an_unanswered_registration_while_a_long_message_arrive
         script.each_replica(A, Fault::Starve);
         script.world.end(cut);
         let mut has_left = false;
-        for _ in 0..20 {
+        // The alarm comes with the eighth failure.
+        for _ in 0..58 {
             script.world.run_for(Duration::from_secs(1));
             for node in script.world.replicas_of(ia(D)) {
                 let now = script.world.now(node);
