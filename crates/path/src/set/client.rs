@@ -479,13 +479,6 @@ mod tests {
             assert_eq!(client.next_timeout(), Some((now.mono + patience, "server")));
         }
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use tessa_proto::tessa::lookup::Segments;
-
-    use super::*;
 
     /// STO-6.
     #[test]
@@ -509,7 +502,7 @@ mod tests {
         client.stop_waiting(());
         assert!(matches!(client.next_ended().unwrap().reply, Reply::Silence));
         assert!(client.is_idle());
-        let answer = Answer { id, outcome: Some(Outcome::Segments(Segments::default())) };
+        let answer = Answer { id, outcome: Some(Outcome::Segments(Default::default())) };
         client.on_answers((), vec![answer; 2], late);
         assert!(
             matches!(client.next_ended().unwrap().reply, Reply::Fetched(it) if it.asked == made)
