@@ -280,4 +280,4 @@ Six more tests now tell their symptom from a worse one: in `forbidden.rs`, `knoc
 | OP-41's also excuses lost messages | All 897 acknowledged, the slowest in 4.07 s |
 | OP-18's excuses any number of failures | |
 
-STO-74 and STO-76 still have no test that reaches them.
+STO-74 and STO-76 had no test that reached them. Their own files name the ones added since.

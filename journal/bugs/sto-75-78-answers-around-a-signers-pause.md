@@ -24,3 +24,5 @@ Each rule above narrowed the time in which two answers could meet, and STO-82 wa
 - **Left.** A client that kept an up segment from before the link was signed down can still join it, as it can use any link that was cut after its lookup.
 - **Tests.** `a_segment_that_cannot_be_signed_again_is_withheld_even_if_it_is_the_last` and `no_replica_serves_a_dead_link_in_an_up_segment_while_its_signer_is_away_or_after`, which failed without the fix.
   They replace seven that described the old rules, three of them expected failures.
+- **Not built, for what is left.** To withhold the down segment too brings STO-76 back for as long as the link is dead. A copy without the link needs a new exchange between members that are no neighbours,
+  and a client that has kept both halves would join them still. `known_issue_new_down_segments_do_not_meet_a_kept_up_segment_at_a_dead_link` shows it.

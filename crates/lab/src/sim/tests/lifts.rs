@@ -66,3 +66,14 @@ fn no_lift_finds_anybody_without_the_members_revocation() {
         assert_eq!(script.count(|it| !trusts(it, now)), 0, "case {case}");
     }
 }
+
+/// STO-74.
+#[test]
+fn just_after_a_ban_a_replica_still_does_without_a_core_that_only_says_busy() {
+    let mut script = Script::new();
+    script.ban(false, script.world.wall());
+    script.run_ms(500);
+    script.each_replica(B, Fault::Starve);
+    let answer = script.look_up(A, Some(0), E).expect("an answer");
+    assert!(!is_complete(&answer) && answer.segments().any(|it| it.last() == ia(E)));
+}

@@ -423,20 +423,16 @@ fn a_core_is_not_left_for_an_unanswered_registration_while_a_long_message_arrive
         script.run_ms(5_000);
         script.each_replica(A, Fault::Starve);
         script.world.end(cut);
-        let mut has_left = false;
-        // The alarm comes with the eighth failure.
-        for _ in 0..58 {
+        let (node, core) = (script.replica(D, 0), tessa_rpc::Peer::Member(ia(A)));
+        let first = script.world.nodes[node].connections[&core];
+        for _ in 0..15 {
             script.world.run_for(Duration::from_secs(1));
-            for node in script.world.replicas_of(ia(D)) {
-                let now = script.world.now(node);
-                let replica = script.world.replica_mut(node).unwrap();
-                if is_arriving {
-                    replica.on_progress(tessa_rpc::Peer::Member(ia(A)), now);
-                }
-                has_left |= format!("{:?}", replica.snapshot(now)).contains("it does not answer");
+            let now = script.world.now(node);
+            if is_arriving {
+                script.world.replica_mut(node).unwrap().on_progress(core, now);
             }
         }
-        assert_eq!(has_left, !is_arriving);
+        assert_eq!(script.world.nodes[node].connections.get(&core) == Some(&first), is_arriving);
     }
 }
 

@@ -206,3 +206,37 @@ fn a_question_that_was_given_up_uses_up_no_replicas_patience() {
         assert!(!is_partial && listing(&segments) == ["1-2", "1-3"], "{member} {asked}");
     }
 }
+
+/// STO-78. The client has kept its up segment from before the cut.
+#[test]
+#[should_panic = "both halves list the dead link"]
+fn known_issue_new_down_segments_do_not_meet_a_kept_up_segment_at_a_dead_link() {
+    let lists = |segments: &[Segment], far_end: (&str, IfId)| {
+        let mut peers =
+            segments.iter().flat_map(|it| (0..it.hops().len()).flat_map(|at| it.peers(at)));
+        peers.any(|it| (it.isd_as, it.remote) == (ia(far_end.0), far_end.1))
+    };
+    let mut script = peered();
+    let node = script.replica("1-3", 1);
+    let kept = trimmed(&mut script, node).segments;
+    script.world.begin(Fault::Cut(script.slot("1-2", 5)));
+    script.run_ms(5_000);
+    assert!(!lists(&trimmed(&mut script, node).segments, ("1-9", 3)));
+    let downs = downs_at(&mut script, "1-3").segments;
+    assert_eq!(downs.len(), 1);
+    assert!(
+        !(lists(&kept, ("1-9", 3)) && lists(&downs, ("1-2", 5))),
+        "both halves list the dead link"
+    );
+}
+
+/// STO-76.
+#[test]
+fn a_dead_peering_link_of_a_member_that_never_signs_leaves_another_way_to_that_peer() {
+    let mut script = with_its_signer_away();
+    script.run_ms(10_000);
+    let node = script.replica("1-4", 1);
+    let (ups, downs) = (trimmed(&mut script, node).segments, downs_at(&mut script, "1-4").segments);
+    assert!(listing(&ups).is_empty());
+    assert!(ups.iter().any(|up| downs.iter().any(|down| up.first() == down.first())));
+}
