@@ -9,14 +9,13 @@ import time
 import pytest
 
 from harness.timing import sample, wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 from .absence import LIFETIME, Absence
 
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.xfail(raises=Fault, reason="CR-2: a replica that is behind its siblings speaks, and revokes a new link")
 def test_new_link_stays() -> None:
     it = Absence()
     it.net.link(it.house, it.bob)
@@ -27,7 +26,6 @@ def test_new_link_stays() -> None:
     it.judge_payments(after=15)
 
 
-@pytest.mark.xfail(raises=Fault, reason="CR-2: a replica that is behind its siblings speaks, and undoes a drain")
 def test_drained_link_stays_out() -> None:
     it = Absence(links=2)
     wait("a path over the link", lambda: it.is_offered(it.link))
@@ -39,7 +37,6 @@ def test_drained_link_stays_out() -> None:
     judge(any(offers), f"{sum(offers)} of {len(offers)} lookups offer the drained link; /health: {it.health()}")
 
 
-@pytest.mark.xfail(raises=Fault, reason="CR-2: a replica that is behind its siblings signs hops that no router takes")
 def test_new_forwarding_key_stays() -> None:
     it = Absence(lifetime=LIFETIME)
     it.bob.pki("keys", "--replace", "forwarding")

@@ -8,13 +8,11 @@ import pytest
 
 from harness.commands import pki
 from harness.timing import wait
-from harness.verdict import Fault
 
 from .absence import LIFETIME, Absence
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="CR-3: a replica that cannot sign speaks, and its member's segments expire")
 def test_replica_without_a_trusted_key_leaves_speaking_to_a_sibling() -> None:
     def has_next_key() -> bool:
         it.bob.pki("pull", check=False)

@@ -49,6 +49,8 @@ pub(crate) struct LinkView {
     pub gained_at: Mono,
     /// What each neighbour has last called its end of the link, by ours.
     pub far_ends: BTreeMap<IfId, IfId>,
+    /// A sibling has a later folder, or a trusted key while this replica has none.
+    pub is_outdated: bool,
     pub clock_is_off: bool,
     /// It was off, or has jumped, since trust was last judged by a clock that is right.
     pub clock_was_off: bool,
@@ -135,7 +137,7 @@ impl LinkView {
 
     /// Whether nothing speaks for leaving the member's work to a sibling.
     pub fn is_fit(&self) -> bool {
-        self.clock_ok() && !self.is_outdone && !self.gives_way
+        self.clock_ok() && !self.is_outdone && !self.gives_way && !self.is_outdated
     }
 
     /// Whether the clock is right again, and this is the first call since.

@@ -95,6 +95,7 @@ impl Desk {
             data_dir.join("deposits"),
             "what the neighbours have given up is not saved",
         );
+        replica.on_acts(&acts);
         replica.on_saved_deposits(&deposits.read());
         replica.on_saved_moves(&moves.read());
         replica.on_saved_names(&names.read());
@@ -242,6 +243,7 @@ impl Desk {
         setup.credentials.check(self.replica.trust(), self.clock.now().wall)?;
         self.outbox.push(Output::SiblingTls(SiblingTls::new(setup.internal_key.as_bytes())?));
         acts::save(&self.acts_saver, &self.acts, &acts, &self.data_dir);
+        self.replica.on_acts(&acts);
         self.acts = acts;
         self.replica.on_reload(setup, self.clock.now());
         let topology = &self.replica.member().topology;

@@ -4,7 +4,8 @@
 //! are due, and carries out every [`Replica::next_action`].
 
 mod neighbours;
-pub mod routes;
+pub mod outdated;
+mod routes;
 mod speaker;
 mod survivor;
 mod turns;
@@ -26,6 +27,7 @@ use tessa_trust::{Chain, TrustStore};
 use tessa_wire::{HopKey, IfId, IsdAs, ScionAddr};
 
 use self::neighbours::Neighbours;
+use self::outdated::Outdated;
 use self::speaker::{Beat, Speaker};
 use self::survivor::Survivor;
 use self::turns::Turns;
@@ -64,6 +66,7 @@ pub struct Replica {
     trust_generation: u64,
     routes_generation: u64,
     survivor: Survivor,
+    outdated: Outdated,
     turns: Turns,
 }
 
@@ -148,6 +151,7 @@ impl Replica {
             speaker: Speaker::new(index, replicas),
             neighbours,
             routes_generation: 0,
+            outdated: Outdated::default(),
             survivor: Survivor::new(now.mono),
             turns: Turns::new(now.mono),
         }
@@ -236,6 +240,7 @@ impl Replica {
         if let Peer::Sibling(sibling) = peer {
             self.cx.store.on_gone(sibling);
             self.speaker.on_gone(sibling);
+            self.outdated.on_gone(sibling);
         }
         self.cx.raise(Event::Gone(peer));
         self.settle();
@@ -307,6 +312,11 @@ impl Replica {
             && (self.cx.watches_links || self.cx.links.is_fit())
     }
 
+    /// These are the acts of the folder that it runs with.
+    pub fn on_acts(&mut self, acts: &tessa_trust::Acts) {
+        self.outdated.changes = acts.changes_for_nodes();
+    }
+
     /// What it holds.
     pub fn store(&self) -> &Store {
         &self.cx.store
@@ -347,6 +357,7 @@ impl Replica {
             let members = BTreeSet::from_iter(peers.map(|(sender, _)| sender.isd_as));
             snapshot.status(name, Vec::from_iter(members.iter().map(IsdAs::to_string)));
         }
+        self.outdated.report(now.mono, &mut snapshot);
         for module in self.modules.each() {
             module.report(&self.cx, &mut snapshot);
         }
@@ -394,6 +405,7 @@ impl Replica {
             }
             (Body::Heartbeat(beat @ Heartbeat { able, speaking, .. }), Peer::Sibling(sibling)) => {
                 self.speaker.on_beat(sibling, Beat { able, speaking }, cx.now.mono);
+                self.outdated.on_heartbeat(sibling, &beat);
                 modules.links.on_heartbeat(cx, sibling, beat);
             }
             (Body::Store(_) | Body::Heartbeat(_) | Body::NewKey(_), peer) => cx.hang_up(peer),
@@ -440,6 +452,8 @@ impl Replica {
             (self.cx.now.mono, self.caught_up(), self.cx.links.clock_ok());
         // One that finds no majority to catch up from still has links to keep and news to hear.
         let may_speak = self.cx.footing != Footing::AwaitsSiblings;
+        let can_sign = crate::beacon::can_sign(&self.cx);
+        self.cx.links.is_outdated = self.outdated.judge(can_sign, self.cx.watches_links, now);
         let able = caught_up && self.cx.links.is_fit();
         let speaking = self.speaker.speaks(may_speak, able, now);
         let roles = (speaking, speaking && clock_ok && self.cx.is_informed());
@@ -452,7 +466,8 @@ impl Replica {
             let (hearing, steady) = (Some(self.cx.links.hearing.clone()), self.cx.links.is_steady);
             let called =
                 std::mem::take(&mut self.cx.links.called).into_iter().map(u32::from).collect();
-            let beat = Heartbeat { able, speaking, hearing, steady, called };
+            let changes = self.outdated.changes;
+            let beat = Heartbeat { able, speaking, hearing, steady, called, changes, can_sign };
             for sibling in 0..self.cx.member.topology.replicas.len() as u8 {
                 self.cx.send(Peer::Sibling(sibling), Body::Heartbeat(beat.clone()));
             }

@@ -135,6 +135,12 @@ impl Acts {
         other.list.iter().filter(|act| !self.has(&act.id))
     }
 
+    /// How many have changed what routers and replicas run with: a secret, the topology or the settings.
+    pub fn changes_for_nodes(&self) -> u64 {
+        let is_one = |it: &&Act| matches!(it.change, Some(Change::Secret(..) | Change::File(..)));
+        self.list.iter().filter(is_one).count() as u64
+    }
+
     /// How each topic stands after all of them.
     pub fn state(&self) -> impl Iterator<Item = &Change> {
         self.by_topic.keys().filter_map(|topic| self.latest(topic))
