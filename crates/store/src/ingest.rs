@@ -90,6 +90,10 @@ impl Store {
         for index in failed {
             let (shelf, then) = places[index];
             let segment = Segment::decode(&segments[index]).ok();
+            // It would be swept, and take the right one with it.
+            if self.may_delete && segment.as_ref().is_some_and(|it| it.is_dated_ahead(now.wall)) {
+                continue;
+            }
             let segment = segment.and_then(|s| checks.verifier.verify(checks.trust, s, then).ok());
             self.take(segment.map(|segment| (Record::Segment(shelf, segment), then)));
         }

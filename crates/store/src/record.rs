@@ -111,6 +111,11 @@ impl Record {
         }
     }
 
+    /// One that was made by a fast clock would outrank all that are made by the right one.
+    pub(crate) fn is_dated_ahead(&self, now: Wall) -> bool {
+        self.segment().is_some_and(|it| it.is_dated_ahead(now))
+    }
+
     pub(crate) fn expiry(&self) -> Wall {
         match self {
             Record::Trust(_) | Record::LinkState(_) => Wall::NEVER,

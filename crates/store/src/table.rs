@@ -284,6 +284,7 @@ impl Table {
                 self.untrusted_since.remove(key);
             }
             if end <= now.wall
+                || slot.record.is_dated_ahead(now.wall)
                 // A thief's would keep the member's segments out for a day.
                 || matches!(&slot.record, Record::Withdrawal(it) if matches!(
                     it.still_trusted(trust, now.wall),

@@ -12,13 +12,12 @@ from harness.clocks import Hook
 from harness.setting import CONTROL
 from harness.spaces import Network, must_send, wait_for_paths
 from harness.timing import wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 LIFETIME = 20
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="CR-4: beacons that were dated ahead outrank all later ones")
 def test_core_that_starts_with_a_fast_clock_recovers() -> None:
     net = Network()
     house = net.member("house", core=True, segment_lifetime_s=LIFETIME)

@@ -157,6 +157,11 @@ impl Segment {
         now + MAX_SKEW < self.0.expiry
     }
 
+    /// Whether routers would refuse it as yet to begin.
+    pub fn is_dated_ahead(&self, now: Wall) -> bool {
+        Wall::from_secs(self.timestamp().into()) > now + crate::EXP_TIME_UNIT
+    }
+
     /// The entries, from the origin on. Never empty.
     pub fn hops(&self) -> &[Hop] {
         &self.0.hops

@@ -265,7 +265,7 @@ fn check_time(segment: &Segment, now: Wall) -> Result<(), Rejected> {
     let timestamp = Wall::from_secs(segment.timestamp().into());
     if segment.expiry() <= now {
         Err(Rejected::Expired(segment.expiry()))
-    } else if timestamp > now + EXP_TIME_UNIT {
+    } else if segment.is_dated_ahead(now) {
         Err(Rejected::Future(timestamp))
     } else {
         Ok(())

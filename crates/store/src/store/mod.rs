@@ -56,6 +56,8 @@ pub struct Store {
     swept_at: Mono,
     sweep_gap: Duration,
     sweep_at: Wall,
+    /// The latest time by which a record was verified.
+    last_verified: Wall,
 }
 
 /// Names a put or a sync. Later ones are greater.
@@ -142,6 +144,7 @@ impl Store {
             trust_dropped: 0,
             may_delete: false,
             swept_at: now.mono,
+            last_verified: Wall(0),
             sweep_gap: SWEEP_GAP,
             sweep_at: now.wall,
         };
@@ -349,6 +352,11 @@ impl Store {
         if !self.may_delete {
             return Mono::NEVER;
         }
+        if now.wall + MAX_SKEW < self.last_verified {
+            // The clock has been set back since.
+            (self.sweep_at, self.last_verified, self.sweep_gap) =
+                (now.wall, now.wall, SWEEP_GAP_AFTER_LOSS);
+        }
         if now.wall >= self.sweep_at && now.mono >= self.swept_at + self.sweep_gap {
             let (removed, next) = self.table.sweep(checks.trust, now);
             (self.swept_at, self.sweep_at, self.sweep_gap) = (now.mono, next, SWEEP_GAP);
@@ -369,6 +377,7 @@ impl Store {
             return false;
         }
         let Some(removed) = self.table.insert(&record, verified_at) else { return false };
+        self.last_verified = self.last_verified.max(verified_at);
         self.sweep_at = self.sweep_at.min(record.expiry() + MAX_SKEW);
         removed.into_iter().for_each(|record| self.emit(Event::Removed(record)));
         self.emit(Event::Changed(record));

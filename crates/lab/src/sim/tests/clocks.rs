@@ -129,3 +129,32 @@ fn a_host_whose_clock_was_days_ahead_recovers_when_it_is_right_again() {
         assert_eq!(chains(&mut script), before);
     }
 }
+
+#[test]
+fn a_core_that_started_with_fast_clocks_replaces_the_beacons_that_it_made_by_them() {
+    for set_apart_ms in [0, 3_000] {
+        let mut script = Script::new();
+        let nodes = [0, 1, 2].map(|it| script.replica(A, it));
+        let kills = nodes.map(|it| Fault::Kill(it, DiskAfter::Kept));
+        let skews = nodes.map(|it| Fault::Skew(it, DAY_MS / 3));
+        let dates = |script: &Script, node| {
+            let beacons = script.world.replica(node).unwrap().store().segments(Shelf::Beacon);
+            Vec::from_iter(beacons.filter(|it| it.first() == ia(A)).map(|it| it.timestamp()))
+        };
+        let before = dates(&script, nodes[0]);
+        let is_ahead = |date: &u32| *date > before[0] + 1_800;
+        kills.iter().chain(&skews).for_each(|&it| script.world.begin(it));
+        kills.iter().for_each(|&it| script.world.end(it));
+        script.run_ms(5_000);
+        assert!(dates(&script, nodes[0]).iter().any(is_ahead));
+
+        for skew in skews {
+            script.world.end(skew);
+            script.run_ms(set_apart_ms);
+        }
+        script.run_ms(30_000);
+        for now in nodes.map(|it| dates(&script, it)) {
+            assert!(now.len() == before.len() && !now.iter().any(is_ahead), "{before:?} {now:?}");
+        }
+    }
+}
