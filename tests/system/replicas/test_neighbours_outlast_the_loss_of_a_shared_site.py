@@ -6,14 +6,11 @@ A site fails that holds one router and two replicas of house, and the same of al
 
 import time
 
-import pytest
-
 from harness.setting import CONTROL
 from harness.spaces import Network, must_send, wait_for_paths
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
-@pytest.mark.xfail(raises=Fault, reason="CO-4: a lone replica that misses one router vouches for no other's links")
 def test_neighbours_outlast_the_loss_of_a_shared_site() -> None:
     net = Network()
     house = net.member("house", core=True, routers=2)

@@ -59,6 +59,8 @@ pub(crate) struct LinkView {
     /// When the link state that we hold was last known to match the member's routers. Sorted,
     /// since every answer passes over all of it.
     as_of: Vec<(IsdAs, Mono)>,
+    /// The links that each member has last seen up, and when, while it could not speak of all.
+    some_up: BTreeMap<IsdAs, (Mono, BTreeSet<IfId>)>,
     /// Reports that name a link state which has yet to reach us.
     ahead: BTreeMap<IsdAs, (u64, Mono)>,
     /// The time of the last report in which a member said that a beacon may be stuck at it, or above.
@@ -179,7 +181,7 @@ impl LinkView {
         let is_down = listing.map(|(member, _)| self.is_fresh(member, now)).max();
         if is_down == Some(true) {
             Verdict::Down
-        } else if is_down.is_none() && (self.is_fresh(a.0, now) || self.is_fresh(b.0, now)) {
+        } else if is_down.is_none() && (self.vouches(a, now) || self.vouches(b, now)) {
             Verdict::Up
         } else {
             self.unknown_verdicts.update(|count| count + 1);
@@ -194,6 +196,25 @@ impl LinkView {
             self.verdict(states, (a.isd_as, a.egress), (b.isd_as, b.ingress), now.mono)
         });
         verdicts.max().unwrap_or(Verdict::Up)
+    }
+
+    fn vouches(&self, (member, id): (IsdAs, IfId), now: Mono) -> bool {
+        let has_seen =
+            |(as_of, up): &(Mono, BTreeSet<IfId>)| now < *as_of + FRESH_FOR && up.contains(&id);
+        self.is_fresh(member, now) || self.some_up.get(&member).is_some_and(has_seen)
+    }
+
+    /// Takes the report that these links of a certified `member` were up at `as_of`.
+    pub fn on_some_up(&mut self, member: IsdAs, as_of: Mono, up: BTreeSet<IfId>) {
+        if self.some_up.get(&member).is_none_or(|it| it.0 < as_of) {
+            self.some_up.insert(member, (as_of, up));
+        }
+    }
+
+    /// The fresh ones of those.
+    pub fn some_up(&self, now: Mono) -> impl Iterator<Item = (IsdAs, Mono, &BTreeSet<IfId>)> {
+        let all = self.some_up.iter().map(|(&member, (as_of, up))| (member, *as_of, up));
+        all.filter(move |it| now < it.1 + FRESH_FOR)
     }
 
     pub fn is_fresh(&self, member: IsdAs, now: Mono) -> bool {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, TICK};
 use tessa_ops::Snapshot;
-use tessa_proto::tessa::links::{Answer, Question, Scope, links_message::Kind};
+use tessa_proto::tessa::links::{Answer, Question, Scope, SomeUp, links_message::Kind};
 use tessa_rpc::Peer;
 use tessa_wire::IsdAs;
 
@@ -118,12 +118,16 @@ impl Gather {
             Some(IsdAs(*member))
         });
         let members = Vec::from_iter(members);
+        // A core vouches for other domains only to its own.
+        let may_vouch_for =
+            |it: IsdAs| answer.scope() == Scope::All || it.isd() == from.isd_as.isd();
+        for it in answer.some_up.iter().filter(|it| may_vouch_for(IsdAs(it.member))) {
+            let as_of = answered_at - ms(it.age_ms.into());
+            reports::take_some(cx, IsdAs(it.member), as_of, &it.interfaces);
+        }
         let reports = (members.iter().copied().zip(&answer.numbers).zip(&answer.ages_ms))
             .zip((0..).map(|place| answer.unfed.binary_search(&place).is_ok()))
-            // A core vouches for other domains only to its own.
-            .filter(|(((member, _), _), _)| {
-                answer.scope() == Scope::All || member.isd() == from.isd_as.isd()
-            })
+            .filter(|(((member, _), _), _)| may_vouch_for(*member))
             .map(|(((member, &number), &age), unfed)| {
                 (member, number, answered_at - ms(age.into()), unfed)
             });
@@ -250,8 +254,13 @@ fn known_reports(cx: &Cx, scope: Scope) -> Answer {
     let age_ms = |as_of: Mono| (cx.now.mono - as_of).as_millis() as u32 + 1;
     let missing = cx.links.missing_members(cx.now.mono);
     answer.expected = missing.map(|(member, as_of)| (member.0, age_ms(as_of))).collect();
+    let is_asked = |member: IsdAs| scope == Scope::All || member.isd() == cx.me.isd();
+    for (member, as_of, up) in cx.links.some_up(cx.now.mono).filter(|it| is_asked(it.0)) {
+        let interfaces = up.iter().map(|&id| id.into()).collect();
+        answer.some_up.push(SomeUp { member: member.0, age_ms: age_ms(as_of), interfaces });
+    }
     for (member, as_of) in cx.links.fresh_members(cx.now.mono) {
-        if scope == Scope::All || member.isd() == cx.me.isd() {
+        if is_asked(member) {
             if cx.links.unfed_as_of(member) >= Some(as_of) {
                 answer.unfed.push(answer.members.len() as u32);
             }

@@ -49,8 +49,16 @@ pub(super) struct OwnLinks {
     probes: Probes,
     bad_news_since: Option<Mono>,
     sign_not_before: Mono,
-    confirmed: Option<(u64, Mono)>,
+    confirmed: Option<Confirmed>,
     signed: u64,
+}
+
+/// Our link state's number, and when it last matched the routers.
+pub(super) struct Confirmed {
+    pub number: u64,
+    pub as_of: Mono,
+    /// If that is known only of these links, which are up.
+    pub only: Option<Vec<u32>>,
 }
 
 #[derive(Default)]
@@ -84,6 +92,8 @@ struct Survey {
     probed: BTreeSet<IfId>,
     /// Those that are down for a cause that this replica sees for itself.
     seen_down: BTreeSet<IfId>,
+    /// When it has lately seen each of the others up.
+    seen_up: BTreeMap<IfId, Mono>,
     /// When all that are not down were up, if we know.
     as_of: Option<Mono>,
 }
@@ -117,9 +127,8 @@ impl OwnLinks {
         own
     }
 
-    /// Our link state's number, and when it last matched the routers.
-    pub fn confirmed(&self) -> Option<(u64, Mono)> {
-        self.confirmed
+    pub fn confirmed(&self) -> Option<&Confirmed> {
+        self.confirmed.as_ref()
     }
 
     pub fn on_reloaded(&mut self, cx: &mut Cx) {
@@ -302,14 +311,25 @@ impl OwnLinks {
         let mut survey = self.survey(cx, in_contact);
         if in_contact {
             survey.down.extend(self.still_removed(cx));
-            let may_sign = if self.siblings.are_majority(cx) {
+            let has_majority = self.siblings.are_majority(cx);
+            let may_sign = if has_majority {
                 self.settle_doubts(cx, &mut survey)
             } else {
                 self.keep_to_first_hand(cx, &mut survey);
                 true
             };
             let number = may_sign.then(|| self.make_current(cx, &survey.down)).flatten();
-            self.confirmed = number.zip(survey.as_of).or(self.confirmed);
+            // A majority soon lists a silent router's links as down. A lone replica never does.
+            let (as_of, only) = match survey.as_of.is_none() && !has_majority {
+                true => (
+                    survey.seen_up.values().copied().min(),
+                    Some(survey.seen_up.keys().map(|&id| id.into()).collect()),
+                ),
+                false => (survey.as_of, None),
+            };
+            if let Some((number, as_of)) = number.zip(as_of) {
+                self.confirmed = Some(Confirmed { number, as_of, only });
+            }
             for id in &survey.seen_down {
                 self.links.entry(*id).or_default().is_explained = true;
             }
@@ -363,8 +383,9 @@ impl OwnLinks {
                         survey.up.insert(id);
                         survey.unsure.extend(is_old.then_some(id));
                         // A sibling's word has no date, so it vouches for nothing.
-                        survey.as_of =
-                            survey.as_of.min(hearsay.is_none().then_some(at - router.lag()));
+                        let as_of = hearsay.is_none().then_some(at - router.lag());
+                        survey.as_of = survey.as_of.min(as_of);
+                        survey.seen_up.extend(as_of.filter(|_| !is_old).map(|at| (id, at)));
                     }
                 }
                 Finding::Down if in_contact => {

@@ -15,6 +15,7 @@ use tessa_store::{Shelf, Store};
 use tessa_wire::{IsdAs, LinkTo};
 
 use super::fed::{children, is_fed};
+use super::own::Confirmed;
 use super::{flood, send};
 use crate::context::links::{Distance, FRESH_FOR};
 use crate::context::{Cx, Sender};
@@ -31,6 +32,8 @@ const SUSPECT_AGE: Duration = Duration::from_millis(400);
 /// After a break in its reports, a replica has beacons to catch up on, and says so for this long. So it
 /// does after a beacon over a new route, which is then on its way to the next member.
 const CATCHES_UP_IN: Duration = Duration::from_secs(2);
+/// Further interfaces of a report for some links are left out, since every answer repeats it.
+const MAX_SOME_UP: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Reports {
@@ -87,23 +90,28 @@ impl Reports {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Cx, confirmed: Option<(u64, Mono)>) {
+    pub fn poll(&mut self, cx: &mut Cx, confirmed: Option<&Confirmed>) {
         if mem::take(&mut self.has_news) {
             let cores = self.reach_cores(cx).0;
             cores.iter().for_each(|&core| flood::send_those(cx, core, [cx.me]));
             self.owes_far_core = cores.len() == 1;
         }
-        let Some((number, as_of)) = confirmed else { return };
+        let Some(&Confirmed { number, as_of, ref only }) = confirmed else { return };
         let is_new = self.sent.is_none_or(|(_, sent)| as_of >= sent + LEAST_PROGRESS);
         let again = mem::take(&mut self.send_again);
         if !again && !is_new {
             return;
         }
-        if self.sent.is_none_or(|(_, sent)| as_of >= sent + FRESH_FOR) {
+        if only.is_some() || self.sent.is_none_or(|(_, sent)| as_of >= sent + FRESH_FOR) {
             self.behind_until = as_of + CATCHES_UP_IN;
         }
-        self.sent = confirmed;
-        cx.links.on_report((cx.store.link_states(), &cx.trust), cx.me, number, as_of);
+        self.sent = Some((number, as_of));
+        match only {
+            Some(up) => take_some(cx, cx.me, as_of, up),
+            None => {
+                _ = cx.links.on_report((cx.store.link_states(), &cx.trust), cx.me, number, as_of)
+            }
+        }
         let is_behind = as_of < self.behind_until.max(cx.links.gained_at + CATCHES_UP_IN);
         let unfed = is_behind || !is_fed(cx);
         if unfed {
@@ -129,9 +137,20 @@ impl Reports {
                 let after_token_ms = token
                     .map_or(0, |&(_, at)| (as_of.0 as i64 - at.0 as i64).div_euclid(1_000_000));
                 let (token, spare) = (token.map(|&(token, _)| token), place > 0);
-                let children = children.clone();
-                let report =
-                    Report { number, token, after_token_ms, digest, spare, unfed, children };
+                let (token, token_for_some) =
+                    if only.is_some() { (None, token) } else { (token, None) };
+                let (children, only) = (children.clone(), only.clone().unwrap_or_default());
+                let report = Report {
+                    number,
+                    token,
+                    after_token_ms,
+                    digest,
+                    spare,
+                    unfed,
+                    children,
+                    token_for_some,
+                    only,
+                };
                 send(cx, core, Kind::Report(report));
             }
         }
@@ -171,7 +190,7 @@ impl Reports {
 /// Takes the report of a member of this core's domain.
 pub(super) fn on_report(cx: &mut Cx, from: Sender, report: Report) {
     let now = cx.now.mono;
-    let dated = report.token.map(|token| {
+    let dated = report.token.or(report.token_for_some).map(|token| {
         (
             Mono(token),
             Mono(token.saturating_add_signed(report.after_token_ms.saturating_mul(1_000_000)))
@@ -184,7 +203,10 @@ pub(super) fn on_report(cx: &mut Cx, from: Sender, report: Report) {
         send(cx, from.peer, Kind::Token(Token { token: now.0 }));
     }
     if let Some((_, as_of)) = dated.filter(|&(token, _)| now - token < 10 * TOKEN_LIFETIME) {
-        take(cx, from, [(from.isd_as, report.number, as_of, report.unfed)]);
+        match report.token {
+            Some(_) => _ = take(cx, from, [(from.isd_as, report.number, as_of, report.unfed)]),
+            None => take_some(cx, from.isd_as, as_of, &report.only),
+        }
         expect(cx, report.children.into_iter().map(|child| (child, as_of)));
     }
 }
@@ -223,6 +245,17 @@ pub(super) fn take(
     let complete = members.is_empty();
     flood::want(cx, from.peer, members);
     complete
+}
+
+/// Takes a report that speaks only of the interfaces that are `up`.
+pub(super) fn take_some(cx: &mut Cx, member: IsdAs, as_of: Mono, up: &[u32]) {
+    if member != cx.me {
+        cx.links.in_touch_until = cx.links.in_touch_until.max(as_of + FRESH_FOR);
+    }
+    if !cx.trust.chains(member).is_empty() {
+        let up = up.iter().take(MAX_SOME_UP).flat_map(|&id| id.try_into());
+        cx.links.on_some_up(member, as_of, up.collect());
+    }
 }
 
 /// The cores that our up segments reach over links that are up: those we are connected to first,
