@@ -13,7 +13,7 @@ from harness.commands import tessa
 from harness.machines import Network
 from harness.setting import CONTROL, write
 from harness.timing import wait, within
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
 def succeeds(line: str) -> bool:
@@ -21,7 +21,6 @@ def succeeds(line: str) -> bool:
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="OR-9: a former owner is paid once cut-off root holders' certificates end")
 def test_root_holder_counts_after_its_certificate_ends() -> None:
     net = Network()
     house, core = net.member("house"), net.member("core", core=True)

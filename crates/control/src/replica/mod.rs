@@ -4,8 +4,8 @@
 //! are due, and carries out every [`Replica::next_action`].
 
 mod neighbours;
-pub mod outdated;
-mod routes;
+mod outdated;
+pub mod routes;
 mod speaker;
 mod survivor;
 mod turns;
