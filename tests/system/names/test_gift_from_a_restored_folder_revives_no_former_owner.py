@@ -18,7 +18,6 @@ from harness.verdict import Fault, judge, need
 from names.operating import back_up, name, restore
 
 
-@pytest.mark.xfail(
     raises=Fault, reason="WN-2: a gift from a restored folder has a root holder vouch for a former owner"
 )
 def test_gift_from_a_restored_folder_revives_no_former_owner() -> None:

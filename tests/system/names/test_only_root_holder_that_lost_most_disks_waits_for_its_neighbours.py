@@ -1,7 +1,7 @@
 """A domain's only root holder, which has lost most of its disks, must not take its names from those that missed a move.
 
 The payer and one of the house's three replicas are away while the BIC moves. The other two then lose their disks, and the
-only member that knows of the move is cut off. The operator's next `give` ends the wait, and the move holds. Control: no disk is lost.
+only member that knows of the move is cut off. The operator ends the wait, and the move holds. Control: no disk is lost.
 """
 
 import shutil
@@ -46,6 +46,6 @@ def test_only_root_holder_that_lost_most_disks_waits_for_its_neighbours() -> Non
     if former.isd_as in resolved():
         fault("the name leads to the former owner")
 
-    tessa(f"name give OTHRDEFF {former.isd_as} --net house")
+    tessa(f"name give OTHRDEFF {former.isd_as} --take-over --net house")
     wait("the new owner", lambda: new.isd_as in resolved())
     held("the name led nowhere, and then to the new owner")

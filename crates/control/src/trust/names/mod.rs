@@ -126,13 +126,8 @@ impl Names {
             (Kind::Save(sent), _) if is_host => {
                 self.saving.on_save(cx, from, &sent, &mut self.table)
             }
-            (Kind::Claim(claim), _) if is_host => _ = self.on_claim(cx, from, &claim),
-            (Kind::TakeOver(claim), _) if is_host => {
-                if self.on_claim(cx, from, &claim) {
-                    self.handover.complete();
-                    self.follow_witnesses(cx);
-                }
-            }
+            (Kind::Claim(claim), _) if is_host => self.on_claim(cx, from, &claim, false),
+            (Kind::TakeOver(claim), _) if is_host => self.on_claim(cx, from, &claim, true),
             (Kind::WantVote(scope), _) if is_host => {
                 self.votes.on_asked(from, scope.try_into().unwrap_or(Scope::AfterMove), cx.now.mono)
             }
@@ -157,15 +152,30 @@ impl Names {
         }
     }
 
-    /// Returns whether a root's claim was taken. Its command has first handed over what its folder has confirmed.
-    fn on_claim(&mut self, cx: &mut Cx, host: Peer, claim: &[u8]) -> bool {
+    /// A root's first claim starts its domain's names. One that `takes_over` goes on from those that are here.
+    fn on_claim(&mut self, cx: &mut Cx, host: Peer, claim: &[u8], takes_over: bool) {
         let before = self.saving.claimed().bics;
         self.saving.on_claim(cx, host, claim, &self.table);
-        let is_taken = self.saving.claimed().bics > before;
-        if is_taken {
+        if self.saving.claimed().bics > before
+            && (takes_over || !self.table.has_bics_of(cx.me.isd()))
+        {
             self.siblings.on_ground(Ground::Whole);
+            self.handover.complete();
+            self.follow_witnesses(cx);
         }
-        is_taken
+    }
+
+    /// Why this replica may lack a confirmed change of its domain's BICs, if so.
+    fn check_bics(&self, cx: &Cx) -> Result<(), String> {
+        if self.siblings.ground(cx) == Ground::Shared && self.table.has_bics_of(cx.me.isd()) {
+            return Err(
+                "this root holder has lost the names on its disks, and has yet to hear all \
+                        its neighbours; if one stays away, repeat any `tessa name give` with \
+                        --take-over, in the folder that made the last change"
+                    .to_owned(),
+            );
+        }
+        self.handover.check()
     }
 
     pub fn on_event(&mut self, cx: &mut Cx, event: &Event) {
@@ -272,13 +282,14 @@ impl Names {
         }
         if self.votes.are_awaited() {
             self.follow_witnesses(cx);
+            let has_all = self.check_bics(cx);
+            let vote = |cx: &Cx| Vote {
+                claimed: Some(self.saving.claimed().write()),
+                listed_at: self.own.listed_at(cx, &self.table).unwrap_or_default().0,
+                ..Vote::default()
+            };
+            due = due.min(self.votes.poll(cx, (&self.siblings, has_all, &self.words), vote));
         }
-        let vote = |cx: &Cx| Vote {
-            claimed: Some(self.saving.claimed().write()),
-            listed_at: self.own.listed_at(cx, &self.table).unwrap_or_default().0,
-            ..Vote::default()
-        };
-        due = due.min(self.votes.poll(cx, (&self.siblings, &self.handover, &self.words), vote));
         let is_whole = self.siblings.is_whole(cx);
         due = due.min(self.saving.poll(cx, &self.table, self.own.word.as_ref(), is_whole));
         let waits = self.starting.iter().filter(|it| !it.1.is_empty()).map(|it| it.0);
@@ -399,14 +410,7 @@ impl Names {
         if self.starting.is_none() {
             self.own.report(cx, &self.table, snapshot);
             sources::report(cx, (&self.words, &self.seals), &self.table, snapshot);
-            self.handover.check().err().into_iter().for_each(|why| snapshot.alarm(why));
-            if self.siblings.ground(cx) == Ground::Shared && self.table.has_bics_of(cx.me.isd()) {
-                snapshot.alarm(
-                    "this root holder has lost the names on its disks, and vouches for no BIC until \
-                     it has heard all its neighbours; if one stays away, repeat any `tessa name \
-                     give` in the folder that made the last change",
-                );
-            }
+            self.check_bics(cx).err().into_iter().for_each(|why| snapshot.alarm(why));
         }
     }
 }

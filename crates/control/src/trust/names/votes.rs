@@ -10,7 +10,6 @@ use tessa_rpc::Peer;
 use tessa_trust::names::{WORD_LIFE, Witnesses, Words};
 
 use super::deputy::{self, PARTED_AFTER};
-use super::handover::Handover;
 use super::send;
 use super::siblings::Siblings;
 use crate::context::Cx;
@@ -38,12 +37,12 @@ impl Votes {
     pub fn poll(
         &mut self,
         cx: &mut Cx,
-        (siblings, handover, words): (&Siblings, &Handover, &Words),
+        (siblings, has_all_bics, words): (&Siblings, Result<(), String>, &Words),
         vote: impl Fn(&Cx) -> Vote,
     ) -> Mono {
         self.0.retain(|&host, &mut (since, scope)| {
             let fit = siblings.caught_up(cx).map_err(str::to_owned);
-            let fit = fit.and_then(|()| spread(cx, handover, words, since, scope));
+            let fit = fit.and_then(|()| spread(cx, &has_all_bics, words, since, scope));
             let waits = fit.is_err() && cx.now.mono < since + PATIENCE + parting(scope);
             if !waits {
                 let vote = Vote { refusal: fit.err().unwrap_or_default(), ..vote(cx) };
@@ -62,7 +61,7 @@ fn parting(scope: Scope) -> Duration {
 /// Whether enough witnesses have stored all that this member had at `since`, and have been read after that.
 fn spread(
     cx: &Cx,
-    handover: &Handover,
+    has_all_bics: &Result<(), String>,
     words: &Words,
     since: Mono,
     scope: Scope,
@@ -70,7 +69,7 @@ fn spread(
     if scope == Scope::Member {
         return Ok(());
     }
-    handover.check()?;
+    has_all_bics.clone()?;
     let witnesses = Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall);
     let stored = |by| if by == cx.me { Mono::NEVER } else { words.stored_by(by, cx.me) };
     if witnesses.by_quorum(stored) >= since + WORD_LIFE {

@@ -106,7 +106,7 @@ impl Known<'_> {
         }
     }
 
-    /// Hands over the folder's BICs that the replicas lack. After a loss of their disks, they take a claim as the sign of that.
+    /// Hands over the folder's BICs that the replicas lack. They may have lost their disks.
     fn restore_bics(&self) -> Result<()> {
         let (mut table, trust) = (self.held.table.clone(), &self.held.trust);
         let mut lost = self.saved.clone();

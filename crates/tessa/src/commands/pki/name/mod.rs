@@ -51,8 +51,8 @@ pub struct GiveArgs {
     /// Go ahead although another member has it.
     #[arg(long = "move")]
     moves: bool,
-    /// Stop waiting for former root holders to hand the domain's BICs over. Only if their replicas are stopped for
-    /// good: a move that they alone know of is undone, and if they still run, they may vouch for former owners.
+    /// Go on from the BICs that this folder and its replicas know, without waiting for former root holders or, after
+    /// a loss of disks, for neighbours. A move that only those know of is undone until they are heard.
     #[arg(long)]
     take_over: bool,
 }
