@@ -7,19 +7,15 @@ Control: the folder is not lost.
 import shutil
 import time
 
-import pytest
-
 from harness.commands import tessa
 from harness.domains import SPREAD, Network, cut
 from harness.pages import fetch
 from harness.setting import CONTROL
 from harness.timing import wait
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 from names.operating import back_up, name, restore
 
 
-    raises=Fault, reason="WN-2: a gift from a restored folder has a root holder vouch for a former owner"
-)
 def test_gift_from_a_restored_folder_revives_no_former_owner() -> None:
     net = Network()
     house = net.add("house", "1-ff00:0:1", core=True, replicas=3)
