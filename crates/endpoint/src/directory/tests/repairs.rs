@@ -117,3 +117,26 @@ fn a_route_with_enough_paths_looks_for_a_repaired_link_that_it_has_never_had() {
     bench.run(SECOND * 30);
     assert!(bench.is_crossed(route, link()), "it is not used");
 }
+
+/// FO-41.
+#[test]
+#[should_panic = "the repaired link is not used"]
+fn known_issue_a_route_lacks_a_repaired_link_between_members_that_it_does_not_visit() {
+    let mut links = vec![Link::child(ia("1-1"), ia(ALICE)), Link::child(ia("2-1"), ia(BOB))];
+    links.extend(vec![Link::core(ia("1-1"), ia("2-1")); 24]);
+    let detour = [("1-1", "1-2"), ("1-2", "2-2"), ("2-2", "2-1")];
+    links.extend(detour.map(|(a, b)| Link::core(ia(a), ia(b))));
+    let (mut bench, end) = (Bench::of(&links), (ia("1-2"), 2));
+    bench.shelf.retain(|segment| !segment.crosses(&[end]));
+    bench.link_state("1-2", 1, &[end.1]);
+    let route = bench.want();
+    bench.run(SECOND * 20);
+    bench.link_state("1-2", 2, &[]);
+    bench.beacon();
+    bench.run(SECOND * 35);
+    let is_used_soon = bench.is_crossed(route, end);
+    assert!(bench.directory.paths(route).len() >= 20);
+    bench.run(SECOND * 1_200);
+    assert!(bench.is_crossed(route, end), "no refresh finds it");
+    assert!(is_used_soon, "the repaired link is not used");
+}

@@ -200,3 +200,38 @@ fn a_survivor_with_an_old_disk_learns_what_was_revoked_before_it_answers() {
     assert!(!is_complete(&answer) && !crosses(&answer, A, 2));
     assert!(answer.segments().any(|it| it.id() == from_b.id()));
 }
+
+/// CO-4.
+#[test]
+fn lone_replicas_that_miss_a_router_vouch_for_the_links_that_they_see_up_and_no_others() {
+    let topology = r#"
+ASes:
+  "1-ff00:0:a": {core: true, voting: true, authoritative: true, issuing: true}
+  "1-ff00:0:c": {cert_issuer: "1-ff00:0:a"}
+  "1-ff00:0:d": {cert_issuer: "1-ff00:0:a"}
+links:
+  - {a: "1-ff00:0:a-A#1", b: "1-ff00:0:c-A#1", linkAtoB: CHILD, latency_ms: 3}
+  - {a: "1-ff00:0:a-B#2", b: "1-ff00:0:c-B#2", linkAtoB: CHILD, latency_ms: 3}
+  - {a: "1-ff00:0:a-B#3", b: "1-ff00:0:c-B#3", linkAtoB: CHILD, latency_ms: 4}
+  - {a: "1-ff00:0:a-B#4", b: "1-ff00:0:d-A#1", linkAtoB: CHILD, latency_ms: 3}
+"#;
+    let mut script = Script::of(topology, 21_600);
+    let paths_to_c = |script: &mut Script| {
+        let host = script.world.add_host(ia(D));
+        let (directory, now) = script.world.directory(host);
+        let route = directory.want(ia(C), &Policy::default(), now);
+        script.run_ms(3_000);
+        script.world.directory(host).0.paths(route).len()
+    };
+    script.run_ms(5_000);
+    assert_eq!(paths_to_c(&mut script), 3);
+
+    script.leave_only(2);
+    [A, C].into_iter().for_each(|it| script.world.begin(Fault::KillRouter(ia(it), 0)));
+    script.run_ms(15_000);
+    assert_eq!(paths_to_c(&mut script), 2);
+
+    script.world.begin(Fault::Cut(script.slot(A, 3)));
+    script.run_ms(5_000);
+    assert_eq!(paths_to_c(&mut script), 1);
+}
