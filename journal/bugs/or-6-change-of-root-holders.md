@@ -7,4 +7,4 @@
 - **A banned member cannot answer.** Waiting for it would stop names at every ban of a first holder. It counts as having handed over if its last word was under 1.5 s old at the ban.
 - **Cost.** No rule can tell a holder that is gone from one that is cut off, so a ban no longer ends a lapse. `tessa name give --take-over` does, and says what it risks.
 - **Test.** `tests/system/names/test_change_of_root_holders_has_no_former_owner_paid.py`.
-- **Left,** by reading. A ban in the first 1.5 s of a partition. A second holder that [stands in](../standing-in.md) and does not hear of its own ban. A holder that loses all its disks while it waits.
+- **Left,** by reading. A ban in the first 1.5 s of a partition. A second holder that [stands in](../standing-in.md) and does not hear of its own ban. A holder that loses all its disks while it waits for one that a TRC has removed.

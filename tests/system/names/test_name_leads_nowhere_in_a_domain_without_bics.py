@@ -5,18 +5,15 @@ Its gateway must stay healthy. Control: another BIC has been given.
 
 import time
 
-import pytest
-
 from harness.commands import tessa
 from harness.domains import SPREAD, Network
 from harness.gateways import MEMBERS, Gateway
 from harness.setting import CONTROL
 from harness.timing import wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from names.named import NAME
 
 
-@pytest.mark.xfail(raises=Fault, reason="WN-4: an only root holder gives no word until its first gift")
 def test_name_leads_nowhere_in_a_domain_without_bics() -> None:
     net = Network()
     house, payer = net.add("house", "1-ff00:0:1", core=True), net.add("alice", MEMBERS["alice"])

@@ -12,12 +12,11 @@ import pytest
 from harness.commands import pki
 from harness.setting import CONTROL
 from harness.timing import comes_true
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from names.test_change_of_root_holders_has_no_former_owner_paid import move, parted
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="WN-5: a root holder on an empty disk skips the handover")
 def test_new_root_holder_on_an_empty_disk_awaits_the_handover() -> None:
     first, second, is_paid = parted(1, cuts=True)
     move(first)

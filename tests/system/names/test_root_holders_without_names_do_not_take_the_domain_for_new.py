@@ -7,17 +7,14 @@ must not vouch for the former owner. Control: no disk is lost.
 import shutil
 import time
 
-import pytest
-
 from harness.commands import tessa
 from harness.domains import SPREAD, Network, cut
 from harness.pages import fetch
 from harness.setting import CONTROL
 from harness.timing import wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
-@pytest.mark.xfail(raises=Fault, reason="WN-6: a lost disk and a holder that was away pass for a domain without names")
 def test_root_holders_without_names_do_not_take_the_domain_for_new() -> None:
     net = Network()
     holders = lost, knowing, away = [net.add(f"holder{n}", f"1-ff00:0:{n}", core=True) for n in (1, 2, 3)]

@@ -28,13 +28,27 @@ pub struct Witnesses(Vec<IsdAs>);
 impl Witnesses {
     /// By the domain's latest TRC.
     pub fn of(isd: Isd, trust: &TrustStore, now: Wall) -> Witnesses {
+        Witnesses::but_for(|it| trust.is_banned(it), isd, trust, now)
+    }
+
+    /// The same, as if nobody were banned.
+    pub fn bans_aside(isd: Isd, trust: &TrustStore, now: Wall) -> Witnesses {
+        Witnesses::but_for(|_| false, isd, trust, now)
+    }
+
+    fn but_for(
+        is_out: impl Fn(IsdAs) -> bool,
+        isd: Isd,
+        trust: &TrustStore,
+        now: Wall,
+    ) -> Witnesses {
         let (cores, trc) = (trust.cores(isd, now), trust.latest(isd, now).into_iter());
         let holders =
             trc.flat_map(|it| it.payload().of_kind(Kind::Root)).filter_map(|it| it.isd_as());
         let is_member = |it: &IsdAs| cores.contains(it) || !trust.chains(*it).is_empty();
-        let mut all = Vec::from_iter(holders.filter(|it| is_member(it) && !trust.is_banned(*it)));
+        let mut all = Vec::from_iter(holders.filter(|it| is_member(it) && !is_out(*it)));
         if all.is_empty() {
-            all.extend(cores.iter().filter(|&&it| !trust.is_banned(it)));
+            all.extend(cores.iter().filter(|&&it| !is_out(it)));
         }
         all.sort_unstable();
         all.dedup();

@@ -4,9 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tessa_clock::Wall;
 use tessa_proto::tessa::names::Ground;
 use tessa_rpc::Peer;
-use tessa_trust::names::{Table, Witnesses, Words};
+use tessa_trust::names::{Claimed, Table, Witnesses, Words};
 use tessa_wire::IsdAs;
 
 use crate::context::{Cx, Sender};
@@ -29,7 +30,7 @@ impl Others {
     pub fn ground(
         &self,
         cx: &Cx,
-        (table, words): (&Table, &Words),
+        (table, words, claimed): (&Table, &Words, Claimed),
         heard: &BTreeSet<IsdAs>,
     ) -> Ground {
         let witnesses = Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall);
@@ -39,21 +40,23 @@ impl Others {
         let has_told =
             |it: &IsdAs| *it == cx.me || has_word(*it) || self.0.values().any(|whole| whole == it);
         if heard.is_empty() && neighbours().next().is_some() {
-            Ground::None
-        } else if !witnesses.all().contains(&cx.me) || witnesses.are_quorum(has_word) {
-            Ground::Whole
-        } else if !table.has_bics_of(cx.me.isd()) && witnesses.are_quorum(|it| has_told(&it)) {
-            // A domain that has had no names.
-            let is_alone = witnesses.all().iter().filter(|it| has_told(it)).count() == 1;
-            if is_alone { Ground::Shared } else { Ground::Whole }
-        } else if !witnesses.all().iter().all(has_told) {
-            Ground::None
-        } else if witnesses.are_quorum(|it| it == cx.me)
-            && neighbours().any(|it| !heard.contains(&it) && !cx.trust.is_banned(it))
+            return Ground::None;
+        }
+        let have_all_told = witnesses.all().iter().all(has_told);
+        let awaits_neighbour = witnesses.are_quorum(|it| it == cx.me)
+            && neighbours().any(|it| !heard.contains(&it) && !cx.trust.is_banned(it));
+        // That is enough to vote on a first gift, whose claim then shows that the domain is new.
+        let seems_new = !table.has_bics_of(cx.me.isd()) && witnesses.are_quorum(|it| has_told(&it));
+        if !witnesses.all().contains(&cx.me)
+            || witnesses.are_quorum(has_word)
+            || have_all_told && !awaits_neighbour
+            || seems_new && claimed.bics > Wall(0)
         {
+            Ground::Whole
+        } else if have_all_told || seems_new {
             Ground::Shared
         } else {
-            Ground::Whole
+            Ground::None
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessa_proto::tessa::names::Holders;
+use tessa_proto::tessa::names::{Holders, SavedNames};
 use tessa_trust::names::{WORD_LIFE, Witnesses, Words};
 use tessa_wire::IsdAs;
 
@@ -19,13 +19,15 @@ const IN_TOUCH: Duration = Duration::from_millis(1_500);
 pub struct Handover {
     /// Those whose quorums have every confirmed change. None before the domain's first BIC, or on an empty disk.
     in_charge: Option<Witnesses>,
+    has_kept_disk: bool,
     present: Witnesses,
     have_handed_over: BTreeSet<IsdAs>,
 }
 
 impl Handover {
-    pub fn restore(&mut self, in_charge: &[u64]) {
-        self.in_charge = Witnesses::read(in_charge);
+    pub fn restore(&mut self, saved: &SavedNames) {
+        (self.in_charge, self.has_kept_disk) =
+            (Witnesses::read(&saved.in_charge), !saved.is_partial);
     }
 
     pub fn saved(&self) -> Vec<u64> {
@@ -43,6 +45,10 @@ impl Handover {
             self.have_handed_over = banned.chain([cx.me]).collect();
             self.present = present;
             words.forget(cx.me.isd());
+        }
+        if self.in_charge.is_none() && has_bics && !self.has_kept_disk {
+            // It may have lost the record that a banned one is awaited.
+            self.in_charge = Some(Witnesses::bans_aside(cx.me.isd(), &cx.trust, cx.now.wall));
         }
         let is_done = self.in_charge.as_ref().map_or(has_bics, |former| {
             former.are_quorum(|it| self.have_handed_over.contains(&it))

@@ -102,7 +102,7 @@ impl Names {
     pub fn on_saved(&mut self, cx: &Cx, file: &[u8]) {
         if let Some(saved) = saving::read(file) {
             self.own.word = self.saving.restore(cx, &saved, &mut self.table);
-            self.handover.restore(&saved.in_charge);
+            self.handover.restore(&saved);
             if !saved.is_partial {
                 self.siblings.on_restored();
             }
@@ -170,8 +170,8 @@ impl Names {
         if self.siblings.ground(cx) == Ground::Shared && self.table.has_bics_of(cx.me.isd()) {
             return Err(
                 "this root holder has lost the names on its disks, and has yet to hear all \
-                        its neighbours; if one stays away, repeat any `tessa name give` with \
-                        --take-over, in the folder that made the last change"
+                        other holders and its neighbours; if one stays away, repeat any `tessa name \
+                        give` with --take-over, in the folder that made the last change"
                     .to_owned(),
             );
         }
@@ -226,7 +226,7 @@ impl Names {
             self.own.has_news && it.isd_as != cx.me && self.exchange.has_heard(it.peer)
         };
         let heard = self.replicas.values().filter(is_heard).map(|it| it.isd_as).collect();
-        self.others.ground(cx, (&self.table, &self.words), &heard)
+        self.others.ground(cx, (&self.table, &self.words, self.saving.claimed()), &heard)
     }
 
     fn find_ground(&mut self, cx: &Cx) {
@@ -333,8 +333,8 @@ impl Names {
             self.siblings.on_read(sibling, answer);
         } else if self.is_fellow(cx, from) {
             self.others.on_answer(self.replicas[&from], answer.footing.follows_all_siblings);
-            self.find_ground(cx);
             self.saving.on_claimed(Claimed { bics: answer.claimed.bics, ..Claimed::default() });
+            self.find_ground(cx);
         }
     }
 
