@@ -20,6 +20,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     fs::write(Path::new(&env::var("OUT_DIR")?).join("shapes.rs"), shapes(&schema))?;
     prost_build::Config::new()
         .bytes(["."])
+        .boxed(".tessa.links.LinksMessage.kind.answer")
         .btree_map(["."])
         .include_file("all.rs")
         .compile_fds(schema)?;

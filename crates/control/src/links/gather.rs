@@ -243,7 +243,7 @@ impl Gather {
                 apart,
                 ..known_reports(cx, scope)
             };
-            send(cx, peer, Kind::Answer(answer));
+            send(cx, peer, Kind::Answer(answer.into()));
         }
         next
     }

@@ -122,8 +122,10 @@ fn a_route_with_enough_paths_looks_for_a_repaired_link_that_it_has_never_had() {
 #[test]
 #[should_panic = "the repaired link is not used"]
 fn known_issue_a_route_lacks_a_repaired_link_between_members_that_it_does_not_visit() {
-    let mut links = vec![Link::child(ia("1-1"), ia(ALICE)), Link::child(ia("2-1"), ia(BOB))];
-    links.extend(vec![Link::core(ia("1-1"), ia("2-1")); 24]);
+    let mut links = vec![Link::core(ia("1-1"), ia("2-1"))];
+    for (core, end) in [("1-1", ALICE), ("2-1", BOB)] {
+        links.extend(vec![Link::child(ia(core), ia(end)); 5]);
+    }
     let detour = [("1-1", "1-2"), ("1-2", "2-2"), ("2-2", "2-1")];
     links.extend(detour.map(|(a, b)| Link::core(ia(a), ia(b))));
     let (mut bench, end) = (Bench::of(&links), (ia("1-2"), 2));

@@ -23,6 +23,8 @@ const FAR: IsdAs = IsdAs::new(1, 2);
 const PEER: Peer = Peer::Member(FAR);
 const STEP: Duration = Duration::from_millis(5);
 const BEAT: Body = Body::Heartbeat(Heartbeat {
+    changes: 0,
+    can_sign: true,
     able: true,
     speaking: true,
     hearing: None,
