@@ -19,7 +19,8 @@ KEYS = [f"stored-{number}" for number in range(20)]
 def test_moved_log_sends_its_stored_messages() -> None:
     start_network()
     books, old, new = Application(), WORK / "old", WORK / "new"
-    alice, bob = Gateway("alice", state=old), Gateway("bob", books, start=False)
+    alice, bob = Gateway("alice", state=old), Gateway("bob", books)
+    bob.stop()
     target = alice.target(bob, deadline=time.time() + 3600, wait="0")
     for key in KEYS:
         headers = {"Idempotency-Key": key}

@@ -3,6 +3,7 @@
 //! A disk that is not mounted looks like a folder that was never used. Only a note on another disk tells them apart.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
@@ -19,15 +20,26 @@ const PATH: &str = "path";
 pub(super) fn logs(host: &Path) -> Result<Vec<(PathBuf, Option<Owner>)>, LogError> {
     let (notes, mut logs) = (host.join(NOTES), Vec::new());
     let failed = |cause| LogError::Io { file: notes.clone(), cause };
-    for note in if_found(fs::read_dir(&notes)).map_err(failed)?.into_iter().flatten() {
+    for note in if_permitted(if_found(fs::read_dir(&notes)).map_err(failed))?.into_iter().flatten()
+    {
         let note = note.map_err(failed)?.path();
         if note.is_dir()
-            && let Some(path) = if_found(fs::read(note.join(PATH))).map_err(failed)?
+            && let Some(path) = if_permitted(if_found(fs::read(note.join(PATH))).map_err(failed))?
         {
-            logs.push((std::ffi::OsString::from_vec(path).into(), Owner::of(&note)?));
+            logs.push((std::ffi::OsString::from_vec(path).into(), if_permitted(Owner::of(&note))?));
         }
     }
     Ok(logs)
+}
+
+/// What only another user may read is about that user's gateways.
+pub(super) fn if_permitted<T: Default>(read: Result<T, LogError>) -> Result<T, LogError> {
+    match read {
+        Err(LogError::Io { cause, .. }) if cause.kind() == ErrorKind::PermissionDenied => {
+            Ok(T::default())
+        }
+        read => read,
+    }
 }
 
 /// Makes sure that notes can be kept.

@@ -37,6 +37,9 @@ impl FromStr for LogId {
 pub(super) struct Head {
     pub version: u32,
     pub id: LogId,
+    /// When it got that id, in milliseconds. Zero in the oldest heads.
+    #[serde(default)]
+    pub since: u64,
     /// Keeps the hashes of keys and the checksums of frames from those who choose keys.
     #[serde(with = "hex")]
     pub secret: [u8; 16],
@@ -75,6 +78,7 @@ impl Head {
         Head {
             version,
             id,
+            since: 0,
             secret,
             stamps,
             remembered_from,

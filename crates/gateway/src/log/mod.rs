@@ -59,7 +59,7 @@ use self::keeper::Keeper;
 pub(crate) use self::limits::Shares;
 pub use self::limits::{Limits, NoRoom};
 pub use self::owner::Owner;
-pub use self::place::{Leaving, Place, default_folders};
+pub use self::place::{Place, announce_leaving, default_folders};
 use self::recover::{Recovered, recover};
 use self::segment::Scan;
 use self::table::{Known, Table};
@@ -88,6 +88,8 @@ pub struct Setup {
     pub old_id: Option<LogId>,
     /// Whose gateway opens it.
     pub member: Option<IsdAs>,
+    /// When it is opened.
+    pub now: SystemTime,
     /// The id and the secret, if new ones are needed.
     pub random: [[u8; 16]; 2],
 }
@@ -145,6 +147,11 @@ pub enum LogError {
         .0.display()
     )]
     Elsewhere(PathBuf),
+    #[error(
+        "the log in {} was replaced by its copy in {}; name that with --state, or else start once with --new-id",
+        folder.display(), copy.display()
+    )]
+    Replaced { folder: PathBuf, copy: PathBuf },
     #[error("{} holds a log already; leave --new-log out", .0.display())]
     NotNew(PathBuf),
     #[error(
@@ -179,6 +186,7 @@ pub enum LogError {
 struct Shared {
     disk: Arc<dyn Disk>,
     id: LogId,
+    since: SystemTime,
     secret: [u8; 16],
     inherited: Seq,
     limits: Limits,
@@ -201,7 +209,7 @@ impl Setup {
     pub fn new(limits: Limits, new_id: bool) -> Setup {
         let mut random = [[0; 16]; 2];
         aws_lc_rs::rand::fill(random.as_flattened_mut()).expect("the system has randomness");
-        Setup { limits, new_id, old_id: None, member: None, random }
+        Setup { limits, new_id, old_id: None, member: None, now: SystemTime::now(), random }
     }
 
     /// With tiny limits, and the same id for the same seed.
@@ -209,7 +217,14 @@ impl Setup {
     pub fn seeded(seed: u64) -> Setup {
         let mut random = [[0; 16]; 2];
         fastrand::Rng::with_seed(seed).fill(random.as_flattened_mut());
-        Setup { limits: Limits::tiny(), new_id: false, old_id: None, member: None, random }
+        Setup {
+            limits: Limits::tiny(),
+            new_id: false,
+            old_id: None,
+            member: None,
+            now: SystemTime::UNIX_EPOCH,
+            random,
+        }
     }
 }
 
@@ -221,6 +236,7 @@ impl Log {
         let shared = Arc::new(Shared {
             disk: Arc::new(disk),
             id: head.id,
+            since: entry::time(head.since),
             secret: head.secret,
             inherited: head.inherited,
             limits: setup.limits,
@@ -240,6 +256,11 @@ impl Log {
 
     pub fn id(&self) -> LogId {
         self.0.id
+    }
+
+    /// When it got that id.
+    pub fn since(&self) -> SystemTime {
+        self.0.since
     }
 
     pub(crate) fn disk(&self) -> &dyn Disk {

@@ -12,6 +12,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::disk::if_found;
+use super::elsewhere::if_permitted;
+use super::head::Head;
 use super::owner::{self, Fit, Owner};
 use super::{Disk, Folder, LogError, elsewhere, segment};
 
@@ -30,17 +32,13 @@ pub struct Place<'a> {
     pub state: Option<&'a Path>,
     /// Whether the operator has asked for an empty log there.
     pub is_new: bool,
+    /// Whether the log is to take a new id.
+    pub is_copy: bool,
 }
 
-/// While this is held, a gateway that starts knows that a log is about to have none.
-pub struct Leaving {
-    _lock: Option<File>,
-}
-
-impl Leaving {
-    pub fn log_in(folder: &Path) -> Leaving {
-        Leaving { _lock: File::open(folder.join(owner::NAME)).ok().filter(|it| it.lock().is_ok()) }
-    }
+/// Lets gateways that start know that the log in `folder` is about to have none, until this process ends.
+pub fn announce_leaving(folder: &Path) {
+    std::mem::forget(File::open(folder.join(owner::NAME)).inspect(|file| drop(file.lock())));
 }
 
 impl Place<'_> {
@@ -57,7 +55,8 @@ impl Place<'_> {
             }
             Some(_) => None,
         };
-        let Some(path) = path else { return self.check_first(owner).map(|()| None) };
+        let Some(path) = path else { return Ok(None) };
+        self.check_latest(&path, owner)?;
         let (began, mut taken) = (Instant::now(), Folder::lock(&path));
         if matches!(taken, Err(LogError::InUse(_))) {
             let warning = "waiting for the last gateway to leave the log; one that is to run beside it needs a --state of its own";
@@ -70,8 +69,9 @@ impl Place<'_> {
         Ok(Some((taken?, Owner::of(&path)?)))
     }
 
-    /// Takes a new folder, for a gateway that has [found](Self::find) none.
-    pub fn begin(&self) -> Result<Folder, LogError> {
+    /// Takes a new folder, for a gateway that has [found](Self::find) none, and has got its sockets.
+    pub fn begin(&self, owner: &Owner) -> Result<Folder, LogError> {
+        self.check_first(owner)?;
         if let Some(state) = self.state {
             return Folder::lock(state);
         }
@@ -114,11 +114,10 @@ impl Place<'_> {
         if self.is_new {
             return Ok(());
         }
-        let mut known = elsewhere::logs(self.host)?;
         if let Some(state) = self.state {
             let absent = |why: &str| LogError::Absent { folder: state.into(), why: why.into() };
             let named = elsewhere::spelled_out(state)?;
-            if known.iter().any(|(folder, _)| *folder == named) {
+            if elsewhere::logs(self.host)?.iter().any(|(folder, _)| *folder == named) {
                 return Err(absent("it had one before"));
             } else if !state.exists()
                 && self.host.is_dir()
@@ -129,16 +128,32 @@ impl Place<'_> {
                 ));
             }
         }
-        for folder in default_folders(self.host)? {
-            known.push((folder.clone(), Owner::of(&folder)?));
+        let fitting = self.fitting(owner)?.pop().filter(|_| !owner.is_loose());
+        fitting.map_or(Ok(()), |folder| Err(LogError::Elsewhere(folder)))
+    }
+
+    /// Checks that no copy of the log in `folder` has taken its place.
+    fn check_latest(&self, folder: &Path, owner: &Owner) -> Result<(), LogError> {
+        // One that cannot be read is refused when it is opened.
+        let head = |folder: &Path| Head::read(&Folder::unlocked(folder).ok()?).ok()?;
+        let Some(own) = head(folder).filter(|_| !self.is_copy) else { return Ok(()) };
+        let is_later = |it: &PathBuf| {
+            head(it).is_some_and(|it| it.secret == own.secret && it.since > own.since)
+        };
+        match self.fitting(owner)?.into_iter().find(is_later) {
+            Some(copy) => Err(LogError::Replaced { folder: folder.to_owned(), copy }),
+            None => Ok(()),
         }
-        for (folder, last) in known {
-            let fits = !owner.is_loose() && last.is_some_and(|it| owner.fit(&it) > Fit::Not);
-            if fits && !has_gateway(&folder)? {
-                return Err(LogError::Elsewhere(folder));
-            }
+    }
+
+    /// The logs that the host's folder knows of, and whose last gateways were like this one.
+    fn fitting(&self, owner: &Owner) -> Result<Vec<PathBuf>, LogError> {
+        let mut known = elsewhere::logs(self.host)?;
+        for folder in if_permitted(default_folders(self.host))? {
+            known.push((folder.clone(), if_permitted(Owner::of(&folder))?));
         }
-        Ok(())
+        known.retain(|(_, last)| last.as_ref().is_some_and(|it| owner.fit(it) > Fit::Not));
+        Ok(known.into_iter().map(|(folder, _)| folder).collect())
     }
 }
 
@@ -175,9 +190,9 @@ fn choose(host: &Path, owner: &Owner) -> Result<Option<PathBuf>, LogError> {
     Ok(None)
 }
 
-/// Whether one runs on the log, and is not [leaving](Leaving) it.
+/// Whether one runs on the log, and is not [leaving](announce_leaving) it.
 fn has_gateway(folder: &Path) -> Result<bool, LogError> {
-    Ok(is_locked(folder)? && !is_locked(&folder.join(owner::NAME))?)
+    Ok(!is_locked(&folder.join(owner::NAME))? && is_locked(folder)?)
 }
 
 /// It asks with a shared lock, so two that ask at once do not take each other for a holder.
@@ -225,7 +240,7 @@ mod tests {
         let owner = Owner::new(listen, Some(bind), Some(url));
         let (folder, last) = match place.find(&owner).await? {
             Some(found) => found,
-            None => (place.begin()?, None),
+            None => (place.begin(&owner)?, None),
         };
         place.claim(folder.path(), &owner, last.as_ref())?;
         fs::write(folder.path().join(segment::name(1)), "").unwrap();
@@ -233,7 +248,8 @@ mod tests {
     }
 
     async fn take(host: &Path, gateway: (u16, u16, &str)) -> Result<(u32, Folder), LogError> {
-        let folder = take_at(Place { host, state: None, is_new: false }, gateway).await?;
+        let folder =
+            take_at(Place { host, state: None, is_new: false, is_copy: false }, gateway).await?;
         Ok((folder.path().file_name().unwrap().to_str().unwrap().parse().unwrap(), folder))
     }
 
@@ -291,7 +307,7 @@ mod tests {
     async fn no_log_is_begun_beside_one_whose_gateway_is_stopping() {
         let host = tempfile::tempdir().unwrap();
         let (_, last) = take(host.path(), (8001, 4001, "")).await.unwrap();
-        let _leaving = Leaving::log_in(last.path());
+        announce_leaving(last.path());
         assert!(is_refused(host.path(), (8002, 4002, "")).await);
     }
 
@@ -301,7 +317,9 @@ mod tests {
         let (host, gateway) = (host.path(), (8001, 0, ""));
         let start = async |name, is_new, gateway| {
             let state = disk.path().join(name);
-            take_at(Place { host, state: Some(&state), is_new }, gateway).await.map(drop)
+            take_at(Place { host, state: Some(&state), is_new, is_copy: false }, gateway)
+                .await
+                .map(drop)
         };
         start("log", false, gateway).await.unwrap();
         assert!(matches!(start("typo", false, gateway).await, Err(LogError::Elsewhere(_))));

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::disk::{Access, Disk, is_full};
-use super::entry::{Item, Stored};
+use super::entry::{Item, Stored, millis};
 use super::head::{self, Head};
 use super::index::{Index, KeyId};
 use super::keeper::Forgotten;
@@ -30,7 +30,10 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
     let mut head = match Head::read(disk)? {
         Some(head) => admit(disk, &head, setup).map(|()| head)?,
         None if files.is_empty() => {
-            let head = Head::new(LogId(setup.random[0]), setup.random[1]);
+            let head = Head {
+                since: millis(setup.now),
+                ..Head::new(LogId(setup.random[0]), setup.random[1])
+            };
             head.write(disk).map(|()| head)?
         }
         None => return Err(LogError::Gone(disk.path().join(head::NAME))),
@@ -118,7 +121,13 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         let id = LogId(setup.random[0]);
         tracing::warn!(old = %head.id, new = %id, "the log takes a new id; leave --new-id out at the next start");
         sync_all(disk)?;
-        head = Head { id, durable: table.durable, inherited: table.last, ..noted };
+        head = Head {
+            id,
+            since: millis(setup.now).max(head.since + 1),
+            durable: table.durable,
+            inherited: table.last,
+            ..noted
+        };
         tag_and_write(disk, &head, table.durable)?;
     } else if table.last < head.durable {
         return Err(missing(table.last + 1));

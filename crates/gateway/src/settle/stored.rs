@@ -63,7 +63,12 @@ impl Record {
         for time in [latest, horizon, settled] {
             out.put_u64(time.0);
         }
-        out.put_u8(if is_released { 2 } else { is_inherited.into() });
+        out.put_u8(match () {
+            () if is_released => 2,
+            // A build that knows only 1 would send it.
+            () if self.is_held() => 3,
+            () => is_inherited.into(),
+        });
         if !self.added().is_empty() {
             put_list(&mut out, self.added(), put_address);
         }
@@ -116,7 +121,7 @@ impl Record {
 
 fn marks(bytes: &mut &[u8]) -> Option<Marks> {
     let (latest, horizon, settled) = (wall(bytes)?, wall(bytes)?, wall(bytes)?);
-    let origin = bytes.try_get_u8().ok().filter(|&it| it <= 2)?;
+    let origin = bytes.try_get_u8().ok().filter(|&it| it <= 3)?;
     Some(Marks { latest, horizon, settled, is_inherited: origin > 0, is_released: origin == 2 })
 }
 

@@ -25,7 +25,7 @@ async fn upgrade(name: &str, host: &TempDir, port: u16) -> (Rig, Vec<Record>) {
     head.write(&disk).unwrap();
 
     let owner = Owner::new(([127, 0, 0, 1], port).into(), None, None);
-    let place = Place { host: host.path(), state: None, is_new: false };
+    let place = Place { host: host.path(), state: None, is_new: false, is_copy: false };
     let (folder, _) = place.find(&owner).await.unwrap().unwrap();
     let setup = || Setup { member: Some(BANK), ..Setup::new(Limits::default(), false) };
     drop(Log::open(folder, setup()).unwrap());

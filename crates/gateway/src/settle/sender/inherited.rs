@@ -7,9 +7,12 @@
 //! A stored message is **held**, with its body. Once the operator has **released** it, its instances are asked again.
 //! If each then voids it, it becomes this log's own, and is sent like any other.
 
-use tessa_clock::{Now, Wall};
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now, Wall};
 
 use super::attempt::Attempt;
+use super::destination::Destination;
 use super::payment::Payment;
 use super::turn::Shared;
 use super::{Call, Heard, Sender, Sent};
@@ -17,6 +20,9 @@ use crate::log::Stage;
 use crate::settle::book::Last;
 use crate::settle::wire::{Question, Word};
 use crate::settle::{Arbiter, Key, NoOutcome, Record, SETTLE_WAIT, State};
+
+/// How often a released message looks where its name leads.
+const NAME_PAUSE: Duration = Duration::from_secs(5);
 
 const OPEN: &str = "it was open when this log was copied, so it is not offered again; unless its \
      receiver has a verdict, the operator must settle it";
@@ -37,6 +43,12 @@ impl Record {
 }
 
 impl<W> Payment<W> {
+    pub fn review_at(&self, now: Mono) -> Option<Mono> {
+        let record = &self.record;
+        (record.marks.is_released && record.is_held() && record.name.is_some())
+            .then(|| now + NAME_PAUSE)
+    }
+
     /// Notes an instance that has voided every round of a held message.
     pub fn note_void(&mut self, call: &Call, heard: &Heard) {
         if let Sent::Call(Question::Void { about, .. }, _) = &call.sent
@@ -82,7 +94,20 @@ impl<W> Shared<W> {
         else {
             return;
         };
-        if attempt.addresses().all(|to| voided.iter().any(|(at, _)| *at == to))
+        let has_voided = |to| voided.iter().any(|(at, _)| *at == to);
+        // Only its name tells which instances were added after the copy.
+        let knows_all = match self.watch.roll.destination(record) {
+            Destination::Addresses => true,
+            Destination::Listed(service)
+                if service.instances().all(|(to, _)| attempt.addresses().any(|it| it == to)) =>
+            {
+                true
+            }
+            Destination::Listed(_) | Destination::Nowhere { .. } => return,
+            Destination::Elsewhere(_) => false,
+        };
+        if knows_all
+            && attempt.addresses().chain(record.to.iter().copied()).all(has_voided)
             && record.bound.is_none_or(|(_, bound)| voided.iter().any(|(_, by)| *by == bound))
         {
             return self.adopt(payment);

@@ -100,10 +100,17 @@ impl<W> Shared<W> {
         }
         let tell = |who, told| self.actions.push(Action::Tell(who, told));
         let tell_at = payment.tell(durable, now.mono, tell);
-        let wake = [call_at, mind_at, tell_at, payment.overdue, payment.expire_next(now.mono)]
-            .into_iter()
-            .flatten()
-            .min();
+        let wake = [
+            call_at,
+            mind_at,
+            payment.review_at(now.mono),
+            tell_at,
+            payment.overdue,
+            payment.expire_next(now.mono),
+        ]
+        .into_iter()
+        .flatten()
+        .min();
         self.agenda.move_time(&key, &mut payment.wake, wake);
         let is_in_use = payment.is_open() || payment.is_awaited();
         if is_in_use && payment.seq > durable {

@@ -69,7 +69,12 @@ impl<M> Node<M> {
         machine: impl FnOnce(Book, Address, Now) -> Result<M, String>,
     ) -> Result<(), String> {
         let limits = Limits { keep: self.keep, keep_at_least: self.keep, ..Limits::tiny() };
-        let setup = Setup { limits, new_id: self.is_restored, ..Setup::seeded(seed) };
+        let setup = Setup {
+            limits,
+            new_id: self.is_restored,
+            now: system_time(self.now(mono).wall),
+            ..Setup::seeded(seed)
+        };
         let (log, writer) = Log::open(self.disk.clone(), setup).map_err(|it| it.to_string())?;
         let machine = machine(Book(log.clone()), self.address, self.now(mono))?;
         (self.run, self.is_restored) = (self.run + 1, false);

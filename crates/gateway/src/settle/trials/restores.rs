@@ -116,6 +116,8 @@ fn trial(seed: u64) -> Result<usize, String> {
     (world.uses_outbox, world.unreachable) = (true, Some(0));
     world.faults = [0, 5, 15, 30][world.rng.usize(..4)];
     (0..NODES).try_for_each(|at| world.start(at))?;
+    // The logs are older than any step of a clock, so that they can vouch for each try.
+    (0..NODES).for_each(|at| at_node!(world, at, |node| node.epoch += DAY));
     (0..NODES).for_each(|at| keep_house(&mut world, at));
     for key in 0..KEYS {
         world.add_client((key, 0), SPAN / 2);

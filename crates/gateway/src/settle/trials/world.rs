@@ -309,6 +309,7 @@ impl World {
             let book = Book(self.senders[at].process.as_ref().unwrap().log.clone());
             let (record, _) = book.get(&call.key).unwrap().unwrap();
             let payment = payment_of(&call.key.name, from);
+            assert!(record.round() <= record.deadline + Duration::from_secs(1), "{record:?}");
             self.books.rounds.entry((payment, record.round())).or_insert(record.deadline);
             if let Sent::Plain { .. } = sent {
                 self.clients.get_mut(&payment).unwrap().plain_try = record.round();

@@ -13,7 +13,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
 use tessa_endpoint::{EndpointOptions, Host, HostOptions, IsdAs};
 use tessa_gateway::audit::AuditFile;
-use tessa_gateway::log::{Disk, Leaving, Limits, Log, LogError, LogId, Owner, Place, Setup};
+use tessa_gateway::log::{
+    Disk, Limits, Log, LogError, LogId, Owner, Place, Setup, announce_leaving,
+};
 use tessa_gateway::{Gateway, Options, Station, Token};
 
 use super::host::block_on;
@@ -122,6 +124,7 @@ impl Serve {
                 host: &service.host.net,
                 state: self.state.as_deref(),
                 is_new: self.new_log,
+                is_copy: self.new_id.is_some(),
             };
             let mut owner = Owner::new(listen, service.host.bind, self.deliver_to.as_deref());
             // First, since the last gateway has the sockets for as long as it has the log.
@@ -135,7 +138,7 @@ impl Serve {
             let station = self.station(last.as_ref()).await?;
             (owner.listen, owner.bind) = (listener.local_addr()?, station.address().host);
             // Last, so that a start which fails for another cause leaves the files as they are.
-            let folder = folder.map_or_else(|| place.begin(), Ok);
+            let folder = folder.map_or_else(|| place.begin(&owner), Ok);
             let folder = folder.map_err(|error| self.advise(error))?;
             let path = folder.path().to_owned();
             let (old_id, member) = (self.new_id.flatten(), Some(station.address().isd_as));
@@ -166,10 +169,9 @@ impl Serve {
                 reloaded.reload_tls();
                 audit.iter().for_each(AuditFile::reopen);
             });
-            let mut leaving = None;
             let stop = async {
                 stop.await;
-                leaving = Some(Leaving::log_in(&path));
+                announce_leaving(&path);
             };
             gateway.run(listener, descriptors, stop).await?;
             Ok(ExitCode::SUCCESS)
