@@ -200,6 +200,11 @@ impl Peer {
                 has_answered: !record.is_failing() && record.passed >= since.max(Mono(1)),
                 is_awaited: state.awaited > 0 && record.missed < search.widened,
                 lost: record.lost,
+                owed: it.owed.max(record.owed()),
+                owed_by_suspects: match key == self.current() {
+                    true => it.owed_by_suspects,
+                    false => it.owed_by_suspects.max(record.owed()),
+                },
                 is_lossy: record.lossy_since().is_some(),
                 used_at: state.used_at,
                 ..it

@@ -46,6 +46,11 @@ impl Record {
         (self.debt.lost() >= STRIKES.into()).then_some(self.debt.since)
     }
 
+    /// The answers that would make up for the losses that no part has been blamed for.
+    pub fn owed(&self) -> u32 {
+        if self.lost == 0 { self.debt.owed() } else { 0 }
+    }
+
     /// Counts the loss of a packet that left at `sent`.
     pub fn count_loss(&mut self, sent: Mono) {
         (self.lost, self.run) = (self.lost.saturating_add(1), 0);
