@@ -69,7 +69,11 @@ class Carrier:
     """`outward` and `homeward` see the gateways' packets, and say which pass. All else passes."""
 
     def __init__(
-        self, application: Application | None = None, policy: Path | None = None, is_south_far: bool = False
+        self,
+        application: Application | None = None,
+        policy: Path | None = None,
+        is_south_far: bool = False,
+        south_delay: float = 0.02,
     ) -> None:
         self.outward: Callable[[Packet], bool] = lambda packet: True
         self.homeward: Callable[[Packet], bool] = lambda packet: True
@@ -90,7 +94,7 @@ class Carrier:
             ends = [udp_socket((f"127.1.3.{it}", 50000)) for it in (3, 4)]
             for side, member in enumerate((hub, south)):
                 member.interfaces["3"]["underlay"]["remote"] = "%s:%d" % ends[side].getsockname()
-                Later(delay, ends[side], ends[1 - side], (f"127.1.3.{2 - side}", 50000))
+                Later(delay, ends[side], ends[1 - side], (f"127.1.3.{2 - side}", 50000), south_delay)
         net.found(hub)
         net.start()
         for source, to in (alice, bob), (bob, alice):
@@ -126,9 +130,9 @@ class Carrier:
         return replies
 
 
-def delay(source: socket.socket, sink: socket.socket, to: tuple[str, int]) -> None:
+def delay(source: socket.socket, sink: socket.socket, to: tuple[str, int], seconds: float) -> None:
     while True:
-        threading.Timer(0.02, sink.sendto, (source.recv(65536), to)).start()
+        threading.Timer(seconds, sink.sendto, (source.recv(65536), to)).start()
 
 
 def crosses_north(reply: Reply) -> bool:
