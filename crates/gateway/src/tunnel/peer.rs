@@ -120,11 +120,6 @@ impl Peer {
         state.failure = failure;
     }
 
-    /// Whether it has acknowledged one within the time of a try to state a policy.
-    pub fn takes_frames(&self) -> bool {
-        self.state().acknowledged.is_some_and(|at| at.elapsed() < TELLING)
-    }
-
     /// Returns once the peer has acknowledged no frame of any connection for [`PATIENCE`], counted
     /// from `since` at the earliest.
     pub async fn gone(&self, since: Instant) -> Gone {

@@ -145,10 +145,6 @@ impl Switch {
         self.lines.keys().any(|name| name.0 == peer)
     }
 
-    fn takes_frames(&self, peer: Address) -> bool {
-        self.lines.iter().any(|(name, it)| name.0 == peer && it.peer.takes_frames())
-    }
-
     /// Sees to it that every end with a connection has this end's policy.
     fn follow(&mut self, told: Told) {
         match told {
@@ -157,8 +153,6 @@ impl Switch {
                 self.tellers.tell_of_reload(peer)
             }
             Told::Failed(peer, false) if self.is_connected(peer) => self.tellers.tell(peer),
-            // On a full line a try can run out behind data. What takes that can be told too.
-            Told::Untold(peer) if self.takes_frames(peer) => self.tellers.tell_of_reload(peer),
             // Its next frame is then declined, which is the only word that can still reach it.
             Told::Untold(peer) => self.cut_all(peer, || Broken::Untold),
             Told::CannotObey(peer) if self.tunnel.must_bind() => {
