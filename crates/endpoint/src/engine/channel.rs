@@ -98,6 +98,10 @@ impl Greeting {
     }
 
     /// The session's name on the wire.
+    pub fn shows(&self, own: &Identity) -> bool {
+        self.opening.shows(own)
+    }
+
     pub fn id(&self) -> u64 {
         self.id
     }

@@ -112,6 +112,11 @@ impl Opening {
         &self.hello
     }
 
+    /// Whether its hello has this credential.
+    pub fn shows(&self, own: &Identity) -> bool {
+        self.own.credential() == own.credential()
+    }
+
     pub fn session(&self) -> u64 {
         session_of(&self.hello)
     }

@@ -330,7 +330,7 @@ fn only_the_copy_of_a_protected_message_leaves_the_one_preferred_path() {
 
 #[test]
 fn slight_loss_is_no_reason_to_leave_the_last_preferred_path() {
-    for (rtt, gap) in [(2, 5), (40, 20), (90, 20), (90, 200), (160, 20)] {
+    for (rtt, gap) in [(2, 5), (40, 20), (90, 20), (90, 200), (160, 20), (230, 50)] {
         let mut world = with_preference(rtt);
         world.link(4).faults = [Fault::CUT; 2];
         stream(&mut world, 2425, ms(gap), 2 * SECOND);

@@ -200,10 +200,10 @@ impl Peer {
                 has_answered: !record.is_failing() && record.passed >= since.max(Mono(1)),
                 is_awaited: state.awaited > 0 && record.missed < search.widened,
                 lost: record.lost,
-                owed: it.owed.max(record.owed()),
+                owed: it.owed.max(record.excused.owed()),
                 owed_by_suspects: match key == self.current() {
                     true => it.owed_by_suspects,
-                    false => it.owed_by_suspects.max(record.owed()),
+                    false => it.owed_by_suspects.max(record.excused.owed()),
                 },
                 is_lossy: record.lossy_since().is_some(),
                 used_at: state.used_at,

@@ -12,7 +12,7 @@ pub(super) struct Debt {
     /// In answers.
     owed: u16,
     /// When the packet left that began it.
-    pub since: Mono,
+    since: Mono,
     /// The answers since the latest loss, or the losses since the latest answer.
     answers: u8,
     pub misses: u8,
@@ -24,7 +24,12 @@ impl Debt {
         f32::from(self.owed) / f32::from(STRIKE)
     }
 
-    /// The same, if it is too old for a stall. What passes nothing is soon no longer tried, so it counts as the worst.
+    /// Since when it has grown to be too much for chance.
+    pub fn heavy_since(&self) -> Option<Mono> {
+        (self.lost() >= STRIKES.into()).then_some(self.since)
+    }
+
+    /// In packets, if it is too old for a stall. What passes nothing is soon no longer tried, so it counts as the worst.
     pub fn lasting(&self, now: Mono) -> f32 {
         match self.owed == 0 || now - self.since < GRACE {
             true => 0.0,

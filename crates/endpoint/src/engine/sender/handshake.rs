@@ -19,7 +19,7 @@ use super::{Context, PROMISE, Sender, SessionKey};
 use crate::engine::channel::Greeting;
 use crate::engine::{LINGER, SENDER_IDLE};
 use crate::packet::Prefix;
-use crate::session::{Authorities, HandshakeError};
+use crate::session::{Authorities, HandshakeError, Identity};
 use crate::{Address, EndpointId, Event, NotSent, Refusal, Unknown};
 
 /// The wait for a welcome while no message needs it. Sessions are opened ahead of need by the
@@ -41,6 +41,8 @@ pub(super) struct Hello {
     pub refused: Option<Sent>,
     pub attempts: u8,
     pub first_at: Mono,
+    /// When the greeting was made.
+    greeted_at: Mono,
     /// When the last attempt counts as lost, and when the next is due if no message waits.
     overdue_at: Mono,
     leisure_at: Mono,
@@ -52,10 +54,11 @@ impl Hello {
         self.overdue_at
     }
 
-    /// Either end's credential has failed, so a later handshake must have them as they are by then. Most rungs
-    /// keep their greeting, so that a forger cannot void every welcome. Returns whether this one is dropped.
-    fn forget_credentials(&mut self) -> bool {
-        self.greeting.take_if(|_| self.attempts > 3 && self.attempts % 2 == 1).is_some()
+    /// Either end's credential is said to have failed, so a later handshake must have them as they are by then.
+    /// That may be forged, so a greeting first has time for its welcome on any path, unless the `own` credential
+    /// has changed. Returns whether it is dropped.
+    fn forget_credentials(&mut self, own: &Identity, now: Mono) -> bool {
+        self.greeting.take_if(|it| now - self.greeted_at >= PROMISE || !it.shows(own)).is_some()
     }
 }
 
@@ -288,7 +291,7 @@ impl Sender {
             let greeting =
                 Greeting::new(&cx.endpoints[from].identity, *from, to.endpoint, replaces);
             cx.by_id.insert(greeting.id(), key);
-            hello.greeting = Some(greeting);
+            (hello.greeting, hello.greeted_at) = (Some(greeting), now);
         }
         let (rung, is_refused) = (hello.attempts, hello.obstacle.is_some());
         let rto = cx.paths[current].rtt.rto(&cx.rtt, now);
@@ -317,23 +320,22 @@ impl Sender {
         authorities: &mut Authorities,
     ) -> Option<()> {
         let (key, now) = (*self.cx.by_id.get(&prefix.session)?, self.cx.now);
-        let to = self.cx.sessions[key].to;
-        let Some(hello) = self.hello(key) else { return Some(()) };
+        let Session { from, to, ref mut stage, .. } = self.cx.sessions[key];
+        let Stage::Greeting(hello) = stage else { return Some(()) };
         let (channel, knows_replaced) =
             match hello.greeting.as_mut()?.finish(body, to, trust, authorities, now) {
                 Ok(welcome) => welcome,
                 Err(HandshakeError::Damaged) => return None,
                 Err(error) => {
                     hello.obstacle = Some(NotSent::Unverified(error.to_string()));
-                    if hello.forget_credentials() {
+                    if hello.forget_credentials(&self.cx.endpoints[&from].identity, now.mono) {
                         self.cx.by_id.remove(&prefix.session);
                     }
                     return None;
                 }
             };
-        let hello = std::mem::take(hello);
+        let hello = std::mem::take(&mut **hello);
         let Hello { first_at, attempts, .. } = hello;
-        let Session { from, to, .. } = self.cx.sessions[key];
         let connected = Event::Connected { from, to, result: Ok(channel.id()) };
         self.cx.out.events.extend(hello.connects.iter().map(|_| connected.clone()));
         let cx = &mut self.cx;
@@ -376,7 +378,9 @@ impl Sender {
                 if refusal == Refusal::Busy {
                     peer.turned_away_at = self.cx.now.mono;
                 }
-                if refusal == Refusal::Untrusted && hello.forget_credentials() {
+                let own = &self.cx.endpoints[&session.from].identity;
+                if refusal == Refusal::Untrusted && hello.forget_credentials(own, self.cx.now.mono)
+                {
                     self.cx.by_id.remove(&prefix.session);
                 }
             }

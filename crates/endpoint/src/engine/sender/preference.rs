@@ -94,7 +94,8 @@ impl Peer {
             || self.is_searching() && shared.iter().all(|it| !it.has_answered);
         // On a long path no rate is measured within promise 4's second.
         let is_far = self.current().is_some() && self.rto(cx) > RETRY;
-        let is_lossy = |it: &Judged| it.is_lossy || is_far && it.is_convicted();
+        let is_judged = |it: &Judged| is_far && it.is_convicted() && usize::from(it.lost) > FEW;
+        let is_lossy = |it: &Judged| it.is_lossy || is_judged(it);
         let delivers = |it: &Judged| !is_silent && !it.is_noticed && !is_lossy(it);
         // Only the round trips of packets count that left `from` then on.
         let is_quick = |it: &Judged, from: Mono| {
@@ -126,7 +127,7 @@ impl Peer {
         };
         // A heavy loss has been in doubt from its start. A notice is only a doubt too: a router's stall brings one.
         let lossy_since = |it: &Judged| cx.paths[it.key?].record.lossy_since();
-        let hopes = shared.iter().filter(|it| !(is_far && it.is_convicted() && it.is_barred()));
+        let hopes = shared.iter().filter(|it| !(is_judged(it) && it.is_barred()));
         let last_hope = hopes.map(|it| lossy_since(it).map_or(since, |it| it.min(since))).max();
         let since = last_hope.unwrap_or(since);
         let has_spare = shared.iter().filter(|it| !it.is_noticed).count() > 1;

@@ -8,7 +8,7 @@ use super::PROMISE;
 use super::debt::Debt;
 use super::estimate::speaks_for;
 use super::rtt::LEAST_MARGIN;
-use super::tuning::{FORGOTTEN, PROOF, STRIKES};
+use super::tuning::{FORGOTTEN, PROOF};
 
 /// All times are when a packet left.
 #[derive(Clone, Copy, Default)]
@@ -27,6 +27,8 @@ pub(super) struct Record {
     pub run: u8,
     /// What it has lost beyond chance.
     debt: Debt,
+    /// The same at reported queues, for which no part is blamed.
+    pub excused: Debt,
     /// When it last lost a reply twice over. No probe clears it of that, since a probe's receipt is short.
     pub lost_reply_at: Option<Mono>,
     /// Its round trip of late, and the least since it was compared with another path.
@@ -43,22 +45,12 @@ impl Record {
 
     /// Since when it has lost too much for chance.
     pub fn lossy_since(&self) -> Option<Mono> {
-        (self.debt.lost() >= STRIKES.into()).then_some(self.debt.since)
-    }
-
-    /// The answers that would make up for the losses that no part has been blamed for.
-    pub fn owed(&self) -> u32 {
-        if self.lost == 0 { self.debt.owed() } else { 0 }
+        self.debt.heavy_since()
     }
 
     /// Counts the loss of a packet that left at `sent`.
     pub fn count_loss(&mut self, sent: Mono) {
         (self.lost, self.run) = (self.lost.saturating_add(1), 0);
-        self.owe(sent);
-    }
-
-    /// The same, for its rate of loss alone.
-    pub fn owe(&mut self, sent: Mono) {
         self.debt.miss(sent, false);
     }
 
@@ -87,6 +79,7 @@ impl Record {
         self.run = self.run.saturating_add((sent > self.passed).into());
         if sent > self.passed {
             self.debt.pass();
+            self.excused.pass();
         }
         self.passed_size = if sent > self.passed { size } else { size.max(self.passed_size) };
         self.passed = sent;

@@ -86,13 +86,10 @@ impl Peer {
     /// Counts a loss at a reported queue. Its limit ends the losses of a real one, so the report is no
     /// excuse for a heavy loss that lasts, unless there is no other path.
     fn believes_the_queue(&self, sent: &Sent, cx: &mut Context) -> bool {
-        let record = &mut cx.paths[sent.path].record;
-        let has_lasted = record.lossy_since().is_some_and(|since| sent.at - since >= GRACE);
-        if has_lasted && cx.routes.all[self.route].candidates.len() > 1 {
-            return false;
-        }
-        record.owe(sent.at);
-        true
+        let excused = &mut cx.paths[sent.path].record.excused;
+        let has_lasted = excused.heavy_since().is_some_and(|since| sent.at - since >= GRACE);
+        excused.miss(sent.at, false);
+        !has_lasted || cx.routes.all[self.route].candidates.len() == 1
     }
 
     /// Queues a piece that was sent in vain, if it is still needed.
