@@ -300,7 +300,7 @@ impl Peer {
                 |it: &Sent| it.at + slow > now + fast + RETRY || has_failed && it.losses() > 0;
             self.recall(|sent| sent.path == left && is_beaten(sent), cx);
             if cx.paths[left].record.is_failing() {
-                self.steering.trials.relapse(now);
+                self.steering.trials.relapse(left, now);
             }
             self.log("the peer moves", Some(path), cx);
         }

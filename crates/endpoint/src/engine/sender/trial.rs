@@ -28,8 +28,8 @@ pub(super) struct Trials {
     /// The hold-down: how long it was last, and when it ends. Each failure doubles it.
     held_for: Duration,
     failed_at: Mono,
-    /// When a path last passed, and the longest hold-down that had led up to that.
-    passed: Option<(Mono, Duration)>,
+    /// The path that passed last, when it did, and the hold-down before that.
+    passed: Option<(PathKey, Mono, Duration)>,
 }
 
 impl Trials {
@@ -56,20 +56,12 @@ impl Trials {
     }
 
     /// The peer leaves a path that is failing. If it has only lately returned there, the trial has failed after all.
-    pub fn relapse(&mut self, now: Mono) {
-        if let Some(held_for) = self.take_recent_pass(now) {
-            self.paths.clear();
-            self.hold_down(held_for.max(self.held_for), now);
+    pub fn relapse(&mut self, path: PathKey, now: Mono) {
+        if let Some((_, at, held_for)) = self.passed.take_if(|it| it.0 == path)
+            && now - at < UNCONFIRMED
+        {
+            self.hold_down(held_for, now);
         }
-    }
-
-    fn pass(&mut self, now: Mono) {
-        let earlier = self.take_recent_pass(now).unwrap_or_default();
-        self.passed = Some((now, std::mem::take(&mut self.held_for).max(earlier)));
-    }
-
-    fn take_recent_pass(&mut self, now: Mono) -> Option<Duration> {
-        self.passed.take().filter(|it| now - it.0 < UNCONFIRMED).map(|it| it.1)
     }
 
     fn hold_down(&mut self, before: Duration, now: Mono) {
@@ -162,7 +154,10 @@ impl Peer {
         let trials = &mut self.steering.trials;
         let going = paths.iter().find(|it| it.key.is_some_and(|key| trials.has(key)));
         match going.filter(|_| trials.is_leisurely && is_leisurely) {
-            Some(it) if wanted.iter().all(|other| other.place != it.place) => trials.pass(now),
+            Some(it) if wanted.iter().all(|other| other.place != it.place) => {
+                let held_for = std::mem::take(&mut trials.held_for);
+                trials.passed = it.key.map(|key| (key, now, held_for));
+            }
             Some(it)
                 if it.owed > 0
                     || it.is_noticed
