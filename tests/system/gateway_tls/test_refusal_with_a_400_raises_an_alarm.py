@@ -3,12 +3,10 @@
 Control: the server takes the payment, and there is no alarm.
 """
 
-import pytest
-
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.tls import Certificate, TlsApplication, saved
-from harness.verdict import Fault, judge
+from harness.verdict import judge, need
 
 
 def answer(delivery):
@@ -16,7 +14,6 @@ def answer(delivery):
     return 200 if CONTROL or delivery.key.startswith("warm") else 400
 
 
-@pytest.mark.xfail(raises=Fault, reason="WG-7: /health is ok while nginx refuses the gateway's certificate")
 def test_refusal_with_a_400_raises_an_alarm() -> None:
     start_network()
     root, alice, bob = Certificate("root"), Gateway("alice"), Gateway("bob", start=False)
@@ -27,4 +24,6 @@ def test_refusal_with_a_400_raises_an_alarm() -> None:
     bob.start()
     alice.warm(bob)
     reply, (status, text) = alice.post(bob, "payment", timeout=5), bob.health()
+    alice.warm(bob)
+    need("400" not in bob.health()[1], "the alarm should end with the next payment")
     judge((reply.status == 200) != (status == 200), f"the payment is {reply}, and /health says {text}")

@@ -299,6 +299,13 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
         Err(Failure::Unseen(why)) => Answer::NotTaken(Why::Unreachable, why.clone()),
         Err(Failure::Unanswered(why)) => Answer::Unanswered(why.clone()),
     };
+    match (&result, &answer) {
+        (Ok(_), Answer::NotTaken(Why::Unreachable, why)) => {
+            application.note_reply(Some(why.clone()))
+        }
+        (Ok(_), _) => application.note_reply(None),
+        (Err(_), _) => {}
+    }
     drop(request);
     gateway.answers.add(job, answer);
     if let Ok(answer) = result {
