@@ -26,6 +26,8 @@ const ROUNDS: u32 = 4;
 const MOST_QUEUE: Duration = Duration::from_millis(DEFAULT_TIMEOUT.as_millis() as u64 / 2);
 /// A request may take longer than any before it by so much, by chance.
 const CHANCE: f64 = 0.1;
+/// Requests that begin so close together may reach the application in any order, each on its own connection.
+const MOST_RACE: Duration = Duration::from_millis(50);
 /// An answer that takes under this part of a slow one may have needed no worker, as if refused at the door.
 const TRIFLE: u32 = 3;
 /// What answers have shown is forgotten once all open requests have been replaced so often without it.
@@ -94,8 +96,14 @@ impl Pace {
 
     /// There is a `sample` if the application has worked on it.
     pub fn end(&mut self, ticket: Ticket, sample: Option<Sample>, now: Mono) {
-        let served = self.queue.end(ticket, sample.is_some(), now);
-        let Some(sample @ Sample { began, took, had, open }) = sample else { return };
+        let earliest = sample.map(|it| {
+            self.queue.earliest(ticket, it.began - it.took.mul_f64(CHANCE).min(MOST_RACE))
+        });
+        let served = self.queue.end(ticket, earliest, now);
+        let Some((sample @ Sample { began, took, had, open }, ticket)) = sample.zip(earliest)
+        else {
+            return;
+        };
         self.begun.insert(self.begun.partition_point(|it| it.began <= began), sample);
         if self.begun.len() > SAMPLES {
             self.begun.pop_front();

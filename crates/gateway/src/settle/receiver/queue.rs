@@ -56,11 +56,24 @@ impl Queue {
         Ticket { number: self.last_begun, open: self.len() }
     }
 
-    /// Returns for how long it has had a worker, or the oldest has if that is longer.
-    pub fn end(&mut self, Ticket { number, .. }: Ticket, is_answered: bool, now: Mono) -> Duration {
+    /// The earliest place that a request can have had at the application. Those that began `since` then raced it there.
+    pub fn earliest(&self, ticket: Ticket, since: Mono) -> Ticket {
+        let rivals =
+            self.requests.range(..ticket.number).rev().take_while(|(_, it)| it.began > since);
+        Ticket { number: rivals.last().map_or(ticket.number, |(&number, _)| number), ..ticket }
+    }
+
+    /// Returns for how long it has had a worker, or the oldest has if that is longer. If it is `answered`, that has
+    /// its earliest place.
+    pub fn end(
+        &mut self,
+        Ticket { number, .. }: Ticket,
+        answered: Option<Ticket>,
+        now: Mono,
+    ) -> Duration {
         let own = self.requests.remove(&number).expect("a request ends once").served;
         let oldest = self.requests.values_mut().next().map(|it| *it.served.get_or_insert(now));
-        if is_answered {
+        if let Some(Ticket { number, .. }) = answered {
             self.last_answered = self.last_answered.max(number);
         }
         now - own.into_iter().chain(oldest).min().unwrap_or(now)
