@@ -1,10 +1,10 @@
-# WG-2, WG-3, WG-6: Two more ways to the wrong log, and a note that stopped a start
+# WG-2, WG-3, WG-6, WG-8: More ways to the wrong log, and a note that stopped a start
 
 - **Found by** a model tester of the second fix of [LG-2](lg-2-successor-began-an-empty-log.md).
 - **Showed as** `not_sent` for a paid key, from the original of a moved log when `--state` was left out (WG-2), and from a successor with a mistyped `--state` that started just before the last gateway stopped (WG-3).
   Another user's note gave "Permission denied" (WG-6).
 - **Cause.** The notes were read only if no log fitted, and only before the wait for the sockets.
-- **Fix.** A log is refused if a later copy of it fits too. The check for a new log is made once the sockets are taken, and no longer excuses a busy log: at first it did, and took one whose gateway was exiting for another's. Notes that only another user may read are passed over.
-- **Not chosen.** Refusing any log that another has followed at its addresses would stop a standby that takes turns with its own log.
+- **Fix.** A log is refused if one with a later id fits too. The check for a new log is made once the sockets are taken, and no longer excuses a busy log: at first it did, and took one whose gateway was exiting for another's. Notes that only another user may read are passed over.
+- **A wrong guess.** At first only a copy counted, which missed a log that `--new-log` had begun (WG-8, `gateway_log/test_log_that_a_new_one_replaced_is_not_taken.py`).
 - **Test.** `gateway_log/test_replaced_log_is_not_taken_again.py` and `gateway_log/test_another_users_note_stops_no_start.py`.
 - **Limit.** The copy must be readable. With `--state` left out and its disk not mounted, the original is taken.

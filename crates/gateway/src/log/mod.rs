@@ -148,10 +148,10 @@ pub enum LogError {
     )]
     Elsewhere(PathBuf),
     #[error(
-        "the log in {} was replaced by its copy in {}; name that with --state, or else start once with --new-id",
-        folder.display(), copy.display()
+        "the log in {} was replaced by the one in {}; name that with --state, or else start once with --new-id",
+        folder.display(), later.display()
     )]
-    Replaced { folder: PathBuf, copy: PathBuf },
+    Replaced { folder: PathBuf, later: PathBuf },
     #[error("{} holds a log already; leave --new-log out", .0.display())]
     NotNew(PathBuf),
     #[error(

@@ -132,16 +132,18 @@ impl Place<'_> {
         fitting.map_or(Ok(()), |folder| Err(LogError::Elsewhere(folder)))
     }
 
-    /// Checks that no copy of the log in `folder` has taken its place.
+    /// Checks that no later log has taken the place of the one in `folder`. Without a fixed address, only a copy can.
     fn check_latest(&self, folder: &Path, owner: &Owner) -> Result<(), LogError> {
         // One that cannot be read is refused when it is opened.
         let head = |folder: &Path| Head::read(&Folder::unlocked(folder).ok()?).ok()?;
         let Some(own) = head(folder).filter(|_| !self.is_copy) else { return Ok(()) };
         let is_later = |it: &PathBuf| {
-            head(it).is_some_and(|it| it.secret == own.secret && it.since > own.since)
+            head(it).is_some_and(|it| {
+                (!owner.is_loose() || it.secret == own.secret) && it.since > own.since
+            })
         };
         match self.fitting(owner)?.into_iter().find(is_later) {
-            Some(copy) => Err(LogError::Replaced { folder: folder.to_owned(), copy }),
+            Some(later) => Err(LogError::Replaced { folder: folder.to_owned(), later }),
             None => Ok(()),
         }
     }

@@ -244,6 +244,8 @@ fn a_key_whose_arbiter_has_gone_stays_unknown_until_its_senders_operator_settles
     let (lab, application) = (Lab::up(SMALL), Application::start("127.0.0.1:0", |_| 500));
     let (socket, mut alice) = (fixed_socket(&lab, BOB), Gateway::start(&lab, ALICE, &[]));
     let start_bob = |state: &str, more: &[&str]| {
+        // As on another machine, which knows of no other log.
+        let _ = std::fs::remove_dir_all(lab.net(BOB).join("data/payments/elsewhere"));
         let state = lab.scratch(state).display().to_string();
         bob(&lab, &application, &[&["--bind", &socket, "--state", &state], more].concat())
     };
@@ -252,7 +254,7 @@ fn a_key_whose_arbiter_has_gone_stays_unknown_until_its_senders_operator_settles
     eventually(20, "it arrives", || !application.requests().is_empty());
     drop(first);
     // Neither a new log nor a new ledger knows what the application did with it.
-    for (state, more) in [("new", &["--new-log"][..]), ("lost", &["--ledger", "books"])] {
+    for (state, more) in [("new", &[][..]), ("lost", &["--ledger", "books"])] {
         let _successor = start_bob(state, more);
         assert_eq!(alice.void("key?wait=3"), "unknown");
     }
