@@ -109,6 +109,25 @@ fn a_second_copy_does_not_take_the_void_of_the_first_for_the_last_word() {
     }
 }
 
+/// The manual has the operator settle such keys first.
+#[test]
+#[should_panic(expected = "decided twice")]
+fn known_issue_a_released_message_is_not_booked_again_beside_an_instance_that_was_added_later() {
+    let mut world = World::calm(1, |_, _| 0.01);
+    let backup = world.back_up_stored(1);
+    world.clients.get_mut(&(0, 0)).unwrap().to.push(world.receivers[1].address);
+    world.request((0, 0), Asked::Post(None), SECOND);
+    world.run_for(20 * SECOND);
+    assert_eq!(world.books.look_up((0, 0)), State::Acknowledged);
+    assert!(world.books.judge().is_ok());
+    world.unreachable = None;
+    world.restore_sender(backup);
+    world.release_all();
+    world.run_for(20 * SECOND);
+    assert_eq!(world.record((0, 0)).unwrap().state, State::Acknowledged);
+    world.books.judge().unwrap();
+}
+
 /// The original runs on amid faults after its backup, and so does the copy. Returns how many the copy has sent.
 fn trial(seed: u64) -> Result<usize, String> {
     let mut world = World::new(seed, seed.is_multiple_of(2), 100 * QUIET);
