@@ -18,5 +18,6 @@ The system test still failed 3 runs of 400, and 29 more took over 10 s in place 
 - **Registration hung up.** Its reply waited behind the long message for 5 s, so it closed the connection, and the message was lost with it.
   The new handshakes then filled the line: one run lost ten connections in 32 s. Registration now waits while a long message arrives, for up to 60 s.
 - **Wrong guess.** We took the first for the whole cause. With it alone mended, one run of 324 failed, and all but two of those over 10 s had lost their connection.
+- **Measured.** With both, none of 600 runs failed, at a load of 50 on 32 cores. Five took over 10 s, and the longest 12.3 s.
 - **Left.** Rival handshakes are not paced by what a line carries, so a connection that is lost on a full thin line is slow to return.
 - **Tests.** `a_set_that_comes_late_is_taken_once_and_dated_from_its_own_question`, `a_core_is_not_left_for_an_unanswered_registration_while_a_long_message_arrives`.
