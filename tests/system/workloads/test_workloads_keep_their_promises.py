@@ -31,10 +31,12 @@ def play(name: str, known: Collection[str] = (), is_timed: bool = FULL) -> None:
     judge(broken if is_timed else broken & UNTIMED, words, words)
 
 
+@pytest.mark.full_only
 def test_continents() -> None:
     play("small/continents")
 
 
+@pytest.mark.full_only
 def test_hostile_border() -> None:
     play("small/hostile-border")
 
@@ -48,6 +50,7 @@ def test_overload_cut() -> None:
     play("small/overload-cut", is_timed=False)
 
 
+@pytest.mark.full_only
 def test_protected() -> None:
     play("small/protected")
 
