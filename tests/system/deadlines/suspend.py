@@ -32,7 +32,11 @@ def pay_during_suspend(hidden_from: str, may_be_late: bool = False) -> tuple[boo
     if not CONTROL:
         slept.set(10)
     bob.signal("CONT")
-    if (delivery := wait_for(lambda: application.got(key), 5)) and not may_be_late:
-        return True, f"expected no delivery; it came {delivery.at - began - 1:.1f} s after the deadline"
+    delivery = wait_for(lambda: application.got(key), 5)
     slept.set(0)
-    return judge_outcome(alice.outcome(key, 30) if told == "unknown" else told, application, key)
+    is_false, words = judge_outcome(alice.outcome(key, 30) if told == "unknown" else told, application, key)
+    need(sum(it.key == key for it in application.deliveries) <= 1, "it was delivered twice")
+    if delivery and not may_be_late:
+        need(not is_false, words)
+        return True, f"expected no delivery; it came {delivery.at - began - 1:.1f} s after the deadline"
+    return is_false, words

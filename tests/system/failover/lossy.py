@@ -82,4 +82,11 @@ def judge_returns(links, report, stall):
         f"there, at most {max(times, default=0):.1f} s after; the lab counts {broken} breaks; the slowest message took "
         f"{report['delay_ms']['max']:.0f} ms; the machine's longest stall was {stall * 1000:.0f} ms"
     )
+    for harm in "lost", "duplicated", "corrupted":
+        need(not report["messages"][harm], f"messages were {harm}: {report['messages']}")
+    for promise in "listed_networks_only", "policy_respected":
+        need(not report["promises"][promise]["broken"], f"{promise} is broken too: {report['promises'][promise]}")
+    sent, paid = report["messages"]["offered"], report["messages"]["delivered"]
+    words += f"; {paid} of {sent} messages arrived"
+    need(paid >= 0.75 * sent and len(times) <= 0.2 * sent, f"it got much worse: {words}")
     judge(late and broken, words, words)

@@ -15,7 +15,7 @@ from harness.bank import last_outcomes
 from harness.gateways import Gateway, start_network
 from harness.payer import Payer, at_rate, numbered
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import Fault, judge, need
 
 FIRST_WINDOW = 10
 
@@ -29,13 +29,18 @@ async def check(asking):
                 time.sleep(1)
         return 204
 
-    bob = Gateway("bob", Application(answer))
+    books = Application(answer)
+    bob = Gateway("bob", books)
     payer, asker = Payer(Gateway("alice"), bob), Payer(Gateway(asking), bob)
     queries = asyncio.create_task(at_rate(50, numbered(0 if CONTROL else 300, "query"), asker.post))
     await asyncio.sleep(4)
     await asyncio.gather(*(await at_rate(2000, numbered(100), payer.post)).values())
     await asyncio.gather(*(await queries).values())
     outcomes = last_outcomes(payer.told)
+    keys = [it.key for it in books.deliveries]
+    need(len(set(keys)) == len(keys), "a message was delivered twice")
+    for key, replies in (payer.told | asker.told).items():
+        need(replies[-1][0] != ("not_sent" if books.has(key) else "acknowledged"), f"{key} is falsely {replies}")
     return outcomes["unknown"] > FIRST_WINDOW, f"the batch: {dict(outcomes)}"
 
 

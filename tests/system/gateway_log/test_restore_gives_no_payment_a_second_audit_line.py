@@ -17,8 +17,8 @@ from harness.verdict import Fault, judge, need
 @pytest.mark.xfail(raises=Fault, reason="OR-3: after a restore, a payment has two acknowledged lines with two ids")
 def test_restore_gives_no_payment_a_second_audit_line() -> None:
     start_network()
-    audit = WORK / "audit"
-    alice, bob = Gateway("alice", audit=audit, state=WORK / "log"), Gateway("bob", Application(), start=False)
+    audit, books = WORK / "audit", Application()
+    alice, bob = Gateway("alice", audit=audit, state=WORK / "log"), Gateway("bob", books, start=False)
     target = alice.target(bob, deadline=time.time() + 86400, wait="0")
     need(alice.ask("POST", target, {"Idempotency-Key": "stored"}).status == 202, "it was not stored")
     alice.stop()
@@ -34,4 +34,6 @@ def test_restore_gives_no_payment_a_second_audit_line() -> None:
     need(alice.outcome("stored", wait=30) == "acknowledged", "its verdict did not come")
     alice.stop()
     ids = {it["id"] for it in audit_lines(audit) if it["outcome"] == "acknowledged"}
+    need(len(books.deliveries) == 1, "it was paid twice")
+    need(1 <= len(ids) <= 2, f"it has no line, or over two: {sorted(ids)}")
     judge(len(ids) != 1, f"one payment has acknowledged lines with the ids {sorted(ids)}")

@@ -59,7 +59,10 @@ def test_no_link_stays_blamed_after_a_rolling_restart() -> None:
             router.start()
             wait("the router", router.is_ok)
         time.sleep(35)
-        if alarms := [it for it in map(Gateway.health, payers) if "messages get lost" in it]:
+        alarms = [it for it in map(Gateway.health, payers) if "messages get lost" in it]
+        for payer in payers:
+            wait("a payment after the restarts", lambda: payer.pays(payee))
+        if alarms:
             fault(f"35 s later, {len(alarms)} of {len(payers)} gateways say: {alarms[0]}")
         for payer in payers:
             payer.is_paying = False

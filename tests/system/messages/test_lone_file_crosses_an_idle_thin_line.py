@@ -10,7 +10,7 @@ import pytest
 
 from harness.lab import Network
 from harness.setting import CONTROL, WORK
-from harness.verdict import Fault, fault, held
+from harness.verdict import Fault, fault, held, need
 
 COMMANDS, FILES, SCALE = 8, 4, 10 if CONTROL else 1
 
@@ -19,13 +19,18 @@ COMMANDS, FILES, SCALE = 8, 4, 10 if CONTROL else 1
 def test_lone_file_crosses_an_idle_thin_line() -> None:
     network, file, lines = Network(alice_mbit=SCALE), WORK / "file", []
     file.write_bytes(os.urandom(150_000 * SCALE))
-    receiver = network.recv()
+    receiver = network.recv("--out", WORK / "inbox")
     for _ in range(COMMANDS):
         send = network.send(receiver.address, *[file] * FILES, "--timeout", 5)
         send.wait()
         lines += send.said().splitlines()
         if send.wait():
             break
+    saved = [it.read_bytes() for it in (WORK / "inbox").glob("[0-9]*")]
+    paid, in_doubt = (sum(outcome in it for it in lines) for outcome in (": acknowledged", ": outcome unknown"))
+    need(paid <= len(saved) <= paid + in_doubt, f"{len(saved)} files came, and the sender says {lines}")
+    need(set(saved) <= {file.read_bytes()}, "a file was damaged")
+    need(paid or not network.send(receiver.address, file, "--timeout", 50).wait(), "no file crosses even in 50 s")
     if failed := [it.split(": ", 1)[1].split(";")[0] for it in lines if ": acknowledged" not in it]:
         fault(f"{len(failed)} of {len(lines)} files failed: {failed}")
     held(f"all {len(lines)} files were acknowledged")

@@ -24,7 +24,8 @@ def answer(delivery):
 
 def check():
     (policy := Path("policy.yaml").resolve()).write_text(f'acl: ["- {MEMBERS["core2"]}", "+"]\n')
-    alice, bob = Gateway("alice"), Gateway("bob", Application(answer), policy=policy)
+    books = Application(answer)
+    alice, bob = Gateway("alice"), Gateway("bob", books, policy=policy)
     need(alice.pay(bob, "first", timeout=20).body["answer"].get("body"), "the policies should share a path")
     if not CONTROL:
         cut(2)
@@ -34,14 +35,17 @@ def check():
     wrong, until, n = {}, time.monotonic() + 8, 0
     while time.monotonic() < until:
         n += 1
-        got = alice.post(bob, f"payment-{n}").body.get("answer") or {}
+        reply = alice.post(bob, key := f"payment-{n}")
+        need(reply.outcome != ("not_sent" if books.has(key) else "acknowledged"), f"{key} is falsely {reply}")
+        got = reply.body.get("answer") or {}
         if got.get("missing") == "no_shared_path":
-            wrong[f"payment-{n}"] = got["reason"]
+            wrong[key] = got["reason"]
         time.sleep(0.5)
     if wrong:
         heal()
         time.sleep(5)
         say(f"5 s after the repair: {alice.ask('GET', f'/v1/messages/{min(wrong)}?wait=5').body['answer']}")
+    need(len({it.key for it in books.deliveries}) == len(books.deliveries), "a payment was delivered twice")
     return bool(wrong), f"{len(wrong)} of {n} answers are put down to the policies {set(wrong.values()) or ''}"
 
 

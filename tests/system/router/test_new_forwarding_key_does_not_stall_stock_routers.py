@@ -13,7 +13,8 @@ import pytest
 from harness.library import Flow
 from harness.machines import Network, Node
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge_faults
+from harness.timing import wait
+from harness.verdict import Fault, judge_faults, need
 
 
 def start_stock(router: Node) -> None:
@@ -55,5 +56,11 @@ def test_new_forwarding_key_does_not_stall_stock_routers() -> None:
         time.sleep(3)
         drain(*then_drained)
     outcomes = flow.stop()
+    payer.first_payment(till)
+    wait("the till's record of a later payment", lambda: max(till.received) > max(flow.numbers))
     told = f"{dict(outcomes)}, the slowest in {flow.slowest():.2f} s"
+    false = [it for it in flow.numbers if payer.ends[it][0] == ("not_sent" if it in till.received else "acknowledged")]
+    need(not false, f"{len(false)} outcomes are false: {told}")
+    # The stall of 4 s is near the messages' timeout, so on a busy machine some may end with it.
+    need(outcomes["acknowledged"] >= 0.5 * outcomes.total(), f"it got much worse: {told}")
     judge_faults((outcomes["acknowledged"] < outcomes.total() or flow.slowest() > 1) and told, told)

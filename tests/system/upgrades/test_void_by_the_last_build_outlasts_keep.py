@@ -37,4 +37,6 @@ def test_void_by_the_last_build_outlasts_keep() -> None:
             file.write(struct.pack("l", ahead))
         time.sleep(4)
     reply = alice.post(bob, "voided", deadline=deadline)
+    need(len(books.deliveries) <= 1, "it was paid twice")
+    need(reply.outcome != ("not_sent" if books.has("voided") else "acknowledged"), f"it is falsely {reply}")
     judge_faults(books.has("voided") and f"the voided key is paid: {reply}", f"it gets {reply}")
