@@ -127,7 +127,7 @@ impl Record {
     }
 
     /// Checks that its send has ended, with an outcome that is true.
-    fn check_outcome(&self) -> Result<(), String> {
+    pub fn check_outcome(&self) -> Result<(), String> {
         match (self.settled.as_ref().map(|it| &it.outcome), self.delivered.len()) {
             (Some(Outcome::Acknowledged), 1)
             | (Some(Outcome::NotSent(_)), 0)

@@ -109,13 +109,18 @@ pub(super) fn conclude(
     };
     let spared: Vec<_> = flows.iter().map(|it| [it.0, it.1]).filter(can_avoid).collect();
     let judged = judge(&world, &spared, IsdAs::new(9, 9)).and_then(|worst_delay| {
-        for fault in hostile.iter().filter(|it| it.1.iter().any(Fault::is_heavy)) {
-            spared.iter().try_for_each(|&ends| moved_off(&world, ends, fault))?;
-        }
         let faults: Vec<_> = hostile.iter().map(|it| (it.0, it.1)).collect();
         if hostile.iter().all(|it| it.2 == hostile[0].2) {
             let all: Vec<_> = earlier.iter().chain(hostile).map(|it| (it.0, it.1)).collect();
             bound::check(&world, &spared, &Default::default(), &all)?;
+        }
+        // Last, and all of them, so that a test which puts up with one return excuses nothing else.
+        let mut returns = Vec::new();
+        for fault in hostile.iter().filter(|it| it.1.iter().any(Fault::is_heavy)) {
+            returns.extend(spared.iter().filter_map(|&ends| moved_off(&world, ends, fault).err()));
+        }
+        if !returns.is_empty() {
+            return Err(returns.join("; "));
         }
         Ok(Trial::of(&world, faults, worst_delay))
     });
@@ -163,8 +168,8 @@ fn moved_off(world: &World, ends: [IsdAs; 2], &(link, _, began): &Hostile) -> Re
         Some((first, last)) if last - first > LIMIT => {
             let [from, to] = ends;
             Err(format!(
-                "{from} to {to} lost a message at {first:?} and used link {link} {:?} later",
-                last - first
+                "{from} to {to} lost a message at {first:?} and used link {link} {} ms later",
+                (last - first).as_millis()
             ))
         }
         _ => Ok(()),

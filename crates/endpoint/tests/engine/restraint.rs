@@ -132,6 +132,8 @@ fn shares_of_a_full_line(count: u64, queue: u64) -> (Vec<usize>, usize) {
         world.run(SECOND / 10 / count as u32);
     }
     world.run(6 * SECOND);
+    assert_eq!(world.strays, 0);
+    world.messages.iter().for_each(|it| it.check_outcome().unwrap());
     let later = world.messages.len() - 200 * count as usize..world.messages.len();
     let is_paid = |&it: &usize| outcome(&world, it) == Outcome::Acknowledged;
     let share = |from: &IsdAs| {

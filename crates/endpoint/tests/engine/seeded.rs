@@ -43,11 +43,22 @@ fn three_routers_that_fall_silent_at_once_keep_the_promises() {
     assert!((10..18).all(|seed| trial_of(Trouble::Routers, seed).unwrap().resent > 0));
 }
 
+/// For a seed in which flows still return to a hostile link, though at `most` so many and within `latest_ms` of a loss.
+#[track_caller]
+fn assert_no_flow_returns(trouble: Trouble, seed: u64, most: usize, latest_ms: u64) {
+    let Err(broken) = trial_of(trouble, seed) else { return };
+    let after_ms = |words: &str| words.split(' ').nth(1).unwrap().parse::<u64>().unwrap();
+    let returns = Vec::from_iter(broken.split("used link ").skip(1).map(after_ms));
+    let is_known = (1..=most).contains(&returns.len()) && returns.iter().all(|&it| it <= latest_ms);
+    assert!(is_known, "it got worse: {broken}");
+    panic!("only the known returns: {broken}");
+}
+
 /// A known fault, of under one seed in 2,000: a few packets do not always show which link of a path is hostile.
 #[test]
-#[should_panic(expected = "used link")]
+#[should_panic(expected = "only the known returns")]
 fn no_flow_returns_to_one_of_several_hostile_links() {
-    trial_of(Trouble::Tangle, 4_007_965).unwrap();
+    assert_no_flow_returns(Trouble::Tangle, 4_007_965, 3, 3_000);
 }
 
 #[test]
@@ -82,9 +93,9 @@ fn flows_stay_off_a_lossy_carrier_amid_slight_loss_and_when_their_spares_are_cut
 
 /// RT-24 and RT-26, in about one seed of 100: a sound link runs up a debt beside hostile ones.
 #[test]
-#[should_panic(expected = "used link")]
+#[should_panic(expected = "only the known returns")]
 fn known_issue_no_flow_returns_to_a_lossy_carrier() {
-    trial_of(Trouble::CutSpares, 129).unwrap();
+    assert_no_flow_returns(Trouble::CutSpares, 129, 3, 10_000);
 }
 
 /// The sound path has answered since the loss, but over a second ago.

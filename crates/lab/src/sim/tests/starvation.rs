@@ -122,6 +122,7 @@ fn kn_2_new_paths_come_before_the_old_ones_end_on_a_starved_machine() {
     let stranded = without(&mut net);
     net.run(10, 0..1);
     assert_eq!(without(&mut net), 0);
+    assert!(5 * stranded <= routes.len(), "it got worse: {stranded} of {}", routes.len());
     assert_eq!(stranded, 0, "routes have no path");
 }
 
@@ -134,8 +135,14 @@ fn kn_7_routes_have_their_20_paths_again_22_s_after_new_keys_on_a_starved_machin
     let before = net.paths(&routes);
     net.world.roll_over(1, true);
     net.run(22, 50..200);
+    let count_short = |after: &[usize]| {
+        before.iter().zip(after).filter(|&(&had, &has)| had >= 20 && has < 20).count()
+    };
     let after = net.paths(&routes);
-    let short = before.iter().zip(after).filter(|&(&had, has)| had >= 20 && has < 20).count();
+    let (short, stranded) = (count_short(&after), after.iter().filter(|&&it| it == 0).count());
+    assert!(10 * stranded <= routes.len(), "it got worse: {stranded} routes have none");
+    net.run(40, 0..1);
+    assert_eq!(count_short(&net.paths(&routes)), 0, "they stay short on a calm machine");
     assert_eq!(short, 0, "routes are short of paths");
 }
 
