@@ -5,6 +5,7 @@ one of the two. Control: the BIC stays, and another moves.
 """
 
 import time
+from collections import Counter
 from itertools import count
 from pathlib import Path
 from threading import Event
@@ -17,7 +18,7 @@ from harness.gateways import MEMBERS, Gateway
 from harness.lab import ALICE, BOB, NORTH, SOUTH, Network
 from harness.setting import CONTROL
 from harness.timing import Later, tally
-from harness.verdict import Fault, judge
+from harness.verdict import Fault, judge, need
 from names.named import NAME, publish
 
 
@@ -29,7 +30,8 @@ def test_move_that_was_published_ahead_leaves_no_gap() -> None:
         Path(folder).symlink_to(network.net(member))
     for link in 1, 2:
         network.degrade(f"{ALICE}#{link}", "delay_ms: 40", hostile=False)
-    alice, bob, carol = Gateway("alice"), Gateway("bob", Application()), Gateway("carol", Application())
+    his, hers = Application(), Application()
+    alice, bob, carol = Gateway("alice"), Gateway("bob", his), Gateway("carol", hers)
     publish([bob], alice)
     tessa(f"name publish {NAME.address} {carol.address} --ahead --net carol")
     alice.warm(NAME)
@@ -48,4 +50,9 @@ def test_move_that_was_published_ahead_leaves_no_gap() -> None:
     done.set()
     payer.result()
     failed = [it.result().body.get("reason") for it in posts if it.result().status != 200]
+    booked = Counter(it.key for it in his.deliveries + hers.deliveries if it.whole_at)
+    for number, reply in enumerate(it.result() for it in posts):
+        allowed = {"acknowledged": [1], "not_sent": [0]}.get(reply.outcome, [0, 1])
+        need((times := booked[f"key-{number}"]) in allowed, f"a payment that was booked {times} times is {reply}")
+    need(2 * len(failed) < len(posts), f"it got much worse: {tally(failed)}")
     judge(failed, f"{len(failed)} of {len(posts)} payments failed in 4 moves: {tally(failed)}")
