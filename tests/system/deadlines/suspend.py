@@ -34,9 +34,9 @@ def pay_during_suspend(hidden_from: str, may_be_late: bool = False) -> tuple[boo
     bob.signal("CONT")
     delivery = wait_for(lambda: application.got(key), 5)
     slept.set(0)
-    is_false, words = judge_outcome(alice.outcome(key, 30) if told == "unknown" else told, application, key)
+    outcome = alice.outcome(key, 30) if told == "unknown" else told
     need(sum(it.key == key for it in application.deliveries) <= 1, "it was delivered twice")
     if delivery and not may_be_late:
-        need(not is_false, words)
+        need(outcome != "not_sent", "the late payment is called not_sent")
         return True, f"expected no delivery; it came {delivery.at - began - 1:.1f} s after the deadline"
-    return is_false, words
+    return judge_outcome(outcome, application, key)

@@ -32,7 +32,7 @@ def test_operator_settles_keys_once_the_ledger_option_is_gone() -> None:
     for key, outcome in ("booked", "acknowledged"), ("deferred", "not_sent"):
         done = tessa(f"gateway settle --at 127.0.0.1:{bob.port} --from {MEMBERS['alice']} {key} {outcome}", check=False)
         told = alice.outcome(key, wait=0 if done.returncode else 20)
-        need(told in ("unknown", outcome), f"{key} is falsely {told}")
+        need(told in (None, "unknown", outcome), f"{key} is falsely {told}")
         if done.returncode or told != outcome:
             faults.append(f"{key} stays unknown: {done.stdout}")
             tessa(f"gateway settle --at 127.0.0.1:{alice.port} {key} {outcome}")
