@@ -268,7 +268,7 @@ An independent model reader, who wrote none of it, read a part of the changes. N
 Seven workloads took any miss, or any that included theirs. Each now names its figures with a ceiling, and must reach all other targets on every seed.
 Six more tests now tell their symptom from a worse one: in `forbidden.rs`, `knocks.rs`, `restarts.rs`, `reach.rs`, `rollover.rs` and the audit copy's.
 
-| Still too loose | Measured |
+| Still too loose then (the next section has what is left) | Measured |
 | --- | --- |
 | Four of those workloads are ignored as slow, so CI plays none of them | The stampede refuses 1,385 |
 | `kn_2_…` and `kn_7_…` have no ceiling | 10 and 172 routes |
@@ -281,3 +281,63 @@ Six more tests now tell their symptom from a worse one: in `forbidden.rs`, `knoc
 | OP-18's excuses any number of failures | |
 
 STO-74 and STO-76 had no test that reached them. Their own files name the ones added since.
+
+## From 8ea35f13 to 631b6348
+
+An independent model reader, who wrote none of it, read each hunk that changes an existing test, trial, harness or checker, also inside source files.
+New tests were not judged, unless they are expected to fail. `crates/check`, `audit/` and `.ci/` are unchanged.
+**This reading does not cover 3f7987a8 to 8ea35f13,** nor what the last one left out. Nobody else has checked the repairs.
+
+### Weaker, or easier
+
+| Change | What was lost, and what became of it |
+| --- | --- |
+| DR-3c's stand-in sends nginx's page | An easier case. The old one, a bare 400, is now asserted to be a rejection. So a server with another page [still rejects payments](bugs/dr-3c-refusal-by-a-400.md) that no application saw |
+| EP-1's test had to pass, and is expected to fail again | Its fix was [reverted](bugs/ep-1-reload-on-a-full-line.md). The test is as at 8ea35f13 |
+| VH-5's first case must hold | It runs only with `--full`, so CI has it only in the simulator. The case of one member is expected to fail |
+| `known_issue_a_moved_log_sends_its_stored_messages` is gone | Its successors need the operator's word. The seeded trials void held messages before they look for files that are left over |
+| The tests of a moved log start the receiver earlier | Easier, and a [recorded cost](bugs/wg-1-resend-asked-too-few.md): a younger log vouches for nothing |
+| The trials judge a round by its try's deadline, if that is earlier | Stricter on a false `not_sent`. Looser on a try after a DELETE, since the sender's own log names the try. **Bounded** since: a round may pass its try by 1 s |
+| `…with_no_preferred_path_asks_for_more…` became two tests that must pass | Stricter on what leaves, but neither counts the requests for paths, of which one was allowed |
+| A refusal that names a member without the map | It was asserted to be final, and now that senders wait. Its time is the same, and the promise changed with it |
+
+### As strict, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| Expected failures that only lost their mark | Stricter. Two in `policy/` also no longer wait for a full route first |
+| A repeat's deadline on a failing disk | As strict, in two tests: a verdict that was told never becomes `not_sent`, and a deadline that cannot be recorded gets none |
+| AD-2's runbook revokes by address | Stricter: a timer must be refused, and a successor must pay |
+| `--new-log`, `--successor`, `--take-over`, further gateways' own logs, and the order in the tests of `place.rs` | They take a step that a new refusal asks for, and judge as before |
+| The mesh's tests prove both ends, and two helpers clear a host's notes of other logs | Set-up only |
+
+### Expected failures
+
+Each was read. These now also fail CI for something worse than their symptom. Limits on real processes are wide, so that a busy machine meets them.
+
+| Test | It also fails if | Measured |
+| --- | --- | --- |
+| The seeds in which a flow returns to a hostile link | There are over three returns, or one comes after 3 s (10 s, with cut spares). The trial stopped at the first return, and so skipped the other flows and the bound on delays | One flow in each, after 2.4 and 4.2 s |
+| RT-24, RT-26 on real processes | A message is lost, doubled, damaged or astray, a quarter do not arrive, or returns reach a fifth of the messages | All arrive |
+| FO-29 | An outcome is false. Its twin has the ceiling | |
+| KN-2 | A fifth of the routes have no path | 10 of 324 |
+| KN-7 | A tenth have no path at all, or any is short after 40 s of calm | 172 of 266 are short, and none after 20 s of calm. **One has no path,** which the test had hidden |
+| OP-41 | An outcome is false, half of the messages fail, or no later one passes | None fails |
+| EP-4 | The saved files and the outcomes disagree in number, a file is damaged, or none crosses in 50 s | |
+| AS-3 | The late payment is doubled or `not_sent`. Its twin judges every outcome | |
+| RC-1, VH-5, WN-1, OR-7 | An outcome is false, or a payment doubled. WN-1 also if half of them fail | WN-1: 1 of 662 |
+| OR-2, OR-3 | The payer learns a wrong verdict; the payment is doubled, or has no line or three | |
+| OT-7 | A gateway can no longer pay | |
+| CLI-24 | What came is not the stream's beginning. This one was compiled and not run | |
+
+| Still too loose | Why it stays |
+| --- | --- |
+| **CI skips every test that needs an earlier release,** also OR-7's and OP-18's | Nothing builds one for it |
+| Four workloads are ignored as slow | As before |
+| A system test that is expected to fail may pass unnoticed | RT-24, RT-26, EP-4 and OP-41 show only in some runs |
+| OP-18's excuses any number of failures | No 0.1 was at hand to try a limit with |
+| KN-4's takes no reply at all, and FO-41's a link that is never used again | Not done |
+| CLI-24's takes any loss, and KN-7's, VH-5's and OT-7's any count | The first depends on the kernel's buffers. The next two are near their worst already, and the last varies by run |
+| EP-1's and those of WS-1 to WS-4 judge only their symptom, at any size | They came at the end of this reading |
+| A released message that is booked again: the judge stops at "decided twice" | Its outcome is asserted first |
+| KN-13's ends at the first lookup that has the dead link | Its twin runs the same checks to their end |

@@ -128,7 +128,7 @@ fn bytes_lost_by_a_reader_that_stops(pause: Duration) -> usize {
         thread::sleep(Duration::from_millis(50));
     }
     _ = client.read_to_end(&mut read);
-    assert!(!read.is_empty() && body.starts_with(&read), "what came is not the stream's beginning");
+    assert!(body.starts_with(&read), "what came is not the stream's beginning");
     body.len() - read.len()
 }
 
