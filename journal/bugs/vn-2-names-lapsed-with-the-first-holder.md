@@ -6,4 +6,4 @@
 - **Fix.** It does so only while its routers find all links to the second down, and the second speaks for both while one stays up. [The design](../standing-in.md) has the options.
 - **Tests.** `tests/system/names/test_names_outlast_the_replicas_of_a_root_holder.py`, and for safety `test_second_root_holder_stands_in_for_no_former_owner.py`.
 - **Cost.** While the second's replicas are down and a link to it is up, no BIC moves or is withdrawn. First gifts go on. Across a partition a move takes 5 s longer.
-- **Left.** A domain with one root holder, or two without a direct link.
+- **Left.** A domain with one root holder, or two without a direct link. `test_names_outlast_the_replicas_of_the_only_root_holder.py` is expected to fail.
