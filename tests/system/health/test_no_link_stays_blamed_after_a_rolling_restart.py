@@ -16,7 +16,7 @@ from harness.pages import Pages, fetch
 from harness.process import Process
 from harness.setting import CONTROL, TESSA
 from harness.timing import Later, wait
-from harness.verdict import Fault, fault, held
+from harness.verdict import fault, held
 
 
 class Gateway(Process, Pages):
@@ -38,7 +38,6 @@ class Gateway(Process, Pages):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="OT-7: a sound link is avoided and reported for a minute after router restarts")
 def test_no_link_stays_blamed_after_a_rolling_restart() -> None:
     net = Network()
     house, alice, bob = (net.member(it, routers=2) for it in ("house", "alice", "bob"))

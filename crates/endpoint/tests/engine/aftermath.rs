@@ -311,3 +311,26 @@ fn a_flow_returns_ever_later_to_a_link_that_drops_in_bursts() {
     assert_all_delivered(&world, SECOND);
     assert!(hit <= 3, "it lost messages in {hit} of the last 10 bursts");
 }
+
+/// OT-7. The flow is back on its best path long before the notice about the other ends.
+#[test]
+fn a_spare_link_that_lost_packets_and_was_noticed_is_cleared_once_the_notice_ends() {
+    let mut world = diamond();
+    world.host(ALICE).diagnose(true);
+    world.link(1).faults = [Fault::CUT; 2];
+    stream(&mut world, 100, ms(20), SECOND);
+    world.link(4).faults = [Fault::CUT; 2];
+    stream(&mut world, 100, ms(20), ms(20));
+    let lost = world.last_packets[&ALICE].clone();
+    stream(&mut world, 100, ms(20), ms(400));
+    world.inject(ALICE, &notice_of(3, &lost));
+    world.link(1).faults = Default::default();
+    stream(&mut world, 100, ms(20), 2 * SECOND);
+    world.link(4).faults = Default::default();
+    let avoided = [1, 15].map(|seconds| {
+        stream(&mut world, 100, ms(20), seconds * SECOND);
+        let now = world.now;
+        world.host(ALICE).status(now).avoided.len()
+    });
+    assert!(avoided[0] > 0 && avoided[1] == 0, "{avoided:?}");
+}

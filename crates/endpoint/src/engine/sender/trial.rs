@@ -114,22 +114,22 @@ impl Peer {
             own_toll > 0.0 && !it.is_fit() && it.delay + toll(it).as_secs_f32() < present + own_toll
         };
         let has_left = paths.iter().any(|it| !it.is_shared);
+        // An alarm must not outlast its cause, even where no message misses the link.
+        let is_accused = |it: &Judged| {
+            let is_convicted = |&id: &_| cx.health.estimate.convicted_at(id).is_some();
+            cx.diagnose && it.owed > 0 && route.links(it.place).iter().any(is_convicted)
+        };
         let is_wanted = |it: &&Judged| {
             // The operator is told which link it is, so a path that has only some of the suspects is tried.
             let is_telling =
                 cx.diagnose && it.lost == 0 && it.owed_by_suspects > 0 && it.guilt > ONSET;
-            // And an alarm must not outlast its cause, even where no message misses the link.
-            let is_accused = |&id: &_| cx.health.estimate.convicted_at(id).is_some();
-            let is_telling = is_telling
-                || cx.diagnose
-                    && !it.is_noticed
-                    && it.owed > 0
-                    && route.links(it.place).iter().any(is_accused);
+            let is_telling = is_telling || !it.is_noticed && is_accused(it);
             let is_better = it.delay < present || it.is_shared && has_left;
             it.place != own.place && (is_better || is_detour(it) || is_spare(it) || is_telling)
         };
         let wanted = Paths::from_iter(paths.iter().filter(is_wanted).copied());
-        let is_content = wanted.is_empty() && own.owed == 0;
+        // A notice ends without a new plan, and the trial of what it has covered is then due.
+        let is_content = wanted.is_empty() && own.owed == 0 && !paths.iter().any(is_accused);
         if self.held == 0 && now - self.sent_at > AFTERMATH {
             // An idle peer is sent nothing. Its next message brings a new plan.
             self.steering.trials.paths.clear();
