@@ -9,8 +9,8 @@ from harness.lab import ALICE, BOB, Network
 from harness.setting import TESSA, WORK
 
 
-def start_lab():
-    net = Network()
+def start_lab(alice_mbit=None):
+    net = Network(alice_mbit)
     for name, member in ("alice", ALICE), ("bob", BOB):
         os.symlink(net.net(member), name)
         MEMBERS[name] = member
