@@ -10,7 +10,6 @@ use super::flight::{Cargo, Flight, Sent};
 use super::peer::{Peer, TIMER_GRAIN};
 use super::route::PathKey;
 use super::rtt::LEAST_MARGIN;
-use super::tuning::GRACE;
 
 impl Peer {
     /// Deals with the packets that are overdue.
@@ -71,7 +70,10 @@ impl Peer {
             return false;
         }
         cx.out.stats.timeouts += 1;
-        let is_excused = self.met_a_queue(sent, cx) && self.believes_the_queue(sent, cx);
+        let is_excused = self.met_a_queue(sent, cx);
+        if is_excused {
+            cx.paths[sent.path].record.excused.miss(sent.at, false);
+        }
         if is_excused && cx.paths[sent.path].answered > sent.at {
             // Its path is full and goes on delivering, so its limit decides how much goes elsewhere.
             return false;
@@ -81,15 +83,6 @@ impl Peer {
         }
         self.note_loss(sent, is_excused, cx);
         true
-    }
-
-    /// Counts a loss at a reported queue. Its limit ends the losses of a real one, so the report is no
-    /// excuse for a heavy loss that lasts, unless there is no other path.
-    fn believes_the_queue(&self, sent: &Sent, cx: &mut Context) -> bool {
-        let excused = &mut cx.paths[sent.path].record.excused;
-        let has_lasted = excused.heavy_since().is_some_and(|since| sent.at - since >= GRACE);
-        excused.miss(sent.at, false);
-        !has_lasted || cx.routes.all[self.route].candidates.len() == 1
     }
 
     /// Queues a piece that was sent in vain, if it is still needed.
