@@ -25,8 +25,6 @@ pub(super) struct Judged {
     pub is_shared: bool,
     /// Its own packets have shown a heavy loss.
     pub is_lossy: bool,
-    /// It keeps losing them at a queue, or at what a router says is one.
-    pub overflows: bool,
     /// Its usual round trip, and how much slower it has been measured.
     pub delay: f32,
     pub surplus: f32,
@@ -74,9 +72,7 @@ impl Judged {
         let breach = self.exposure.sqrt() + (1.0 - (1.0 - self.guilt) / HEAVY).clamp(0.0, 1.0);
         // A hostile part that lets an answer through is not dead.
         let loss = self.guilt * if self.has_answered { HEAVY } else { 1.0 };
-        // Less than a toll, so that a full line still takes what another has no room for.
-        let overflow = 0.25 * f32::from(self.overflows);
-        SETBACK * (loss + facts + overflow) + BREACH * breach + OVERDRAFT * self.excess
+        SETBACK * (loss + facts) + BREACH * breach + OVERDRAFT * self.excess
     }
 
     pub fn cost(&self) -> f32 {
@@ -204,12 +200,6 @@ impl Peer {
                 has_answered: !record.is_failing() && record.passed >= since.max(Mono(1)),
                 is_awaited: state.awaited > 0 && record.missed < search.widened,
                 lost: record.lost,
-                overflows: record.excused.heavy_since().is_some(),
-                owed: it.owed.max(record.excused.owed()),
-                owed_by_suspects: match key == self.current() {
-                    true => it.owed_by_suspects,
-                    false => it.owed_by_suspects.max(record.excused.owed()),
-                },
                 is_lossy: record.lossy_since().is_some(),
                 used_at: state.used_at,
                 ..it

@@ -27,8 +27,6 @@ pub(super) struct Record {
     pub run: u8,
     /// What it has lost beyond chance.
     debt: Debt,
-    /// The same at reported queues, for which no part is blamed.
-    pub excused: Debt,
     /// When it last lost a reply twice over. No probe clears it of that, since a probe's receipt is short.
     pub lost_reply_at: Option<Mono>,
     /// Its round trip of late, and the least since it was compared with another path.
@@ -79,7 +77,6 @@ impl Record {
         self.run = self.run.saturating_add((sent > self.passed).into());
         if sent > self.passed {
             self.debt.pass();
-            self.excused.pass();
         }
         self.passed_size = if sent > self.passed { size } else { size.max(self.passed_size) };
         self.passed = sent;

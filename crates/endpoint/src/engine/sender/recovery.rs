@@ -71,9 +71,6 @@ impl Peer {
         }
         cx.out.stats.timeouts += 1;
         let is_excused = self.met_a_queue(sent, cx);
-        if is_excused {
-            cx.paths[sent.path].record.excused.miss(sent.at, false);
-        }
         if is_excused && cx.paths[sent.path].answered > sent.at {
             // Its path is full and goes on delivering, so its limit decides how much goes elsewhere.
             return false;

@@ -372,9 +372,7 @@ impl Peer {
         self.steering.links = Sketch::default();
         known.retain(|&key| {
             let state = &cx.paths[key];
-            let has_lost = state.record.lost > 0
-                || state.record.excused.owed() > 0
-                || state.record.drops_replies(cx.now.mono);
+            let has_lost = state.record.lost > 0 || state.record.drops_replies(cx.now.mono);
             let kept_for = if has_lost { FORGOTTEN } else { UNCONFIRMED };
             let is_needed = cx.now.mono - state.used_at < kept_for
                 || state.awaited > 0
