@@ -7,9 +7,9 @@
 
   | Rule | Acknowledged of 3,200 on the full lines | Else |
   | --- | --- | --- |
-  | As it is | 1,708 to 3,158 in 13 runs | |
+  | As it is | 1,538 to 3,164 in 21 runs | |
   | A heavy loss that has lasted 0.7 s is not excused | 1,210 to 2,041 | False alarms for sound links. A flow of 5 payments a second stayed for 8.6 s (WS-5) |
-  | It blames no link, but costs its path 0.125 s until answers make up for it | 1,295 to 3,050 in 8 runs, with a mean of 2,368 against 2,727 | Too few runs to be sure of harm, or of none |
+  | It blames no link, but costs its path 0.125 s until answers make up for it | 1,295 to 3,050 in 8 runs, with a mean of 2,368 against 2,512 and 2,727 | Too few runs to be sure of harm, or of none |
 
   The second is the commit "Put a price on losses at a reported queue".
 - **A wrong guess.** I took it that a limit ends the losses of a real queue. On a thin line it does not: one burst runs up the debt, and the limit swings (EP-4). The simulator's lines are too fast to show it.

@@ -34,7 +34,6 @@ def test_two_full_lines_share_the_load() -> None:
     judge(outcomes.count("acknowledged") < 0.9 * len(outcomes), tally(outcomes))
 
 
-@pytest.mark.xfail(raises=Fault, strict=False, reason="WS-6: a line that is only full is avoided as lossy")
 def test_full_line_is_not_blamed() -> None:
     outcomes, health = asyncio.run(play(mbit=1, rate=75))
     judge("avoided" in health, f"{tally(outcomes)}; /health: {health}")
