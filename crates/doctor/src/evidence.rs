@@ -52,6 +52,8 @@ pub(crate) struct Status {
     links_refusing_probes: Vec<IfId>,
     pub neighbours_links_down: BTreeMap<IsdAs, Vec<IfId>>,
     pub revoked_keys: Vec<String>,
+    /// The own member's, each with its time in Unix nanoseconds.
+    pub revoked_addresses: Vec<(std::net::IpAddr, u64)>,
     pub version: Option<String>,
     pub commit: Option<String>,
     banned: Vec<IsdAs>,

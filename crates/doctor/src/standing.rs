@@ -29,6 +29,16 @@ pub(crate) fn check(
 
 fn host(member: &Member, grant: &Grant, evidence: &Evidence, now: Wall) -> Option<Finding> {
     let renew = "have the member run `tessa pki host grant` for this host";
+    let mut addresses = evidence.replicas().flat_map(|status| &status.revoked_addresses);
+    if addresses.any(|&(ip, at)| ip == grant.ip && grant.succeeds < Wall(at)) {
+        let fix = format!(
+            "make a new key in a new folder with `tessa pki host key`, and {renew}, with --successor"
+        );
+        return Some(
+            Cause::BadGrant
+                .finding("this host's key is revoked, with all that its address has had", fix),
+        );
+    }
     if evidence.replicas().any(|status| status.revoked_keys.contains(&grant.key.digest())) {
         let fix = format!("make a new key in a new folder with `tessa pki host key`, and {renew}");
         return Some(Cause::BadGrant.finding("this host's key is revoked", fix));

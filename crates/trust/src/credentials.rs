@@ -123,7 +123,7 @@ impl Credentials {
         self.revoke((host, None, now), store, now)
     }
 
-    /// The same for every grant of an address that was signed by `at`. It names a key that nobody has,
+    /// The same for every key that an address has had by `at`. It names a key that nobody has,
     /// so that earlier releases pass it on.
     pub fn revoke_address(
         &self,
@@ -209,7 +209,18 @@ impl Credentials {
         ip: IpAddr,
         time: Validity,
     ) -> Result<Vec<Grant>, FormatError> {
-        let sign = |by| Grant::sign((self.installed.isd_as(), by), (key, ip), time);
+        self.grant_successor(key, ip, time, Wall(0))
+    }
+
+    /// The same for a key that [`succeeds`](Grant::succeeds) those that the address has had.
+    pub fn grant_successor(
+        &self,
+        key: &PublicKey,
+        ip: IpAddr,
+        time: Validity,
+        succeeds: Wall,
+    ) -> Result<Vec<Grant>, FormatError> {
+        let sign = |by| Grant::sign((self.installed.isd_as(), by), (key, ip), time, succeeds);
         self.keys().iter().map(sign).collect()
     }
 

@@ -29,6 +29,8 @@ pub struct Grant {
     pub ip: IpAddr,
     /// When the grant ends.
     pub until: Wall,
+    /// No revocation of the address up to this time is meant for this key.
+    pub succeeds: Wall,
     pub(crate) signed: Box<Signed>,
 }
 
@@ -38,9 +40,11 @@ impl Grant {
         (isd_as, by): (IsdAs, &PrivateKey),
         (key, ip): (&PublicKey, IpAddr),
         time: Validity,
+        succeeds: Wall,
     ) -> Result<Grant, FormatError> {
         let ip = write_ip(ip.to_canonical());
-        let body = GrantBody { key: key.spki().into(), ip, until: time.until.0 };
+        let body =
+            GrantBody { key: key.spki().into(), ip, until: time.until.0, succeeds: succeeds.0 };
         let no_trc = TrcId { isd: isd_as.isd(), base: 0, serial: 0 };
         let name = signed::name_key(isd_as, &by.public().id(), no_trc);
         let message = signed::sign(by, &name, None, &body.encode_to_vec(), &[CONTEXT], time.from);
@@ -51,9 +55,15 @@ impl Grant {
     pub fn parse(raw: &[u8]) -> Result<Grant, FormatError> {
         limit("grant", raw, MAX_BYTES)?;
         let signed = Box::new(Signed::parse(&SignedMessage::decode(raw)?)?);
-        let GrantBody { key, ip, until } = GrantBody::decode(signed.body.clone())?;
+        let GrantBody { key, ip, until, succeeds } = GrantBody::decode(signed.body.clone())?;
         let ip = read_ip(&ip).ok_or(FormatError::Rule("a grant names an IPv4 or IPv6 address"))?;
-        Ok(Grant { key: PublicKey::from_spki(&key)?, ip, until: Wall(until), signed })
+        Ok(Grant {
+            key: PublicKey::from_spki(&key)?,
+            ip,
+            until: Wall(until),
+            succeeds: Wall(succeeds),
+            signed,
+        })
     }
 
     /// The signed message.

@@ -6,16 +6,13 @@ Control: that replica is down, so the folder has no answer at all.
 import shutil
 import time
 
-import pytest
-
 from certificates.two_cas import house_second_and_bank, pays
 from harness.commands import pki, tell
 from harness.setting import CONTROL
 from harness.timing import comes_true, wait
-from harness.verdict import Fault, held, judge
+from harness.verdict import held, judge
 
 
-@pytest.mark.xfail(raises=Fault, reason="WT-9: `approve` believes replicas that have heard nobody")
 def test_cut_off_ca_approves_no_stranger() -> None:
     house, second, bank, trc = house_second_and_bank()
     till = house.host("till").recv()

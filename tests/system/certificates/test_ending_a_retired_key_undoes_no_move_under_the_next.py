@@ -6,18 +6,15 @@ member's own too.
 
 import time
 
-import pytest
-
 from harness.clearing import house_and_bank
 from harness.commands import pki, tell, tessa
 from harness.domains import SPREAD
 from harness.setting import CONTROL
 from harness.timing import wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from restores.runbooks import give_bic, is_paid_by_name, keys_in, publish
 
 
-@pytest.mark.xfail(raises=Fault, reason="WT-5: each later list inherits the old key's name, and ends whole with it")
 def test_ending_a_retired_key_undoes_no_move_under_the_next() -> None:
     house, bank, _ = house_and_bank()
     former, present, payer = bank.host("former").recv(), bank.host("present").recv(), house.host("payer")

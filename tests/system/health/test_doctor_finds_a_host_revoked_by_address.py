@@ -3,16 +3,13 @@
 Control: the host's key is revoked.
 """
 
-import pytest
-
 from harness.commands import tell, tessa
 from harness.setting import CONTROL
 from harness.timing import wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from revocation.by_address import unrecorded_teller
 
 
-@pytest.mark.xfail(raises=Fault, reason="WT-6: doctor looks only for a revocation of the key")
 def test_doctor_finds_a_host_revoked_by_address() -> None:
     _, _, teller, till = unrecorded_teller()
     teller.gateway().must_pay(till)

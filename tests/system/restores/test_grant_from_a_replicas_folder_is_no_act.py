@@ -5,15 +5,12 @@ Only routers get that key. Control: the grant is from the member's own folder.
 
 from pathlib import Path
 
-import pytest
-
 from harness.clearing import house_and_bank
 from harness.commands import pki, tell
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
-@pytest.mark.xfail(raises=Fault, reason="WT-8: it records that a key which the folder never had is dropped")
 def test_grant_from_a_replicas_folder_is_no_act() -> None:
     _, bank, _ = house_and_bank()
     teller = bank.host("teller")

@@ -5,16 +5,13 @@ Control: there is no further edit.
 
 import shutil
 
-import pytest
-
 from harness.clearing import house_and_bank
 from harness.commands import pki
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from restores.runbooks import copy
 
 
-@pytest.mark.xfail(raises=Fault, reason="WT-10: the host says that the grant lacks an edit that it has")
 def test_host_takes_a_repeated_edit_beside_a_new_one() -> None:
     house, bank, _ = house_and_bank()
     teller, till = bank.host("teller"), house.host("till").recv()

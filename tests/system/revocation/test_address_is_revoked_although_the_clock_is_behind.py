@@ -5,17 +5,14 @@ Control: the clock is right.
 
 import time
 
-import pytest
-
 from harness.clocks import Hook
 from harness.commands import tell
 from harness.domains import SPREAD
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from revocation.by_address import unrecorded_teller
 
 
-@pytest.mark.xfail(raises=Fault, reason="WT-3: it ends only the grants that are dated before it")
 def test_address_is_revoked_although_the_clock_is_behind() -> None:
     _, _, teller, till = unrecorded_teller()
     clock = Hook("behind", "if (clock == CLOCK_REALTIME) time->tv_sec -= *dial;")

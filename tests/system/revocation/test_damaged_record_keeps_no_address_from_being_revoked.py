@@ -5,17 +5,14 @@ Control: there is no such file.
 
 from pathlib import Path
 
-import pytest
-
 from harness.clearing import house_bank_and_shop
 from harness.commands import tell
 from harness.domains import SPREAD
 from harness.setting import CONTROL
 from harness.timing import comes_true
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
-@pytest.mark.xfail(raises=Fault, reason="WT-7: one unreadable record stops the whole command, also with --force")
 def test_damaged_record_keeps_no_address_from_being_revoked() -> None:
     _, bank, shop, _ = house_bank_and_shop()
     teller, till = bank.host("teller"), shop.host("till").recv()

@@ -3,15 +3,12 @@
 Control: the host's key is revoked.
 """
 
-import pytest
-
 from harness.commands import tell
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from revocation.by_address import unrecorded_teller
 
 
-@pytest.mark.xfail(raises=Fault, reason="WT-2: any later grant counts, also one without --successor")
 def test_offline_timer_revives_no_host_revoked_by_address() -> None:
     _, _, teller, till = unrecorded_teller()
     tell(f"host revoke {'teller.pub' if CONTROL else f'--ip {teller.ip}'} --force --net bank")

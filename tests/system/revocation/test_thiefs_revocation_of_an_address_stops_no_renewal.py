@@ -3,16 +3,13 @@
 The bank pulls meanwhile, as for a backup. Control: the thief revokes the host's key.
 """
 
-import pytest
-
 from harness.clearing import house_bank_and_shop
 from harness.commands import tell
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from restores.runbooks import answer_a_stolen_replica, copy
 
 
-@pytest.mark.xfail(raises=Fault, reason="WT-1: `host grant` heeds a revocation that has ended with its thief's key")
 def test_thiefs_revocation_of_an_address_stops_no_renewal() -> None:
     house, bank, shop, _ = house_bank_and_shop()
     teller, till = bank.host("teller"), shop.host("till").recv()

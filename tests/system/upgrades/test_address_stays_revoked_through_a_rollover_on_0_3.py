@@ -13,7 +13,7 @@ from harness.domains import SPREAD
 from harness.process import Process, daemon
 from harness.setting import BIN, CONTROL, TESSA
 from harness.timing import wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from restores.runbooks import copy, keys_in, restart
 from revocation.by_address import unrecorded_teller
 
@@ -21,7 +21,6 @@ OLD = BIN / "tessa-0.3"
 
 
 @pytest.mark.needs_release("0.3")
-@pytest.mark.xfail(raises=Fault, reason="WT-4: 0.3 signs it again without the address, and that copy has the same id")
 def test_address_stays_revoked_through_a_rollover_on_0_3() -> None:
     house, bank, teller, till = unrecorded_teller()
     honest, [key] = bank.host("honest"), keys_in("bank-1")

@@ -76,6 +76,9 @@ fn report_decisions(cx: &Cx, snapshot: &mut Snapshot) {
         _ => None,
     });
     snapshot.status("revoked_keys", Vec::from_iter(revoked.collect::<BTreeSet<_>>()));
+    let own = cx.trust.lasting_revocations(cx.me);
+    let addresses = own.filter_map(|it| Some(serde_json::json!([it.address?, it.decided_at.0])));
+    snapshot.status("revoked_addresses", Vec::from_iter(addresses));
     let (isd, now) = (cx.me.isd(), cx.now.wall);
     let Some(trc) = cx.trust.latest(isd, now).map(Trc::payload) else { return };
     if trc.validity.from + CHANGEOVER < now

@@ -70,7 +70,12 @@ impl Decision {
     /// Whether it ends this grant of its member's.
     pub fn ends(&self, grant: &Grant) -> bool {
         matches!(&self.subject, Subject::Host(_, key) if *key == grant.key)
-            || self.address == Some(grant.ip) && grant.signed.timestamp <= self.decided_at
+            || self.address == Some(grant.ip) && grant.succeeds < self.decided_at
+    }
+
+    /// Whether it claims to be signed by more than one.
+    pub fn is_by_several_keys(&self) -> bool {
+        !self.enclosures().is_empty()
     }
 
     /// The keys that it claims to be signed by, its own first.
@@ -81,7 +86,10 @@ impl Decision {
 
     /// Whether it is to take the place of `other`, by the same key.
     pub(crate) fn adds_signers_to(&self, other: &Decision) -> bool {
-        let worth = |it: &Decision| (it.heritage().0.is_empty(), !it.enclosures().is_empty());
+        // An earlier release signs one again without its address.
+        let worth = |it: &Decision| {
+            (it.address.is_some(), it.heritage().0.is_empty(), !it.enclosures().is_empty())
+        };
         worth(self) > worth(other)
     }
 
@@ -122,8 +130,12 @@ impl Decision {
 
 fn metadata(enclosed: &[Enclosure], heritage: &[Hint]) -> Option<Bytes> {
     Some(
-        Enclosed { signatures: enclosed.to_vec(), heritage: heritage.to_vec() }
-            .encode_to_vec()
-            .into(),
+        Enclosed {
+            signatures: enclosed.to_vec(),
+            heritage: heritage.to_vec(),
+            ..Default::default()
+        }
+        .encode_to_vec()
+        .into(),
     )
 }

@@ -107,10 +107,12 @@ impl Folder {
     }
 
     /// Its chain with what has been done by hand since, if there is any such thing. A folder that lacks
-    /// the former forwarding key has dropped it.
-    fn with_edits(&self, now: Wall) -> Result<Option<Acts>, FolderError> {
+    /// the former forwarding key has dropped it, if it `gives_secrets`. A replica's never had it, and may grant hosts.
+    fn with_edits(&self, gives_secrets: bool, now: Wall) -> Result<Option<Acts>, FolderError> {
         let (mut standing, former) = (self.standing()?, SecretKind::FormerForwarding);
-        standing.0.entry(Topic::Secret(former)).or_insert(Change::Secret(former, None));
+        if gives_secrets {
+            standing.0.entry(Topic::Secret(former)).or_insert(Change::Secret(former, None));
+        }
         let mut acts = self.acts()?;
         let last = acts.last().cloned();
         note(&mut acts, &standing, now);
@@ -118,9 +120,14 @@ impl Folder {
     }
 
     /// The chain that an export to `out` hands out, unless that would undo an act.
-    pub fn begin_export(&self, out: &Folder, now: Wall) -> Result<Acts, FolderError> {
+    pub fn begin_export(
+        &self,
+        out: &Folder,
+        gives_secrets: bool,
+        now: Wall,
+    ) -> Result<Acts, FolderError> {
         let mut acts = self.acts()?;
-        if let Some(edited) = self.with_edits(now)? {
+        if let Some(edited) = self.with_edits(gives_secrets, now)? {
             // The same files always give the same first acts, so a folder that has none may be read-only.
             self.save_acts(&edited).or_else(|error| acts.last().map_or(Ok(()), |_| Err(error)))?;
             acts = edited;

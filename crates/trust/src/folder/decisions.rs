@@ -35,7 +35,7 @@ impl Folder {
         let is_there = self
             .fetched_revocations()?
             .iter()
-            .any(|it| it.subject == *subject && it.signers().len() > 1);
+            .any(|it| it.subject == *subject && it.is_by_several_keys());
         Ok(is_there.then(|| self.root.join(decision_name(subject, FETCHED).0)))
     }
 
@@ -77,6 +77,7 @@ impl Folder {
                 // Of two that are the same but for the signature, the saved one may be damaged.
                 Ok(old) if old.signed_bytes() == decision.signed_bytes() => old != *decision,
                 Ok(old) if decision.is_by_root() => decision.overrides(&old),
+                Ok(old) if old.address > decision.address => false,
                 Ok(old) => decision.key_id() != old.key_id() || decision.adds_signers_to(&old),
                 Err(_) => true,
             };

@@ -19,6 +19,17 @@ struct Edits {
     acts: Vec<ActId>,
     /// How the files stand after them, since an edit that is repeated is another act.
     files: Vec<Change>,
+    /// What each of the acts made of its file.
+    #[serde(default)]
+    editions: Vec<Change>,
+}
+
+impl Edits {
+    fn lacks_one_of(&self, ran: &Edits) -> bool {
+        let news = || self.acts.iter().zip(&self.editions).filter(|it| !ran.acts.contains(it.0));
+        let is_repeated = |file| self.files.contains(file) || news().any(|it| it.1 == file);
+        !ran.files.iter().all(is_repeated) && !ran.acts.iter().all(|act| self.acts.contains(act))
+    }
 }
 
 impl Folder {
@@ -26,15 +37,18 @@ impl Folder {
     pub(super) fn note_edits(&self, acts: &Acts) -> Result<(), FolderError> {
         let topics = [ConfigFile::Topology, ConfigFile::Settings].map(Topic::File);
         let files = topics.iter().filter_map(|topic| acts.latest(topic)).cloned().collect();
-        let acts = topics.iter().flat_map(|topic| acts.on(topic)).map(|it| it.id.clone()).collect();
-        self.write_json(GIVEN, &Edits { acts, files })
+        let edits = topics.iter().flat_map(|topic| acts.on(topic));
+        let (acts, editions) =
+            edits.filter_map(|it| Some((it.id.clone(), it.change.clone()?))).unzip();
+        self.write_json(GIVEN, &Edits { acts, files, editions })
     }
 
     /// Fails if this host's configuration lacks an edit that it has run with.
     pub fn check_edits(&self) -> Result<(), FolderError> {
-        let is_behind = self.edits(GIVEN).zip(self.edits(RAN_WITH)).is_some_and(|(given, ran)| {
-            given.files != ran.files && !ran.acts.iter().all(|act| given.acts.contains(act))
-        });
+        let is_behind = self
+            .edits(GIVEN)
+            .zip(self.edits(RAN_WITH))
+            .is_some_and(|(given, ran)| given.lacks_one_of(&ran));
         let problem = "names an edit of topology.json or tessa.json that the last grant lacks, as after \
             a restore; repeat it in the member's folder and grant again, or if the present files are the \
             right ones, remove this one";

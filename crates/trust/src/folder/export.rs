@@ -62,7 +62,7 @@ impl Folder {
         let wanted = wanted.iter().map(|path| Ok((self.name_of(path), read_text(path)?)));
         let wanted = wanted.collect::<Result<BTreeMap<_, _>, FolderError>>()?;
 
-        let acts = self.begin_export(out, now)?;
+        let acts = self.begin_export(out, true, now)?;
         if let Some(ca) = &authority {
             self.check_ca_key(ca, &acts, out)?;
         }

@@ -26,11 +26,11 @@ impl Folder {
         Ok(self.list(GRANTED, "pub")?.iter().any(|it| it.to_string_lossy().ends_with(&ending(key))))
     }
 
-    /// The keys that it has kept for this address.
+    /// The keys that it has kept for this address. A damaged file must not hold up a revocation.
     pub fn granted_at(&self, ip: IpAddr) -> Result<Vec<PublicKey>, FolderError> {
         let mut paths = self.list(GRANTED, "pub")?;
         paths.retain(|it| self.name_of(it).starts_with(&format!("{GRANTED}/{ip}-")));
-        paths.iter().map(|path| read_public_key(path)).collect()
+        Ok(paths.iter().flat_map(|path| read_public_key(path)).collect())
     }
 
     /// The last grant of `ip` to `key`, as a member's folder has kept it or that host's has it.

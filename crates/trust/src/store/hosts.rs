@@ -245,7 +245,7 @@ impl TrustStore {
         let held = self.revoked_hosts(member).iter().filter(|it| is_sound(it));
         let mut all = Vec::from_iter(held.chain(saved));
         // The last one wins, so a saved copy stays unless another is better.
-        all.sort_by_cached_key(|it| (is_sound(it), it.signers().len()));
+        all.sort_by_cached_key(|it| (it.address.is_some(), is_sound(it), it.signers().len()));
         let by_host = all.into_iter().filter_map(|it| match &it.subject {
             Subject::Host(_, host) => Some((host, it)),
             _ => None,

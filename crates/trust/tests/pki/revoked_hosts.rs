@@ -237,10 +237,11 @@ fn a_thiefs_revocation_ends_with_a_key_that_was_retired_first_unless_the_operato
 fn an_address_revocation_ends_its_earlier_grants_under_every_key() {
     let mut scene = Scene::new(3);
     let (own, ip) = (scene.domain.credentials(LEAF), |last: u8| [10, 0, 0, last].into());
-    let grants = [(1, NOW - HOUR), (1, NOW), (1, NOW + SECOND), (2, NOW)].map(|(last, from)| {
-        let time = tessa_trust::Validity { from, until: from + 100 * HOUR };
-        own.grant(&scene.host, ip(last), time).unwrap().remove(0)
-    });
+    let grants =
+        [(1, Wall(0)), (1, NOW - SECOND), (1, NOW), (2, Wall(0))].map(|(last, succeeds)| {
+            let time = tessa_trust::Validity { from: NOW + HOUR, until: NOW + 100 * HOUR };
+            own.grant_successor(&scene.host, ip(last), time, succeeds).unwrap().remove(0)
+        });
     let revocation = own.revoke_address(ip(1), NOW, &scene.store, NOW).unwrap().remove(0);
     scene.store.add_decision(revocation, NOW).unwrap();
     for _ in 0..3 {

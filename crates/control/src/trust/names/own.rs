@@ -123,7 +123,9 @@ impl Own {
         let (slot, trust, now) = (Slot::of_member(cx.me), &cx.trust, cx.now.wall);
         let heard = self.word.iter().chain(self.saved(cx));
         let is_sound = |it: &&Entry| !is_revoked(cx, it) || it.is_endorsed_by(cx.signer.public());
-        let sound = heard.filter(is_sound).chain(&self.said);
+        let ended = heard.clone().filter(|it| !is_sound(it));
+        let parts = Vec::from_iter(ended.filter_map(|it| it.said_part(&cx.signer, trust)));
+        let sound = parts.iter().chain(heard.filter(is_sound)).chain(&self.said);
         let Some(list) = sound.max_by_key(|it| it.decided_at()) else { return };
         let is_said = self.said.as_ref() == Some(list);
         if !is_said && !self.has_news && self.keys.iter().all(|key| list.verify(key).is_err()) {

@@ -37,8 +37,13 @@ pub fn record_next(net: &Net, now: Wall, command: impl FnOnce() -> Result<()>) -
 /// The guard before every command that hands a folder's files to a machine: refuses if that would undo
 /// an act. Records edits by hand, and returns the acts that the files rest on. The `turn` ends before
 /// any replica is waited for.
-pub fn begin_hand_out(net: &Net, out: &Folder, turn: Option<File>, now: Wall) -> Result<Acts> {
-    let acts = net.folder().begin_export(out, now)?;
+pub fn begin_hand_out(
+    net: &Net,
+    (out, gets_secrets): (&Folder, bool),
+    turn: Option<File>,
+    now: Wall,
+) -> Result<Acts> {
+    let acts = net.folder().begin_export(out, gets_secrets, now)?;
     drop(turn);
     check_repeated(net, &check_not_behind(net, &acts)?, now)?;
     Ok(acts)

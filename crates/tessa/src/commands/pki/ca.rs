@@ -48,8 +48,7 @@ pub fn approve(args: ApproveArgs, now: Wall) -> Result<()> {
         seconds.context("--lifetime must be at least 5s, and under a century")
     };
     let (mut rank, mut lifetime_s) = (args.rank, args.lifetime.map(seconds).transpose()?);
-    let (mut authority, mut trust) = (authority(&args.net)?, args.net.installed(now)?);
-    let (_, has_heard) = replicas::learn(&args.net, &mut trust, now)?;
+    let (mut authority, trust) = (authority(&args.net)?, args.net.current(now)?);
     let trc = own_trc(&authority, member, &trust, now)?;
     ensure!(!trust.is_banned(member), "{member} is banned; see `tessa pki ban --lift`");
     let is_revoked = |key: &PublicKey| trust.is_revoked(member.isd(), key);
@@ -101,8 +100,9 @@ pub fn approve(args: ApproveArgs, now: Wall) -> Result<()> {
     authority.unenrolled.remove(&member);
     let mut chain = authority.issue(member, trc, now)?;
     trust.verify_chain(&chain, now)?;
-    if !(args.replace || has_heard)
+    if !args.replace
         && may_be_enrolled_elsewhere(&args.net, &authority, member, trc)?
+        && !hears_of_others(&args.net, &authority, now)?
     {
         chain = authority.issue_placeholder(member, trc, now)?;
     }
@@ -124,6 +124,15 @@ fn may_be_enrolled_elsewhere(net: &Net, ca: &Authority, member: IsdAs, trc: &Trc
     let has_had_one =
         net.folder().chains()?.iter().any(|it| is_for_it(it) && !it.member().is_provisional());
     Ok(!(is_only_ca(ca, trc) || is_founding || member == ca.isd_as || has_had_one))
+}
+
+/// Whether a majority of the replicas answers, and knows any other member. One that starts cut off on an empty disk does not.
+fn hears_of_others(net: &Net, ca: &Authority, now: Wall) -> Result<bool> {
+    let mut theirs = TrustStore::new();
+    theirs.install(&net.folder().trcs()?, now)?;
+    let (_, is_complete) = replicas::learn(net, &mut theirs, now)?;
+    let mut others = theirs.members(ca.isd_as.isd()).filter(|&it| it != ca.isd_as);
+    Ok(is_complete && others.any(|it| theirs.is_certified(it, now)))
 }
 
 fn is_only_ca(ca: &Authority, trc: &Trc) -> bool {

@@ -55,7 +55,7 @@ pub fn export(args: ExportArgs, now: Wall) -> Result<()> {
             args.out.display()
         );
     }
-    let chain = acts::begin_hand_out(&args.net, &out, None, now)?;
+    let chain = acts::begin_hand_out(&args.net, (&out, true), None, now)?;
     let reverted = args.net.folder().reverted_files(&chain, &out);
     let mut trust = args.net.current(now)?;
     decide::carry_over(&args.net, &mut trust, now)?;

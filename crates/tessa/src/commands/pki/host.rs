@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tessa_clock::Wall;
 use tessa_config::{Member, NetDir};
 use tessa_trust::folder::{Folder, read_public_key, to_pem};
-use tessa_trust::{Acts, Credentials, Decision, Subject, TrustStore, Validity};
+use tessa_trust::{Acts, Credentials, Decision, PublicKey, Subject, TrustStore, Validity};
 
 use super::{Net, acts, check_digest, decide, digest, lock, out};
 
@@ -90,7 +90,7 @@ fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
     let (me, own) = (member.topology.isd_as, Credentials::of(&member)?);
     ensure!(!own.keys().is_empty(), "{} has no member's key", args.net.dir.display());
     args.net.folder().check_no_edit_undone()?;
-    let acts = acts::begin_hand_out(&args.net, &folder, Some(turn), now)?;
+    let acts = acts::begin_hand_out(&args.net, (&folder, false), Some(turn), now)?;
     let (mut trust, revocation) = (args.net.current(now)?, Subject::Host(me, key.clone()));
     check_signers(&args.net, &own, &trust, now)?;
     ensure!(
@@ -108,19 +108,9 @@ fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
     }
     (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(args.ip));
     check_undoes_nothing(&args.net, &acts, &member)?;
+    let time = Validity { from: now, until: now + args.lifetime };
     let ended = last_revocation_of(args.ip, &args.net, &own, &trust)?;
-    if let Some(ended) = &ended {
-        let last = [&args.net.folder(), &folder].map(|it| it.last_grant(&key, args.ip));
-        ensure!(
-            args.successor || last.iter().flatten().any(|grant| !ended.ends(grant)),
-            "every key of {} was revoked at {}; if {} is none of those, add --successor this once",
-            args.ip,
-            ended.decided_at,
-            args.key.display()
-        );
-    }
-    let time = Validity { from: just_after(ended.as_ref(), now), until: now + args.lifetime };
-    let grants = own.grant(&key, args.ip, time)?;
+    let grants = own.grant_successor(&key, args.ip, time, succeeds(&args, &key, ended, now)?)?;
 
     args.net.folder().check_resets(&folder, &trust)?;
     args.net.folder().save_granted(&key, args.ip)?;
@@ -140,6 +130,22 @@ fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
         args.ip
     );
     Ok(())
+}
+
+/// The last revocation of the address that this key is from after. Refuses if it may be one that has `ended`.
+fn succeeds(args: &GrantArgs, key: &PublicKey, ended: Option<Wall>, now: Wall) -> Result<Wall> {
+    let folders = [args.net.folder(), Folder::new(&args.out)];
+    let known = folders.iter().filter_map(|it| Some(it.last_grant(key, args.ip)?.succeeds));
+    let succeeds =
+        known.chain(args.successor.then(|| ended.unwrap_or(now))).max().unwrap_or_default();
+    match ended.filter(|&ended| succeeds < ended) {
+        None => Ok(succeeds),
+        Some(ended) => bail!(
+            "every key of {} was revoked at {ended}; if {} is none of those, add --successor this once",
+            args.ip,
+            args.key.display()
+        ),
+    }
 }
 
 /// Refuses unless a grant by the folder's keys would count. New signing keys are no act, so the chain does not tell.
@@ -222,8 +228,10 @@ fn revoke(RevokeArgs { key, ip, net, force }: RevokeArgs, now: Wall) -> Result<(
     );
     let (trust, mut all) = (net.current(now)?, Vec::new());
     if let Some(ip) = ip {
-        // Whatever the clock says, it also ends what was granted just after the last one.
-        let at = just_after(last_revocation_of(ip, &net, &own, &trust)?.as_ref(), now);
+        ensure!(!ip.is_unspecified(), "{ip} is no host's address");
+        // Whatever the clock says, it also ends the last one's successors.
+        let last = last_revocation_of(ip, &net, &own, &trust)?.unwrap_or_default();
+        let at = now.max(last + Duration::from_nanos(1));
         all.push((format!("every grant of {ip} so far"), own.revoke_address(ip, at, &trust, now)?));
     }
     for key in &keys {
@@ -244,20 +252,17 @@ fn revoke(RevokeArgs { key, ip, net, force }: RevokeArgs, now: Wall) -> Result<(
     Ok(())
 }
 
-/// Also one that has ended with its keys, since a restored folder cannot tell whose word that was.
+/// Also one that has ended with its keys, if several had signed it as they do the operator's.
 fn last_revocation_of(
     ip: IpAddr,
     net: &Net,
     own: &Credentials,
     trust: &TrustStore,
-) -> Result<Option<Decision>> {
-    let fetched = net.folder().fetched_revocations()?;
+) -> Result<Option<Wall>> {
+    let mut fetched = net.folder().fetched_revocations()?;
+    fetched.retain(Decision::is_by_several_keys);
     let all = trust.lasting_revocations(own.installed_signer().isd_as()).chain(&fetched);
-    Ok(all.filter(|it| it.address == Some(ip)).max_by_key(|it| it.decided_at).cloned())
-}
-
-fn just_after(revocation: Option<&Decision>, now: Wall) -> Wall {
-    revocation.map_or(now, |it| now.max(it.decided_at + Duration::from_nanos(1)))
+    Ok(all.filter(|it| it.address == Some(ip)).map(|it| it.decided_at).max())
 }
 
 fn host_folder(dir: &Path) -> Result<Folder> {

@@ -210,9 +210,10 @@ fn list(
     let entry = known.change(Slot::of_member(known.me), |known, at| {
         let (mut services, signer) = (known.services(), own.signer(&known.held.trust, known.now));
         edit(known, &mut services)?;
-        let adopts = known.list().filter(|_| said_of(known, &services) != services);
+        let said = said_of(known, &services);
+        let adopts = known.list().filter(|_| said != services);
         let entry = Entry::list(&services, at, &signer)?;
-        let entry = entry.endorsed((&signer, own.keys()), adopts, &known.held.trust)?;
+        let entry = entry.endorsed((&signer, own.keys()), (adopts, &said), &known.held.trust)?;
         let claim = Claim::for_list(&entry, &signer)?;
         Ok((entry, claim))
     })?;
