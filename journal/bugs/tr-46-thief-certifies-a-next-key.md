@@ -28,9 +28,8 @@
   - A CA that was never told of a `retire` certified that key if it started cut off with an empty disk, since it waited only 5 s for a neighbour. But what it issues while cut off can reach nobody.
     It now certifies no other member until a neighbour has made an offer, and the 5 s count from then. This costs a round trip when its links return.
     The first form of that stopped two kinds of CA for good, as existing tests showed. A standby calls no neighbour, so it goes by a link that is up. And a speaker may get no offer, since neighbours call any replica
-    and an equal digest gets no answer. Until it has had one, it now sends a digest that equals none.
+    and an equal digest gets no answer. Until it has had one, it now sends a digest that equals none. [A tester found two more gaps](wt-11-what-a-ca-takes-for-news.md).
 - **Left.** A CA whose first neighbour knows as little as it does, or that starts after all chains of a member have expired, goes by its register: no running process that it can reach knows better.
-  So does a standby after a minute, if its member cannot sign that its links are down.
   A CA behind a parent on 0.3 stays on the next key; the alarm and `export` then work as before.
   Where a CA's register is behind, its root is replaced with no grace, and the member is silent, whoever has the member's retired and unrevoked key can have it certified until the member announces.
 - **Test.** `tests/system/certificates/test_member_recovers_from_a_stolen_root_key.py`, `tests/system/certificates/test_member_recovers_from_a_stolen_ca_key.py`, `tests/system/certificates/test_member_recovers_from_a_stolen_ca_key_while_the_ca_restarts.py`, `tests/system/certificates/test_member_recovers_from_a_stolen_ca_key_while_the_ca_loses_its_disk.py` and `tests/system/certificates/test_cut_off_ca_certifies_no_retired_key.py`, which fail on 0.3, and `a_stolen_root_or_ca_key_moves_no_member_on_to_its_next_key`, which replaces the two expected failures.

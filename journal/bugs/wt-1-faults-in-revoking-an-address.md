@@ -5,7 +5,7 @@
 | | Showed as | Cause | Fix |
 | --- | --- | --- | --- |
 | WT-2, WT-3 | The stolen key paid after an offline timer had renewed it, or if the revoker's clock was behind | Any grant with a later date counted. `--successor` was only a check in the command | The grant itself names the revocation that it succeeds, and its date decides nothing |
-| WT-4 | It paid after a rollover on an earlier release | That signed the revocation again without the address, under the same id | A copy with an address takes the place of one without, and never the reverse |
+| WT-4 | It paid after a rollover on an earlier release | That signed the revocation again without the address, under the same id | A copy with an address takes the place of one without, and never the reverse. That alone did not do, since nobody asks for an id that it holds. So a member sends its own unasked on each connection |
 | WT-1 | An honest host was not renewed after the runbook | `grant` heeded a thief's revocation that had ended | As for keys, an ended one counts only if several keys have signed it |
 | WT-6 | `doctor` found no fault on such a host | It looked only for the key | `/status` has `revoked_addresses` |
 | WT-7 | One damaged record stopped the command | It read all records first | It passes over that one |

@@ -11,11 +11,10 @@ from harness.commands import pki
 from harness.domains import Network
 from harness.setting import CONTROL
 from harness.timing import comes_true
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from restores.runbooks import keys_in
 
 
-@pytest.mark.xfail(raises=Fault, reason="WT-11: a CA that has had no offer since its start certifies nobody")
 @pytest.mark.long
 def test_restarted_ca_certifies_past_a_parent_without_replicas() -> None:
     net = Network()

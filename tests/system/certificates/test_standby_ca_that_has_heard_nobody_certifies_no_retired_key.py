@@ -13,10 +13,9 @@ from harness.commands import pki
 from harness.domains import Network
 from harness.setting import CONTROL
 from harness.timing import comes_true, wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
-@pytest.mark.xfail(raises=Fault, reason="WT-12: a standby takes a link that is up for news")
 @pytest.mark.long
 def test_standby_ca_that_has_heard_nobody_certifies_no_retired_key() -> None:
     net = Network()

@@ -158,6 +158,10 @@ impl Flood {
                 if link_to != LinkTo::Peer {
                     self.offer_all(cx, peer, None);
                 }
+                // An earlier release may have spread copies that lack the address, under the same ids.
+                let own = cx.trust.revoked_hosts(cx.me).iter().filter(|it| it.address.is_some());
+                let batches = Material::pack(cx.trust.select(own.map(|it| it.id())));
+                send_batches(cx, peer, &batches);
                 // The far end may take its own connection to an earlier start of ours for open.
                 self.compare_by(peer, soon);
             }
@@ -241,6 +245,7 @@ impl Flood {
     pub fn on_digest(&mut self, cx: &mut Cx, from: Sender, theirs: &[u8]) {
         let (ours, cost) =
             (self.digest(cx), || cx.trust.since(0).count() * size_of::<MaterialId>());
+        self.offered |= ours == theirs && self.neighbours.contains_key(&from.peer);
         if ours != theirs && self.charge(cx, from, cost()) {
             // What is being gathered goes out in one piece, and not with whichever round comes first.
             let is_gathering = self.offered_up_to < self.gathered_up_to;

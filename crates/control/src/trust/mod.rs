@@ -6,6 +6,7 @@
 //! are due, and each member picks its own chain out of the flood.
 
 mod announcing;
+mod contact;
 mod deposits;
 mod disputes;
 mod far;
@@ -45,6 +46,7 @@ use tessa_trust::{
 use tessa_wire::Isd;
 
 use self::announcing::Announcing;
+use self::contact::Contact;
 use self::deposits::Deposits;
 use self::disputes::Disputes;
 use self::far::FarCores;
@@ -62,9 +64,6 @@ use crate::context::{Action, Cx, Event, Line, Module, Sender};
 const MAX_WAIT: Duration = Duration::from_secs(2);
 /// How many pieces from one peer may wait. Further ones are dropped, and offered again later.
 const MAX_WAITING: usize = 4096;
-/// How long a CA waits for news, from its start and again from a neighbour's first offer. Its folder and disk may be
-/// from a backup, so between the two it certifies no other member. None could be told of it anyway.
-const FIRST_NEWS_WITHIN: Duration = Duration::from_secs(5);
 
 /// The trust material in a member's folder.
 #[derive(Clone, Debug)]
@@ -130,10 +129,7 @@ pub(crate) struct Trust {
     passed_on: u64,
     disputes: Disputes,
     refused: u64,
-    /// Until when the CA waits to hear from a neighbour, after a start.
-    deaf_until: Mono,
-    /// Whether it has links, and has yet to hear a neighbour.
-    is_cut_off: bool,
+    contact: Contact,
 }
 
 /// Pieces from one peer that cannot be verified yet.
@@ -167,8 +163,7 @@ impl Trust {
             passed_on: 0,
             disputes: Disputes::default(),
             refused: 0,
-            deaf_until: cx.now.mono + FIRST_NEWS_WITHIN,
-            is_cut_off: false,
+            contact: Contact::new(cx.now.mono),
         };
         trust.own.sign_revocations_again(&mut cx.trust, false, cx.now.wall);
         trust.deposits.renew(cx, &trust.own.past);
@@ -217,6 +212,9 @@ impl Trust {
         }
         if let (Some(Kind::Have(_)), Peer::Sibling(_)) = (&message.kind, from.peer) {
             return self.flood.hurry(cx);
+        }
+        if let (Some(Kind::Digest(_)), Peer::Sibling(_)) = (&message.kind, from.peer) {
+            return self.contact.on_siblings_word();
         }
         let from_host = matches!(from.peer, Peer::Host(_));
         // Anybody can claim to be a member, so only a link or our own call stands in for a proof.
@@ -344,32 +342,23 @@ impl Trust {
         tracing::debug!(?from, %error, "trust material refused");
     }
 
-    /// A standby calls no neighbour. Its news comes through the store, once a link is up.
-    fn follow_contact(&mut self, cx: &Cx) {
-        let links = || cx.member.topology.interfaces();
-        let is_cut_off = !self.flood.has_heard()
-            && links().next().is_some()
-            && (cx.watches_links || !links().any(|link| cx.links.is_up(link.id)));
-        if std::mem::replace(&mut self.is_cut_off, is_cut_off) && !is_cut_off {
-            self.deaf_until = cx.now.mono + FIRST_NEWS_WITHIN;
-        }
-    }
-
     /// Lets the CA do what is due, and returns when more will be.
     fn issue(&mut self, cx: &mut Cx) -> Wall {
-        if self.issuer.is_some() {
-            self.follow_contact(cx);
+        if self.flood.has_heard() {
+            self.contact.on_heard(cx);
         }
+        let is_cut_off = self.issuer.is_some() && self.contact.is_cut_off(cx);
+        let deaf_until = self.contact.deaf_until;
         match &mut self.issuer {
-            Some(_) if cx.now.mono < self.deaf_until && !self.flood.has_caught_up(cx) => {
-                cx.now.wall + (self.deaf_until - cx.now.mono)
+            Some(_) if cx.now.mono < deaf_until && !self.flood.has_caught_up(cx) => {
+                cx.now.wall + (deaf_until - cx.now.mono)
             }
             Some(issuer)
                 if cx.speaker || cx.store.state() == State::Ready && cx.links.clock_ok() =>
             {
                 issuer.set_standby(!cx.speaker);
                 let mut barred = self.deposits.unenrolled();
-                match self.is_cut_off {
+                match is_cut_off {
                     true => barred.extend(issuer.members_without(self.own.keys())),
                     false => issuer.approved.append(&mut self.own.issued),
                 }
@@ -480,6 +469,7 @@ impl Module for Trust {
             Event::Opened(sender) => {
                 // First, since a CA that has started issues once it has had the offers.
                 self.deposits.on_opened(cx, sender);
+                self.contact.on_opened(cx, sender.peer);
                 self.flood.on_opened(cx, sender, self.ways.is_lost());
             }
             Event::Gone(peer) => {
@@ -569,6 +559,7 @@ impl Module for Trust {
         snapshot.counter("tessa_trust_refused_total", &[], self.refused);
         snapshot.counter("tessa_trust_over_budget_total", &[], self.flood.over_budget);
         if let Some(issuer) = &self.issuer {
+            self.contact.report(cx.now.mono, snapshot);
             issuer.report(&cx.trust, cx.now.wall, snapshot);
         }
     }
