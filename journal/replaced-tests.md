@@ -282,7 +282,7 @@ Six more tests now tell their symptom from a worse one: in `forbidden.rs`, `knoc
 
 STO-74 and STO-76 had no test that reached them. Their own files name the ones added since.
 
-## From 8ea35f13 to 631b6348
+## From 8ea35f13 to a7a53d6d
 
 An independent model reader, who wrote none of it, read each hunk that changes an existing test, trial, harness or checker, also inside source files.
 New tests were not judged, unless they are expected to fail. `crates/check`, `audit/` and `.ci/` are unchanged.
@@ -294,6 +294,7 @@ New tests were not judged, unless they are expected to fail. `crates/check`, `au
 | --- | --- |
 | DR-3c's stand-in sends nginx's page | An easier case. The old one, a bare 400, is now asserted to be a rejection. So a server with another page [still rejects payments](bugs/dr-3c-refusal-by-a-400.md) that no application saw |
 | EP-1's test had to pass, and is expected to fail again | Its fix was [reverted](bugs/ep-1-reload-on-a-full-line.md). The test is as at 8ea35f13 |
+| So is CO-3's | Its fix made full lines suffer (WS-6). The test is as at 8ea35f13 |
 | VH-5's first case must hold | It runs only with `--full`, so CI has it only in the simulator. The case of one member is expected to fail |
 | `known_issue_a_moved_log_sends_its_stored_messages` is gone | Its successors need the operator's word. The seeded trials void held messages before they look for files that are left over |
 | The tests of a moved log start the receiver earlier | Easier, and a [recorded cost](bugs/wg-1-resend-asked-too-few.md): a younger log vouches for nothing |
@@ -307,13 +308,14 @@ New tests were not judged, unless they are expected to fail. `crates/check`, `au
 | --- | --- |
 | Expected failures that only lost their mark | Stricter. Two in `policy/` also no longer wait for a full route first |
 | A repeat's deadline on a failing disk | As strict, in two tests: a verdict that was told never becomes `not_sent`, and a deadline that cannot be recorded gets none |
+| An address's revocation ends its earlier grants | Stricter: also those that are dated later, unless they succeed it |
 | AD-2's runbook revokes by address | Stricter: a timer must be refused, and a successor must pay |
 | `--new-log`, `--successor`, `--take-over`, further gateways' own logs, and the order in the tests of `place.rs` | They take a step that a new refusal asks for, and judge as before |
 | The mesh's tests prove both ends, and two helpers clear a host's notes of other logs | Set-up only |
 
 ### Expected failures
 
-Each was read. These now also fail CI for something worse than their symptom. Limits on real processes are wide, so that a busy machine meets them.
+Each was read, but for the last few below. These now also fail CI for something worse than their symptom. Limits on real processes are wide, so that a busy machine meets them.
 
 | Test | It also fails if | Measured |
 | --- | --- | --- |
@@ -338,6 +340,9 @@ Each was read. These now also fail CI for something worse than their symptom. Li
 | OP-18's excuses any number of failures | No 0.1 was at hand to try a limit with |
 | KN-4's takes no reply at all, and FO-41's a link that is never used again | Not done |
 | CLI-24's takes any loss, and KN-7's, VH-5's and OT-7's any count | The first depends on the kernel's buffers. The next two are near their worst already, and the last varies by run |
-| EP-1's and those of WS-1 to WS-4 judge only their symptom, at any size | They came at the end of this reading |
+| EP-1's and those of WS-2 to WS-4 judge only their symptom, at any size | They came at the end of this reading |
+| Those of CO-3, WS-5 to WS-7 and VN-2 | They came later still, and **were not read** |
 | A released message that is booked again: the judge stops at "decided twice" | Its outcome is asserted first |
 | KN-13's ends at the first lookup that has the dead link | Its twin runs the same checks to their end |
+
+OR-2's own set-up, which has 4 s, failed once in 14 runs, on a heavily overloaded machine. That would fail CI.
