@@ -222,6 +222,17 @@ fn a_ca_whose_register_is_behind_revives_no_retired_key() {
     }
 }
 
+/// TR-46 is open. The CA sees just what it does in the next test, where it must go back.
+#[test]
+#[should_panic(expected = "the retired key is certified")]
+fn known_issue_a_retired_key_stays_so_although_its_member_is_silent() {
+    let mut moved = Moved::new(Cure::NewRoots);
+    moved.announce(0);
+    let trusted = moved.trusted_after(4);
+    assert!(trusted.contains(&1), "the key in use has no chain");
+    assert_eq!(trusted, [1], "the retired key is certified");
+}
+
 /// TR-46 and TR-48.
 #[test]
 fn a_stolen_root_or_ca_key_moves_no_member_on_to_its_next_key() {

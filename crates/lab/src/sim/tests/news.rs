@@ -286,3 +286,22 @@ fn a_member_of_a_large_network_keeps_ways_to_a_part_of_it_and_still_reaches_all(
     let dead = Vec::from_iter(leaves.iter().map(String::as_str).chain(cores));
     assert_eq!(left_out(script, &dead, 0, "1-140"), [].into());
 }
+
+/// TR-29 is open: a way has one spare.
+#[test]
+#[should_panic(expected = "it has stopped")]
+fn known_issue_a_revocation_takes_a_third_link_below_two_dead_cores() {
+    let down = [1, 2, 3].map(|id| [(A, id, C, id, "CHILD"), (B, id, D, id, "CHILD")]);
+    let passes = |cuts: &[IfId]| {
+        let mut script =
+            Script::small(&[A, B], &[down.as_flattened(), &[(A, 4, B, 4, "CORE")]].concat());
+        script.run_ms(30_000);
+        for (core, member) in [(A, C), (B, D)] {
+            script.each_replica(core, |replica| Fault::Kill(replica, DiskAfter::Kept));
+            cuts.iter().for_each(|&id| script.world.begin(Fault::Cut(script.slot(member, id))));
+        }
+        left_out(script, &[], 10_000, C).is_empty()
+    };
+    assert!(passes(&[1]), "it does not pass one cut");
+    assert_eq!([[1, 2], [1, 3], [2, 3]].map(|cuts| passes(&cuts)), [true; 3], "it has stopped");
+}
