@@ -6,16 +6,13 @@ be able to try the second again. Control: the gateway never has the option, and 
 
 import time
 
-import pytest
-
 from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge_faults, need
+from harness.verdict import judge_faults, need
 
 
-@pytest.mark.xfail(raises=Fault, reason="OR-2: keys from a run with --ledger can never be settled or tried again")
 def test_operator_settles_keys_once_the_ledger_option_is_gone() -> None:
     start_network()
     statuses = {"booked": 500, "deferred": 500} if CONTROL else {"booked": 204, "deferred": 429}

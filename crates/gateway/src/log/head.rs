@@ -45,6 +45,9 @@ pub(super) struct Head {
     pub secret: [u8; 16],
     /// Of the folder, and of this file.
     pub stamps: [Stamp; 2],
+    /// Up to this age of the log, in seconds, no key's retention has begun.
+    #[serde(default)]
+    pub kept_since: u64,
     /// The keys of the records before it are forgotten.
     pub remembered_from: Seq,
     /// Of those keys.
@@ -79,6 +82,7 @@ impl Head {
             version,
             id,
             since: 0,
+            kept_since: 0,
             secret,
             stamps,
             remembered_from,

@@ -147,7 +147,8 @@ impl Keeper {
                 table.kept.total > limits.kept || table.segments.len() as u64 > MAX_SEGMENTS / 2;
             let keep = if is_crowded { limits.keep_at_least } else { limits.keep };
             drop(table);
-            if self.shared.age + now.running < next.began + LONGEST_TRY + keep {
+            let floor = Duration::from_secs(if is_crowded { 0 } else { self.head.kept_since });
+            if self.shared.age + now.running < next.began.max(floor) + LONGEST_TRY + keep {
                 break;
             }
             let summary = self.summary([oldest, next])?;

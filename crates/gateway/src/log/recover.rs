@@ -13,6 +13,9 @@ use super::summary::Summary;
 use super::table::Table;
 use super::{LogError, LogId, Setup, tag};
 
+/// Version 1 did not record for how long a reply must hold, and a DELETE's holds for so long.
+const UNRECORDED: Duration = Duration::from_secs(7 * 24 * 3600);
+
 pub(super) struct Recovered {
     pub head: Head,
     pub table: Table,
@@ -112,6 +115,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
 
     let noted = Head {
         version: head::VERSION,
+        kept_since: if head.version == 1 { (age + UNRECORDED).as_secs() } else { head.kept_since },
         member: setup.member.or(head.member),
         is_tagged: true,
         is_renamed: setup.new_id,

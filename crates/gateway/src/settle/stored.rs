@@ -111,7 +111,12 @@ impl Record {
     fn marks_of_version_1(&self) -> Marks {
         let is_settled = self.reason.as_deref() == Some(super::BY_OPERATOR);
         Marks {
-            latest: if self.deadline == EVERY_TRY { self.time } else { self.deadline },
+            latest: match self.key.member {
+                // It may be a round, which any other can follow.
+                Some(_) => EVERY_TRY,
+                None if self.deadline == EVERY_TRY => self.time,
+                None => self.deadline,
+            },
             horizon: self.time.min(Wall(self.deadline.0.saturating_sub(1))),
             settled: if is_settled && self.state == State::Void { self.deadline } else { Wall(0) },
             ..Marks::default()

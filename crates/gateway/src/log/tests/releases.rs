@@ -70,11 +70,27 @@ async fn a_payers_log_opens_with_its_open_keys_and_stored_messages() {
 }
 
 #[tokio::test]
+async fn its_keys_are_kept_for_a_week_longer() {
+    let host = TempDir::new().unwrap();
+    let (mut rig, _) = upgrade("payer", &host, 22000).await;
+    for (days, is_known) in [(11, true), (2, false)] {
+        (0..days * 24).for_each(|_| rig.run_for(60 * MINUTE));
+        rig.now.wall = UNIX_EPOCH + 100 * 365 * 24 * 60 * MINUTE;
+        (0..5).for_each(|_| rig.run_for(MINUTE));
+        assert_eq!(
+            rig.log.get(&Key { from: None, text: "paid".into() }).unwrap().is_some(),
+            is_known
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_payees_log_opens_with_its_open_key() {
     let host = TempDir::new().unwrap();
     let (rig, open) = upgrade("payee", &host, 22003).await;
     assert!(open.iter().map(|it| &*it.key.name).eq(["open"]));
     assert!(has_answers(&rig, open[0].key.member));
+    assert_eq!(open[0].marks.latest, crate::settle::EVERY_TRY);
 }
 
 #[test]

@@ -147,7 +147,10 @@ impl<C: Caller> Receiver<C> {
         if record.state != State::Handed && !may_return {
             return record.repeats(state).map(|()| (record, seq));
         }
-        if matches!(record.bound, Some((_, Arbiter::Ledger(_)))) {
+        // Once the application is known to keep none, nobody else can.
+        if matches!(record.bound, Some((_, Arbiter::Ledger(_))))
+            && !matches!(self.arbiter, Some(Arbiter::Log(_)))
+        {
             return Err(NoOutcome::NotOpen("only the application's ledger decides it".to_owned()));
         }
         if may_return && state != State::Void {
@@ -243,7 +246,9 @@ impl<C: Caller> Receiver<C> {
             state => state != State::Conflict,
         };
         let is_named = record.bound.is_some_and(|(_, arbiter)| arbiter == request.arbiter);
-        (holds && is_named && rules::is_of_log(record)).then_some((last, state))
+        let is_ours =
+            rules::is_of_log(record) || record.reason.as_deref() == Some(super::BY_OPERATOR);
+        (holds && is_named && is_ours).then_some((last, state))
     }
 
     /// Replies if the key's record decides the call. Otherwise it gives the caller back, with that record.
