@@ -40,6 +40,9 @@ pub(super) struct Head {
     /// When it got that id, in milliseconds. Zero in the oldest heads.
     #[serde(default)]
     pub since: u64,
+    /// Its former ids, and those of the logs in whose place it was begun.
+    #[serde(default)]
+    pub replaces: Vec<LogId>,
     /// Keeps the hashes of keys and the checksums of frames from those who choose keys.
     #[serde(with = "hex")]
     pub secret: [u8; 16],
@@ -82,6 +85,7 @@ impl Head {
             version,
             id,
             since: 0,
+            replaces: Vec::new(),
             kept_since: 0,
             secret,
             stamps,
@@ -109,6 +113,14 @@ impl Head {
         }
         let head = serde_json::from_slice(line).ok().filter(|_| text == with_checksum(line));
         head.map(Some).ok_or(LogError::Damaged { file, at: 0 })
+    }
+
+    pub fn has_replaced(&self, other: &Head) -> bool {
+        // A copy keeps the secret, which is all that tells one that an earlier release has renamed.
+        self.replaces.contains(&other.id)
+            || self.secret == other.secret
+                && other.replaces.is_empty()
+                && self.inherited > other.inherited
     }
 
     /// Whether this is the very file that was written, in the very folder. Each write makes a new

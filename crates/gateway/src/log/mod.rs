@@ -88,6 +88,8 @@ pub struct Setup {
     pub old_id: Option<LogId>,
     /// Whose gateway opens it.
     pub member: Option<IsdAs>,
+    /// The logs whose place it takes, if it gets an id now.
+    pub replaces: Vec<LogId>,
     /// When it is opened.
     pub now: SystemTime,
     /// The id and the secret, if new ones are needed.
@@ -209,7 +211,15 @@ impl Setup {
     pub fn new(limits: Limits, new_id: bool) -> Setup {
         let mut random = [[0; 16]; 2];
         aws_lc_rs::rand::fill(random.as_flattened_mut()).expect("the system has randomness");
-        Setup { limits, new_id, old_id: None, member: None, now: SystemTime::now(), random }
+        Setup {
+            limits,
+            new_id,
+            old_id: None,
+            member: None,
+            now: SystemTime::now(),
+            replaces: Vec::new(),
+            random,
+        }
     }
 
     /// With tiny limits, and the same id for the same seed.
@@ -223,6 +233,7 @@ impl Setup {
             old_id: None,
             member: None,
             now: SystemTime::UNIX_EPOCH,
+            replaces: Vec::new(),
             random,
         }
     }

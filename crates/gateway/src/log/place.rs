@@ -15,7 +15,7 @@ use super::disk::if_found;
 use super::elsewhere::if_permitted;
 use super::head::Head;
 use super::owner::{self, Fit, Owner};
-use super::{Disk, Folder, LogError, elsewhere, segment};
+use super::{Disk, Folder, LogError, LogId, elsewhere, segment};
 
 /// Under `data`, which exports and backups of a host's folder leave alone.
 const LOGS: &str = "data/payments";
@@ -132,20 +132,29 @@ impl Place<'_> {
         fitting.map_or(Ok(()), |folder| Err(LogError::Elsewhere(folder)))
     }
 
-    /// Checks that no later log has taken the place of the one in `folder`. Without a fixed address, only a copy can.
+    /// Checks that no log has taken the place of the one in `folder`.
     fn check_latest(&self, folder: &Path, owner: &Owner) -> Result<(), LogError> {
-        // One that cannot be read is refused when it is opened.
-        let head = |folder: &Path| Head::read(&Folder::unlocked(folder).ok()?).ok()?;
-        let Some(own) = head(folder).filter(|_| !self.is_copy) else { return Ok(()) };
-        let is_later = |it: &PathBuf| {
-            head(it).is_some_and(|it| {
-                (!owner.is_loose() || it.secret == own.secret) && it.since > own.since
-            })
-        };
+        let Some(own) = head_in(folder).filter(|_| !self.is_copy) else { return Ok(()) };
+        let is_later = |it: &PathBuf| head_in(it).is_some_and(|it| it.has_replaced(&own));
         match self.fitting(owner)?.into_iter().find(is_later) {
             Some(later) => Err(LogError::Replaced { folder: folder.to_owned(), later }),
             None => Ok(()),
         }
+    }
+
+    /// The logs that the one in `folder` replaces, if it is begun or renamed now.
+    pub fn predecessors(&self, folder: &Path, owner: &Owner) -> Result<Vec<LogId>, LogError> {
+        let (own, mut ids) = (head_in(folder), Vec::new());
+        for other in self.fitting(owner)? {
+            let Some(head) = head_in(&other) else { continue };
+            let is_replaced = match &own {
+                // The operator goes back to it.
+                Some(own) => head.has_replaced(own),
+                None => !owner.is_loose() && !has_gateway(&other)?,
+            };
+            ids.extend(is_replaced.then_some(head.id));
+        }
+        Ok(ids)
     }
 
     /// The logs that the host's folder knows of, and whose last gateways were like this one.
@@ -190,6 +199,11 @@ fn choose(host: &Path, owner: &Owner) -> Result<Option<PathBuf>, LogError> {
         }
     }
     Ok(None)
+}
+
+/// One that cannot be read is refused when it is opened.
+fn head_in(folder: &Path) -> Option<Head> {
+    Head::read(&Folder::unlocked(folder).ok()?).ok()?
 }
 
 /// Whether one runs on the log, and is not [leaving](announce_leaving) it.

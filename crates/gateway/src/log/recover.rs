@@ -35,6 +35,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         None if files.is_empty() => {
             let head = Head {
                 since: millis(setup.now),
+                replaces: setup.replaces.clone(),
                 ..Head::new(LogId(setup.random[0]), setup.random[1])
             };
             head.write(disk).map(|()| head)?
@@ -128,6 +129,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         head = Head {
             id,
             since: millis(setup.now).max(head.since + 1),
+            replaces: [&head.replaces[..], &[head.id], &setup.replaces].concat(),
             durable: table.durable,
             inherited: table.last,
             ..noted
