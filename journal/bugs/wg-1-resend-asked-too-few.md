@@ -7,3 +7,4 @@
 - **Test.** `names/test_restored_log_asks_an_added_instance.py` and `gateway_log/test_restored_receiver_vouches_for_no_held_message.py`. WG-4 has none.
 - **Cost.** Messages to a receiver that first started after they were stored must be named one by one.
 - **Limits.** That compares two machines' clocks, so it misses a log that is replaced within their difference of the storing. A receiver on an earlier build always vouches.
+- **WR-4.** A further model tester had an older standby take over the receiver's address. A log now vouches only for the time since it last changed its address. The test is `gateway_log/test_standby_at_a_lost_address_vouches_for_nothing.py`. Two logs that take turns at one address are still the operator's to know.

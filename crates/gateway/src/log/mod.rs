@@ -90,6 +90,8 @@ pub struct Setup {
     pub member: Option<IsdAs>,
     /// The logs whose place it takes, if it gets an id now.
     pub replaces: Vec<LogId>,
+    /// Whether its last gateway had another Tessa address.
+    pub has_moved: bool,
     /// When it is opened.
     pub now: SystemTime,
     /// The id and the secret, if new ones are needed.
@@ -217,6 +219,7 @@ impl Setup {
             old_id: None,
             member: None,
             now: SystemTime::now(),
+            has_moved: false,
             replaces: Vec::new(),
             random,
         }
@@ -233,6 +236,7 @@ impl Setup {
             old_id: None,
             member: None,
             now: SystemTime::UNIX_EPOCH,
+            has_moved: false,
             replaces: Vec::new(),
             random,
         }
@@ -269,7 +273,7 @@ impl Log {
         self.0.id
     }
 
-    /// When it got that id.
+    /// Since when it has had that id, and its Tessa address.
     pub fn since(&self) -> SystemTime {
         self.0.since
     }

@@ -114,7 +114,7 @@ impl Book {
         }
     }
 
-    /// Whether it got its id after that time, so that another log may have stood in its place.
+    /// Whether it got its id or its address after that time, so that another log may have stood in its place.
     pub(super) fn began_after(&self, time: Wall) -> bool {
         system_time(time) < self.0.since()
     }
