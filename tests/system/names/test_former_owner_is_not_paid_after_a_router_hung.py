@@ -45,7 +45,7 @@ def test_former_owner_is_not_paid_after_a_router_hung() -> None:
         tessa(f"name give BANKDEFF {new.isd_as} --move --net house")
         time.sleep(4)
         if fetch(listen, f"/v1/names/{NAME}", timeout=5)[0] == 200:
-            fault("9 s into the outage, the name still counts")
+            fault(f"9 s into the outage, the name still counts; the router is paused: {router.is_paused()}")
         posts = [Later(pay) for _ in range(10)]
         time.sleep(1 - 0.09 * turn)
         router.signal("CONT")

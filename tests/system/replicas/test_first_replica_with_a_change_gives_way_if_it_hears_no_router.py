@@ -12,11 +12,10 @@ from harness.firewall import drop
 from harness.machines import Network
 from harness.setting import CONTROL
 from harness.timing import comes_true
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="WC-1: the replica with the latest settings speaks alone, though it is deaf")
 def test_first_replica_with_a_change_gives_way_if_it_hears_no_router() -> None:
     net = Network()
     house, alice, bob = net.member("house", replicas=3), net.member("alice"), net.member("bob")

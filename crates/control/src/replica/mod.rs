@@ -453,7 +453,8 @@ impl Replica {
         // One that finds no majority to catch up from still has links to keep and news to hear.
         let may_speak = self.cx.footing != Footing::AwaitsSiblings;
         let can_sign = crate::beacon::can_sign(&self.cx);
-        self.cx.links.is_outdated = self.outdated.judge(can_sign, self.cx.watches_links, now);
+        self.cx.links.is_outdated =
+            self.outdated.judge(&self.cx.links.hearing, can_sign, self.cx.watches_links, now);
         let able = caught_up && self.cx.links.is_fit();
         let speaking = self.speaker.speaks(may_speak, able, now);
         let roles = (speaking, speaking && clock_ok && self.cx.is_informed());
