@@ -14,11 +14,10 @@ from harness.domains import Network
 from harness.pages import fetch
 from harness.setting import CONTROL
 from harness.timing import comes_true, wait
-from harness.verdict import Fault, fault, judge
+from harness.verdict import fault, judge
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="WC-2: a replica forgets that it has caught up when a sibling loses its disk")
 def test_names_outlast_disks_that_are_replaced_one_by_one() -> None:
     net = Network()
     house = net.add("house", "1-ff00:0:1", core=True, replicas=3)

@@ -13,7 +13,8 @@ use crate::context::Cx;
 pub struct Siblings {
     /// The last answer of each, all of whose names the table has.
     read: BTreeMap<u8, Answer>,
-    has_kept_disk: bool,
+    /// It has kept its disk, or has made up for the loss. Nothing that befalls a sibling undoes that.
+    is_whole: bool,
     /// The most that other members have made up for since the start.
     ground: Ground,
     is_caught_up: bool,
@@ -22,7 +23,7 @@ pub struct Siblings {
 impl Siblings {
     /// The own file of names was whole at the start.
     pub fn on_restored(&mut self) {
-        self.has_kept_disk = true;
+        self.is_whole = true;
     }
 
     pub fn on_ground(&mut self, ground: Ground) {
@@ -41,17 +42,18 @@ impl Siblings {
     /// Other members are needed only if a majority has lost its disks.
     pub fn ground(&self, cx: &Cx) -> Ground {
         let whole = self.read.values().filter(|it| it.footing.is_whole).count();
-        let has_lost = !self.has_kept_disk && 2 * whole < cx.member.topology.replicas.len();
+        let has_lost = !self.is_whole && 2 * whole < cx.member.topology.replicas.len();
         if has_lost { self.ground } else { Ground::Whole }
     }
 
     /// Whether it has kept its disk, or has made up for the loss.
     pub fn is_whole(&self, cx: &Cx) -> bool {
-        self.has_kept_disk || self.is_caught_up && self.ground(cx) == Ground::Whole
+        self.is_whole || self.is_caught_up && self.ground(cx) == Ground::Whole
     }
 
     pub fn poll(&mut self, cx: &Cx) {
         self.is_caught_up = self.caught_up(cx).is_ok();
+        self.is_whole = self.is_whole(cx);
     }
 
     /// Whether it holds all that it ever confirmed, be its disk old or empty. The rule is the store's.
