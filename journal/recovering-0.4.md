@@ -30,3 +30,18 @@ Taking features out by their hunks missed a metric's help text and one assertion
 | Most acknowledged a second | 41,300; 35,100; 36,300 | 39,100; 39,700; 42,600 | 50,000: **missed** |
 
 No message was lost, doubled, refused or unknown. Two runs broke `busy_when_overloaded` once each. In the slowest, the machine waited 73 s for its processors, against 2 to 19 s in the others.
+
+## The timing of 105a64b5
+
+Three runs each, in turn. All six held every promise, and no message was lost, doubled, refused or unknown.
+
+| | 105a64b5 | 4f7809c1 | Target |
+| --- | --- | --- | --- |
+| Longest delay across the cut, ms | 393, 443, 389 | 320, 342, 399 | 300: **missed** |
+| Of the whole run | 581, 532, 547 | 552, 531, 642 | |
+| Median | 58 to 59 | 59 to 60 | |
+| Cores | 27.3 | 27.3 | |
+| From no keys to ready, s | 55 to 61 | 55 to 70 | 30: **missed** |
+| Gateways at 8,000 a second: median, ms | 8.5 to 8.9 | 5.6 to 5.8 | |
+| Added to a lone payment, ms | 3.3 to 4.2 | 2.5 to 2.8 | |
+| Most acknowledged a second | 39,200; 36,400; 34,900 | 37,400; 39,300; 39,400 | 50,000: **missed** |
