@@ -15,7 +15,7 @@ from harness.setting import CONTROL, WORK
 from harness.timing import wait_for
 from harness.verdict import judge, need
 from names.named import NAME, publish
-from names.stored import store
+from names.stored import store, submit
 
 KEYS = [f"stored-{number}" for number in range(20)]
 
@@ -24,7 +24,7 @@ def check(change):
     start_network()
     books, state, backup = Application(), WORK / "log", WORK / "backup"
     first, added = Gateway("bob", books, start=False), Gateway("bob", books)
-    alice = Gateway("alice", state=state)
+    alice, carol = Gateway("alice", state=state), Gateway("carol", books)
     publish([first], alice)
     for key in KEYS:
         store(alice, NAME, key, time.time() + 3600)
@@ -36,8 +36,8 @@ def check(change):
     alice.stop()
     first.start()
 
-    if change == "moved" and not CONTROL:
-        tessa("name", "publish", NAME.address, Gateway("carol", Application()).address, "--ahead", "--net", "carol")
+    if change != "removed" and not CONTROL:
+        tessa("name", "publish", NAME.address, carol.address, "--ahead", "--net", "carol")
         tessa(f"name give BANKDEFF {MEMBERS['carol']} --move --net core1")
     elif not CONTROL:
         tessa(f"name remove {NAME.address} --net bob")
@@ -46,6 +46,9 @@ def check(change):
     run("cp", "-a", backup, state)
     alice.command.append("--new-id")
     alice.start()
+    for key in KEYS * (change == "prolonged"):
+        wait_for(lambda: alice.ask("GET", f"/v1/names/{NAME.address}").status == 200, 20)
+        submit(alice, NAME, key, time.time() + 7200)
     tessa("gateway", "resend", "--at", f"127.0.0.1:{alice.port}")
     time.sleep(5)
     if change == "removed" and not CONTROL:
@@ -58,6 +61,10 @@ def check(change):
 
 def test_restored_log_asks_an_added_instance_after_a_move() -> None:
     check("moved")
+
+
+def test_later_deadline_takes_no_held_message_to_the_new_owner() -> None:
+    check("prolonged")
 
 
 def test_restored_log_asks_an_added_instance_of_a_removed_name() -> None:

@@ -238,8 +238,9 @@ fn too_late<W>(payment: &Payment<W>) -> String {
 
 /// A later deadline is for the BIC's new owner. A round that is in doubt first settles with the former one.
 fn follow_move(record: &mut Record, order: &Order) {
-    let is_by_name = record.name.is_some() && order.name.is_some();
-    if is_by_name && order.to.first().is_some_and(|to| Some(to.isd_as) != record.payee()) {
+    // The original of a restored log may have paid the former owner.
+    let may_move = record.name.is_some() && order.name.is_some() && !record.marks.is_inherited;
+    if may_move && order.to.first().is_some_and(|to| Some(to.isd_as) != record.payee()) {
         let in_doubt = record.bound.map(|(to, _)| to.isd_as);
         record.to.retain(|it| Some(it.isd_as) == in_doubt && !order.to.contains(it));
         record.plan_mut().added.clear();
