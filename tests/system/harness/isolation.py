@@ -15,8 +15,10 @@ from .verdict import EXIT_CODES
 LIMIT_SECONDS, FULL_LIMIT_SECONDS = 420, 1800
 NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 # The shell stays as process 1, and reaps orphans. faketime names a file in /dev/shm by its pid, which other tests have too.
+# In the caller's session, the kernel would wake every paused process once the shell that started pytest has exited.
 INSIDE = (
-    'ip link set lo up; for it in /run/netns /dev/shm; do mkdir -p $it; mount -t tmpfs none $it; done; "$@"; exit $?'
+    "ip link set lo up; for it in /run/netns /dev/shm; do mkdir -p $it; mount -t tmpfs none $it; done; "
+    'setsid --wait "$@"; exit $?'
 )
 
 
