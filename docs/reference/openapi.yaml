@@ -29,7 +29,7 @@ paths:
         - name: deadline
           in: query
           description: >-
-            When offering ends. With no `timeout`, one that is over 60 s ahead stores the message, for up to 7 days. After
+            When offering ends. With no `timeout`, one that is over 60 s ahead stores the message until then. After
             `not_sent`, a later one opens a new try.
           schema: {type: string, format: date-time}
         - {name: protected, in: query, description: Sends on two paths at once., schema: {type: boolean}}
@@ -97,7 +97,7 @@ paths:
   /v1/resend:
     put:
       operationId: releaseHeld
-      summary: The operator lets a copied log send each stored message that its receiver lacks.
+      summary: The operator lets a copied log send each stored message that its receiver's ledger lacks.
       parameters:
         - $ref: "#/components/parameters/RequiredLog"
       responses:

@@ -11,4 +11,4 @@
   It now covers the client's deadline, and [rounds may pass that](cl-1-a-void-used-up-the-rounds.md). A reply says if the key has had a later try, which a second copy of one backup must know. A receiver on an earlier build does not.
 - **Test.** `settle/trials/restores.rs`, whose seeded trial restores a payer amid faults, and `gateway_log/test_moved_log_sends_its_stored_messages.py`.
 - **Cost.** Held messages keep their room in the outbox until their deadlines. One waits for all its instances, not for the first.
-- **What the operator answers for.** Withdrawals, and instances that were added, between the copy and the original's end. A move has neither. `known_issue_a_released_message_is_not_booked_again_beside_an_instance_that_was_added_later` shows an operator who overlooks the second.
+- **What the operator answers for.** Withdrawals, and instances that were added, between the copy and the original's end. A move has neither. [Only a ledger now vouches](wg-1-resend-asked-too-few.md), which takes most of the second away.

@@ -8,3 +8,14 @@
 - **Cost.** Messages to a receiver that first started after they were stored must be named one by one.
 - **Limits.** That compares two machines' clocks, so it misses a log that is replaced within their difference of the storing. A receiver on an earlier build always vouches.
 - **WR-4.** A further model tester had an older standby take over the receiver's address. A log now vouches only for the time since it last changed its address. The test is `gateway_log/test_standby_at_a_lost_address_vouches_for_nothing.py`. Two logs that take turns at one address are still the operator's to know.
+
+## The second fix: only a ledger vouches
+
+- **Showed as** the three limits above: an instance that nothing lists, a restored receiver of an earlier build, and two logs at one address.
+- **Cause.** One mistake. A gateway's log knows what went through that gateway, and its void was taken for the application's. Each patch named one more way in which another log could have stood before the same books.
+- **Fix.** A released message is sent only if its instances share a ledger, and that voids it. A DELETE for another log's key has always had this rule, and both now ask `shared_ledger`. The comparison of two machines' clocks and the log's note of its last move are gone.
+- **Test.** `a_released_message_is_not_booked_again_beside_an_instance_that_was_added_later` and `nor_where_another_log_has_its_turn_at_the_address`, which had a key decided twice before; `test_nor_does_one_that_takes_turns_there` on real processes.
+- **Tests that changed.** Those of a moved log now give the receiver a ledger, or else name each key that is listed. So does the seeded trial's operator. All still ask that every message arrives, once.
+- **Cost.** Messages to a receiver with no ledger must be named one by one, also after a mere move.
+- **Left (WG-1).** A site with books of its own that the original paid, and that nothing lists now. The backup and every instance in reach are then byte for byte as if it had never existed, so no rule of the copy can tell.
+  The original could leave a trace only by asking the first site before it goes to another, and it goes there because the first is down. Never sending at all would leave only `resend KEY`, which asks nobody. `known_issue_nor_if_that_instance_has_a_ledger_of_its_own` shows it.

@@ -1,14 +1,15 @@
 """A log with stored messages is copied to another folder, and sends them once its operator says so.
 
-Their receiver is down until then. Control: the log stays where it is.
+Their receiver is down until then. If it has no ledger, they stay held until they are named, as the manual says.
+Control: the log stays where it is.
 """
 
 import json
 import time
 
-from harness.applications import Application
+from harness.bank import Bank
 from harness.commands import run
-from harness.gateways import Gateway, start_network
+from harness.gateways import Gateway, logged, start_network
 from harness.setting import CONTROL, TESSA, WORK
 from harness.timing import wait_for
 from harness.verdict import judge, need
@@ -16,11 +17,10 @@ from harness.verdict import judge, need
 KEYS = [f"stored-{number}" for number in range(20)]
 
 
-def test_moved_log_sends_its_stored_messages() -> None:
+def check(has_ledger):
     start_network()
-    books, old, new = Application(), WORK / "old", WORK / "new"
-    alice, bob = Gateway("alice", state=old), Gateway("bob", books)
-    bob.stop()
+    books, old, new = Bank(has_ledger), WORK / "old", WORK / "new"
+    alice, bob = Gateway("alice", state=old), Gateway("bob", books.port, ledger=has_ledger, start=False)
     target = alice.target(bob, deadline=time.time() + 3600, wait="0")
     for key in KEYS:
         headers = {"Idempotency-Key": key}
@@ -36,7 +36,23 @@ def test_moved_log_sends_its_stored_messages() -> None:
         need(json.loads(run(*resend, KEYS[0]))["stored"], "the one that was named is not stored")
         need(json.loads(run(*resend))["released"] == len(KEYS) - 1, "the others were not released")
     bob.start()
+    if not (CONTROL or has_ledger):
+
+        def listed():
+            return [it["key"] for it in logged(new) if "share no ledger" in str(it["reason"])]
+
+        wait_for(lambda: sorted(listed()) == sorted(KEYS[1:]), 30, "the list of those that stay held")
+        for key in listed():
+            run(*resend, key)
     outcomes = {alice.outcome(key, 30) for key in KEYS}
-    booked = sorted(it.key for it in books.deliveries)
+    booked = sorted(key for key, bookings in books.booked().items() for _ in bookings)
     has_alarm = "copied" in alice.health()[1]
     judge(outcomes != {"acknowledged"} or booked != sorted(KEYS) or has_alarm, f"{outcomes}; {booked}; {has_alarm=}")
+
+
+def test_moved_log_sends_its_stored_messages() -> None:
+    check(has_ledger=True)
+
+
+def test_moved_log_lists_those_for_a_receiver_with_no_ledger() -> None:
+    check(has_ledger=False)

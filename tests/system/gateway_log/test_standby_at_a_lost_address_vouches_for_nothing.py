@@ -1,7 +1,8 @@
 """`gateway resend` has no message booked again after a standby has taken over its receiver's address.
 
 The payer's log is backed up while messages are stored, which one instance then books. That instance is lost, and the
-standby moves to its --bind, with its own log. The payer's backup is restored. Control: the instance runs on.
+standby moves to its --bind, with its own log, or has had that from the start. The payer's backup is restored.
+Control: the instance runs on.
 """
 
 import time
@@ -17,12 +18,22 @@ from names.stored import store
 KEYS = [f"stored-{number}" for number in range(10)]
 
 
-def test_standby_at_a_lost_address_vouches_for_nothing() -> None:
+def take_over(first, standby):
+    standby.stop()
+    standby.command[standby.command.index("--bind") + 1] = first.command[first.command.index("--bind") + 1]
+    standby.address = first.address
+    standby.start()
+
+
+def check(takes_turns):
     start_network()
     books = Application()
     alice = Gateway("alice", state=WORK / "sent")
     first, standby = (Gateway("bob", books, state=WORK / name) for name in ("first", "standby"))
     first.stop()
+    if takes_turns:
+        take_over(first, standby)
+        standby.stop()
     for key in KEYS:
         store(alice, first, key, time.time() + 3600)
     alice.stop()
@@ -33,13 +44,18 @@ def test_standby_at_a_lost_address_vouches_for_nothing() -> None:
     alice.stop()
     if not CONTROL:
         first.stop()
-        standby.stop()
-        standby.command[standby.command.index("--bind") + 1] = first.command[first.command.index("--bind") + 1]
-        standby.address = first.address
-        standby.start()
+        take_over(first, standby)
     alice.command[-1:] = [str(WORK / "backup"), "--new-id"]
     alice.start()
     tessa("gateway", "resend", "--at", f"127.0.0.1:{alice.port}")
     wait_for(lambda: all(alice.outcome(key) != "unknown" for key in KEYS), 15)
     twice = len(books.deliveries) - len(KEYS)
     judge(twice, f"{twice} of {len(KEYS)} messages were booked twice")
+
+
+def test_standby_at_a_lost_address_vouches_for_nothing() -> None:
+    check(takes_turns=False)
+
+
+def test_nor_does_one_that_takes_turns_there() -> None:
+    check(takes_turns=True)

@@ -41,7 +41,7 @@ pub async fn settle_key(
     put(at, token, format!("/v1/messages/{key}?outcome={outcome}{from}{deadline}")).await
 }
 
-/// Has it send the stored messages that it holds since its log was copied, each if its receiver lacks it, or else
+/// Has it send the stored messages that it holds since its log was copied, each if its receiver's ledger lacks it, or else
 /// one `key` without asking. Returns its reply.
 pub async fn resend_held(at: &Site, token: Option<&str>, key: Option<&str>) -> io::Result<Value> {
     let key = key.map(|it| format!("/{}", utf8_percent_encode(it, NON_ALPHANUMERIC)));

@@ -37,7 +37,7 @@ impl FromStr for LogId {
 pub(super) struct Head {
     pub version: u32,
     pub id: LogId,
-    /// Since when it has had that id and its Tessa address, in milliseconds. Zero in the oldest heads.
+    /// Since when it has had that id, in milliseconds. Zero in the oldest heads.
     #[serde(default)]
     pub since: u64,
     /// Its former ids, and those of the logs in whose place it was begun.

@@ -90,8 +90,6 @@ pub struct Setup {
     pub member: Option<IsdAs>,
     /// The logs whose place it takes, if it gets an id now.
     pub replaces: Vec<LogId>,
-    /// Whether its last gateway had another Tessa address.
-    pub has_moved: bool,
     /// When it is opened.
     pub now: SystemTime,
     /// The id and the secret, if new ones are needed.
@@ -219,7 +217,6 @@ impl Setup {
             old_id: None,
             member: None,
             now: SystemTime::now(),
-            has_moved: false,
             replaces: Vec::new(),
             random,
         }
@@ -236,7 +233,6 @@ impl Setup {
             old_id: None,
             member: None,
             now: SystemTime::UNIX_EPOCH,
-            has_moved: false,
             replaces: Vec::new(),
             random,
         }
@@ -273,7 +269,7 @@ impl Log {
         self.0.id
     }
 
-    /// Since when it has had that id, and its Tessa address.
+    /// Since when it has had that id.
     pub fn since(&self) -> SystemTime {
         self.0.since
     }

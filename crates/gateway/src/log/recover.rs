@@ -116,7 +116,6 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
 
     let noted = Head {
         version: head::VERSION,
-        since: head.since.max(if setup.has_moved { millis(setup.now) } else { 0 }),
         kept_since: if head.version == 1 { (age + UNRECORDED).as_secs() } else { head.kept_since },
         member: setup.member.or(head.member),
         is_tagged: true,

@@ -114,11 +114,6 @@ impl Book {
         }
     }
 
-    /// Whether it got its id or its address after that time, so that another log may have stood in its place.
-    pub(super) fn began_after(&self, time: Wall) -> bool {
-        system_time(time) < self.0.since()
-    }
-
     /// Whether it may have forgotten a received try that was `opened` then.
     pub(super) fn may_have_forgotten(&self, key: &Key, opened: Wall) -> bool {
         // In this order, since a time that leaves the first is in the second.

@@ -19,6 +19,13 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
 /// From one round of calls that has failed to the next.
 pub(crate) const PAUSE: Duration = Duration::from_millis(250);
 
+/// The one ledger of all these instances, which alone can say that another log has not had a key booked.
+pub(super) fn shared_ledger(instances: &[(Address, Arbiter)]) -> Option<Arbiter> {
+    let &(first, ledger) = instances.first()?;
+    let shares = |&(to, its): &(Address, Arbiter)| (to.isd_as, its) == (first.isd_as, ledger);
+    (matches!(ledger, Arbiter::Ledger(_)) && instances.iter().all(shares)).then_some(ledger)
+}
+
 /// It goes in rounds: all instances are described, and then all get the void, since each may have
 /// decided the key in its own log before there was a ledger.
 pub(crate) struct Inquiry {
@@ -69,8 +76,7 @@ impl Inquiry {
         });
         let described: Vec<_> = described.collect();
         let &(first, ledger) = described.first()?;
-        let is_shared = matches!(ledger, Arbiter::Ledger(_))
-            && described.iter().all(|&(_, arbiter)| arbiter == ledger)
+        let is_shared = shared_ledger(&described).is_some()
             && self.record.to.iter().all(|to| to.isd_as == first.isd_as);
         if !is_shared {
             let why = "the key is another log's, and the instances in `to` share no ledger to ask";

@@ -17,14 +17,12 @@ use crate::bodies::Place;
 
 /// The longest that one try is offered. A later deadline stores the message.
 pub(crate) const MAX_OFFERING: Duration = Duration::from_secs(60);
-/// The longest that a message is stored, which outlasts any run of holidays.
-pub(crate) const MAX_STORING: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A first round has time for its body at so many bytes a second, and the longest at so many.
 const THIN_LINES: (u32, u32) = (32 << 10, 1 << 10);
 /// A message may be offered again in a round that ends so soon, since any receiver remembers a key for 10 minutes.
 pub(super) const REMEMBERED: Duration = Duration::from_secs(512);
 /// Deadlines are told in these.
-const STEP: Duration = Duration::from_millis(1);
+pub(super) const STEP: Duration = Duration::from_millis(1);
 /// A round's deadline stays so far before its message's if it can, so that few outrun that.
 const RESERVE: Duration = Duration::from_secs(1);
 
@@ -82,7 +80,9 @@ impl Record {
 
     /// The deadline that its offers and voids carry.
     pub fn round(&self) -> Wall {
-        self.plan.as_ref().and_then(|plan| plan.round).unwrap_or(self.deadline)
+        let own = self.plan.as_ref().and_then(|plan| plan.round).unwrap_or(self.deadline);
+        // No clock tells how far the rounds of a backup's original have come.
+        if self.marks.is_inherited { own.max(self.deadline) } else { own }
     }
 
     /// For how long a round is offered, once so many were `too_short`. Each sends the body from its start.

@@ -49,7 +49,7 @@ pub(crate) enum Word {
     Decided(State),
     /// A void that the receiver's operator has made, after which no round may follow.
     Settled,
-    /// The reply to a void: the try is void, but the key has had a later one, or the log is younger than the try.
+    /// The reply to a void: the try is void, but the key has had a later one.
     Overtaken,
     /// The application may have it, and has not said.
     Open,

@@ -299,9 +299,7 @@ impl<C: Caller> Receiver<C> {
         // Another message under the same key does not get this one's answer.
         let answer = record.answer.filter(|_| state.agrees_with(record.state));
         let is_settled = state == State::Void && request.deadline <= record.marks.settled;
-        let is_overtaken = request.message.is_none()
-            && (request.deadline < record.deadline
-                || !request.is_for_ledger() && self.book.began_after(request.opened));
+        let is_overtaken = request.message.is_none() && request.deadline < record.deadline;
         let word = match state {
             _ if is_settled => Word::Settled,
             State::Void if is_overtaken => Word::Overtaken,

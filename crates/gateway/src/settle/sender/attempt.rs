@@ -503,7 +503,8 @@ impl Attempt {
         self.void_at = now + self.void_pause;
         self.void_pause = (2 * self.void_pause).min(VOID_PAUSES.1);
         let fingerprint = record.content.map(|content| content.fingerprint);
-        let question = Question::Void { about: about(record, arbiter), fingerprint };
+        let about = About { deadline: record.reach_of_void(), ..about(record, arbiter) };
+        let question = Question::Void { about, fingerprint };
         Call::asking(question, record.key.clone(), id, to, deadline)
     }
 

@@ -5,7 +5,8 @@
 //! It voids the try at each instance that it knows, which brings the verdict if one has it.
 //!
 //! A stored message is **held**, with its body. Once the operator has **released** it, its instances are asked again.
-//! If each then voids it, it becomes this log's own, and is sent like any other.
+//! It becomes this log's own, and is sent like any other, only if they share a ledger and that voids it. A gateway's log
+//! knows only what went through itself, so its void says nothing of an instance that the copy does not know.
 
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ use super::turn::Shared;
 use super::{Call, Heard, Sender, Sent};
 use crate::log::Stage;
 use crate::settle::book::Last;
+use crate::settle::foreign::shared_ledger;
+use crate::settle::plan::STEP;
 use crate::settle::wire::{Question, Word};
 use crate::settle::{Arbiter, Key, NoOutcome, Record, SETTLE_WAIT, State};
 
@@ -27,7 +30,9 @@ const NAME_PAUSE: Duration = Duration::from_secs(5);
 const OPEN: &str = "it was open when this log was copied, so it is not offered again; unless its \
      receiver has a verdict, the operator must settle it";
 const HELD: &str = "it was stored when this log was copied, and is held for `tessa gateway resend`";
-const RELEASED: &str = "it was stored when this log was copied, and is sent once each instance has said that it lacks it";
+const RELEASED: &str = "it was stored when this log was copied, and is sent once its receiver's ledger has said that it lacks it";
+const NO_LEDGER: &str = "it was stored when this log was copied; its instances lack it, but share no ledger, so \
+     another may have booked it; ask its receiver, and then settle the key, or name it to `tessa gateway resend`";
 const IN_DOUBT: &str = "it was stored when this log was copied, and an instance cannot say that it lacks it; \
      ask its receiver, and then settle the key, or name it to `tessa gateway resend`";
 
@@ -39,6 +44,11 @@ pub(super) fn reason(record: &Record) -> String {
 impl Record {
     pub fn is_held(&self) -> bool {
         self.marks.is_inherited && self.kept().is_some()
+    }
+
+    /// How far its voids reach. Until the operator says that the original has stopped, they leave that a last round.
+    pub(super) fn reach_of_void(&self) -> Wall {
+        if self.is_held() && !self.marks.is_released { self.deadline - STEP } else { self.round() }
     }
 }
 
@@ -79,9 +89,6 @@ impl<W> Shared<W> {
         }
         (record.marks.is_inherited, record.marks.is_released) = (true, false);
         record.reason = Some(if record.is_held() { HELD } else { OPEN }.to_owned());
-        // No clock tells how far the original's rounds have come.
-        let last = record.round().max(record.deadline);
-        record.plan.iter_mut().for_each(|plan| plan.round = Some(last));
         let seq = self.book.put(&record, Stage::Open);
         Ok((record, seq))
     }
@@ -106,14 +113,16 @@ impl<W> Shared<W> {
             Destination::Listed(_) | Destination::Nowhere { .. } => return,
             Destination::Elsewhere(_) => false,
         };
-        if knows_all
+        let is_lacked = knows_all
             && attempt.addresses().chain(record.to.iter().copied()).all(has_voided)
-            && record.bound.is_none_or(|(_, bound)| voided.iter().any(|(_, by)| *by == bound))
-        {
-            return self.adopt(payment);
-        }
+            && record.bound.is_none_or(|(_, bound)| voided.iter().any(|(_, by)| *by == bound));
+        let why = match shared_ledger(voided) {
+            _ if !is_lacked => IN_DOUBT,
+            None => NO_LEDGER,
+            Some(_) => return self.adopt(payment),
+        };
         self.put(payment, Stage::Open, |record| {
-            (record.marks.is_released, record.reason) = (false, Some(IN_DOUBT.to_owned()));
+            (record.marks.is_released, record.reason) = (false, Some(why.to_owned()));
         });
     }
 

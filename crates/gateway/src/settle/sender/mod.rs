@@ -151,7 +151,7 @@ impl<W> Sender<W> {
         for last in open {
             let (record, seq) = sender.shared.take_up(last)?;
             let (key, is_stored) = (record.key.clone(), record.kept().is_some());
-            let mut payment = Payment::new(record, seq, &sender.claims, now.mono);
+            let mut payment = Payment::new(record, seq, &sender.claims, now);
             if !is_stored || payment.record.bound.is_some() || payment.record.is_held() {
                 payment.attempt = Some(Box::new(Attempt::resume(&payment.record)));
             }

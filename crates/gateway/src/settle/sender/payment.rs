@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessa_clock::{Mono, Wall};
+use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::pacing::Seat;
 use tessa_endpoint::{Address, MAX_LATENESS};
 
@@ -41,6 +41,10 @@ pub(super) struct Payment<W> {
     /// When the try began, and when it counts as unknown if it has not by now.
     pub began: Mono,
     pub overdue: Option<Mono>,
+    /// When a stored message's deadline was to come, as it was taken or taken up.
+    due: Mono,
+    /// Whether the wall clock has passed that deadline sooner.
+    pub is_clock_ahead: bool,
     /// How the open try is counted.
     pub mark: Mark,
     /// A later try, and when its offers stop. It opens if this one is voided.
@@ -65,12 +69,14 @@ struct Waiter<W> {
 }
 
 impl<W> Payment<W> {
-    pub fn new(record: Record, seq: Seq, claims: &Claims, now: Mono) -> Payment<W> {
+    pub fn new(record: Record, seq: Seq, claims: &Claims, now: Now) -> Payment<W> {
         let _claim = claims.claim(&record.key);
         assert!(_claim.is_own(), "only one side has a key at a time");
         Payment {
             _claim,
             mark: Mark::of(&record),
+            due: due_by_clock(&record, now),
+            is_clock_ahead: false,
             record: Arc::new(record),
             seq,
             attempt: None,
@@ -82,7 +88,7 @@ impl<W> Payment<W> {
             was_deferred: false,
             lead_trouble: None,
             voided_at: Vec::new(),
-            began: now,
+            began: now.mono,
             overdue: None,
             next: None,
             is_in_line: false,
@@ -92,14 +98,21 @@ impl<W> Payment<W> {
     }
 
     /// A stored message has no attempt yet, and is not overdue while it is stored.
-    pub fn begin(&mut self, unsent: Option<Box<Attempt>>, now: Mono) {
+    pub fn begin(&mut self, unsent: Option<Box<Attempt>>, now: Now) {
+        (self.due, self.is_clock_ahead) = (self.stored_until(now), false);
         self.mark = Mark::of(&self.record);
         self.overdue = unsent.as_ref().map(|attempt| attempt.ends() + MAX_LATENESS);
-        (self.unsent, self.began) = (unsent, now);
+        (self.unsent, self.began) = (unsent, now.mono);
         // Earlier requests would be told too that it is stored.
         for it in self.waiters.iter_mut().filter(|_| self.record.kept().is_some()) {
-            (it.needs, it.gives_up) = (self.seq, it.gives_up.max(now + SYNC_PATIENCE));
+            (it.needs, it.gives_up) = (self.seq, it.gives_up.max(now.mono + SYNC_PATIENCE));
         }
+    }
+
+    /// A stored message's time is up only once both clocks say so, since a step of the wall clock may be undone.
+    /// That of any other is up now.
+    pub fn stored_until(&self, now: Now) -> Mono {
+        self.record.kept().map_or(now.mono, |_| self.due.max(due_by_clock(&self.record, now)))
     }
 
     pub fn is_open(&self) -> bool {
@@ -118,6 +131,9 @@ impl<W> Payment<W> {
     /// What an open try with no attempt is doing.
     pub fn hold_up(&self) -> String {
         match (self.record.awaited(), self.seat.as_ref().and_then(Seat::failure)) {
+            _ if self.is_clock_ahead => {
+                "waiting, since the gateway's clock has jumped past its deadline".to_owned()
+            }
             (Some(first), _) => {
                 let trouble = self.lead_trouble.unwrap_or_default();
                 format!("waiting for {:?} to be acknowledged{trouble}", first.name)
@@ -187,4 +203,8 @@ impl<W> Payment<W> {
         }
         record
     }
+}
+
+fn due_by_clock(record: &Record, now: Now) -> Mono {
+    now.mono + record.kept().map_or(Duration::ZERO, |kept| kept.until - now.wall)
 }

@@ -3,6 +3,8 @@
 //! A request that names a deadline gets an outcome only if the log is complete for that deadline, and only once the
 //! key's record has it, so that the key is remembered for as long as the request may be repeated.
 
+use std::time::Duration;
+
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::Address;
 
@@ -10,8 +12,11 @@ use super::payment::Payment;
 use super::turn::Proof;
 use super::{Action, Sender};
 use crate::log::Stage;
-use crate::settle::plan::MAX_STORING;
 use crate::settle::{BY_OPERATOR, EVERY_TRY, Key, NoOutcome, Order, Record, Ruling, SETTLE_WAIT};
+
+/// A DELETE counts as a deadline so far ahead at least, for a POST to be stored that is still on its way. It outlasts
+/// any run of holidays.
+const DELETE_LASTS: Duration = Duration::from_secs(7 * 24 * 3600);
 
 impl<W> Sender<W> {
     /// Opens a try that is offered until `ends`, unless the key has one that this request repeats.
@@ -55,7 +60,7 @@ impl<W> Sender<W> {
         if !self.payments.contains_key(key)
             && let Some((record, seq)) = self.shared.book.get(key).map_err(NoOutcome::NoRoom)?
         {
-            let payment = Payment::new(record, seq, &self.claims, now.mono);
+            let payment = Payment::new(record, seq, &self.claims, now);
             assert!(!payment.is_open(), "an open try stays in memory");
             self.payments.insert(key.clone(), payment);
         }
@@ -84,8 +89,8 @@ impl<W> Sender<W> {
         shared.book.check_complete(&key, payment.as_ref().map(|it| &*it.record), order.deadline)?;
         let Some(payment) = payment else {
             let (record, seq, attempt) = shared.open(order, None, ends, now)?;
-            let mut payment = Payment::new(record, seq, &self.claims, now.mono);
-            payment.begin(attempt, now.mono);
+            let mut payment = Payment::new(record, seq, &self.claims, now);
+            payment.begin(attempt, now);
             self.payments.insert(key, payment);
             return Ok(());
         };
@@ -113,16 +118,15 @@ impl<W> Sender<W> {
 
     fn take_void(&mut self, key: &Key, deadline: Option<Wall>, now: Now) -> Result<(), NoOutcome> {
         self.find(key, now)?;
-        // A POST that is still on its way may be one to be stored.
         let (shared, latest) =
-            (&mut self.shared, deadline.unwrap_or_default().max(now.wall + MAX_STORING));
+            (&mut self.shared, deadline.unwrap_or_default().max(now.wall + DELETE_LASTS));
         let Some(payment) = self.payments.get_mut(key) else {
             shared.book.check_complete(key, None, deadline)?;
             shared.book.admit(shared.address.isd_as).map_err(NoOutcome::NoRoom)?;
             let mut record = Record::deleted(key.clone(), shared.address, now.wall);
             (record.marks.latest, record.marks.horizon) = (latest, shared.book.horizon(key));
             let seq = shared.book.put(&record, Stage::Ended);
-            self.payments.insert(key.clone(), Payment::new(record, seq, &self.claims, now.mono));
+            self.payments.insert(key.clone(), Payment::new(record, seq, &self.claims, now));
             return Ok(());
         };
         payment.next = None;

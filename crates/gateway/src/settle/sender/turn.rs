@@ -263,7 +263,7 @@ impl<W> Shared<W> {
         if let Some(after) = last.and_then(Record::after) {
             record.plan_mut().after = Some(after.clone());
         }
-        follow_order(&mut record, &order, now);
+        follow_order(&mut record, &order);
         let may_wait = order.wishes.is_bulk || record.awaited().is_some();
         let attempt = || Box::new(Attempt::new(order, ends, &self.watch.roll, now.mono));
         let attempt = record.kept().is_none().then(attempt);
@@ -319,7 +319,7 @@ impl<W> Shared<W> {
         {
             let (record, seq, attempt) = self.open(order, Some(&payment.record), ends, now)?;
             (payment.record, payment.seq) = (Arc::new(record), seq);
-            payment.begin(attempt, now.mono);
+            payment.begin(attempt, now);
         }
         Ok(())
     }

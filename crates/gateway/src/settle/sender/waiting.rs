@@ -16,14 +16,14 @@ use super::payment::Payment;
 use super::roll::Roll;
 use super::turn::{Proof, Shared};
 use crate::log::Stage;
-use crate::settle::plan::{After, Kept, MAX_STORING};
+use crate::settle::plan::{After, Kept};
 use crate::settle::{Arbiter, BY_DELETE, EVERY_TRY, Key, Order, Record, State};
 
 /// Stored messages that share a deadline end so far apart, unless somebody asks. The threads then write
 /// 20,000 records a second, which holds no other payment up.
 const EXPIRY_GAP: Duration = Duration::from_micros(200);
 
-/// From a failed read of the key that a message follows to the next.
+/// From a failed read of the key that a message follows to the next, and between two looks at a clock that is ahead.
 const READ_PAUSE: Duration = Duration::from_secs(1);
 const LEAD_UNREADABLE: &str = "; the log cannot read that key";
 const LEAD_ABSENT: &str = "; the log lacks that key, or has forgotten it";
@@ -32,11 +32,7 @@ impl<W> Shared<W> {
     /// Gives the try an attempt, or ends it. Failing both, says when to look again at the latest.
     pub fn set_off(&mut self, payment: &mut Payment<W>, now: Now) -> ControlFlow<Mono> {
         let record = Arc::clone(&payment.record);
-        let ends = match (&payment.unsent, record.kept()) {
-            (Some(attempt), _) => attempt.ends(),
-            (None, Some(kept)) => now.mono + (kept.until - now.wall),
-            (None, None) => now.mono,
-        };
+        let ends = payment.unsent.as_ref().map_or(payment.stored_until(now), |it| it.ends());
         let ready = match () {
             () if record.voided == EVERY_TRY => Err(BY_DELETE.to_owned()),
             () if ends < payment.began => Err("the timeout passed before it was tried".to_owned()),
@@ -46,8 +42,15 @@ impl<W> Shared<W> {
             }
             () => self.has_its_lead(payment),
         };
+        payment.is_clock_ahead = record.kept().is_some_and(|kept| kept.until <= now.wall);
         drop(record);
+        let stagger = EXPIRY_GAP * (payment.seq % (1 + self.agenda.timers() as u64)) as u32;
         let turn = match ready {
+            // The step may have been right, so it is not offered meanwhile.
+            Ok(_) if payment.is_clock_ahead => {
+                self.leave_line(payment, Fate::Withdrawn, now);
+                return Break(ends.min(now.mono + READ_PAUSE + stagger));
+            }
             Ok(is_ready) => is_ready.then(|| self.turn_in_line(payment, now)).flatten(),
             Err(why) => {
                 self.end(payment, Proof::Untaken, Some(why), now);
@@ -61,11 +64,7 @@ impl<W> Shared<W> {
                 return Break(ends.min(now.mono + READ_PAUSE));
             }
             None if payment.is_awaited() || payment.unsent.is_some() => return Break(ends),
-            None => {
-                return Break(
-                    ends + EXPIRY_GAP * (payment.seq % (1 + self.agenda.timers() as u64)) as u32,
-                );
-            }
+            None => return Break(ends + stagger),
         }
         let (left, waited) = (ends - now.mono, now.mono - payment.began);
         // A guess at the receiver's pace does not end a stored message.
@@ -146,12 +145,12 @@ impl<W> Shared<W> {
             }
         });
         let lapses_at = passed.and_then(|passed| passed.map(|keys| self.wake(keys)).err());
-        let Some(&Kept { until, .. }) = payment.record.kept() else { return lapses_at };
+        let until = payment.stored_until(now);
         // A peer that takes no calls cannot say that a round is void.
         let is_stuck =
             !attempt.is_offering() && matches!(payment.record.bound, Some((_, Arbiter::Nobody)));
-        if now.wall < until && payment.record.voided != EVERY_TRY && !is_stuck {
-            return lapses_at.or(Some(now.mono + (until - now.wall)));
+        if now.mono < until && payment.record.voided != EVERY_TRY && !is_stuck {
+            return lapses_at.or(Some(until));
         }
         self.unstore(payment, now);
         lapses_at
@@ -187,7 +186,7 @@ impl<W> Shared<W> {
         let own = payment.attempt.as_ref().map(|attempt| attempt.fate(&payment.record));
         payment.was_deferred = matches!(own, Some(Fate::Deferred(_)));
         self.leave_line(payment, fate, now);
-        if payment.record.kept().is_none_or(|kept| kept.until <= now.wall) {
+        if payment.stored_until(now) <= now.mono {
             return self.end(payment, Proof::Untaken, Some(why), now);
         }
         let route = payment.attempt.take().expect("only an attempt has a round").route();
@@ -218,12 +217,12 @@ impl<W> Shared<W> {
             }
             record.deadline = order.deadline.expect("only a deadline stores a message");
             record.marks.latest = record.marks.latest.max(record.deadline);
-            follow_order(record, order, now);
+            follow_order(record, order);
             follow_move(record, order);
         });
         old.into_iter().for_each(|place| self.outbox.bodies.free(place, payment.seq));
         self.open_tries.remove(payment.mark);
-        payment.begin(None, now.mono);
+        payment.begin(None, now);
         self.open_tries.add(payment.mark);
     }
 
@@ -249,13 +248,13 @@ fn follow_move(record: &mut Record, order: &Order) {
 }
 
 /// Notes what the `order` follows, unless it leaves that as it was, and takes its stored body.
-pub(super) fn follow_order(record: &mut Record, order: &Order, now: Now) {
+pub(super) fn follow_order(record: &mut Record, order: &Order) {
     if let Some(first) = &order.wishes.after
         && first.as_ref() != record.after().map(|after| &after.key)
     {
         record.plan_mut().after = first.clone().map(|key| After { key, is_met: false });
     }
-    let until = record.deadline.min(now.wall + MAX_STORING);
+    let until = record.deadline;
     if let Some(body) = &order.wishes.stored {
         record.plan_mut().kept = Some(Kept {
             place: body.take(),

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use tessa_clock::{Mono, Wall};
 use tessa_endpoint::Address;
 
+use super::WEEK;
 use super::books::{Asked, Payment};
 use super::world::World;
 use crate::settle::foreign::Inquiry;
-use crate::settle::plan::MAX_STORING;
 use crate::settle::sender::Sent;
 use crate::settle::{Content, Id, Key, NoOutcome, Order, Told};
 
@@ -75,7 +75,7 @@ impl World {
         let asked = match self.rng.u8(..if self.uses_outbox { 20 } else { 10 }) {
             // Some stored ones expire amid the faults.
             choice @ 10.. => {
-                let deadline = if choice < 15 { later + MAX_STORING } else { later };
+                let deadline = if choice < 15 { later + WEEK } else { later };
                 client.storing.push(deadline);
                 Asked::Post(Some(*client.deadline.insert(deadline)))
             }

@@ -9,8 +9,7 @@ use tessa_clock::Wall;
 
 use super::books::{Asked, Payment};
 use super::world::{NODES, World, at_node};
-use super::{KEYS, QUIET, SHORT_KEEP, SPAN, keep_house, seeds, strike};
-use crate::settle::plan::MAX_STORING;
+use super::{KEYS, QUIET, SHORT_KEEP, SPAN, WEEK, keep_house, seeds, strike};
 use crate::settle::{Id, Key, Ruling, State};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -51,7 +50,7 @@ fn trial(seed: u64) -> Result<[usize; 2], String> {
     barred.borrow().iter().try_for_each(|it| check_barred(&world, it))?;
     super::outbox::undelivered(&world, true).map_or(Ok(()), Err)?;
 
-    let step = [Duration::ZERO, 2 * MAX_STORING][world.rng.usize(..2)];
+    let step = [Duration::ZERO, 2 * WEEK][world.rng.usize(..2)];
     world.senders[0].epoch += step;
     world.run_for(3 * SHORT_KEEP);
     world.senders[0].epoch = world.senders[0].epoch - step;

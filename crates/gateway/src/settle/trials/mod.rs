@@ -28,6 +28,7 @@ use super::{Arbiter, Book, NoOutcome, Ruling, State};
 use crate::log::sim::SimDisk;
 
 const KEYS: usize = 40;
+const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Within this, clients begin and faults come.
 const SPAN: Duration = Duration::from_secs(20);
 /// Longer than any client goes on, and any call or request is held up after that.

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 
+use super::WEEK;
 use super::books::{Asked, Payment};
 use super::clients::Client;
 use super::load::Workers;
 use super::world::{NODES, World};
 use crate::log::Disk;
-use crate::settle::plan::MAX_STORING;
 use crate::settle::{Arbiter, Book, Key, Record, State};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -107,7 +107,7 @@ impl World {
 fn an_outage_costs_a_few_calls_and_no_record_and_its_end_brings_no_storm() {
     let mut world = World::calm(1000, |_, _| 0.05);
     world.receivers[0].crash(world.now, None, true);
-    world.store(0..2000, MAX_STORING, true);
+    world.store(0..2000, WEEK, true);
     world.run_for(SECOND);
     world.restart_sender();
     let records = |world: &World| world.senders[0].process.as_ref().unwrap().log.last();
@@ -132,7 +132,7 @@ fn what_either_log_forgets_in_a_long_outage_is_neither_booked_again_nor_waited_f
     let mut world = World::calm(10, |_, _| 0.5);
     world.store(1..2, 10 * SECOND, false);
     world.run_for(2 * SECOND);
-    world.store(0..1, MAX_STORING, false);
+    world.store(0..1, WEEK, false);
     while world.books.look_up((0, 0)) == State::Void {
         world.run_for(SECOND / 10_000);
     }
@@ -141,10 +141,10 @@ fn what_either_log_forgets_in_a_long_outage_is_neither_booked_again_nor_waited_f
     world.receivers[0].crash(world.now, None, true);
     world.start(0).unwrap();
     world.books.leads.insert((2, 0), (1, 0));
-    world.store(2..3, MAX_STORING, false);
+    world.store(2..3, WEEK, false);
     world.run_for(HOUR);
     assert_eq!(world.record((1, 0)), None);
-    world.senders[0].epoch += MAX_STORING - 3 * HOUR;
+    world.senders[0].epoch += WEEK - 3 * HOUR;
     world.restart_sender();
     world.start(2).unwrap();
     world.run_for(60 * SECOND);
@@ -162,19 +162,39 @@ fn a_paid_key_is_remembered_until_the_later_deadline_of_a_repeat() {
 }
 
 #[test]
-fn a_message_is_stored_for_seven_days_at_most_and_a_later_deadline_prolongs_it() {
-    let mut world = World::calm(10, |_, _| 0.01);
+fn a_message_is_stored_until_its_deadline_however_far_off_and_a_later_one_prolongs_it() {
+    let (mut world, month) = (World::calm(10, |_, _| 0.01), 30 * 24 * HOUR);
     world.receivers[0].crash(world.now, None, true);
     world.store(0..2, 100 * SECOND, false);
-    world.store(1..2, 10 * MAX_STORING, false);
+    world.store(1..2, month, false);
     world.run_for(101 * SECOND);
     assert_eq!((world.count(0..1, State::Void), world.count(1..2, State::Bound)), (1, 1));
-    world.senders[0].epoch += MAX_STORING - 200 * SECOND;
+    world.senders[0].epoch += month - 200 * SECOND;
     world.restart_sender();
     world.run_for(90 * SECOND);
     assert_eq!(world.count(1..2, State::Bound), 1);
     world.run_for(12 * SECOND);
     assert_eq!((world.count(1..2, State::Void), left_over(&world)), (1, None));
+}
+
+#[test]
+fn a_clock_that_is_ahead_for_a_while_holds_stored_messages_up_and_ends_none() {
+    for is_in_doubt in [false, true] {
+        let mut world = World::new(1, true, KEEP);
+        (world.defers, world.rejects) = (|_, _| true, false);
+        world.unreachable = (!is_in_doubt).then_some(0);
+        [0, 2].into_iter().try_for_each(|at| world.start(at)).unwrap();
+        world.store(0..20, HOUR, false);
+        world.run_for(10 * SECOND);
+        world.senders[0].epoch += 2 * HOUR;
+        world.run_for(100 * SECOND);
+        (world.defers, world.unreachable) = (|_, _| false, None);
+        world.run_for(100 * SECOND);
+        assert_eq!(world.count(0..20, State::Bound), 20);
+        world.senders[0].epoch = world.senders[0].epoch - 2 * HOUR;
+        world.run_for(30 * SECOND);
+        assert_eq!(world.count(0..20, State::Acknowledged), 20);
+    }
 }
 
 #[test]

@@ -81,6 +81,29 @@ fn a_delete_that_comes_first_holds_until_the_deadline_of_its_post() {
 }
 
 #[test]
+fn a_key_is_remembered_until_a_deadline_that_is_a_month_off() {
+    for is_paid in [true, false] {
+        let mut world = World::new(1, false, HOUR);
+        world.rejects = false;
+        [0, 2].into_iter().try_for_each(|at| world.start(at)).unwrap();
+        let deadline = Some(world.deadline_in(30 * 24 * HOUR));
+        let first = if is_paid {
+            world.reply_to(Asked::Post(deadline))
+        } else {
+            world.delete_with(deadline)
+        };
+        assert_eq!(first, Ok(if is_paid { State::Acknowledged } else { State::Void }));
+        for hour in 0..30 * 24 - 1 {
+            world.run_for(HOUR);
+            [0, 2].into_iter().for_each(|at| world.sync(at));
+            (hour % 100 == 0).then(|| world.restart_sender());
+        }
+        world.calls = 0;
+        assert_eq!((world.reply_to(Asked::Post(deadline)), world.calls), (first, 0));
+    }
+}
+
+#[test]
 fn a_try_that_a_wrong_clock_has_ended_is_remembered_for_all_of_its_time() {
     let mut world = World::calm(1, |_, _| 0.01);
     world.receivers[0].crash(world.now, None, true);

@@ -27,6 +27,17 @@ impl World {
         self.held().iter().for_each(|key| self.send(0, |it, now| assert!(it.release(key, now))));
     }
 
+    /// The operator knows that no instance was added or replaced.
+    fn name_those_without_a_ledger(&mut self) {
+        for key in self.held() {
+            let payment = (key.name.parse().unwrap(), 0);
+            if self.record(payment).unwrap().reason.unwrap().contains("share no ledger") {
+                assert!(!self.has_ledger || self.has_two_ledgers);
+                self.send(0, |sender, now| sender.resend((payment, Asked::Get), &key, now));
+            }
+        }
+    }
+
     /// Their clients' DELETEs name the original log, and so do not reach this one.
     pub fn void_held(&mut self) {
         for at in 0..2 {
@@ -37,6 +48,27 @@ impl World {
             }
         }
         self.run_for(5 * SECOND);
+    }
+
+    fn calm_with_ledger(has_ledger: bool) -> World {
+        let mut world = World::new(1, has_ledger, DAY);
+        world.rejects = false;
+        (0..NODES).try_for_each(|at| world.start(at)).unwrap();
+        (0..NODES).for_each(|at| keep_house(&mut world, at));
+        world
+    }
+
+    /// A repeat adds the second instance after the backup, and that books the message.
+    fn release_what_an_added_instance_has_booked(&mut self) {
+        let backup = self.back_up_stored(1);
+        self.clients.get_mut(&(0, 0)).unwrap().to.push(self.receivers[1].address);
+        self.request((0, 0), Asked::Post(None), SECOND);
+        self.run_for(20 * SECOND);
+        assert_eq!(self.count(0..1, State::Acknowledged), 1);
+        self.unreachable = None;
+        self.restore_sender(backup);
+        self.release_all();
+        self.run_for(20 * SECOND);
     }
 
     /// Returns a backup that has the `keys` stored for a receiver which is out of reach.
@@ -50,7 +82,7 @@ impl World {
 
 #[test]
 fn a_moved_log_holds_its_stored_messages_and_sends_them_once_they_are_released() {
-    let mut world = World::calm(1, |_, _| 0.01);
+    let mut world = World::calm_with_ledger(true);
     world.books.leads.insert((0, 0), (1, 0));
     let copy = world.back_up_stored(3);
     world.restore_sender(copy);
@@ -109,23 +141,60 @@ fn a_second_copy_does_not_take_the_void_of_the_first_for_the_last_word() {
     }
 }
 
-/// The manual has the operator settle such keys first.
+#[test]
+fn a_released_message_is_not_booked_again_beside_an_instance_that_was_added_later() {
+    for (has_ledger, state) in [(false, State::Bound), (true, State::Acknowledged)] {
+        let mut world = World::calm_with_ledger(has_ledger);
+        world.release_what_an_added_instance_has_booked();
+        assert_eq!((world.count(0..1, state), world.held().is_empty()), (1, has_ledger));
+    }
+}
+
+/// WG-1. The manual has the operator settle such keys first.
 #[test]
 #[should_panic(expected = "decided twice")]
-fn known_issue_a_released_message_is_not_booked_again_beside_an_instance_that_was_added_later() {
-    let mut world = World::calm(1, |_, _| 0.01);
+fn known_issue_nor_if_that_instance_has_a_ledger_of_its_own() {
+    let mut world = World::calm_with_ledger(true);
+    (world.has_two_ledgers, world.receivers[1].process) = (true, None);
+    world.start(3).unwrap();
+    world.release_what_an_added_instance_has_booked();
+    assert_eq!(world.record((0, 0)).unwrap().state, State::Acknowledged);
+    world.books.judge().unwrap();
+}
+
+/// That one says just what a restored log of an earlier release does.
+#[test]
+fn nor_where_another_log_has_its_turn_at_the_address() {
+    let mut world = World::calm_with_ledger(false);
     let backup = world.back_up_stored(1);
-    world.clients.get_mut(&(0, 0)).unwrap().to.push(world.receivers[1].address);
-    world.request((0, 0), Asked::Post(None), SECOND);
-    world.run_for(20 * SECOND);
-    assert_eq!(world.books.look_up((0, 0)), State::Acknowledged);
-    assert!(world.books.judge().is_ok());
     world.unreachable = None;
+    world.run_for(20 * SECOND);
+    assert_eq!(world.count(0..1, State::Acknowledged), 1);
+    let [first, standby] = &mut world.receivers;
+    (first.process, standby.process, first.disk) = (None, None, standby.disk.clone());
+    world.start(2).unwrap();
     world.restore_sender(backup);
     world.release_all();
     world.run_for(20 * SECOND);
-    assert_eq!(world.record((0, 0)).unwrap().state, State::Acknowledged);
-    world.books.judge().unwrap();
+    assert_eq!((world.count(0..1, State::Bound), world.held().len()), (1, 1));
+    assert!(world.record((0, 0)).unwrap().reason.unwrap().contains("share no ledger"));
+}
+
+#[test]
+fn a_copy_that_is_only_tried_out_ends_no_message_of_the_original() {
+    for has_ledger in [false, true] {
+        let mut world = World::calm_with_ledger(has_ledger);
+        let (backup, original) = (world.back_up_stored(1), world.senders[0].disk.clone());
+        world.unreachable = None;
+        for _ in 0..2 {
+            world.restore_sender(backup.backup());
+            world.run_for(20 * SECOND);
+        }
+        (world.senders[0].process, world.senders[0].disk) = (None, original);
+        world.start(0).unwrap();
+        world.run_for(20 * SECOND);
+        assert_eq!(world.count(0..1, State::Acknowledged), 1);
+    }
 }
 
 /// The original runs on amid faults after its backup, and so does the copy. Returns how many the copy has sent.
@@ -135,8 +204,6 @@ fn trial(seed: u64) -> Result<usize, String> {
     (world.uses_outbox, world.unreachable) = (true, Some(0));
     world.faults = [0, 5, 15, 30][world.rng.usize(..4)];
     (0..NODES).try_for_each(|at| world.start(at))?;
-    // The logs are older than any step of a clock, so that they can vouch for each try.
-    (0..NODES).for_each(|at| at_node!(world, at, |node| node.epoch += DAY));
     (0..NODES).for_each(|at| keep_house(&mut world, at));
     for key in 0..KEYS {
         world.add_client((key, 0), SPAN / 2);
@@ -161,7 +228,10 @@ fn trial(seed: u64) -> Result<usize, String> {
     }
     let unsent = held.iter().filter(|key| world.books.look_up(payment(key)) == State::Void).count();
     world.release_all();
-    world.run_for(2 * SPAN);
+    for _ in 0..2 * SPAN.as_secs() {
+        world.run_for(SECOND);
+        world.name_those_without_a_ledger();
+    }
     world.faults = 0;
     for at in 0..NODES {
         at_node!(world, at, |node| node.mend());
@@ -169,7 +239,9 @@ fn trial(seed: u64) -> Result<usize, String> {
     }
     for _ in 0..3 {
         world.release_all();
-        world.run_for(QUIET);
+        world.run_for(QUIET / 2);
+        world.name_those_without_a_ledger();
+        world.run_for(QUIET / 2);
         super::operate(&mut world);
     }
     held.iter().for_each(|key| world.request(payment(key), Asked::Get, SECOND));

@@ -10,12 +10,12 @@ use fastrand::Rng;
 use tessa_clock::{Mono, Now};
 use tessa_endpoint::Address;
 
+use super::WEEK;
 use super::books::{Asked, Books, Payment};
 use super::clients::{Client, payment_of};
 use super::load::Workers;
 use super::node::{Node, Process};
 use crate::bodies;
-use crate::settle::plan::MAX_STORING;
 use crate::settle::receiver::{self, Answer, Caller, JobId, Offered, Receiver, Request};
 use crate::settle::sender::{self, Call, Heard, Outbox, Sender, Sent, Unread};
 use crate::settle::wire::{Question, Why, Word};
@@ -295,8 +295,7 @@ impl World {
                 }
             }
         }
-        let is_for_days =
-            |it: &Record| it.kept().is_some() && it.deadline - it.time > MAX_STORING / 2;
+        let is_for_days = |it: &Record| it.kept().is_some() && it.deadline - it.time > WEEK / 2;
         client.is_promised |= told.as_deref().is_ok_and(is_for_days);
         (client.last, client.told_at) = (Some(told), self.now);
     }

@@ -142,15 +142,9 @@ impl Serve {
             let folder = folder.map_err(|error| self.advise(error))?;
             let path = folder.path().to_owned();
             let (old_id, member) = (self.new_id.flatten(), Some(station.address().isd_as));
-            let has_moved = last.as_ref().is_some_and(|last| last.bind != owner.bind);
             let replaces = place.predecessors(&path, &owner)?;
-            let setup = Setup {
-                has_moved,
-                replaces,
-                old_id,
-                member,
-                ..Setup::new(limits, self.new_id.is_some())
-            };
+            let setup =
+                Setup { replaces, old_id, member, ..Setup::new(limits, self.new_id.is_some()) };
             let (log, writer) = Log::open(folder, setup)?;
             place.claim(&path, &owner, last.as_ref()).map_err(|error| self.advise(error))?;
             if self.audit.is_some() {

@@ -22,7 +22,8 @@ pub enum Command {
     /// Send the stored messages that a log has held since --new-id.
     ///
     /// First stop the original log for good. If it ran on after the copy was made, settle each key that a client
-    /// has since been told is not_sent, or it will be paid after all.
+    /// has since been told is not_sent, or it will be paid after all. Those for a receiver with no ledger stay held, and
+    /// `tessa gateway audit` lists them.
     Resend(Resend),
 }
 
@@ -62,7 +63,7 @@ pub struct Access {
 pub struct Resend {
     #[command(flatten)]
     access: Access,
-    /// Send only this one, without asking its receiver [default: all that their receivers lack].
+    /// Send only this one, without asking its receiver [default: all that their receivers' ledgers lack].
     key: Option<String>,
 }
 
