@@ -13,3 +13,16 @@
 - **Its cost.** A further gateway needs `--state` if it first starts while another of its folder is stopped. A lost `--state` needs `--new-log`.
 - **Its tests.** `no_log_is_begun_beside_one_whose_gateway_is_stopping`, `a_named_log_that_is_not_there_is_replaced_only_on_request`, and `gateway_log/test_no_empty_log_takes_the_place_of_the_last.py`.
 - **Limits.** A gateway with two new addresses beside one that runs is a second gateway, which is how instances are made. With a read-only host's folder, a `--state` that exists and is empty is a new log.
+
+## The third fix: clients that name no log
+
+- **Showed as** `not_sent` for a paid key, from a restored or new log whose receiver was down, to a repeat with no `Tessa-Log`. And with a read-only host's folder, an empty mount point became a new log.
+- **Cause.** A request that names no log was taken to mean this one. A folder that exists was taken for a first start.
+- **Fix.** `not_sent` speaks for one log. Such a request is told `unknown` wherever an earlier log may have had the key: this one has replaced another, or the deadline is older than it. `Book::for_any_log` decides that for POST, GET and `/v1/outcomes`.
+  A log is begun without `--new-log` only where a note of it can be kept.
+- **Not chosen.** Refusing such requests would stop those clients' payments after every restore. Keeping the try open would leave each one that a busy receiver declines to the operator.
+  Going back to `not_sent` after some days would be a guess, since a deadline can be any time.
+- **Cost.** At such a log those clients never hear `not_sent` again, unless the operator has said it. A first start with a read-only host's folder needs `--new-log`.
+- **Tests.** `gateway_log/test_later_log_calls_no_paid_key_not_sent.py`, and `test_empty_mount_point_begins_no_log_beside_a_read_only_folder`. All four failed before.
+- **Left.** If the notes are lost too, the start is byte for byte a first one, and a repeat with a timeout or a deadline still to come is a new payment. Only denying `not_sent` to every client that names no log would be safe then, and the manual's first `curl` is one.
+  `test_nor_one_whose_repeat_has_no_deadline` is expected to fail.

@@ -1,12 +1,14 @@
 """A gateway that does not find its log does not begin an empty one (LG-2).
 
-After a payment it is started again with two new addresses, or while its --state is not there. It may refuse, but must
-not call the paid key not sent. Control: nothing has changed.
+After a payment it is started again with two new addresses, or while its --state is not there, or is empty
+beside a host's folder that takes no notes. It may refuse, but must not call the paid key not sent.
+Control: nothing has changed.
 """
 
 import subprocess
 
 from harness.applications import Application
+from harness.commands import shell
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL, WORK
 from harness.verdict import judge, need
@@ -15,13 +17,15 @@ from harness.verdict import judge, need
 def check(change):
     start_network()
     disk = WORK / "disk"
-    alice = Gateway("alice", state=disk / "log" if change == "disk" else None)
+    alice = Gateway("alice", state=None if change == "addresses" else disk / "log")
     alice.pay(Gateway("bob", Application()), "paid", timeout=20)
     alice.kill()
     if change == "addresses" and not CONTROL:
         alice = Gateway("alice", start=False)
     elif not CONTROL:
         disk.rename(WORK / "unmounted")
+    if change == "read-only":
+        shell("mkdir -p disk/log empty/elsewhere && mount -o bind,ro empty alice/data/payments")
     said = WORK / "said"
     alice.launch(*alice.command, stdout=subprocess.PIPE, stderr=said)
     if alice.process.stdout and alice.process.stdout.readline():
@@ -39,3 +43,7 @@ def test_new_addresses_begin_no_log() -> None:
 
 def test_missing_disk_begins_no_log() -> None:
     check("disk")
+
+
+def test_empty_mount_point_begins_no_log_beside_a_read_only_folder() -> None:
+    check("read-only")

@@ -118,5 +118,5 @@ pub(super) fn key_in(escaped: &str) -> Result<Key, Refusal> {
 }
 
 pub(super) fn tell(call: &Call, record: &Record) -> Reply {
-    json(StatusCode::OK, &Told::of(record, call.gateway.options.log.id()))
+    json(StatusCode::OK, &Told::of(&call.vouched(record), call.gateway.options.log.id()))
 }

@@ -1,5 +1,6 @@
 //! The way of each request.
 
+use std::borrow::Cow;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +22,7 @@ use super::request::{BODY_TIMEOUT, Room};
 use super::seats::{Doing, Seat};
 use super::tls::Caller;
 use super::{Gateway, guard, keys, outcomes, post, resend};
+use crate::settle::Record;
 
 pub(super) const TESSA_LOG: HeaderName = HeaderName::from_static("tessa-log");
 
@@ -166,6 +168,14 @@ impl Call<'_> {
         let why =
             "Tessa-Log names another log than this gateway's, which knows nothing of its keys";
         Err(Refusal::new(StatusCode::MISDIRECTED_REQUEST, why))
+    }
+
+    /// As much of a `record` as is sure to be true for this client.
+    pub fn vouched<'r>(&self, record: &'r Record) -> Cow<'r, Record> {
+        match self.head.headers.contains_key(TESSA_LOG) {
+            true => Cow::Borrowed(record),
+            false => self.gateway.book.for_any_log(record),
+        }
     }
 
     /// Asks with `wait`, and again with none if the connection has to end meanwhile.

@@ -8,6 +8,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use aws_lc_rs::digest::{SHA256, digest};
+use rustix::fs::{Access, access};
 
 use super::disk::{FILE_MODE, if_found};
 use super::{LogError, Owner};
@@ -45,7 +46,8 @@ pub(super) fn if_permitted<T: Default>(read: Result<T, LogError>) -> Result<T, L
 /// Makes sure that notes can be kept.
 pub(super) fn prepare(host: &Path) -> Result<PathBuf, LogError> {
     let notes = host.join(NOTES);
-    let made = tessa_disk::create_folder(&notes);
+    let made =
+        tessa_disk::create_folder(&notes).and_then(|()| Ok(access(&notes, Access::WRITE_OK)?));
     made.map_err(|cause| LogError::Io { file: notes.clone(), cause }).map(|()| notes)
 }
 

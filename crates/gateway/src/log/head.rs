@@ -43,6 +43,9 @@ pub(super) struct Head {
     /// Its former ids, and those of the logs in whose place it was begun.
     #[serde(default)]
     pub replaces: Vec<LogId>,
+    /// Whether it was begun in place of one that was lost, whose id nobody knows.
+    #[serde(default)]
+    pub replaces_lost: bool,
     /// Keeps the hashes of keys and the checksums of frames from those who choose keys.
     #[serde(with = "hex")]
     pub secret: [u8; 16],
@@ -86,6 +89,7 @@ impl Head {
             id,
             since: 0,
             replaces: Vec::new(),
+            replaces_lost: false,
             kept_since: 0,
             secret,
             stamps,
@@ -113,6 +117,10 @@ impl Head {
         }
         let head = serde_json::from_slice(line).ok().filter(|_| text == with_checksum(line));
         head.map(Some).ok_or(LogError::Damaged { file, at: 0 })
+    }
+
+    pub fn has_predecessor(&self) -> bool {
+        self.replaces_lost || !self.replaces.is_empty() || self.inherited > 0
     }
 
     pub fn has_replaced(&self, other: &Head) -> bool {

@@ -90,6 +90,8 @@ pub struct Setup {
     pub member: Option<IsdAs>,
     /// The logs whose place it takes, if it gets an id now.
     pub replaces: Vec<LogId>,
+    /// Whether it takes the place of one that is lost, if it is begun now.
+    pub replaces_lost: bool,
     /// When it is opened.
     pub now: SystemTime,
     /// The id and the secret, if new ones are needed.
@@ -189,6 +191,7 @@ struct Shared {
     disk: Arc<dyn Disk>,
     id: LogId,
     since: SystemTime,
+    has_predecessor: bool,
     secret: [u8; 16],
     inherited: Seq,
     limits: Limits,
@@ -218,6 +221,7 @@ impl Setup {
             member: None,
             now: SystemTime::now(),
             replaces: Vec::new(),
+            replaces_lost: false,
             random,
         }
     }
@@ -234,6 +238,7 @@ impl Setup {
             member: None,
             now: SystemTime::UNIX_EPOCH,
             replaces: Vec::new(),
+            replaces_lost: false,
             random,
         }
     }
@@ -248,6 +253,7 @@ impl Log {
             disk: Arc::new(disk),
             id: head.id,
             since: entry::time(head.since),
+            has_predecessor: head.has_predecessor(),
             secret: head.secret,
             inherited: head.inherited,
             limits: setup.limits,
@@ -272,6 +278,11 @@ impl Log {
     /// Since when it has had that id.
     pub fn since(&self) -> SystemTime {
         self.0.since
+    }
+
+    /// Whether it is known to have taken another log's place, whose clients may go on to ask here.
+    pub fn has_predecessor(&self) -> bool {
+        self.0.has_predecessor
     }
 
     pub(crate) fn disk(&self) -> &dyn Disk {

@@ -119,10 +119,7 @@ impl Place<'_> {
             let named = elsewhere::spelled_out(state)?;
             if elsewhere::logs(self.host)?.iter().any(|(folder, _)| *folder == named) {
                 return Err(absent("it had one before"));
-            } else if !state.exists()
-                && self.host.is_dir()
-                && elsewhere::prepare(self.host).is_err()
-            {
+            } else if self.host.is_dir() && elsewhere::prepare(self.host).is_err() {
                 return Err(absent(
                     "a host's folder that cannot be written does not tell if it had one",
                 ));

@@ -36,6 +36,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
             let head = Head {
                 since: millis(setup.now),
                 replaces: setup.replaces.clone(),
+                replaces_lost: setup.replaces_lost,
                 ..Head::new(LogId(setup.random[0]), setup.random[1])
             };
             head.write(disk).map(|()| head)?

@@ -1,5 +1,6 @@
 //! The log, in the terms of records.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -8,7 +9,7 @@ use tessa_clock::Wall;
 use tessa_endpoint::IsdAs;
 use tessa_endpoint::courier::{Answer, Missing};
 
-use super::{Id, Key, MAX_OFFERING, NoOutcome, Record, deadline_at, system_time};
+use super::{Id, Key, MAX_OFFERING, NoOutcome, Record, State, deadline_at, system_time};
 use crate::log::{self, Entry, Log, Seq, Stage};
 
 /// A key's last record, and its place in the log.
@@ -135,6 +136,19 @@ impl Book {
         };
         let horizon = self.horizon(key).min(last.map_or(Wall::NEVER, |it| it.marks.horizon));
         if deadline.max(Wall(1)) <= horizon { Err(NoOutcome::Forgotten) } else { Ok(()) }
+    }
+
+    /// A sent key's `record`, for a client that has not said which log it began the payment with. "Not sent" speaks
+    /// for this log alone, so it is "unknown" if that may have been an earlier one. The operator's word is for all.
+    pub fn for_any_log<'a>(&self, record: &'a Record) -> Cow<'a, Record> {
+        let was_over = system_time(record.deadline) < self.0.since().min(system_time(record.time));
+        let is_own_void = record.state == State::Void && record.marks.settled < record.deadline;
+        if !(is_own_void && (self.0.has_predecessor() || was_over)) {
+            return Cow::Borrowed(record);
+        }
+        let reason = "this log has not sent it, but an earlier one may have; ask with Tessa-Log, and \
+             give the id that the log had when the payment was first made";
+        Cow::Owned(Record { state: State::Bound, reason: Some(reason.into()), ..record.clone() })
     }
 
     /// The keys of the stored messages that wait for the operator, oldest first.

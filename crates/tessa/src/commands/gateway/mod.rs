@@ -143,8 +143,13 @@ impl Serve {
             let path = folder.path().to_owned();
             let (old_id, member) = (self.new_id.flatten(), Some(station.address().isd_as));
             let replaces = place.predecessors(&path, &owner)?;
-            let setup =
-                Setup { replaces, old_id, member, ..Setup::new(limits, self.new_id.is_some()) };
+            let setup = Setup {
+                replaces,
+                replaces_lost: self.new_log,
+                old_id,
+                member,
+                ..Setup::new(limits, self.new_id.is_some())
+            };
             let (log, writer) = Log::open(folder, setup)?;
             place.claim(&path, &owner, last.as_ref()).map_err(|error| self.advise(error))?;
             if self.audit.is_some() {
