@@ -7,3 +7,14 @@
 - **Rejected, by argument.** A harmless second request, with an equal reply taken for the server's. Many applications answer any such request with 400, and their true rejections would be lost.
 - **Left.** A server with another page for it must give that the status 429, since nothing tells a bare 400 from the application's.
 - **Test.** `tests/system/gateway_tls/test_own_certificate_that_is_refused_with_a_400_rejects_no_payment.py`. Its stand-in sent an empty 400, which nginx does not, and which the manual promises to be a rejection. It now sends nginx's page, and also checks that an empty 400 stays a rejection.
+
+## The second fix: a verdict depends on the message
+
+- **Cause.** The first fix knew one server's pages. A bare 400, another proxy's 403 and the 404 of a mistyped `--deliver-to` all rejected every payment for good, stored ones too.
+- **Fix.** The second request, after all. A 4xx is a verdict only if a GET with no message gets another status, type or length. 409 and 422 need none, since they speak of the content. The titles are gone.
+  The argument against it had weighed the two mistakes alike. But any 4xx says that nothing was done, so a rejection that is lost ends as a true `not_sent`, while a false one is final.
+- **A race.** The GET may come just after the server is mended. So the last page that both got is remembered, and is never a verdict.
+- **Not chosen.** Taking any HTML for a server's misses the bare 400, and loses the rejections of frameworks that answer in HTML. Asking for `Tessa-Outcome` with every rejection breaks each application without a ledger.
+- **Cost.** One more request for each such rejection. An application that answers a GET just as it rejects has those payments offered again until they are `not_sent`, with an alarm.
+- **Limits.** A proxy that refuses only some requests, by their method, size or content, speaks for the application. So can one of several behind one address, until a GET has met it too.
+- **Test.** The same file has four refusals, of which three failed before. It no longer asserts that a bare 400 to *every* request is a rejection, which is the very case that the tester first showed. One that only a payment gets must still be.

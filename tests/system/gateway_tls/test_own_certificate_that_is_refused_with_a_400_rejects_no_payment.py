@@ -1,12 +1,16 @@
-"""The application's server has revoked the gateway's certificate, and answers each request with 400, as nginx does.
+"""The application's server has revoked the gateway's certificate, and answers each request with a 4xx, as nginx does.
 
-A payment must be `not_sent`, so that it can be tried again. Control: the server answers 429.
+Whatever its page, a payment must be `not_sent`, and a new try must pass once the server is mended. The application's own
+400, which it gives only to a payment, is a rejection. Control: the server answers 429.
 """
+
+import time
+from uuid import uuid4
 
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.tls import Certificate, TlsApplication, saved
-from harness.verdict import judge, need
+from harness.verdict import judge_faults, need
 
 PAGE = (
     b"<html>\r\n<head><title>400 The SSL certificate error</title></head>\r\n<body>\r\n"
@@ -15,9 +19,12 @@ PAGE = (
 )
 
 
-def refuse(delivery):
-    delivery.answer = PAGE
-    return 429 if CONTROL else 400
+def refusing(status, page):
+    def refuse(delivery):
+        delivery.answer = page.replace(b"ID", uuid4().hex.encode())
+        return 429 if CONTROL else status
+
+    return refuse
 
 
 def test_own_certificate_that_is_refused_with_a_400_rejects_no_payment() -> None:
@@ -28,9 +35,15 @@ def test_own_certificate_that_is_refused_with_a_400_rejects_no_payment() -> None
     bob.command += ["--deliver-cert", Certificate("gateway", root).file]
     bob.start()
     alice.warm(bob)
-    server.answer = lambda _: 400
+    server.answer = own = lambda it: {"malformed": 400, None: 405}.get(it.key, 204)
     need(alice.post(bob, "malformed", timeout=20).outcome == "rejected", "the application's own 400 is a rejection")
-    server.answer = refuse
-    reply = alice.post(bob, "payment", timeout=2)
-    need(reply.outcome in ("not_sent", "rejected"), f"the payment is {reply}")
-    judge(reply.outcome == "rejected", f"the payment is {reply}")
+    refusals = {"nginx": (400, PAGE), "bare": (400, b""), "other": (403, b'{"request": "ID"}'), "path": (404, b"")}
+    faults = []
+    for key, refusal in refusals.items():
+        server.answer = refusing(*refusal)
+        alice.post(bob, key, timeout=2)
+        outcome = alice.outcome(key, 20)
+        server.answer = own
+        again = alice.post(bob, key, deadline=time.time() + 20).outcome
+        faults += [f"{key} is {outcome}, and then {again}"] * ((outcome, again) != ("not_sent", "acknowledged"))
+    judge_faults(faults, "none was rejected")

@@ -85,19 +85,6 @@ impl Reading {
     }
 }
 
-/// The title of the page, if `answer` is one by which nginx refuses a connection. Other servers fail the handshake, but it
-/// answers each request with 400, which no application has seen (its errors 495 to 497).
-pub(super) fn refusal_of_connection(answer: &Answer) -> Option<&'static str> {
-    const TITLES: [&str; 3] = [
-        "400 The SSL certificate error",
-        "400 No required SSL certificate was sent",
-        "400 The plain HTTP request was sent to HTTPS port",
-    ];
-    let Answer::Given { body, .. } = answer else { return None };
-    let title = body.strip_prefix(b"<html>\r\n<head><title>")?;
-    TITLES.into_iter().find(|it| title.starts_with(it.as_bytes()))
-}
-
 impl<'a> Shown<'a> {
     pub fn of(answer: &'a Answer) -> Shown<'a> {
         match answer {

@@ -21,6 +21,7 @@ use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::answer::Reading;
+use super::door::Door;
 use super::gate::Gate;
 use super::site::Site;
 use super::threads::MAX_THREADS;
@@ -56,8 +57,7 @@ pub struct Application {
     finishing: Semaphore,
     /// When the last connection was made, unless a later try has failed.
     reached_at: Mutex<Option<Instant>>,
-    /// Why its server did not pass the last request on. No mere connection shows whether that has ended.
-    refusal: Mutex<Option<String>>,
+    pub(super) door: Door,
 }
 
 /// It has no task of its own, and works only within [`drive`]. Dropping it closes it.
@@ -105,7 +105,7 @@ impl From<Site> for Application {
             last_late: Mutex::default(),
             finishing: Semaphore::new(MAX_FINISHING),
             reached_at: Mutex::default(),
-            refusal: Mutex::default(),
+            door: Door::default(),
         }
     }
 }
@@ -233,16 +233,11 @@ impl Application {
         }
     }
 
-    /// Takes whether a reply was its server's `refusal` of the connection.
-    pub(super) fn note_reply(&self, refusal: Option<String>) {
-        *lock(&self.refusal) = refusal;
-    }
-
     /// What keeps messages from it, or soon will. It is tried here, so that the alarm begins and ends without a message.
     pub(super) async fn trouble(&self) -> Vec<String> {
         let mut all = Vec::from_iter(cutoff::prepare().err().map(|error| error.to_string()));
         all.extend(self.site.tls.iter().flat_map(|tls| tls.trouble()));
-        all.extend(lock(&self.refusal).clone());
+        all.extend(self.door.trouble());
         if lock(&self.reached_at).is_none_or(|at| at.elapsed() > CHECK_AFTER) {
             all.extend(self.connect(CHECK_TIMEOUT).await.err());
         }

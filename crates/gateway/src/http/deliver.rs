@@ -14,10 +14,9 @@ use tokio::task::JoinSet;
 use tokio::task::coop::consume_budget;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-use super::answer::refusal_of_connection;
 use super::application::{Failure, KEEP_IDLE, Times};
 use super::label::{KEY, Label};
-use super::{Application, Gateway, STOP_POLL};
+use super::{Application, Gateway, STOP_POLL, door};
 use crate::meter::Outcome;
 use crate::settle::receiver::{self, Action, Answer, Caller, JobId, Offered, Request};
 use crate::settle::wire::{Enclosed, Question, Why, Word};
@@ -266,51 +265,45 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
     };
     // A wait that ends in declining must end while the sender still listens.
     let begin_by = permit.answer_by.max(Deadline::after(LEAST_WAIT)).min(permit.hand_over_by);
-    let late = if request.key.is_plain() { Duration::ZERO } else { MAX_LATE_ANSWER };
+    let is_call = !request.key.is_plain();
+    let late = if is_call { MAX_LATE_ANSWER } else { Duration::ZERO };
     let headers = headers(&request, has_ledger, permit.hand_over_by);
     let (method, body) = match &request.message {
         Some(message) => (Method::POST, message.body.clone()),
         None => (Method::DELETE, Bytes::new()),
     };
     let times = Times { permit, begin_by, late };
-    let mut result = application.ask(thread, method, headers, body, &times).await;
-    let answer = match &mut result {
-        Ok(reply) => match meaning(reply.status, &reply.headers, has_ledger) {
-            Answer::Decided(state @ (State::Acknowledged | State::Rejected(_)), _)
-                if !request.key.is_plain() || state == State::Rejected(400) =>
-            {
-                let patience = (times.permit.answer_by.left() / 2).clamp(BODY_WAIT.0, BODY_WAIT.1);
-                let said = reply.read(patience).await;
-                let may_be_servers = !has_ledger && state == State::Rejected(400);
-                match said.as_ref().filter(|_| may_be_servers).and_then(refusal_of_connection) {
-                    Some(title) => Answer::NotTaken(
-                        Why::Unreachable,
-                        format!("the application's server answered \"{title}\""),
-                    ),
-                    None => Answer::Decided(state, said.map(Arc::new)),
-                }
-            }
-            Answer::Decided(State::Conflict, _) if request.fingerprint.is_none() => {
-                let why = "the ledger answered `conflict` to a request that has no fingerprint";
-                Answer::Unanswered(why.to_owned())
-            }
-            answer => answer,
-        },
-        Err(Failure::Unseen(why)) => Answer::NotTaken(Why::Unreachable, why.clone()),
-        Err(Failure::Unanswered(why)) => Answer::Unanswered(why.clone()),
-    };
-    match (&result, &answer) {
-        (Ok(_), Answer::NotTaken(Why::Unreachable, why)) => {
-            application.note_reply(Some(why.clone()))
+    let mut reply = match application.ask(thread, method, headers, body, &times).await {
+        Ok(reply) => reply,
+        Err(Failure::Unseen(why)) => {
+            return gateway.answers.add(job, Answer::NotTaken(Why::Unreachable, why));
         }
-        (Ok(_), _) => application.note_reply(None),
-        (Err(_), _) => {}
-    }
+        Err(Failure::Unanswered(why)) => return gateway.answers.add(job, Answer::Unanswered(why)),
+    };
+    let patience = (times.permit.answer_by.left() / 2).clamp(BODY_WAIT.0, BODY_WAIT.1);
+    let answer = match meaning(reply.status, &reply.headers, has_ledger) {
+        Answer::Decided(state, _) if !has_ledger && door::may_give(reply.status) => {
+            let said = reply.read(patience).await;
+            let checking = application.check_rejection(thread, reply, said.as_ref(), times.permit);
+            let answer = match Box::pin(checking).await {
+                Ok(()) => Answer::Decided(state, said.filter(|_| is_call).map(Arc::new)),
+                Err(why) => Answer::NotTaken(Why::NotTaken, why),
+            };
+            return gateway.answers.add(job, answer);
+        }
+        Answer::Decided(state @ (State::Acknowledged | State::Rejected(_)), _) if is_call => {
+            Answer::Decided(state, reply.read(patience).await.map(Arc::new))
+        }
+        Answer::Decided(State::Conflict, _) if request.fingerprint.is_none() => {
+            let why = "the ledger answered `conflict` to a request that has no fingerprint";
+            Answer::Unanswered(why.to_owned())
+        }
+        answer => answer,
+    };
+    application.door.note_passed();
     drop(request);
     gateway.answers.add(job, answer);
-    if let Ok(answer) = result {
-        application.finish(thread, answer).await;
-    }
+    application.finish(thread, reply).await;
 }
 
 /// A ledger needs a key, and the deadline that names the try. Any other application's is its `limit`.

@@ -11,6 +11,7 @@ mod application;
 mod clients;
 mod connection;
 mod deliver;
+mod door;
 mod driver;
 mod gate;
 mod guard;
