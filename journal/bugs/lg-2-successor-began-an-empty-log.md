@@ -24,5 +24,6 @@
   Going back to `not_sent` after some days would be a guess, since a deadline can be any time.
 - **Cost.** At such a log those clients never hear `not_sent` again, unless the operator has said it. A first start with a read-only host's folder needs `--new-log`.
 - **Tests.** `gateway_log/test_later_log_calls_no_paid_key_not_sent.py`, and `test_empty_mount_point_begins_no_log_beside_a_read_only_folder`. All four failed before.
+  Two older tests take the new steps, and judge as before: WG-6's gives `--new-log`, and that of a late request gives `Tessa-Log`.
 - **Left.** If the notes are lost too, the start is byte for byte a first one, and a repeat with a timeout or a deadline still to come is a new payment. Only denying `not_sent` to every client that names no log would be safe then, and the manual's first `curl` is one.
   `test_nor_one_whose_repeat_has_no_deadline` is expected to fail.

@@ -23,6 +23,6 @@ def test_another_users_note_stops_no_start() -> None:
     state.mkdir()
     os.chown(state, 1000, 1000)
     second = Gateway("alice", state=state, start=False)
-    second.launch(*AS_USER, *second.command, stdout=subprocess.PIPE, stderr=said)
+    second.launch(*AS_USER, *second.command, "--new-log", stdout=subprocess.PIPE, stderr=said)
     has_started = second.process.stdout and second.process.stdout.readline()
     judge(not has_started, f"it refused: {said.read_text()[-100:]}", "it started")

@@ -200,7 +200,7 @@ fn a_request_that_reaches_the_gateway_after_its_deadline_is_not_sent() {
     let (now, span) = (SystemTime::now(), Duration::from_secs(20));
     for (deadline, body, status) in [(now - span, "late", 503), (now + span, "timely", 200)] {
         let query = format!("{to}&timeout=30&deadline={}", humantime::format_rfc3339(deadline));
-        assert_eq!(alice.post(&query, &[], body.as_bytes()).0, status);
+        assert_eq!(alice.post(&query, &[&alice.log_header()], body.as_bytes()).0, status);
     }
     let [request] = &application.requests()[..] else { panic!("{:?}", application.texts()) };
     let told = humantime::parse_rfc3339(&request.headers["tessa-deadline"]).unwrap();
