@@ -3,8 +3,13 @@
 - **Found by** an independent model tester of [the fix for AD-5](ad-5-key-retired-before-its-revocation.md), which caused it. No release has it.
 - **Showed as** a service's former address paid, with no thief.
 - **Cause.** A list that adopted one service from a replica's folder inherited that key, and ended whole. The replicas then went back to the list of the last export.
-- **Fix.** Such a list marks the services that its publisher has said, and how many of its keys that word rests on. The replicas sign that part again.
-- **Not chosen.** To have every service that differs lead nowhere: the operator's confirmed move would still be lost.
-- **Left.** What an earlier release has published since the last export has no marks, so the exported list comes back, with an alarm. The upgrade steps ask for an export first.
-- **Cost.** A bit for each service. The adopted ones lead nowhere until they are published again, and no alarm says so.
-- **Test.** `test_ending_a_retired_key_undoes_no_move_under_the_next.py`, which failed before.
+- **First fix.** Such a list marks the services that its publisher has said, and how many of its keys that word rests on. The replicas sign that part again.
+- **What that left.** A move with no marks and no endorsement still went back to the last export: one by an earlier build, or from a replica's folder. The wrong rule was that an ended list is a thief's, so that the one before it holds.
+  It *may* be a thief's.
+- **Second fix.** Where an ended list differs from the one that the replicas fall back on, neither counts. What is left is marked as a remnant and dated 1 ns later than its source,
+  so a replica that missed the move cannot override it with the whole. Replicas that know different moves each take theirs out.
+- **Not chosen.** To do so only for lists of an earlier build. An operator at a replica's folder is just as indistinguishable from that folder's thief.
+- **Left.** A replica that was down from before the move until after the revocation signs the exported list, until a sibling's remnant reaches it. Replicas of an earlier build do so too.
+- **Cost.** A service that a thief has moved no longer comes back by itself: it leads nowhere, with an alarm, until it is published again.
+- **Test.** `test_ending_a_retired_key_undoes_no_move_under_the_next.py` and `test_revocation_brings_back_no_address_from_the_last_export.py`, which failed before.
+  `test_thiefs_services_end_although_its_key_was_retired_first.py` and `names_outlast_the_runbooks_and_a_thiefs_do_not` asked for the old rule. They now ask that the service leads nowhere, and is back once published.

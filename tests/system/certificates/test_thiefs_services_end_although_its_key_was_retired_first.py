@@ -11,7 +11,7 @@ from harness.commands import pki, tell, tessa
 from harness.domains import SPREAD
 from harness.setting import CONTROL
 from harness.timing import comes_true
-from harness.verdict import judge, need
+from harness.verdict import fault, judge, need
 
 
 def test_thiefs_services_end_although_its_key_was_retired_first() -> None:
@@ -24,6 +24,7 @@ def test_thiefs_services_end_although_its_key_was_retired_first() -> None:
     tessa(f"name give BANKDEFF {bank.isd_as} --net house")
     need(comes_true(30, lambda: bank.isd_as in shown("BANKDEFF")), "the bank has not heard of its BIC")
     tessa(f"name publish payments@BANKDEFF {bank.isd_as},10.0.0.7:31000/0 --net bank")
+    tessa(f"name publish cards@BANKDEFF {bank.isd_as},10.0.0.9:31000/0 --net bank")
     shutil.copytree("bank-1", "stolen", ignore=shutil.ignore_patterns("data"))
     key = pki("digests --net stolen").stdout.split()[0]
     tessa(f"name publish payments@BANKDEFF {bank.isd_as},10.6.6.6:31000/0 --net stolen")
@@ -35,6 +36,7 @@ def test_thiefs_services_end_although_its_key_was_retired_first() -> None:
     need(comes_true(30, lambda: bank.export() or key not in pki("digests --net bank-1").stdout), "it has not moved")
     time.sleep(SPREAD)
     tell(f"revoke {bank.isd_as} {key} --net house")
-    is_back = comes_true(SPREAD, lambda: "10.0.0.7" in shown())
-    need(is_back or "10.6.6.6" in shown(), f"the name leads nowhere: {shown()}")
-    judge(not is_back, "the thief's address stays", "the bank's own is back")
+    if not comes_true(SPREAD, lambda: "10.0.0.9" in shown("cards@BANKDEFF") and "not known to publish" in shown()):
+        fault(f"the thief's service: {shown()}; the other: {shown('cards@BANKDEFF')}")
+    tessa(f"name publish payments@BANKDEFF {bank.isd_as},10.0.0.7:31000/0 --net bank")
+    judge("10.0.0.7" not in shown(), f"it cannot be published again: {shown()}", "the bank's own is back")

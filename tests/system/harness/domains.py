@@ -50,11 +50,11 @@ class Member:
         for n in self.replicas:
             pki(f"export {'ca' if self.is_ca else 'replica'} {extra} --net {self.name} --out {self.name}-{n}", **how)
 
-    def start(self, *nodes: NodeName) -> None:
+    def start(self, *nodes: NodeName, program: str = TESSA) -> None:
         for node in nodes or ("router", *self.replicas):
             name, folder = "router-A" if node == "router" else f"control-{node}", f"{self.name}-{node}"
             self.running[node] = Process()
-            self.running[node].launch(*daemon(name, folder), stderr=Path(f"{folder}.log"))
+            self.running[node].launch(*daemon(name, folder, program), stderr=Path(f"{folder}.log"))
 
     def signal(self, which: int | str, *nodes: NodeName) -> None:
         for node in nodes or self.running:

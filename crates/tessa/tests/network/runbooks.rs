@@ -217,7 +217,8 @@ fn names_outlast_the_runbooks_and_a_thiefs_do_not() {
         "cp -r bank-replica thief
          tessa name publish payments@BANKDEFF 7-ff00:0:20,10.6.6.6:31000/0 --net thief; shown 10.6.6.6",
         &section("A replica"),
-        "shown 10.0.0.7",
+        "shown 'is not known to publish'
+         tessa name publish payments@BANKDEFF 7-ff00:0:20,10.0.0.7:31000/0 --net bank; shown 10.0.0.7",
         &root.replace("publish S2.trc --net house", "publish S2.trc --net bank"),
         "shown 'no longer counts'; tessa pki trc publish S2.trc --net house; shown 10.0.0.7",
         &section("A member's own folder"),

@@ -3,13 +3,14 @@
 //! The operator's folder has the next keys, and a replica's thief does not. So those *endorse* what the operator
 //! publishes. A key takes over a list that it has endorsed as its own, and any other with its [`Heritage`].
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use prost::Message;
 use tessa_clock::Wall;
 use tessa_proto::tessa::trust::{Enclosed, Enclosure};
 
-use super::{Entry, Services};
+use super::{Entry, Instance, Name, Services};
 use crate::decision::{MAX_ENCLOSED, hint};
 use crate::heritage::Heritage;
 use crate::{FormatError, PrivateKey, PublicKey, Signer, TrustStore};
@@ -47,10 +48,31 @@ impl Entry {
             |place: usize| said.get(place / 8).is_some_and(|it| it >> (place % 8) & 1 == 1);
         let services = self.services()?.clone().into_iter().enumerate();
         let services = services.filter(|it| is_said(it.0)).map(|it| it.1).collect();
-        let part = Entry::list(&services, at, signer).ok()?;
-        let part = part.with(Enclosed { heritage, ..Default::default() }, signer, at).ok()?;
+        let part = Entry::remnant(&services, Heritage(heritage), signer, at).ok()?;
         let is_by_thief = trust.is_by_revoked_key(self.signed_by(), |key| self.verify(key).is_ok());
         (!said.is_empty() && !is_by_thief && !part.is_by_revoked_key(trust)).then_some(part)
+    }
+
+    /// Whether it has a service that `other` has moved or removed.
+    pub fn is_disputed_by(&self, other: &Entry) -> bool {
+        self.services().into_iter().flatten().any(|service| !other.lists(service))
+    }
+
+    /// Those services of this list of the `signer`'s on which the `others` agree. It overrides every copy of the whole.
+    pub fn undisputed_part(
+        &self,
+        others: &[&Entry],
+        signer: &Signer,
+    ) -> Result<Entry, FormatError> {
+        let mut services = self.services().cloned().unwrap_or_default();
+        services.retain(|name, instances| others.iter().all(|it| it.lists((name, instances))));
+        let at = self.decided_at() + Duration::from_nanos(1);
+        Entry::remnant(&services, self.head().heritage.clone(), signer, at)
+    }
+
+    /// Whether it is such a part of another list, and so no new word of the operator's.
+    pub fn is_remnant(&self) -> bool {
+        self.enclosed().remnant
     }
 
     /// This new list of the `signer`'s, endorsed by those of the folder's `keys` that come after it. If it
@@ -74,8 +96,8 @@ impl Entry {
             let is_said = eight.iter().map(|&(name, it)| said.get(name) == Some(it));
             is_said.rev().fold(0, |bits, bit| bits << 1 | u8::from(bit))
         });
-        let enclosed =
-            Enclosed { signatures, heritage: heritage.0, said: bits.collect(), said_rests_on: 0 };
+        let (heritage, said) = (heritage.0, bits.collect());
+        let enclosed = Enclosed { signatures, heritage, said, ..Default::default() };
         self.with(enclosed, signer, self.head().signed_at)
     }
 
@@ -90,6 +112,20 @@ impl Entry {
     pub fn is_by_revoked_key(&self, trust: &TrustStore) -> bool {
         self.head().heritage.is_revoked(self.signed_by(), trust)
             || trust.is_by_revoked_key(self.signed_by(), |key| self.verify(key).is_ok())
+    }
+
+    fn lists(&self, (name, instances): (&Name, &Arc<[Instance]>)) -> bool {
+        self.services().is_some_and(|it| it.get(name) == Some(instances))
+    }
+
+    fn remnant(
+        services: &Services,
+        Heritage(heritage): Heritage,
+        signer: &Signer,
+        at: Wall,
+    ) -> Result<Entry, FormatError> {
+        let enclosed = Enclosed { heritage, remnant: true, ..Default::default() };
+        Entry::list(services, at, signer)?.with(enclosed, signer, at)
     }
 
     fn bequest(&self, heir: &Signer, trust: &TrustStore) -> Heritage {

@@ -1,4 +1,7 @@
 //! Keeps the member's own names signed by keys that count, and says when they do not lead to it.
+//!
+//! A list that ends with a revoked key may be a thief's, or the operator's own. So neither it nor an earlier one
+//! counts where they differ: such a service leads nowhere until it is published again.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -73,36 +76,30 @@ impl Own {
         self.due
     }
 
-    /// What is left of the operator's list if the folder has a later one that differs. That may be a
-    /// thief's, or the operator's from another folder, so neither address may be paid.
-    fn undisputed(&self, cx: &Cx, said: &Entry) -> Option<Entry> {
-        let later = self.saved(cx).filter(|it| it.decided_at() > said.decided_at())?.services()?;
-        let mut services = said.services()?.clone();
-        services.retain(|name, instances| later.get(name) == Some(instances));
-        Entry::list(&services, said.decided_at(), &cx.signer).ok()
-    }
-
-    /// A list under a key that is not the member's own was made with a stolen CA, and is never signed again.
     fn note_word(&mut self, cx: &Cx, table: &Table) {
         let Some(held) = table.get(Slot::of_member(cx.me)) else { return };
         let is_next = self.word.as_ref().is_none_or(|word| {
             // The operator has spoken again since, or had said the same.
             let is_answered = || {
+                let mut known =
+                    self.said.iter().chain(self.saved(cx).filter(|it| is_sound(cx, it)));
                 held.says() == word.says()
-                    || self.said.as_ref().is_none_or(|it| it.decided_at() < held.decided_at())
+                    || !held.is_remnant() && known.all(|it| it.decided_at() < held.decided_at())
             };
             held.overrides(word) || held != word && is_revoked(cx, word) && is_answered()
         });
-        let mut chains = cx.trust.chains(cx.me).iter();
-        if is_next
-            && chains.any(|it| {
-                it.key_id() == held.key_id()
-                    && self.keys.contains(it.key())
-                    && held.verify(it.key()).is_ok()
-            })
-        {
+        if is_next && self.has_signed(cx, held) {
             self.word = Some(held.clone());
         }
+    }
+
+    /// A list under a key that is not the member's own was made with a stolen CA, and is never signed again.
+    fn has_signed(&self, cx: &Cx, list: &Entry) -> bool {
+        cx.trust.chains(cx.me).iter().any(|it| {
+            it.key_id() == list.key_id()
+                && self.keys.contains(it.key())
+                && list.verify(it.key()).is_ok()
+        })
     }
 
     /// The folder's copy of the list.
@@ -122,17 +119,16 @@ impl Own {
     fn sign_again(&self, cx: &Cx, table: &mut Table) {
         let (slot, trust, now) = (Slot::of_member(cx.me), &cx.trust, cx.now.wall);
         let heard = self.word.iter().chain(self.saved(cx));
-        let is_sound = |it: &&Entry| !is_revoked(cx, it) || it.is_endorsed_by(cx.signer.public());
-        let ended = heard.clone().filter(|it| !is_sound(it));
-        let parts = Vec::from_iter(ended.filter_map(|it| it.said_part(&cx.signer, trust)));
-        let sound = parts.iter().chain(heard.filter(is_sound)).chain(&self.said);
-        let Some(list) = sound.max_by_key(|it| it.decided_at()) else { return };
+        let (sound, mut ended): (Vec<_>, Vec<_>) = heard.partition(|it| is_sound(cx, it));
+        let parts = Vec::from_iter(ended.iter().filter_map(|it| it.said_part(&cx.signer, trust)));
+        let is_left = |it: &&Entry| it.is_remnant() && self.has_signed(cx, it) && is_sound(cx, it);
+        let remnants = parts.iter().chain(table.get(slot).filter(is_left));
+        let lists = remnants.chain(sound).chain(&self.said);
+        let Some(list) = lists.max_by_key(|it| it.decided_at()) else { return };
         let is_said = self.said.as_ref() == Some(list);
         if !is_said && !self.has_news && self.keys.iter().all(|key| list.verify(key).is_err()) {
             return;
         }
-        let undisputed = is_said.then(|| self.undisputed(cx, list)).flatten();
-        let list = undisputed.as_ref().unwrap_or(list);
         let end = |key_id| {
             let chains = trust.chains(cx.me).iter().filter(|it| it.key_id() == key_id);
             chains.map(|it| trust.trusted_until(it)).max()
@@ -144,11 +140,21 @@ impl Own {
             true => list.signed_again(&cx.signer, at),
             false => list.taken_over(&cx.signer, trust, at),
         };
-        if held.is_none_or(|held| worth(held, held.key_id()) < worth(list, cx.signer.key_id()))
-            && let Ok(again) = again()
-        {
+        // What was published since a revocation holds, however far ahead a thief has dated its list.
+        let is_last_word = self.word.as_ref() == Some(list) && !list.is_remnant();
+        ended.retain(|it| {
+            !is_last_word && it.decided_at() > list.decided_at() && list.is_disputed_by(it)
+        });
+        let next = if !ended.is_empty() {
+            again().and_then(|it| it.undisputed_part(&ended, &cx.signer))
+        } else if held.is_none_or(|it| worth(it, it.key_id()) < worth(list, cx.signer.key_id())) {
+            again()
+        } else {
+            return;
+        };
+        if let Ok(next) = next {
             // It fails while the member has no trusted key, and is tried again with the next.
-            drop(table.add(&again, Source::Anywhere, trust, now));
+            drop(table.add(&next, Source::Anywhere, trust, now));
         }
     }
 
@@ -171,7 +177,7 @@ impl Own {
         let is_lost = |it: &Entry| {
             listed.is_none_or(|listed| is_revoked(cx, it) && listed.says() != it.says())
         };
-        if meant.is_some_and(is_lost) {
+        if meant.is_some_and(is_lost) || listed.is_some_and(Entry::is_remnant) {
             snapshot.alarm(
                 "the names that this member last published are signed by no key that counts; check \
                  them with `tessa name show`, and run `tessa name publish` again",
@@ -188,6 +194,10 @@ impl Own {
             snapshot.alarm(format!("this member's names at {bic} do not lead to it: {why}"));
         }
     }
+}
+
+fn is_sound(cx: &Cx, list: &Entry) -> bool {
+    !is_revoked(cx, list) || list.is_endorsed_by(cx.signer.public())
 }
 
 fn is_revoked(cx: &Cx, list: &Entry) -> bool {
