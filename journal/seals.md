@@ -18,4 +18,11 @@ The digest has only owners, and only under roots that count, since sound tables 
 
 **Costs.** After a start or a partition, names return one round of asking later. A host without replicas needs a right clock for them.
 
+## From 17 s to 8 s
+
+The promise was 8 s. And 17 s was wrong too: a witness that is cut off signs for as long as its word lasts, which made 22 s. A seal is now dated by its signer's word, and counts for 8 s less the skew.
+
+Replacing a seal at a fixed age would not do with so little room, since each relay's wait adds up and skew shifts the age. A process now takes the first seal of each second. That is about 7,500 checks a second in all, by the same sums,
+and signing after each change could go. Names lapse at a replica whose clock is some 4 s ahead, where it took about 9 s.
+
 **Left.** A seal covers BICs, not members' lists, which no witness confirms. A liar can withhold a list, and then only the retired instance's own check helps.

@@ -5,4 +5,4 @@
 - **Cause.** A quorum that knew no BIC counted as whole for good, unless it was one member, which then never did.
 - **Fix.** The usual rule comes first. A quorum that knows no BIC may only vote, and is whole once a root has claimed a first gift.
 - **Tests.** `tests/system/names/test_name_leads_nowhere_in_a_domain_without_bics.py` and `test_root_holders_without_names_do_not_take_the_domain_for_new.py`.
-- **Left.** A gift in that very state, from a folder that has no BIC either, is taken for the first.
+- **Later,** a gift in that very state [was taken for the first](nh-2-a-gift-that-seemed-the-first.md).

@@ -22,8 +22,11 @@ def succeeds(line: str) -> bool:
     return tessa(line, check=False).returncode == 0
 
 
-def parted(side: int, cuts: bool = not CONTROL) -> tuple[Member, Member, Callable[[], bool]]:
-    """The payer and the BIC's owner are children of the holder on that `side`. The last tells whether the owner is paid."""
+def joined(side: int) -> tuple[Member, Member, Callable[[], bool], Callable[[], None]]:
+    """The payer and the BIC's owner are children of the holder on that `side`.
+
+    One function tells whether the owner is paid, and the other cuts the holders apart.
+    """
     net = Network()
     holders = first, second = net.member("first"), net.member("second", core=True)
     payer, owner = net.member("payer"), net.member("owner")
@@ -45,10 +48,19 @@ def parted(side: int, cuts: bool = not CONTROL) -> tuple[Member, Member, Callabl
         return succeeds(f"send {NAME} {payment} --net {sender.dir} --timeout 3")
 
     wait("a first payment", is_paid)
+    return first, second, is_paid, lambda: net.cut(trunk)
+
+
+def parted(side: int, cuts: bool = not CONTROL) -> tuple[Member, Member, Callable[[], bool]]:
+    first, second, is_paid, cut = joined(side)
     if cuts:
-        net.cut(trunk)
+        cut()
     time.sleep(6)
     return first, second, is_paid
+
+
+def trc_without(holder: Member, voters: list[Member]) -> str:
+    return joining.ceremony("S2", voters, f"--grace 2h --remove {holder.ia} --quorum 1", after="ISD1-S1.trc")
 
 
 def move(by: Member) -> None:
@@ -66,9 +78,7 @@ def test_after_a_ban_of_the_holder_that_the_payer_hears() -> None:
 
 def test_after_a_trc_without_the_holder_that_the_payer_hears() -> None:
     first, second, is_paid = parted(0)
-    build = f"--grace 2h --remove {first.ia} --quorum 1"
-    update = joining.ceremony("S2", [first, second], build, after="ISD1-S1.trc")
-    pki(f"trc publish {update} --net second", check=False)
+    pki(f"trc publish {trc_without(first, [first, second])} --net second", check=False)
     move(second)
     judge(is_paid(), "the former owner is paid 10 s after the move", "it is not paid")
 
@@ -94,8 +104,7 @@ def test_the_operator_can_take_over_from_a_holder_that_is_gone() -> None:
 
 def test_a_holder_that_is_in_reach_hands_over_by_itself() -> None:
     first, second, is_paid = parted(1, cuts=False)
-    update = joining.ceremony("S2", [first, second], f"--grace 2h --remove {first.ia} --quorum 1", after="ISD1-S1.trc")
-    pki(f"trc publish {update} --net second")
+    pki(f"trc publish {trc_without(first, [first, second])} --net second")
     tessa(f"name give OTHRDEFF {second.ia} --net second")
     first.replicas[0].kill()
     time.sleep(6)

@@ -11,6 +11,7 @@ use prost::Message;
 use tessa_clock::{Mono, Wall};
 use tessa_proto::tessa::Envelope;
 use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::names::NamesMessage;
 use tessa_rpc::Peer;
 use tessa_trust::{Chain, TrustStore};
 use tessa_wire::IsdAs;
@@ -136,6 +137,31 @@ impl Sessions {
         }
         session.held.extend(envelope.body);
         Admission::NotNow
+    }
+
+    /// The held messages on names from `member`, where nothing but a ban keeps it from being proven.
+    pub fn take_names(
+        &mut self,
+        member: IsdAs,
+        trust: &TrustStore,
+        now: Wall,
+    ) -> Vec<(Sender, NamesMessage)> {
+        let is_its = |shown: &Chain| {
+            let mut held = trust.chains(member).iter();
+            held.any(|it| it.key() == shown.key() && trust.standing(it, now).is_ok())
+        };
+        let mut taken = Vec::new();
+        for session in self.open.values_mut() {
+            if session.sender.isd_as == member && session.chain.as_ref().is_some_and(is_its) {
+                for body in std::mem::take(&mut session.held) {
+                    match body {
+                        Body::Names(message) => taken.push((session.sender, message)),
+                        other => session.held.push(other),
+                    }
+                }
+            }
+        }
+        taken
     }
 
     /// Judges one connection's key.

@@ -56,7 +56,14 @@ impl Names {
     fn on_words(&mut self, words: Words, until: Mono, trust: &TrustStore, now: Now) {
         self.words.merge(&words);
         self.held_until = self.held_until.max(until);
-        let until = |isd| (isd, self.words.until(isd, trust, now.wall).min(self.held_until));
+        self.judge_terms(trust, now);
+    }
+
+    fn judge_terms(&mut self, trust: &TrustStore, now: Now) {
+        let until = |isd| match self.words.covers(isd, &self.table) {
+            true => (isd, self.words.until(isd, trust, now.wall).min(self.held_until)),
+            false => (isd, Mono(0)),
+        };
         self.terms = (trust.domains().map(until).collect(), true);
     }
 
@@ -88,6 +95,7 @@ impl Directory {
             return None;
         }
         names.judged = Some((generations, pins.clone()));
+        names.judge_terms(trust, now);
         Some(Book::new(&names.table, pins, trust, now.wall))
     }
 

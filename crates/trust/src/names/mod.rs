@@ -22,7 +22,7 @@ pub use self::claim::{Claim, Claimed};
 pub use self::entry::{Entry, Instance, Says, Services, Slot};
 pub use self::exchange::{Answer, Exchange};
 pub use self::name::{BadName, Name};
-pub use self::seal::{SEAL_LIFE, Seals};
+pub use self::seal::Seals;
 pub use self::table::{Source, Table};
 pub use self::word::{WORD_LIFE, WORD_RUNS_LOW, Witnesses, Words, by_majority};
 pub use tessa_config::{BadBic, Bic};

@@ -13,19 +13,18 @@ use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_proto::tessa::names::SealBody;
 use tessa_wire::Isd;
 
-use super::{Table, Witnesses};
+use super::{Table, WORD_LIFE, WORD_RUNS_LOW, Witnesses, Words};
 use crate::error::require;
 use crate::{Hash, Signed, Signer, TrustError, TrustStore};
 
 const CONTEXT: &[u8] = b"tessa names seal 1";
-/// How long a seal counts. With the clocks' skew, that is for how long a liar can keep a former owner in use.
-pub const SEAL_LIFE: Duration = Duration::from_secs(15);
-/// At this age a seal is replaced. That costs each process one signature check a domain.
-const REPLACED_AT: Duration = Duration::from_secs(6);
-/// That leaves 6 s to dial a witness.
-const OVERDUE_AT: Duration = Duration::from_secs(9);
-/// A witness signs anew so much sooner that its seal is younger than that by any sound clock.
-const SIGNED_AT: Duration = Duration::from_secs(3);
+/// For how long after a move a liar can keep the former owner in use.
+const LONGEST_LIE: Duration = Duration::from_secs(8);
+/// How long a seal counts, from the moment that its signer's word speaks of.
+const SEAL_LIFE: Duration = LONGEST_LIE.saturating_sub(MAX_SKEW);
+/// A seal is replaced by one of another second, which costs each process one signature check a domain. That one is
+/// asked for so long after the last has come.
+const WANTED_AFTER: Duration = Duration::from_millis(500);
 
 /// The newest verified seal of each domain.
 #[derive(Default)]
@@ -34,14 +33,16 @@ pub struct Seals(BTreeMap<Isd, Seal>);
 struct Seal {
     raw: Bytes,
     until: Mono,
-    /// That of the table which it was found to fit.
-    generation: u64,
+    /// The moment that it speaks of, and when it came.
+    as_of: Wall,
+    came_at: Mono,
+    vouches_from: Wall,
 }
 
 impl Seals {
     /// Whether a domain's seal is overdue, so that another source is needed.
     pub fn runs_low(&self, isd: Isd, now: Mono) -> bool {
-        self.0.get(&isd).is_none_or(|it| !it.is_younger_than(OVERDUE_AT, now))
+        self.until(isd) < now + WORD_RUNS_LOW
     }
 
     /// Until when word on a domain is believed.
@@ -49,23 +50,36 @@ impl Seals {
         self.0.get(&isd).map_or(Mono(0), |it| it.until)
     }
 
-    /// Signs the signer's domain, if that is due. It must be a witness, and have a quorum's word at first hand.
-    pub fn sign(&mut self, signer: &Signer, table: &Table, trust: &TrustStore, now: Now) {
+    /// A domain's seal says nothing of BICs that were last decided before this.
+    pub fn vouches_from(&self, isd: Isd) -> Option<Wall> {
+        self.0.get(&isd).map(|it| it.vouches_from)
+    }
+
+    /// Signs the signer's domain, if that is due. It must be a witness, and have the `words` at first hand.
+    pub fn sign(
+        &mut self,
+        signer: &Signer,
+        (words, vouches_from): (&Words, Wall),
+        table: &Table,
+        trust: &TrustStore,
+        now: Now,
+    ) {
         let isd = signer.isd_as().isd();
-        if self.is_due(isd, SIGNED_AT, table, now.mono) {
+        let age = now.mono + WORD_LIFE - words.until(isd, trust, now.wall);
+        let as_of = now.wall - age;
+        if age < WORD_LIFE && self.is_news(isd, as_of, now) {
             let decided_by = table.last_decision(isd);
             let owners = digest(table, isd, decided_by, trust, now.wall);
-            let body = SealBody { decided_by: decided_by.0, owners }.encode_to_vec();
-            let raw = signer.sign(&body, &[CONTEXT], now.wall).encode_to_vec().into();
-            let (until, generation) = (now.mono + SEAL_LIFE, table.generation());
-            self.0.insert(isd, Seal { raw, until, generation });
+            let body = SealBody { decided_by: decided_by.0, owners, vouches_from: vouches_from.0 };
+            let signed = signer.sign(&body.encode_to_vec(), &[CONTEXT], as_of);
+            self.0.insert(isd, Seal::new(&signed, &body, as_of, now));
         }
     }
 
     /// The domains whose seals are to be replaced: those with BICs first, and then the oldest.
     pub fn wanted(&self, table: &Table, trust: &TrustStore, now: Mono) -> Vec<Isd> {
-        let mut due =
-            Vec::from_iter(trust.domains().filter(|&it| self.is_due(it, REPLACED_AT, table, now)));
+        let is_due = |isd: &Isd| self.0.get(isd).is_none_or(|it| it.came_at + WANTED_AFTER <= now);
+        let mut due = Vec::from_iter(trust.domains().filter(is_due));
         due.sort_by_key(|&isd| (!table.has_bics_of(isd), self.until(isd)));
         due
     }
@@ -74,7 +88,7 @@ impl Seals {
     pub fn tell(&self, wanted: &[u32], trust: &TrustStore, now: Mono) -> Vec<Bytes> {
         let wanted = wanted.iter().take(trust.domains().count());
         let held = wanted.filter_map(|&isd| self.0.get(&isd.try_into().ok()?));
-        held.filter(|it| it.is_younger_than(REPLACED_AT, now)).map(|it| it.raw.clone()).collect()
+        held.filter(|it| now < it.until).map(|it| it.raw.clone()).collect()
     }
 
     /// Keeps those that are newer, verify, and fit the table. One that fails may be ahead of its entries or its key.
@@ -93,14 +107,7 @@ impl Seals {
     ) -> Result<(), TrustError> {
         let signed = Signed::parse(&SignedMessage::decode(raw).map_err(crate::FormatError::from)?)?;
         let isd = signed.isd_as.isd();
-        let until = now.mono + SEAL_LIFE.saturating_sub(now.wall - signed.timestamp);
-        let seal = Seal {
-            raw: signed.message.encode_to_vec().into(),
-            until,
-            generation: table.generation(),
-        };
-        let is_news = self.0.get(&isd).is_none_or(|it| it.raw != seal.raw && it.until < until);
-        if !is_news || !self.is_due(isd, REPLACED_AT, table, now.mono) {
+        if !self.is_news(isd, signed.timestamp, now) {
             return Ok(());
         }
         let is_witness = Witnesses::of(isd, trust, now.wall).all().contains(&signed.isd_as);
@@ -110,21 +117,25 @@ impl Seals {
         let owners = digest(table, isd, Wall(body.decided_by), trust, now.wall);
         require(owners == body.owners, "it is of other owners than are known here")?;
         trust.verify(&signed.message, &[CONTEXT], now.wall)?;
-        self.0.insert(isd, seal);
+        self.0.insert(isd, Seal::new(&signed.message, &body, signed.timestamp, now));
         Ok(())
     }
 
-    fn is_due(&self, isd: Isd, age: Duration, table: &Table, now: Mono) -> bool {
-        self.0.get(&isd).is_none_or(|it| {
-            !it.is_younger_than(age, now) || table.has_bics_since(isd, it.generation)
-        })
+    fn is_news(&self, isd: Isd, as_of: Wall, now: Now) -> bool {
+        self.until(isd).max(now.mono) < end_of(as_of, now)
+            && self.0.get(&isd).is_none_or(|it| it.as_of.as_secs() != as_of.as_secs())
     }
 }
 
 impl Seal {
-    fn is_younger_than(&self, age: Duration, now: Mono) -> bool {
-        now + SEAL_LIFE < self.until + age
+    fn new(signed: &SignedMessage, body: &SealBody, as_of: Wall, now: Now) -> Seal {
+        let (raw, vouches_from) = (signed.encode_to_vec().into(), Wall(body.vouches_from));
+        Seal { raw, until: end_of(as_of, now), as_of, came_at: now.mono, vouches_from }
     }
+}
+
+fn end_of(as_of: Wall, now: Now) -> Mono {
+    now.mono + (as_of + SEAL_LIFE - now.wall)
 }
 
 /// Later changes are left out, so that a seal fits a table that they have reached before it.

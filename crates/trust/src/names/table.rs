@@ -177,6 +177,11 @@ impl Table {
         self.bics_of(isd).next().is_some()
     }
 
+    /// Whether one of those was last decided before `date`.
+    pub fn has_bics_before(&self, isd: Isd, date: Wall) -> bool {
+        date > Wall(0) && self.bics_of(isd).any(|it| it.decided_at() < date)
+    }
+
     /// Whether it has taken such an entry since it was at `generation`.
     pub fn has_bics_since(&self, isd: Isd, generation: u64) -> bool {
         self.since(generation).any(|(_, slot, _)| slot.of == IsdAs::new(isd, 0))

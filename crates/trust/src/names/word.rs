@@ -4,15 +4,15 @@
 //! of them has it. So a table that has all that some quorum held a moment ago lacks no change that was confirmed
 //! before that moment. `journal/names-across-partitions.md` has the other designs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_clock::{Mono, Wall};
 use tessa_proto::tessa::names::Told;
 use tessa_wire::{Isd, IsdAs};
 
-use super::Seals;
-use crate::{Kind, TrustStore};
+use super::{Seals, Table};
+use crate::{Kind, Trc, TrustStore};
 
 /// How long a witness's word counts, from when it was given: as long as a revocation may take.
 pub const WORD_LIFE: Duration = Duration::from_secs(5);
@@ -28,23 +28,19 @@ pub struct Witnesses(Vec<IsdAs>);
 impl Witnesses {
     /// By the domain's latest TRC.
     pub fn of(isd: Isd, trust: &TrustStore, now: Wall) -> Witnesses {
-        Witnesses::but_for(|it| trust.is_banned(it), isd, trust, now)
+        let of = |trc| Witnesses::but_for(|it| trust.is_banned(it), trc, trust);
+        trust.latest(isd, now).map(of).unwrap_or_default()
     }
 
-    /// The same, as if nobody were banned.
-    pub fn bans_aside(isd: Isd, trust: &TrustStore, now: Wall) -> Witnesses {
-        Witnesses::but_for(|_| false, isd, trust, now)
+    /// All that may have been among them, under any TRC and bans.
+    pub fn ever(isd: Isd, trust: &TrustStore, now: Wall) -> BTreeSet<IsdAs> {
+        let each = trust.trcs(isd).iter().map(|trc| Witnesses::but_for(|_| false, trc, trust));
+        each.chain([Witnesses::of(isd, trust, now)]).flat_map(|it| it.0).collect()
     }
 
-    fn but_for(
-        is_out: impl Fn(IsdAs) -> bool,
-        isd: Isd,
-        trust: &TrustStore,
-        now: Wall,
-    ) -> Witnesses {
-        let (cores, trc) = (trust.cores(isd, now), trust.latest(isd, now).into_iter());
-        let holders =
-            trc.flat_map(|it| it.payload().of_kind(Kind::Root)).filter_map(|it| it.isd_as());
+    fn but_for(is_out: impl Fn(IsdAs) -> bool, trc: &Trc, trust: &TrustStore) -> Witnesses {
+        let cores = &trc.payload().cores;
+        let holders = trc.payload().of_kind(Kind::Root).filter_map(|it| it.isd_as());
         let is_member = |it: &IsdAs| cores.contains(it) || !trust.chains(*it).is_empty();
         let mut all = Vec::from_iter(holders.filter(|it| is_member(it) && !is_out(*it)));
         if all.is_empty() {
@@ -97,7 +93,11 @@ pub fn by_majority(times: impl Iterator<Item = Mono>) -> Mono {
 
 /// Until when each word counts that a process has had: [`WORD_LIFE`] after the moment that it speaks of.
 #[derive(Clone, Debug, Default)]
-pub struct Words(BTreeMap<(IsdAs, IsdAs), Mono>);
+pub struct Words {
+    until: BTreeMap<(IsdAs, IsdAs), Mono>,
+    /// As in each domain's seal, in word for a host.
+    vouches_from: BTreeMap<Isd, Wall>,
+}
 
 impl Words {
     /// Reads the answer to a question that left at `asked`. Counting from then, no delay makes a word younger.
@@ -110,27 +110,35 @@ impl Words {
         });
         let is_known =
             |by, of| (is_domain(by) || is_central(by)) && (of == ITS_OWN || is_central(of));
-        Words(words.filter(|&((by, of), _)| is_known(by, of)).collect())
+        let of_domains = told.iter().filter(|it| is_domain(IsdAs(it.by)));
+        Words {
+            until: words.filter(|&((by, of), _)| is_known(by, of)).collect(),
+            vouches_from: of_domains
+                .map(|it| (IsdAs(it.by).isd(), Wall(it.vouches_from)))
+                .collect(),
+        }
     }
 
     /// Those that still count.
     pub fn tell(&self, now: Mono) -> Vec<Told> {
-        let told = self.0.iter().map(|(&(by, of), &until)| Told {
+        let told = self.until.iter().map(|(&(by, of), &until)| Told {
             by: by.0,
             of: of.0,
             left_ms: (until - now).as_millis() as u32,
+            vouches_from: self.vouches_from.get(&by.isd()).map_or(0, |it| it.0),
         });
         told.filter(|it| it.left_ms > 0).collect()
     }
 
     /// Keeps the later of each.
     pub fn merge(&mut self, other: &Words) {
-        other.0.iter().for_each(|(&key, &until)| self.raise(key, until));
+        other.until.iter().for_each(|(&key, &until)| self.raise(key, until));
+        self.vouches_from.extend(&other.vouches_from);
     }
 
     /// Drops all word of a domain.
     pub fn forget(&mut self, isd: Isd) {
-        self.0.retain(|(by, _), _| by.isd() != isd);
+        self.until.retain(|(by, _), _| by.isd() != isd);
     }
 
     /// That the table has all that `witness` had.
@@ -140,7 +148,7 @@ impl Words {
 
     /// That `witness` had stored all that `other` had, and that the table has all that `witness` had after that.
     pub fn stored_by(&self, witness: IsdAs, other: IsdAs) -> Mono {
-        self.0.get(&(witness, other)).copied().unwrap_or_default()
+        self.until.get(&(witness, other)).copied().unwrap_or_default()
     }
 
     /// A witness's own word, and what it has stored of `others`.
@@ -158,21 +166,29 @@ impl Words {
         Witnesses::of(isd, trust, now).by_quorum(|it| self.of(it)).max(self.of(domain(isd)))
     }
 
+    /// Whether the word on a domain is on all its BICs in `table`.
+    pub fn covers(&self, isd: Isd, table: &Table) -> bool {
+        self.vouches_from.get(&isd).is_none_or(|&from| !table.has_bics_before(isd, from))
+    }
+
     /// One word for each domain. Only witnesses get more, since only they know whether their quorums are in charge.
     pub fn by_domain(&self, trust: &TrustStore, now: Wall) -> Words {
         let word = |isd| ((domain(isd), ITS_OWN), self.until(isd, trust, now));
-        Words(trust.domains().map(word).collect())
+        Words { until: trust.domains().map(word).collect(), ..Words::default() }
     }
 
     /// The same, as far as `seals` bear it out.
     pub fn sealed(&self, seals: &Seals, trust: &TrustStore, now: Wall) -> Words {
         let mut words = self.by_domain(trust, now);
-        words.0.iter_mut().for_each(|((by, _), until)| *until = seals.until(by.isd()).min(*until));
+        for ((by, _), until) in &mut words.until {
+            *until = seals.until(by.isd()).min(*until);
+            words.vouches_from.extend(seals.vouches_from(by.isd()).map(|it| (by.isd(), it)));
+        }
         words
     }
 
     fn raise(&mut self, key: (IsdAs, IsdAs), until: Mono) {
-        let held = self.0.entry(key).or_default();
+        let held = self.until.entry(key).or_default();
         *held = until.max(*held);
     }
 }

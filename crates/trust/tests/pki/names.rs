@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now, Wall};
+use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_trust::names::*;
 use tessa_trust::{Domain, Subject, TrustError, TrustStore};
 use tessa_wire::IsdAs;
@@ -202,8 +202,13 @@ fn after(seconds: u32) -> Now {
 
 impl World {
     fn seal(&self, by: IsdAs, now: Now) -> Vec<bytes::Bytes> {
-        let mut seals = Seals::default();
-        seals.sign(&self.domains[0].signer(by), &self.table, &self.trust, now);
+        self.seal_on_word_of(now, by, now)
+    }
+
+    fn seal_on_word_of(&self, word: Now, by: IsdAs, now: Now) -> Vec<bytes::Bytes> {
+        let (mut words, mut seals) = (Words::default(), Seals::default());
+        words.give_for(1, word.mono + WORD_LIFE);
+        seals.sign(&self.domains[0].signer(by), (&words, Wall(0)), &self.table, &self.trust, now);
         seals.tell(&[1], &self.trust, now.mono)
     }
 
@@ -223,9 +228,9 @@ fn a_relay_that_withholds_a_move_keeps_the_former_owner_in_use_only_until_the_la
         world.give(1, Some(BANK), 0);
         let (stale, last) = (world.table.clone(), world.seal(HOLDER, after(0)));
         world.give(1, next_owner, 1);
-        let (late, fresh) = (after(15), world.seal(HOLDER, after(15)));
+        let (late, fresh) = (after(6), world.seal(HOLDER, after(6)));
         assert!(world.is_believed(&world.table, &fresh, late));
-        assert!(world.is_believed(&stale, &last, after(14)));
+        assert!(world.is_believed(&stale, &last, after(5)));
 
         world.table = stale.clone();
         let mut forged = world.seal(HOLDER, late)[0].to_vec();
@@ -235,6 +240,43 @@ fn a_relay_that_withholds_a_move_keeps_the_former_owner_in_use_only_until_the_la
             assert!(!world.is_believed(&stale, &seal, late));
         }
     }
+}
+
+/// The signer is cut off just before the move, and the payer's clock is as far behind as it may be.
+#[test]
+fn no_lie_keeps_a_former_owner_in_use_for_eight_seconds() {
+    let mut world = World::new();
+    world.give(1, Some(BANK), 0);
+    let behind = |it: Now| Now { wall: it.wall - MAX_SKEW, ..it };
+    for signed in 0..5 {
+        let last = world.seal_on_word_of(after(0), HOLDER, after(signed));
+        assert!(world.is_believed(&world.table, &last, behind(after(7))));
+        assert!(!world.is_believed(&world.table, &last, behind(after(8))));
+    }
+}
+
+/// Each relay asks the one before it every 250 ms, in the least lucky order. Their clocks are as far ahead as they may be.
+#[test]
+fn seals_cross_eight_relays_without_a_gap_for_one_check_a_second() {
+    let (world, mut relays) = (World::new(), [(); 9].map(|()| Seals::default()));
+    let (World { table, trust, .. }, mut words) = (&world, Words::default());
+    let (signer, mut ends) = (world.domains[0].signer(HOLDER), Vec::new());
+    for step in 0..=100 {
+        let now = after(0) + step * SECOND / 4;
+        words.give_for(1, now.mono + WORD_LIFE - SECOND / 2);
+        relays[0].sign(&signer, (&words, Wall(0)), table, trust, now);
+        for at in (1..relays.len()).rev() {
+            if relays[at].wanted(table, trust, now.mono).contains(&1) {
+                let told = relays[at - 1].tell(&[1], trust, now.mono);
+                relays[at].take(&told, table, trust, Now { wall: now.wall + MAX_SKEW, ..now });
+            }
+        }
+        // A host asks twice a second.
+        assert!(step < 12 || relays[8].until(1) > now.mono + SECOND / 2, "at step {step}");
+        ends.push(relays[8].until(1));
+    }
+    ends.dedup();
+    assert!(ends.len() <= 27, "{} in 25 s", ends.len());
 }
 
 #[test]

@@ -29,12 +29,17 @@ pub fn stand_in(cx: &Cx, words: &mut Words) {
     }
 }
 
-/// This member's deputy, unless all links to it have been down for `period` after `since`.
+/// This member's deputy, unless it [`is_parted`].
 pub fn unless_parted(cx: &Cx, since: Mono, period: Duration) -> Option<IsdAs> {
     let [_, deputy] = pair(cx).filter(|it| it[0] == cx.me)?;
-    let is_parted =
+    (!is_parted(cx, deputy, since, period)).then_some(deputy)
+}
+
+/// Whether all links to `other` have been down for `period` after `since`.
+pub fn is_parted(cx: &Cx, other: IsdAs, since: Mono, period: Duration) -> bool {
+    let is_down =
         |it: Spell| it.state == InterfaceState::Down && it.since.max(since) + period <= it.as_of;
-    (!spells(cx, deputy).all(|it| it.is_some_and(is_parted))).then_some(deputy)
+    spells(cx, other).all(|it| it.is_some_and(is_down))
 }
 
 fn pair(cx: &Cx) -> Option<[IsdAs; 2]> {

@@ -4,10 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessa_clock::Wall;
 use tessa_proto::tessa::names::Ground;
 use tessa_rpc::Peer;
-use tessa_trust::names::{Claimed, Table, Witnesses, Words};
+use tessa_trust::names::{Table, Witnesses, Words};
 use tessa_wire::IsdAs;
 
 use crate::context::{Cx, Sender};
@@ -30,27 +29,23 @@ impl Others {
     pub fn ground(
         &self,
         cx: &Cx,
-        (table, words, claimed): (&Table, &Words, Claimed),
+        (table, words): (&Table, &Words),
         heard: &BTreeSet<IsdAs>,
     ) -> Ground {
         let witnesses = Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall);
-        let neighbours = || cx.member.topology.interfaces().map(|it| it.isd_as);
         let has_word = |it| it != cx.me && cx.now.mono < words.of(it);
         // One that has no names on disk either, as in a new domain, gives no word.
         let has_told =
             |it: &IsdAs| *it == cx.me || has_word(*it) || self.0.values().any(|whole| whole == it);
-        if heard.is_empty() && neighbours().next().is_some() {
+        if heard.is_empty() && cx.member.topology.interfaces().next().is_some() {
             return Ground::None;
         }
         let have_all_told = witnesses.all().iter().all(has_told);
-        let awaits_neighbour = witnesses.are_quorum(|it| it == cx.me)
-            && neighbours().any(|it| !heard.contains(&it) && !cx.trust.is_banned(it));
-        // That is enough to vote on a first gift, whose claim then shows that the domain is new.
+        // That is enough to vote on what may be a first gift.
         let seems_new = !table.has_bics_of(cx.me.isd()) && witnesses.are_quorum(|it| has_told(&it));
         if !witnesses.all().contains(&cx.me)
             || witnesses.are_quorum(has_word)
-            || have_all_told && !awaits_neighbour
-            || seems_new && claimed.bics > Wall(0)
+            || have_all_told && !awaits_neighbour(cx, heard)
         {
             Ground::Whole
         } else if have_all_told || seems_new {
@@ -59,4 +54,11 @@ impl Others {
             Ground::None
         }
     }
+}
+
+/// What a witness has confirmed alone may have reached any one of its neighbours.
+pub fn awaits_neighbour(cx: &Cx, heard: &BTreeSet<IsdAs>) -> bool {
+    let mut neighbours = cx.member.topology.interfaces().map(|it| it.isd_as);
+    Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall).are_quorum(|it| it == cx.me)
+        && neighbours.any(|it| !heard.contains(&it) && !cx.trust.is_banned(it))
 }

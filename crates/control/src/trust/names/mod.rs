@@ -5,6 +5,7 @@
 mod deputy;
 mod ground;
 mod handover;
+mod origin;
 mod own;
 mod saving;
 mod siblings;
@@ -14,12 +15,12 @@ mod votes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{Mono, Wall};
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::names::names_message::Kind;
 use tessa_proto::tessa::names::{
-    self as wire, Footing, Ground, Have, NamesMessage, Scope, Told, Vote, WantSeals, Word,
+    self as wire, Footing, Ground, Have, Holders, NamesMessage, Scope, Told, Vote, WantSeals, Word,
 };
 use tessa_rpc::Peer;
 use tessa_trust::names::{Answer, Claimed, Exchange, Seals, Source, Table, Words};
@@ -27,6 +28,7 @@ use tessa_wire::{Isd, IsdAs};
 
 use self::ground::Others;
 use self::handover::Handover;
+use self::origin::Origin;
 use self::own::Own;
 use self::saving::Saving;
 use self::siblings::Siblings;
@@ -49,6 +51,7 @@ pub struct Names {
     siblings: Siblings,
     others: Others,
     handover: Handover,
+    origin: Origin,
     sources: Sources,
     votes: Votes,
     words: Words,
@@ -75,6 +78,7 @@ impl Names {
             siblings: Siblings::default(),
             others: Others::default(),
             handover: Handover::default(),
+            origin: Origin::default(),
             sources: Sources::default(),
             votes: Votes::default(),
             words: Words::default(),
@@ -102,10 +106,12 @@ impl Names {
     pub fn on_saved(&mut self, cx: &Cx, file: &[u8]) {
         if let Some(saved) = saving::read(file) {
             self.own.word = self.saving.restore(cx, &saved, &mut self.table);
-            self.handover.restore(&saved);
             if !saved.is_partial {
                 self.siblings.on_restored();
             }
+            let holders = saving::holders(cx, saved, &self.table);
+            self.handover.restore(&holders);
+            self.origin.on_answer(&holders, true);
         }
     }
 
@@ -156,18 +162,34 @@ impl Names {
     fn on_claim(&mut self, cx: &mut Cx, host: Peer, claim: &[u8], takes_over: bool) {
         let before = self.saving.claimed().bics;
         self.saving.on_claim(cx, host, claim, &self.table);
-        if self.saving.claimed().bics > before
-            && (takes_over || !self.table.has_bics_of(cx.me.isd()))
-        {
-            self.siblings.on_ground(Ground::Whole);
-            self.handover.complete();
-            self.follow_witnesses(cx);
+        let claimed = self.saving.claimed().bics;
+        if claimed == before || self.siblings.caught_up(cx).is_err() {
+            return;
         }
+        self.follow_witnesses(cx);
+        if takes_over {
+            self.siblings.on_ground(Ground::Whole);
+            self.handover.take_over(cx);
+            self.origin.on_checked(claimed);
+        } else if !self.table.has_bics_of(cx.me.isd()) && !self.handover.has_record() {
+            self.take_for_new();
+            self.handover.complete(cx);
+        }
+        self.follow_witnesses(cx);
+    }
+
+    fn take_for_new(&mut self) {
+        self.origin.assume(self.saving.claimed().bics);
+        self.siblings.on_ground(Ground::Whole);
     }
 
     /// Why this replica may lack a confirmed change of its domain's BICs, if so.
     fn check_bics(&self, cx: &Cx) -> Result<(), String> {
-        if self.siblings.ground(cx) == Ground::Shared && self.table.has_bics_of(cx.me.isd()) {
+        let from = match self.siblings.ground(cx) {
+            Ground::Shared => Wall::NEVER,
+            _ => self.origin.vouches_from(),
+        };
+        if self.table.has_bics_before(cx.me.isd(), from) {
             return Err(
                 "this root holder has lost the names on its disks, and has yet to hear all \
                         other holders and its neighbours; if one stays away, repeat any `tessa name \
@@ -219,19 +241,44 @@ impl Names {
         }
     }
 
-    /// What the other members that it hears now make up for.
-    fn ground(&self, cx: &Cx) -> Ground {
+    /// The other members of which some connected replica has told all.
+    fn heard(&self, cx: &Cx) -> BTreeSet<IsdAs> {
         // Without their certificates it cannot tell who the witnesses are.
         let is_heard = |it: &&Sender| {
             self.own.has_news && it.isd_as != cx.me && self.exchange.has_heard(it.peer)
         };
-        let heard = self.replicas.values().filter(is_heard).map(|it| it.isd_as).collect();
-        self.others.ground(cx, (&self.table, &self.words, self.saving.claimed()), &heard)
+        self.replicas.values().filter(is_heard).map(|it| it.isd_as).collect()
+    }
+
+    /// What those make up for.
+    fn ground(&self, cx: &Cx) -> Ground {
+        self.others.ground(cx, (&self.table, &self.words), &self.heard(cx))
     }
 
     fn find_ground(&mut self, cx: &Cx) {
+        let claimed = self.saving.claimed().bics;
         if self.siblings.ground(cx) != Ground::Whole {
             self.siblings.on_ground(self.ground(cx));
+        }
+        let is_first = claimed > Wall(0) && !self.table.has_bics_of(cx.me.isd());
+        if is_first && self.siblings.ground(cx) == Ground::Shared {
+            self.take_for_new();
+        }
+        if self.origin.vouches_from() > Wall(0)
+            && self.handover.has_heard_all()
+            && !ground::awaits_neighbour(cx, &self.heard(cx))
+        {
+            self.origin.on_checked(claimed);
+        }
+    }
+
+    /// A banned witness is still heard on names until it has handed over. Its root could sign any of them anyway.
+    fn hear_banned(&mut self, cx: &mut Cx) {
+        for former in Vec::from_iter(self.handover.awaited().filter(|&it| cx.trust.is_banned(it))) {
+            for (sender, message) in cx.sessions.take_names(former, &cx.trust, cx.now.wall) {
+                self.replicas.insert(sender.peer, sender);
+                self.on_message(cx, sender.peer, message);
+            }
         }
     }
 
@@ -256,7 +303,8 @@ impl Names {
     fn ask(&mut self, cx: &mut Cx, replica: Sender) {
         self.follow(cx, replica.peer);
         if sources::is_believed(cx, replica)
-            || self.handover.awaited().any(|it| it == replica.isd_as)
+            || self.handover.has_been_witness(cx.me)
+                && self.handover.has_been_witness(replica.isd_as)
         {
             let ask = self.exchange.ask(replica.peer, self.has_begun, cx.now.mono);
             ask.into_iter().for_each(|it| send(cx, replica.peer, it));
@@ -272,6 +320,7 @@ impl Names {
         if self.next_ask <= cx.now.mono {
             self.ask_all(cx);
         }
+        self.hear_banned(cx);
         due = due.min(self.exchange(cx));
         let is_sealed = cx.now.mono < self.seals.until(cx.me.isd());
         if let Some((_, waiting)) = self.starting.take_if(|it| it.0 <= cx.now.mono || is_sealed) {
@@ -283,12 +332,17 @@ impl Names {
         if self.votes.are_awaited() {
             self.follow_witnesses(cx);
             let has_all = self.check_bics(cx);
+            let allows = |scope| match scope {
+                Scope::Member => Ok(()),
+                Scope::Domain => has_all.clone(),
+                _ => has_all.clone().and(self.handover.check_move()),
+            };
             let vote = |cx: &Cx| Vote {
                 claimed: Some(self.saving.claimed().write()),
                 listed_at: self.own.listed_at(cx, &self.table).unwrap_or_default().0,
                 ..Vote::default()
             };
-            due = due.min(self.votes.poll(cx, (&self.siblings, has_all, &self.words), vote));
+            due = due.min(self.votes.poll(cx, (&self.siblings, &self.words), allows, vote));
         }
         let is_whole = self.siblings.is_whole(cx);
         due = due.min(self.saving.poll(cx, &self.table, self.own.word.as_ref(), is_whole));
@@ -316,11 +370,18 @@ impl Names {
 
     fn on_answer(&mut self, cx: &mut Cx, from: Peer, mut answer: Answer) {
         self.follow_witnesses(cx);
-        let Some(member) = self.replicas.get(&from).map(|it| it.isd_as) else { return };
-        let is_first_hand = is_witness(cx, member);
-        if is_first_hand || self.handover.awaited().any(|it| it == member) {
-            self.handover.on_answer(member, &answer.holders);
+        let Some(&sender) = self.replicas.get(&from) else { return };
+        if self.handover.has_been_witness(sender.isd_as) {
+            let relies = !self.handover.has_record() || !self.siblings.is_whole(cx);
+            self.origin.on_answer(&answer.holders, relies);
+            self.handover.on_answer(cx, sender.isd_as, &answer.holders);
+            self.follow_witnesses(cx);
         }
+        let is_banned = sender.isd_as != cx.me && cx.trust.is_banned(sender.isd_as);
+        if is_banned || !sources::is_believed(cx, sender) {
+            answer.words = Words::default();
+        }
+        let is_first_hand = is_witness(cx, sender.isd_as);
         // What a witness seals and confirms must not rest on another's say-so.
         if is_witness(cx, cx.me) && (!is_first_hand || self.handover.check().is_err()) {
             answer.words.forget(cx.me.isd());
@@ -332,7 +393,7 @@ impl Names {
             self.saving.on_claimed(answer.claimed);
             self.siblings.on_read(sibling, answer);
         } else if self.is_fellow(cx, from) {
-            self.others.on_answer(self.replicas[&from], answer.footing.follows_all_siblings);
+            self.others.on_answer(sender, answer.footing.follows_all_siblings);
             self.saving.on_claimed(Claimed { bics: answer.claimed.bics, ..Claimed::default() });
             self.find_ground(cx);
         }
@@ -352,18 +413,23 @@ impl Names {
     }
 
     fn follow_witnesses(&mut self, cx: &Cx) {
-        let has_bics = self.siblings.is_whole(cx) && self.table.has_bics_of(cx.me.isd());
-        self.handover.update(cx, &mut self.words, has_bics);
-        self.saving.on_handover(self.handover.saved());
+        let has_bics = self.table.has_bics_of(cx.me.isd());
+        self.handover.update(cx, &mut self.words, has_bics, self.siblings.speaks_for_member(cx));
+        self.saving.on_holders(self.holders());
+    }
+
+    fn holders(&self) -> Holders {
+        self.origin.add_to(self.handover.saved())
     }
 
     fn give_word(&mut self, cx: &Cx) {
         self.follow_witnesses(cx);
-        if is_witness(cx, cx.me) && self.handover.check().is_ok() {
+        if is_witness(cx, cx.me) && self.check_bics(cx).is_ok() {
             self.siblings.give_word(cx, self.saving.is_stored(cx, &self.table), &mut self.words);
             deputy::stand_in(cx, &mut self.words);
-            if self.has_begun && cx.links.clock_ok() && self.has_word(cx, cx.me.isd()) {
-                self.seals.sign(&cx.signer, &self.table, &cx.trust, cx.now);
+            if self.has_begun && cx.links.clock_ok() {
+                let word = (&self.words, self.origin.vouches_from());
+                self.seals.sign(&cx.signer, word, &self.table, &cx.trust, cx.now);
             }
         }
     }
@@ -379,14 +445,19 @@ impl Names {
             return Word { told: self.word_for_hosts(cx), ..Word::default() };
         }
         let mut words = self.words.by_domain(&cx.trust, cx.now.wall);
-        let is_to_witness = self.replicas.get(&asker).is_some_and(|it| is_witness(cx, it.isd_as));
-        if is_to_witness {
+        let member = self.replicas.get(&asker).map(|it| it.isd_as);
+        if member.is_some_and(|it| is_witness(cx, it)) {
             words.merge(&self.words);
         }
-        let knows = is_to_witness && self.siblings.is_whole(cx) && cx.has_majority();
-        let (told, holders) = (words.tell(cx.now.mono), knows.then(|| self.handover.tell()));
+        let is_stored = self.saving.is_stored(cx, &self.table);
+        let speaks = self.siblings.speaks_for_member(cx) && cx.has_majority();
+        let present = if speaks { self.handover.present().write() } else { Vec::new() };
+        let is_told = member.is_some_and(|it| self.handover.has_been_witness(it));
+        let holders =
+            (is_told && self.siblings.is_whole(cx)).then(|| Holders { present, ..self.holders() });
+        let told = words.tell(cx.now.mono);
         let ground = if matches!(asker, Peer::Sibling(_)) { self.ground(cx) } else { Ground::None };
-        let footing = self.siblings.footing(cx, self.saving.is_stored(cx, &self.table));
+        let footing = self.siblings.footing(cx, is_stored);
         let footing = Footing { ground: ground.into(), ..footing };
         Word { told, claimed: Some(self.saving.claimed().write()), footing: Some(footing), holders }
     }

@@ -8,10 +8,10 @@ use prost::Message;
 use tessa_clock::{Budget, Mono};
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::names::names_message::Kind;
-use tessa_proto::tessa::names::{Entries, SavedNames};
+use tessa_proto::tessa::names::{Entries, Holders, SavedNames};
 use tessa_rpc::Peer;
 use tessa_trust::Hash;
-use tessa_trust::names::{Claimed, Entry, Source, Table};
+use tessa_trust::names::{Claimed, Entry, Source, Table, Witnesses};
 
 use super::send;
 use super::sources::is_central;
@@ -35,7 +35,7 @@ pub struct Saving {
     /// Each with the version that it waits for.
     waiting: Vec<(Peer, Version)>,
     claimed: Claimed,
-    in_charge: Vec<u64>,
+    holders: Holders,
     /// Whether the file says so.
     is_partial: bool,
     other_changes: u64,
@@ -57,7 +57,7 @@ impl Default for Saving {
             not_before,
             waiting,
             claimed,
-            in_charge: Vec::new(),
+            holders: Holders::default(),
             is_partial: false,
             other_changes,
             dormant,
@@ -77,13 +77,22 @@ pub fn read(file: &[u8]) -> Option<SavedNames> {
     saved
 }
 
+/// What a file says of the domain's witnesses. One from before there were claims starts with the present ones.
+pub fn holders(cx: &Cx, saved: SavedNames, table: &Table) -> Holders {
+    let in_charge = match saved.claimed.is_none() && table.has_bics_of(cx.me.isd()) {
+        true => Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall).write(),
+        false => saved.in_charge,
+    };
+    saved.holders.unwrap_or(Holders { in_charge, ..Holders::default() })
+}
+
 impl Saving {
     /// Adds a file's entries to `table`, and returns the member's own word.
     pub fn restore(&mut self, cx: &Cx, saved: &SavedNames, table: &mut Table) -> Option<Entry> {
         self.dormant.0 = saved.entries.iter().flat_map(|raw| Entry::parse(raw)).collect();
         self.wake(cx, table);
         self.claimed = Claimed::read(saved.claimed, cx.now.wall);
-        self.in_charge.clone_from(&saved.in_charge);
+        self.holders = saved.holders.clone().unwrap_or_default();
         (self.written, self.is_partial) = (self.version(table), saved.is_partial);
         Entry::parse(&saved.own).ok().filter(|it| it.signed_by() == cx.me)
     }
@@ -117,10 +126,10 @@ impl Saving {
         self.other_changes += u64::from(std::mem::replace(&mut self.claimed, raised) != raised);
     }
 
-    /// These witnesses are in charge of the domain's BICs.
-    pub fn on_handover(&mut self, in_charge: Vec<u64>) {
-        self.other_changes += u64::from(self.in_charge != in_charge);
-        self.in_charge = in_charge;
+    /// This is known of the domain's witnesses.
+    pub fn on_holders(&mut self, holders: Holders) {
+        self.other_changes += u64::from(self.holders != holders);
+        self.holders = holders;
     }
 
     /// Whether the disk has the claims, and all that the table has of the domain's BICs.
@@ -206,7 +215,8 @@ impl Saving {
         (self.writing, self.not_before) = (Some(self.version(table)), cx.now.mono + WRITE_GAP);
         self.is_partial = !is_whole;
         let saved = SavedNames {
-            in_charge: self.in_charge.clone(),
+            in_charge: self.holders.in_charge.clone(),
+            holders: Some(self.holders.clone()),
             is_partial: self.is_partial,
             entries: table.entries().chain(&self.dormant.0).map(Entry::encode).collect(),
             own: word.map(Entry::encode).unwrap_or_default(),

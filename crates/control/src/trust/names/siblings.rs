@@ -39,6 +39,12 @@ impl Siblings {
         self.read.contains_key(&sibling)
     }
 
+    /// Whether it is whole, and has what a majority of its member's replicas held.
+    pub fn speaks_for_member(&self, cx: &Cx) -> bool {
+        let whole = self.read.values().filter(|it| it.footing.is_whole).count();
+        self.is_whole(cx) && 2 * (whole + 1) > cx.member.topology.replicas.len()
+    }
+
     /// Other members are needed only if a majority has lost its disks.
     pub fn ground(&self, cx: &Cx) -> Ground {
         let whole = self.read.values().filter(|it| it.footing.is_whole).count();

@@ -37,12 +37,13 @@ impl Votes {
     pub fn poll(
         &mut self,
         cx: &mut Cx,
-        (siblings, has_all_bics, words): (&Siblings, Result<(), String>, &Words),
+        (siblings, words): (&Siblings, &Words),
+        allows: impl Fn(Scope) -> Result<(), String>,
         vote: impl Fn(&Cx) -> Vote,
     ) -> Mono {
         self.0.retain(|&host, &mut (since, scope)| {
             let fit = siblings.caught_up(cx).map_err(str::to_owned);
-            let fit = fit.and_then(|()| spread(cx, &has_all_bics, words, since, scope));
+            let fit = fit.and(allows(scope)).and_then(|()| spread(cx, words, since, scope));
             let waits = fit.is_err() && cx.now.mono < since + PATIENCE + parting(scope);
             if !waits {
                 let vote = Vote { refusal: fit.err().unwrap_or_default(), ..vote(cx) };
@@ -59,17 +60,10 @@ fn parting(scope: Scope) -> Duration {
 }
 
 /// Whether enough witnesses have stored all that this member had at `since`, and have been read after that.
-fn spread(
-    cx: &Cx,
-    has_all_bics: &Result<(), String>,
-    words: &Words,
-    since: Mono,
-    scope: Scope,
-) -> Result<(), String> {
+fn spread(cx: &Cx, words: &Words, since: Mono, scope: Scope) -> Result<(), String> {
     if scope == Scope::Member {
         return Ok(());
     }
-    has_all_bics.clone()?;
     let witnesses = Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall);
     let stored = |by| if by == cx.me { Mono::NEVER } else { words.stored_by(by, cx.me) };
     if witnesses.by_quorum(stored) >= since + WORD_LIFE {

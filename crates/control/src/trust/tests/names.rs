@@ -1,7 +1,7 @@
 //! What a replica believes of its parents' word on names.
 
 use tessa_proto::tessa::names::{self as wire, Have, NamesMessage, Told, Word, names_message};
-use tessa_trust::names::{Seals, Table};
+use tessa_trust::names::{Seals, Table, WORD_LIFE, Words};
 
 use self::names_message::Kind;
 use super::*;
@@ -39,14 +39,16 @@ fn a_parents_word_reaches_hosts_only_with_a_root_holders_seal() {
     bench.replica.on_opened(Sender { peer: HOST, isd_as: ME, interface: None }, None, bench.now);
     bench.replies(HOST, [Kind::Follow(Default::default())]);
 
-    let told = vec![Told { by: IsdAs::new(1, 0).0, of: 0, left_ms: 5_000 }];
+    let told = vec![Told { by: IsdAs::new(1, 0).0, left_ms: 5_000, ..Told::default() }];
     let all = Kind::Have(Have { is_all: true, ..Have::default() });
     bench.replies(PARENT, [all, Kind::Word(Word { told, ..Word::default() })]);
     assert!(!bench.has_word_for_hosts());
 
     let (mut seals, mut trust) = (Seals::default(), TrustStore::new());
     bench.domain.add_to(&mut trust, START).unwrap();
-    seals.sign(&bench.domain.signer(NEIGHBOURS[0]), &Table::default(), &trust, bench.now);
+    let (signer, mut words) = (bench.domain.signer(NEIGHBOURS[0]), Words::default());
+    words.give_for(1, bench.now.mono + WORD_LIFE);
+    seals.sign(&signer, (&words, Wall(0)), &Table::default(), &trust, bench.now);
     bench.give(1, Material::Chain(bench.chain(NEIGHBOURS[0])));
     bench.sent_after(SECOND);
     let seals = seals.tell(&[1], &trust, bench.now.mono);
