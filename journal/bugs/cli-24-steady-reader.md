@@ -5,11 +5,12 @@
 - **Cause.** The reading side's tunnel heeded the reset at once, and the writing side's waited only a second for credit.
 - **Tried.** Waiting while the socket's send queue moved each second. TCP opens its window in steps of 64 KiB or more, so
   a slower reader looked stalled.
-- **Fix.** A side whose socket fails says so in a ping, and sends the rest with no time limit. The reading side alone judges
-  a stall. It asks the kernel what a local reader has read, and gives that 5 s; a reader elsewhere gets 40 s.
-- **Cost.** A reset takes a round trip longer, and reaches a stalled reader after 5 s or 40 s in place of 1 s. A tunnel of
-  release 0.2 skips the ping, so its stalled reader hears of the reset only when it reads again, as in that release.
-- **Limit.** A reader on another machine that frees no window in 40 s sends the same packets as one that has stopped, which
-  must get its reset (CLI-15). It too gets a reset, never an orderly end.
-- **Test.** The scripts cli24a and cli24b, and `each_byte_that_a_local_peer_reads_is_seen`.
-  `known_issue_a_reader_that_has_stopped_gets_all_that_came_before_a_reset` is expected to fail.
+- **First fix.** A side whose socket fails says so in a ping, and sends the rest with no time limit. The reading side gave up on a reader that
+  took nothing for 5 s, or 40 s on another machine. So a reader that paused still lost data.
+- **Fix.** No time tells a pause from a stop, so a reset now waits behind its data as an orderly end does. That alone would hang a client that reads only
+  once it has written all, so what it writes is dropped, up to the 16 MiB that a connection may have under way.
+- **Not chosen.** Dropping without a bound: an upload of any length to a dead server would seem to succeed.
+- **Limit.** A program that writes more than that, and then reads nothing for 40 s, gets the reset without the data, as it would over plain TCP. The other choices are a hang and that false success.
+- **Cost.** A reader that never reads keeps its connection, like any idle one. [CLI-15](cli-15-unnoticed-reset.md)'s test wanted the reset at a reader with a full buffer, which TCP can only
+  deliver by losing the data. It now reads up to the reset.
+- **Test.** `a_reset_waits_behind_its_data_unless_the_reader_only_writes`, and the two `…_reader_gets_all_before_a_reset.py` in `tests/system/tunnel/`.

@@ -85,9 +85,9 @@ async fn copy(
         }
         Err(socket.take_error()?.unwrap_or_else(|| io::ErrorKind::ConnectionReset.into()))
     };
-    let mut stalled = pin!(async {
+    let mut deadlocked = pin!(async {
         stream.failing().await;
-        reader::stalled(socket).await;
+        reader::deadlocked(socket).await.map_or_else(Broken::Socket, |()| Broken::Deadlocked)
     });
     // The other side declines late frames of a connection that it has finished, but only after this
     // side has had its done.
@@ -97,11 +97,10 @@ async fn copy(
         failed = failure => failed.map_err(Broken::Socket),
         Err(error) = probe(socket) => Err(Broken::Socket(error)),
         why = stream.broken() => Err(why),
-        () = &mut stalled => Err(Broken::Stalled),
+        why = &mut deadlocked => Err(why),
         never = stream.keep_alive() => match never {},
     };
-    // What a program wrote before its connection failed goes before the reset. Only the side that has
-    // the reader can tell a slow one from a stalled one, so that side alone gives up.
+    // What a program wrote before its connection failed goes before the reset, however long its reader takes.
     match copied {
         Err(Broken::Socket(_)) => {
             let notice = Arc::clone(stream).deliver(Kind::Ping, FAILING, Bytes::new());
@@ -112,13 +111,13 @@ async fn copy(
                 never = stream.keep_alive() => match never {},
             }
         }
-        Err(Broken::Reset) if *stream.is_failing.borrow() => {
+        Err(Broken::Reset | Broken::Gone(_)) if *stream.is_failing.borrow() => {
             // Its frames will never be acknowledged, and take room from the peer's other connections.
             drop(upload);
             tokio::select! {
                 false = async { is_written.load(Relaxed) || writing.await.is_ok() } => {}
                 () = reader::caught_up(socket, || stream.window().has_more()) => {}
-                () = stalled => {}
+                _ = deadlocked => {}
                 () = stream.given_up() => {}
             }
         }
@@ -182,9 +181,18 @@ impl<'a> Upload<'a> {
         }
     }
 
-    /// Sends the socket's data and its end, and waits until the other side has written them.
+    /// Sends the socket's data and its end, and waits until the other side has written them. Once that side's
+    /// socket has failed, it reads no more.
     async fn all(&mut self, socket: &TcpStream) -> io::Result<()> {
-        while self.read(socket).await? > 0 {
+        let stream = self.stream;
+        loop {
+            tokio::select! {
+                biased;
+                () = stream.failing() => return pending().await,
+                len = self.read(socket) => if len? == 0 {
+                    break;
+                },
+            }
             self.send(Kind::Data);
         }
         self.send(Kind::End);

@@ -34,8 +34,8 @@ pub(super) enum Broken {
     Gone(Gone),
     #[error("the other side reset the connection")]
     Reset,
-    #[error("the other side's connection failed, and the reader here takes nothing")]
-    Stalled,
+    #[error("the other side's connection failed, and the program here only writes")]
+    Deadlocked,
     #[error("the other side sent more than it had credit for")]
     Overrun,
     #[error("the tunnel is full, and this member held the most connections")]

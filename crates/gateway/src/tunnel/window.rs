@@ -15,7 +15,7 @@ pub(super) const FRAME_COST: u64 = 128;
 pub(super) const MIN_WINDOW: u64 = 128 << 10;
 /// A writer is kept ahead by as much as its reader has taken in all, but by this at first, and by that at most:
 /// enough for 600 Mbit/s over a round trip of 150 ms.
-const WINDOW: (u64, u64) = (2 << 20, 16 << 20);
+pub(super) const WINDOW: (u64, u64) = (2 << 20, 16 << 20);
 /// Shared equally by the open connections. Credit cannot be taken back, so 1,024 connections that
 /// stall one after the other hold up to 450 MiB.
 const ALL_WINDOWS: u64 = 64 << 20;

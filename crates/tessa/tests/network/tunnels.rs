@@ -88,9 +88,12 @@ fn the_reset_of_a_stalled_or_half_closed_connection_is_passed_on() {
     stall(&downloading);
     half_closed.shutdown(Shutdown::Write).unwrap();
     assert_eq!((&idle).read(&mut [0]).unwrap(), 0);
-    for (aborted, other) in [(uploading, unread), (downloading, unreading), (half_closed, idle)] {
+    abort(half_closed);
+    eventually(10, "the other side is reset", || idle.take_error().unwrap().is_some());
+    for (aborted, mut other) in [(uploading, unread), (downloading, unreading)] {
         abort(aborted);
-        eventually(10, "the other side is reset", || other.take_error().unwrap().is_some());
+        let end = io::copy(&mut other, &mut io::sink()).map_err(|error| error.kind());
+        assert_eq!(end, Err(ErrorKind::ConnectionReset));
     }
 }
 
@@ -114,30 +117,30 @@ fn an_answer_just_before_a_reset_is_read_and_then_comes_the_reset() {
     }
 }
 
-/// A server writes and resets. Its client stops reading until it is reset too, or for `pause`.
-fn bytes_lost_by_a_reader_that_stops(pause: Duration) -> usize {
+/// CLI-24.
+#[test]
+fn a_reset_waits_behind_its_data_unless_the_reader_only_writes() {
     let lab = Lab::up(SMALL);
     let server = TcpListener::bind("127.0.0.1:0").unwrap();
     let (_ends, listening) = tunnel(&lab, server.local_addr().unwrap(), ALICE, &[]);
-    let ([mut client, mut served], body) = (connection(&listening, &server), noise(500_000));
-    served.write_all(&body).unwrap();
-    thread::sleep(Duration::from_secs(1));
-    abort(served);
-    let (began, mut read) = (Instant::now(), Vec::new());
-    while began.elapsed() < pause && client.take_error().unwrap().is_none() {
-        thread::sleep(Duration::from_millis(50));
+    let body = noise(500_000);
+    let [stopped, mut uploading, mut endless] = [(); 3].map(|()| {
+        let [client, mut served] = connection(&listening, &server);
+        served.write_all(&body).unwrap();
+        thread::sleep(Duration::from_secs(1));
+        abort(served);
+        client.set_write_timeout(Some(Duration::from_secs(50))).unwrap();
+        client
+    });
+    uploading.write_all(&vec![7; 15 << 20]).unwrap();
+    let end = io::copy(&mut io::repeat(7), &mut endless).unwrap_err().kind();
+    assert!(matches!(end, ErrorKind::ConnectionReset | ErrorKind::BrokenPipe), "{end}");
+    for mut client in [stopped, uploading] {
+        let mut read = Vec::new();
+        let end = client.read_to_end(&mut read).map_err(|error| error.kind());
+        assert!(read == body, "{} bytes came before the reset", read.len());
+        assert_eq!(end, Err(ErrorKind::ConnectionReset));
     }
-    _ = client.read_to_end(&mut read);
-    assert!(body.starts_with(&read), "what came is not the stream's beginning");
-    body.len() - read.len()
-}
-
-/// What is left of CLI-24.
-#[test]
-#[should_panic(expected = "lost before the reset")]
-fn known_issue_a_reader_that_has_stopped_gets_all_that_came_before_a_reset() {
-    let lost = bytes_lost_by_a_reader_that_stops(Duration::from_secs(15));
-    assert_eq!(lost, 0, "bytes were lost before the reset");
 }
 
 #[test]
