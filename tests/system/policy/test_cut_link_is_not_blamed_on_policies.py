@@ -1,4 +1,4 @@
-"""An answer is flagged `no_shared_path`, "the two ends' policies share no path", though they do: a link is down.
+"""An answer is not flagged `no_shared_path` where the policies do share a path, and its link is down (RC-1).
 
 The payer has no policy. The receiver forbids core2, and the payer's link to core1 is cut. The receiver then
 restarts, so that it has no paths in its cache. Control: no cut.
@@ -7,14 +7,12 @@ restarts, so that it has no paths in its cache. Control: no cut.
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.applications import Application
 from harness.domains import cut
 from harness.firewall import heal
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge, need, say
+from harness.verdict import judge, need, say
 
 
 def answer(delivery):
@@ -49,7 +47,6 @@ def check():
     return bool(wrong), f"{len(wrong)} of {n} answers are put down to the policies {set(wrong.values()) or ''}"
 
 
-@pytest.mark.xfail(raises=Fault, reason="RC-1: a missing answer is put down to the policies")
 def test_cut_link_is_not_blamed_on_policies() -> None:
     start_network()
     judge(*check())

@@ -92,6 +92,9 @@ pub enum NoPaths {
         "no allowed path is known yet, but the map shows a way that its members have not signed; try again. Of the known paths, {0}"
     )]
     Unsigned(Rejection),
+    /// The map shows ways that the policy allows, but each has a link that is down.
+    #[error("every way that the policy allows has a link that is down. Of the other paths, {0}")]
+    AllowedAreDown(Rejection),
     /// No path follows from an answer that may lack segments.
     #[error(
         "no path to {0} is known yet, but the path servers may lack some; check the ISD-AS, or try again"
@@ -126,6 +129,7 @@ impl NoPaths {
             NoPaths::NoneExists(_)
                 | NoPaths::Policy(_)
                 | NoPaths::NoneAllowed(_)
+                | NoPaths::AllowedAreDown(_)
                 | NoPaths::Refused(_)
         )
     }

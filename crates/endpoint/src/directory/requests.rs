@@ -52,6 +52,8 @@ pub(super) struct Requests {
 enum Shown {
     AWay,
     NoWay,
+    /// There is one, over a link that is down.
+    Down,
     /// A way may lead through a member whose list may be about to come.
     Growing,
     Unlisted(IsdAs),
@@ -123,6 +125,7 @@ impl RouteState {
         Some(match self.requests.as_ref()?.shown? {
             Shown::AWay => NoPaths::Unsigned(why),
             Shown::NoWay => NoPaths::NoneAllowed(why),
+            Shown::Down => NoPaths::AllowedAreDown(why),
             Shown::Growing => NoPaths::PolicyForNow(why),
             Shown::Unlisted(member) => NoPaths::Unlisted(member, why),
         })
@@ -148,21 +151,26 @@ impl RouteState {
         it.note_failures(now.mono);
         let failed = it.failed.iter().flat_map(Way::hops);
         let failed = failed.flat_map(|hop| [(hop.isd_as, 0), (hop.isd_as, hop.egress)]);
-        let finding = map.search(&Search {
+        let is_barred = |member: IsdAs, _| !host.trust.is_admitted(member.isd());
+        let search = Search {
             src: host.me,
             dst: self.dst,
             policy: &self.policy,
             is_out: &|member, id| {
                 is_out(host, &(member, id))
-                    || !host.trust.is_admitted(member.isd())
+                    || is_barred(member, id)
                     || member == host.me && !host.routers.contains_key(&id)
             },
             shunned: &Vec::from_iter(failed.chain(self.detour.avoid.iter().copied())),
             limit: WAYS,
-        });
-        let (shown, mut ways) = match finding {
+        };
+        let once_repaired = || map.search(&Search { is_out: &is_barred, limit: 1, ..search });
+        let (shown, mut ways) = match map.search(&search) {
             Finding::Ways(ways) => (Shown::AWay, ways),
             Finding::TooLong => (Shown::AWay, Vec::new()),
+            Finding::NoWay if matches!(once_repaired(), Finding::Ways(_)) => {
+                (Shown::Down, Vec::new())
+            }
             Finding::NoWay => (Shown::NoWay, Vec::new()),
             Finding::Unlisted(_) if now.mono < grows_until => (Shown::Growing, Vec::new()),
             Finding::Unlisted(member) => (Shown::Unlisted(member), Vec::new()),
