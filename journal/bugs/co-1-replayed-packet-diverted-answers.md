@@ -4,7 +4,9 @@
 - **Showed as** 50 of 50 short answers on a carrier that repeated one old packet.
 - **Cause.** Every genuine packet turned the session's way back to its own path.
 - **Fix.** A packet is old once it, or a later one, came 1 to 3 s ago. It is answered on its own path, and the session then turns back.
-- **Not chosen.** Following only the highest number. Copies on two paths overtake each other all the time, and failover was tuned with the way back following them. Dropping old packets would starve a line with a long queue.
-- **Left.** A replay still works for those 1 to 3 s. An old packet can also fetch its own call's reply, while that is kept, and bare verdicts.
+- **Second fix.** That left a replay its 1 to 3 s, and an old packet could fetch its own call's reply for as long as that was kept. Replies now take only the path of the highest-numbered packet, which no replay changes.
+  Receipts and bare verdicts, which a carrier can always draw with a packet, go as before.
+- **Tried.** Having everything follow the highest number, which is less code. Four seeded failover tests broke, one with 5 seeds of 150 where 2 may.
+- **Cost.** A reply to a packet that a copy on another path has overtaken takes that copy's path, in a packet of its own.
 - **Failover.** `small/heavy-flow` broke its 1 s in 2 of 4 runs on a machine with a load of about 80 on 32 cores, where an earlier build held 3 of 3. The one that was read was overloaded before its cut. At loads under 30, both held 6 of 6, alternately and with like delays. Whether this change makes an overloaded host worse is not known.
-- **Test.** `a_packet_may_be_overtaken_but_not_repeated_for_long`, and `tests/system/failover/test_replayed_packet_diverts_no_answer.py`.
+- **Test.** `a_packet_may_be_overtaken_but_not_repeated_for_long`, and both in `tests/system/failover/test_replayed_packet_diverts_no_answer.py`.

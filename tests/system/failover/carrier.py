@@ -25,7 +25,7 @@ from harness.verdict import need
 
 HUB, NORTH, SOUTH = "1-ff00:0:1", "1-ff00:0:2", "1-ff00:0:3"
 # The first byte of a payload (docs/reference/protocol/messages.md).
-DATA, BUSY = 0x22, 0x2F
+HELLO, WELCOME, DATA, BUSY = 0x21, 0x29, 0x22, 0x2F
 BODY = bytes(600)
 
 

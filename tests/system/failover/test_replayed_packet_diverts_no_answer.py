@@ -5,11 +5,12 @@ The application takes 50 ms, and answers with 300 bytes. Control: north repeats 
 """
 
 import time
+from threading import Event
 
 from harness.applications import Application, Delivery
 from harness.lab import ALLOW_ALL, avoiding
 from harness.setting import CONTROL, write
-from harness.timing import Later
+from harness.timing import Later, wait
 from harness.verdict import judge, need
 
 from .carrier import DATA, NORTH, Carrier, Packet, crosses_north
@@ -50,3 +51,36 @@ def test_replayed_packet_diverts_no_answer() -> None:
     diverted = sum(len(it.datagram) > len(ANSWER) for it in seen)
     admitted = sum(NORTH in (it.body["answer"] or {}).get("networks", []) for it in replies)
     judge(diverted, f"of {len(replies)} answers, {diverted} crossed north, and {admitted} are said to have")
+
+
+def test_replayed_payment_does_not_fetch_its_own_answer() -> None:
+    """North repeats all packets of a payment that the application holds until 0.5 s after north was forbidden."""
+
+    def answer(delivery: Delivery) -> int:
+        if delivery.key == "held":
+            release.wait()
+            delivery.answer = ANSWER
+        return 200
+
+    def repeat(packets: list[Packet]) -> None:
+        while not CONTROL:
+            for packet in packets:
+                carrier.send_on(packet.data)
+            time.sleep(0.01)
+
+    release, policy, kept, sizes = Event(), write("policy.yaml", ALLOW_ALL), [], []
+    carrier = Carrier(Application(answer), policy)
+    carrier.outward = lambda packet: not kept.append(packet)
+    Later(carrier.payer.post, carrier.payee, "held", timeout=50)
+    wait("the payment's arrival", lambda: carrier.application.has("held"))
+    Later(repeat, [it for it in kept if it.kind == DATA])
+    policy.write_text(avoiding(NORTH))
+    carrier.payer.reload()
+    wait("the new policy", lambda: not crosses_north(carrier.pay(0.5)[-1]))
+    carrier.homeward = lambda packet: not sizes.append(len(packet.datagram))
+    release.set()
+    got = carrier.payer.ask("GET", "/v1/messages/held?wait=30").body.get("answer") or {}
+    need(got.get("body") == ANSWER.decode(), f"the answer is {got}")
+    time.sleep(1)
+    diverted = sum(it > len(ANSWER) for it in sizes)
+    judge(diverted, f"the answer crossed north {diverted} times")

@@ -4,16 +4,13 @@ Two payers each forbid one of the two cores. Bob is paid by each, and then sends
 Control: Bob forbids that core too.
 """
 
-import pytest
-
 from harness.applications import Application
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.lab import avoiding
 from harness.setting import CONTROL, write
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
-@pytest.mark.xfail(raises=Fault, reason="CLI-91: a message obeys only its sender's policy")
 def test_answer_sent_as_a_message_obeys_the_payer() -> None:
     start_network()
     crossed = []

@@ -3,10 +3,10 @@
 import threading
 import time
 
-from failover.carrier import NORTH, SOUTH, Carrier
+from failover.carrier import HELLO, NORTH, SOUTH, WELCOME, Carrier
 from harness.applications import Application
 from harness.lab import ALLOW_ALL, avoiding
-from harness.setting import CONTROL, write
+from harness.setting import CONTROL, WORK, write
 from harness.timing import Later, wait
 from harness.verdict import judge, need
 
@@ -51,6 +51,23 @@ def test_answers_obey_a_restarted_payer() -> None:
     named = [networks_of(carrier, key) for key in SIZES]
     time.sleep(1)
     judge(any(it > SIZES["short"] for it in sizes), f"packets of {sizes} bytes crossed north; the answers name {named}")
+
+
+def test_answers_obey_a_restarted_payer_that_has_not_called() -> None:
+    """The same, but its new log has no open keys to settle. Control: it reloads."""
+    carrier, release = hold_payments()
+    if CONTROL:
+        carrier.payer.reload()
+    else:
+        carrier.payer.kill()
+        carrier.payer.command += ["--state", str(WORK / "empty"), "--new-log"]
+        carrier.payer.start()
+    time.sleep(2)
+    sizes = []
+    carrier.homeward = lambda packet: packet.kind in (HELLO, WELCOME) or not sizes.append(len(packet.datagram))
+    release.set()
+    time.sleep(4)
+    judge(any(it > SIZES["short"] for it in sizes), f"besides handshakes, packets of {sizes} bytes crossed north")
 
 
 def test_short_answer_names_the_networks_that_it_came_by() -> None:

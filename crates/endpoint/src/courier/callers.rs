@@ -1,4 +1,4 @@
-//! Whether a caller has named another policy since a call that still waits for its answer.
+//! Which policies callers have named, that the courier may not hold.
 //!
 //! A ticket and the policy that is held can agree and both be out of date, as after the caller's restart.
 
@@ -8,28 +8,51 @@ use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
 
-use crate::Address;
-use crate::policies::Mark;
+use crate::policies::{MAX_ENDS, Mark};
+use crate::{Address, IsdAs};
 
-/// The mark of each caller's latest call, and a flag that its unanswered calls with that mark share.
 #[derive(Default)]
-pub(super) struct Callers(HashMap<Address, (Mark, Weak<AtomicBool>)>);
+pub(super) struct Callers {
+    /// The mark of each caller's latest call, and a flag that its unanswered calls with that mark share.
+    waiting: HashMap<Address, (Mark, Weak<AtomicBool>)>,
+    /// The marks whose policies have yet to be asked for. A member has as many as it may state.
+    unlearned: HashMap<IsdAs, HashMap<Address, Mark>>,
+}
 
 impl Callers {
-    /// Notes a call. The flag is set once a later one has another mark.
-    pub fn note(&mut self, caller: Address, mark: Mark) -> Arc<AtomicBool> {
-        match self.0.get(&caller).and_then(|(last, flag)| Some((*last, flag.upgrade()?))) {
+    /// The mark that `peer` has last called with, if its policy has yet to be asked for.
+    pub fn unlearned(&self, peer: Address) -> Option<Mark> {
+        self.unlearned.get(&peer.isd_as)?.get(&peer).copied()
+    }
+
+    pub fn note_asked(&mut self, peer: Address, mark: Mark) {
+        if self.unlearned(peer) == Some(mark) {
+            self.unlearned.entry(peer.isd_as).or_default().remove(&peer);
+        }
+    }
+
+    /// Notes a call, and whether its policy `is_held`. The flag is set once a later one has another mark.
+    pub fn note(&mut self, caller: Address, mark: Mark, is_held: bool) -> Arc<AtomicBool> {
+        let unlearned = self.unlearned.entry(caller.isd_as).or_default();
+        unlearned.remove(&caller);
+        if !is_held {
+            if unlearned.len() >= MAX_ENDS {
+                unlearned.extract_if(|_, _| true).next();
+            }
+            unlearned.insert(caller, mark);
+        }
+        match self.waiting.get(&caller).and_then(|(last, flag)| Some((*last, flag.upgrade()?))) {
             Some((last, flag)) if last == mark => return flag,
             Some((_, flag)) => flag.store(true, Relaxed),
             None => {}
         }
         // It grows only for callers that still wait.
-        if self.0.len() == self.0.capacity() {
-            self.0.retain(|_, (_, flag)| flag.strong_count() > 0);
-            self.0.reserve(self.0.len());
+        if self.waiting.len() == self.waiting.capacity() {
+            self.waiting.retain(|_, (_, flag)| flag.strong_count() > 0);
+            self.waiting.reserve(self.waiting.len());
         }
         let flag = Arc::default();
-        self.0.insert(caller, (mark, Arc::downgrade(&flag)));
+        self.waiting.insert(caller, (mark, Arc::downgrade(&flag)));
         flag
     }
 }
@@ -42,12 +65,13 @@ mod tests {
     fn only_another_mark_of_the_same_caller_outdates_a_ticket() {
         let caller = |number: u16| format!("1-1,10.0.0.1:1/{number}").parse().unwrap();
         let mut callers = Callers::default();
-        let first = callers.note(caller(0), Mark(1));
-        callers.note(caller(0), Mark(1));
-        (1..1000).for_each(|it| drop(callers.note(caller(it), Mark(2))));
-        assert!(!first.load(Relaxed) && callers.0.len() < 10);
-        callers.note(caller(0), Mark(2));
-        callers.note(caller(0), Mark(1));
+        let first = callers.note(caller(0), Mark(1), false);
+        callers.note(caller(0), Mark(1), false);
+        (1..2000).for_each(|it| drop(callers.note(caller(it), Mark(2), false)));
+        assert!(!first.load(Relaxed) && callers.waiting.len() < 10);
+        assert_eq!(callers.unlearned.values().map(HashMap::len).sum::<usize>(), MAX_ENDS);
+        callers.note(caller(0), Mark(2), false);
+        callers.note(caller(0), Mark(1), false);
         assert!(first.load(Relaxed));
     }
 }

@@ -6,11 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::wire::Ticket;
+use super::wire::{Ticket, twin};
 use super::{Answer, Missing, Shared, lock};
-use crate::policies::Apart;
+use crate::policies::{Apart, Mark};
 use crate::{Address, Deadline, IsdAs, NotSent, Priority, SendError, Terms, Unknown};
 
 /// The most answers under way, in 128 MiB: half of what a host may have unsettled. A member must leave as
@@ -39,7 +39,11 @@ pub(super) struct Giving {
 type Introduced = Arc<Mutex<Option<Instant>>>;
 
 /// An answer's place among them.
-struct Place<'a>(&'a Shared, Address);
+struct Place<'a> {
+    shared: &'a Shared,
+    peer: Address,
+    introduced: Introduced,
+}
 
 impl Giving {
     pub fn has(&self, peer: Address) -> bool {
@@ -70,10 +74,26 @@ impl Giving {
     }
 }
 
+impl Place<'_> {
+    /// Has the two ends state their policies. An exchange that has begun since this was called will do.
+    async fn introduce_unless(&self, is_agreed: impl Fn() -> bool) -> Result<(), SendError> {
+        if is_agreed() {
+            return Ok(());
+        }
+        let (began, mut introduced) = (Instant::now(), self.introduced.lock().await);
+        if !is_agreed() && *introduced < Some(began) {
+            let now = Instant::now();
+            self.shared.policies.announce(self.peer, true).await?;
+            *introduced = Some(now);
+        }
+        Ok(())
+    }
+}
+
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.0.policies.touch(self.1);
-        lock(&self.0.giving).end(self.1);
+        self.shared.policies.touch(self.peer);
+        lock(&self.shared.giving).end(self.peer);
     }
 }
 
@@ -83,38 +103,62 @@ impl Shared {
         &self,
         peer: Address,
         ticket: Ticket,
-        is_outdated: bool,
+        mut is_outdated: bool,
         message: Bytes,
         deadline: Deadline,
     ) -> Result<(), Answer> {
         let no_room = |why: &str| Answer::Missing(Missing::NoRoom, why.to_owned());
-        let (began, introduced) = (Instant::now(), lock(&self.giving).begin(peer));
-        let introduced = introduced
-            .ok_or_else(|| no_room("too many answers are on their way to this member"))?;
-        let _place = Place(self, peer);
-        let is_agreed = || {
-            !is_outdated && self.policies.marks(peer) == Some([ticket.marks[1], ticket.marks[0]])
-        };
-        if !is_agreed() {
-            let mut introduced = introduced.lock().await;
-            // What the caller has stated since it called holds in place of what its ticket names.
-            if !is_agreed() && *introduced < Some(began) {
-                let now = Instant::now();
-                persist(deadline, || self.policies.announce(peer, true)).await?;
-                *introduced = Some(now);
-            }
-            let untaken = || no_room("the answerer could not take this end's policy");
-            self.policies.marks(peer).ok_or_else(untaken)?;
-        }
+        let place = self.place(peer);
+        let place =
+            place.ok_or_else(|| no_room("too many answers are on their way to this member"))?;
         let priority = if ticket.yields { Priority::Low } else { Priority::Normal };
         let terms = Terms { protected: ticket.protected, priority, ..Terms::by(deadline) };
-        lock(&self.giving).silent.entry(peer).or_insert_with(Instant::now);
-        persist(deadline, || async {
-            self.carrier.send_by(peer, message.clone(), terms.clone()).await.result.map(drop)
-        })
-        .await?;
-        lock(&self.giving).silent.insert(peer, Instant::now());
-        Ok(())
+        // Carriers' messages may arrive twice, so they are sent again where that can help.
+        while !deadline.has_passed() {
+            let is_agreed = || {
+                !is_outdated
+                    && self.policies.marks(peer) == Some([ticket.marks[1], ticket.marks[0]])
+            };
+            let mut sent = place.introduce_unless(is_agreed).await;
+            if sent.is_ok() {
+                let untaken = || no_room("the answerer could not take this end's policy");
+                self.policies.marks(peer).ok_or_else(untaken)?;
+                lock(&self.giving).silent.entry(peer).or_insert_with(Instant::now);
+                sent = self
+                    .carrier
+                    .send_by(peer, message.clone(), terms.clone())
+                    .await
+                    .result
+                    .map(drop);
+            }
+            match sent {
+                Ok(()) => {
+                    lock(&self.giving).silent.insert(peer, Instant::now());
+                    return Ok(());
+                }
+                Err(SendError::NotSent(why)) if why.was_seen() => {}
+                // The caller may have restarted, with another policy.
+                Err(SendError::Unknown(it)) if it.why != Unknown::TimedOut => is_outdated = true,
+                Err(error) => return Err(missing(error)),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        Err(undelivered("its time ran out"))
+    }
+
+    /// Asks a `caller` for its policy, unless the one with this `mark` is held. That takes `time` at most, and is
+    /// tried again only after its next call.
+    pub(super) async fn learn(&self, caller: Address, mark: Mark, time: Duration) {
+        if let Some(place) = self.place(twin(caller)) {
+            _ = timeout(time, place.introduce_unless(|| self.policies.holds(place.peer, mark)))
+                .await;
+        }
+        lock(&self.callers).note_asked(caller, mark);
+    }
+
+    fn place(&self, peer: Address) -> Option<Place<'_>> {
+        let introduced = lock(&self.giving).begin(peer)?;
+        Some(Place { shared: self, peer, introduced })
     }
 
     /// Ends once the way to the carrier `peer`, for which an answer is under way, has been silent for too long.
@@ -130,22 +174,6 @@ impl Shared {
             _ => undelivered("the paths that both ends allow are silent"),
         }
     }
-}
-
-/// Carriers' messages may arrive twice, so one is sent again where that can help.
-async fn persist<Sending: Future<Output = Result<(), SendError>>>(
-    deadline: Deadline,
-    send: impl Fn() -> Sending,
-) -> Result<(), Answer> {
-    while !deadline.has_passed() {
-        match send().await {
-            Ok(()) => return Ok(()),
-            Err(SendError::NotSent(why)) if why.was_seen() => sleep(RETRY_PAUSE).await,
-            Err(SendError::Unknown(it)) if it.why != Unknown::TimedOut => sleep(RETRY_PAUSE).await,
-            Err(error) => return Err(missing(error)),
-        }
-    }
-    Err(undelivered("its time ran out"))
 }
 
 fn missing(error: SendError) -> Answer {

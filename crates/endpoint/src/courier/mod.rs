@@ -34,7 +34,7 @@ use self::desk::Desk;
 use self::giving::{Giving, RETRY_PAUSE, undelivered};
 pub(crate) use self::wire::Ticket;
 use self::wire::twin;
-use crate::policies::{Mark, OpenError, Policies};
+use crate::policies::{Mark, OpenError, Policies, TELLING};
 use crate::{
     Address, Deadline, Endpoint, EndpointOptions, Host, HostError, Pending, Policy, PolicyError,
     Priority, Reply, Report, SendError, Terms,
@@ -63,7 +63,6 @@ const MAX_HOLD: Duration = Duration::from_secs(3);
 pub struct Courier {
     shared: Arc<Shared>,
     desk: AbortHandle,
-    callers: Mutex<Callers>,
 }
 
 /// The end of a call that was acknowledged.
@@ -75,13 +74,14 @@ pub struct Answered {
     pub answer: Option<Answer>,
 }
 
-/// Neither lock is held while `policies` is asked, since that takes them under its own.
+/// No lock is held while `policies` is asked, since that takes them under its own.
 struct Shared {
     endpoint: Arc<Endpoint>,
     carrier: Arc<Endpoint>,
     policies: Policies,
     calls: Mutex<Calls>,
     giving: Mutex<Giving>,
+    callers: Mutex<Callers>,
 }
 
 /// A call's place among those that wait.
@@ -111,10 +111,10 @@ impl Courier {
         let carrier = Arc::new(host.endpoint(options.clone()).await?);
         let policies =
             Policies::open(host, Arc::clone(&carrier), &options, wire::STATEMENT).await?;
-        let (calls, giving) = (Calls::new().into(), Mutex::default());
-        let shared = Arc::new(Shared { endpoint, carrier, policies, calls, giving });
+        let (calls, (giving, callers)) = (Calls::new().into(), Default::default());
+        let shared = Arc::new(Shared { endpoint, carrier, policies, calls, giving, callers });
         let desk = tokio::spawn(Desk::new(Arc::clone(&shared), allow).run()).abort_handle();
-        Ok(Courier { shared, desk, callers: Mutex::default() })
+        Ok(Courier { shared, desk })
     }
 
     /// The endpoint that others call. [Close](Endpoint::close) it for a planned stop.
@@ -127,7 +127,7 @@ impl Courier {
     /// Dropping the future withdraws the call: from the host's next turn on, no more of it is sent. What has
     /// left may still be handed over until its deadline.
     ///
-    /// Once a peer has answered, calls to it keep to the paths that it allows, for as long as one works.
+    /// Once a peer has called or answered, calls to it keep to the paths that it allows, for as long as one works.
     pub async fn call(
         &self,
         to: Address,
@@ -145,6 +145,12 @@ impl Courier {
         mut terms: Terms,
         astray: impl Future<Output = ()>,
     ) -> Result<Answered, SendError> {
+        // This may be the answer to a call of theirs.
+        let unlearned = lock(&self.shared.callers).unlearned(to);
+        if let Some(mark) = unlearned {
+            let time = (terms.leave_by.left() / 3).min(TELLING);
+            Box::pin(self.shared.learn(to, mark, time)).await;
+        }
         let (shared, body, (waiter, mut answer)) = (&*self.shared, body.into(), oneshot::channel());
         let number = lock(&shared.calls).begin(to, waiter);
         let _waiting = Waiting { calls: &shared.calls, to, number };
@@ -168,8 +174,11 @@ impl Courier {
         let mut pending = self.shared.endpoint.recv_pending().await?;
         if pending.is_call() {
             pending.ticket = Ticket::take(&mut pending.message.label);
-            let note = |it: Ticket| lock(&self.callers).note(pending.message.from, it.marks[0]);
-            pending.is_outdated = pending.ticket.map(note);
+            pending.is_outdated = pending.ticket.map(|Ticket { marks: [mark, _], .. }| {
+                let from = pending.message.from;
+                let is_held = self.shared.policies.holds(twin(from), mark);
+                lock(&self.shared.callers).note(from, mark, is_held)
+            });
         }
         Ok(pending)
     }
@@ -195,7 +204,8 @@ impl Courier {
         let time = (pending.permit().answer_by.left() * 2 / 3).min(MAX_HOLD);
         let (peer, message) =
             (twin(pending.message.from), wire::message(ticket.number, &reply, answer));
-        let is_outdated = pending.is_outdated.as_ref().is_some_and(|it| it.load(Relaxed));
+        let is_outdated = pending.is_outdated.as_ref().is_some_and(|it| it.load(Relaxed))
+            || !pending.is_awaited().await;
         let mut giving =
             pin!(self.shared.give(peer, ticket, is_outdated, message, Deadline::after(time)));
         let given = tokio::select! {

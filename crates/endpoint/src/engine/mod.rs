@@ -304,6 +304,11 @@ impl Engine {
         self.receiver.acknowledge(token, reply, cx);
     }
 
+    /// Whether a delivery's sender has just shown that it still waits for the answer.
+    pub(crate) fn is_awaited(&mut self, token: Token, now: Now) -> bool {
+        self.receiver.is_awaited(token, now.mono)
+    }
+
     /// Refuses a message on which nothing has acted. Its sender learns "not sent".
     pub fn decline(&mut self, token: Token) {
         self.answer(token, Verdict::Declined);

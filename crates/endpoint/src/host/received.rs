@@ -109,6 +109,13 @@ impl Pending {
         self.is_call
     }
 
+    /// Whether its sender has just shown that it still waits.
+    pub(crate) async fn is_awaited(&self) -> bool {
+        let (reply, is_awaited) = tokio::sync::oneshot::channel();
+        self.answer.crew.tell(self.answer.lane, Command::IsAwaited(self.answer.token, reply));
+        is_awaited.await.unwrap_or(false)
+    }
+
     /// Tells the sender that the application has the message. A call gets an empty reply.
     pub fn acknowledge(self) -> Message {
         self.reply(Reply::default())

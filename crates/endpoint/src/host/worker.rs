@@ -48,6 +48,7 @@ pub(super) enum Command {
     Withdraw(u64),
     Answer(Token, fn(&mut Engine, Token)),
     Acknowledge(Token, Reply),
+    IsAwaited(Token, oneshot::Sender<bool>),
     Status(oneshot::Sender<Status>),
     Order(Order),
 }
@@ -292,6 +293,9 @@ impl<L: Lane> Worker<L> {
             }
             Command::Answer(token, with) => with(self.lane.engine(), token),
             Command::Acknowledge(token, reply) => self.lane.engine().reply(token, reply),
+            Command::IsAwaited(token, reply) => {
+                _ = reply.send(self.lane.engine().is_awaited(token, now))
+            }
             Command::Status(reply) => drop(reply.send(self.lane.status())),
             Command::Order(order) => return ControlFlow::Break(order),
         }

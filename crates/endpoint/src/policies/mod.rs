@@ -14,6 +14,7 @@ use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+pub(crate) use self::stated::MAX_ENDS;
 use self::stated::{Binding, Stated};
 pub use self::statement::{Mark, Statement};
 use crate::directory::NoPaths;
@@ -92,9 +93,14 @@ impl Policies {
         Some([self.mark(), self.stated().mark(peer)?])
     }
 
+    /// Whether the policy that it holds for `peer` has this `mark`.
+    pub(crate) fn holds(&self, peer: Address, mark: Mark) -> bool {
+        self.stated().mark(peer) == Some(mark)
+    }
+
     /// Whether more than the own policy binds what goes to `peer`.
     pub fn is_bound_by(&self, peer: Address) -> bool {
-        self.stated().mark(peer) != Some(Mark::NO_POLICY)
+        !self.holds(peer, Mark::NO_POLICY)
     }
 
     /// Replaces this end's policy, as [`Endpoint::set_policy`] does, unless it cannot be stated.
@@ -192,13 +198,13 @@ impl Policies {
 }
 
 impl Apart {
-    /// If policies alone have made a send fail.
+    /// If policies alone have made a send fail, and neither a repair nor a fuller map could mend that.
     pub(crate) fn of(error: &SendError) -> Option<Apart> {
-        use NoPaths::{NoneAllowed, Policy, PolicyForNow, Unlisted};
+        use NoPaths::{NoneAllowed, Policy};
         match error {
-            SendError::NotSent(NotSent::NoPaths(
-                Policy(why) | PolicyForNow(why) | NoneAllowed(why) | Unlisted(_, why),
-            )) => Some(Apart(why.to_string())),
+            SendError::NotSent(NotSent::NoPaths(Policy(why) | NoneAllowed(why))) => {
+                Some(Apart(why.to_string()))
+            }
             _ => None,
         }
     }

@@ -10,7 +10,7 @@ use super::{Mark, Statement};
 use crate::{Address, IsdAs, PeerPolicy, PolicyError};
 
 /// The most far ends of one member that are remembered: as many as a tunnel has connections.
-const MAX_ENDS: usize = 1024;
+pub(crate) const MAX_ENDS: usize = 1024;
 /// What the different policies of one member may count for together.
 const SHARE_BYTES: usize = 1 << 20;
 /// The least that one counts for, since it has a route of its own: about what a route holds.

@@ -184,7 +184,7 @@ impl Receiver {
     /// Whether a session's sender has a successor. Finding out takes a look at every session, so that is
     /// done seldom, and only for one that has fallen quiet.
     pub(super) fn has_successor(&mut self, id: u64, now: Mono) -> bool {
-        if now >= self.sessions[&id].heard.max(self.compared_at) + QUICKEST_RESTART {
+        if now >= self.sessions[&id].shown_at.max(self.compared_at) + QUICKEST_RESTART {
             self.compared_at = now;
             self.note_replaced();
         }
@@ -201,8 +201,9 @@ impl Receiver {
         }
         for it in self.sessions.values_mut() {
             let latest = latest.get(&(it.from.isd_as, it.from.host));
-            it.is_replaced = latest
-                .is_some_and(|&(born, run)| born > it.heard && run != Arc::as_ptr(&it.authority));
+            it.is_replaced = latest.is_some_and(|&(born, run)| {
+                born > it.shown_at && run != Arc::as_ptr(&it.authority)
+            });
         }
     }
 
@@ -241,7 +242,7 @@ impl Receiver {
             session.is_closed = true;
             if session.is_held(cx.now.mono) {
                 // A sender that misses a reply keeps asking for it.
-                let may_wait = cx.now.mono - session.heard < LINGER;
+                let may_wait = cx.now.mono - session.shown_at < LINGER;
                 session.note_goodbye(self.kept.of(id).filter(|_| may_wait));
                 session.answer(id, cx.out, cx.now.mono);
             }

@@ -23,9 +23,13 @@ use crate::{Address, EndpointId, Networks, Reply};
 const KNOWN_PATHS: usize = 8;
 /// The most verdicts in a goodbye, and the most replies. A sender that misses one asks.
 const GOODBYE_NOTES: usize = 4 * Note::PER_PACKET;
+/// A caller that waits for its reply asks for it at least this often.
+const ASKS_WITHIN: Duration = Duration::from_secs(1);
 
 /// A path's bytes. Those of three segments and nine hop fields need no pointer.
 type PathBytes = SmallVec<[u8; 136]>;
+/// The path that a packet came by, and who handed it over.
+type WayHere = ((PathType, PathBytes), SocketAddr);
 
 /// One record, so that a packet waits for memory once.
 pub(super) struct Incoming {
@@ -68,7 +72,11 @@ pub(super) struct Incoming {
     receipts_sent: u32,
     recent: Recent,
     /// The way back, while an old packet is being answered on its own.
-    put_aside: Option<Box<((PathType, PathBytes), SocketAddr)>>,
+    put_aside: Option<Box<WayHere>>,
+    /// When the newest packet arrived that its sender has sent, and its way, if an earlier one has since come by another.
+    /// No replay moves these, so only that way is known to be allowed, and replies take no other.
+    pub shown_at: Mono,
+    shown: Option<Box<WayHere>>,
 }
 
 /// Where a receiver keeps a sender waiting.
@@ -114,6 +122,8 @@ impl Incoming {
             receipts_sent: 0,
             recent: Recent::default(),
             put_aside: None,
+            shown_at: now,
+            shown: None,
         }
     }
 
@@ -127,16 +137,26 @@ impl Incoming {
     /// Any carrier can repeat an old one, whose path its sender may forbid by now. So that one gets its
     /// answer, and then the session must [turn back](Self::turn_back).
     pub fn follow(&mut self, it: &Arrival, out: &mut Outbox, now: Mono) -> Option<bool> {
+        let is_newest = self.recent.is_newest(it.prefix.number);
         let (path, is_recent) = (it.packet.path_bytes(), self.recent.admit(it.prefix.number, now));
         if self.came_by.1[..] != *path || self.via != it.via {
             it.packet.reply_path().ok()?;
-            self.put_aside = (!is_recent).then(|| Box::new((self.came_by.clone(), self.via)));
             self.answer(it.prefix.session, out, now);
+            let left = || Box::new((self.came_by.clone(), self.via));
+            self.put_aside = (!is_recent).then(left);
+            self.shown = self.shown.take().or_else(|| (!is_newest).then(left));
             self.turn((it.packet.path_type(), PathBytes::from_slice(path)), it.via);
         }
         self.heard = now;
-        self.is_replaced &= !is_recent;
+        if is_newest {
+            (self.shown_at, self.shown, self.is_replaced) = (now, None, false);
+        }
         Some(is_recent)
+    }
+
+    /// Whether its sender has just shown that it still runs, and allows the way of its replies.
+    pub fn is_attended(&self, now: Mono) -> bool {
+        now - self.shown_at < ASKS_WITHIN
     }
 
     pub fn turn_back(&mut self, id: u64, out: &mut Outbox, now: Mono) {
@@ -211,15 +231,10 @@ impl Incoming {
     pub fn renew(&self, id: u64, out: &mut Outbox) {
         let way = Way {
             dst: self.from.socket(),
-            path: &self.way_back(RawPath::empty()),
+            path: &way_back(&self.came_by, RawPath::empty()),
             next_hop: self.via,
         };
         out.send_renewal(way, Kind::ReturningRenewal, id);
-    }
-
-    fn way_back(&self, spare: RawPath) -> RawPath {
-        let back = spare.refilled(self.came_by.0, &self.came_by.1).and_then(RawPath::reversed);
-        back.expect("it was reversed when it came")
     }
 
     /// Sends the replies and notes that have gathered.
@@ -234,10 +249,28 @@ impl Incoming {
             let room = Note::PER_PACKET.saturating_sub(self.notes.len());
             self.notes.extend(self.inbox.ended().map(Note::on).take(room));
         }
-        let path = self.way_back(std::mem::take(&mut out.spare_path));
-        let way = Way { dst: self.from.socket(), path: &path, next_hop: self.via };
-        let (mut notes, mut answers) =
-            (&self.notes[..], std::mem::take(&mut self.answers).into_iter().peekable());
+        let (notes, mut answers) =
+            (std::mem::take(&mut self.notes), std::mem::take(&mut self.answers));
+        if let Some((came_by, via)) = self.shown.as_deref().filter(|_| !answers.is_empty()) {
+            let way = (way_back(came_by, std::mem::take(&mut out.spare_path)), *via);
+            self.send(id, way, (&[], std::mem::take(&mut answers)), out, now);
+        }
+        let way = (way_back(&self.came_by, std::mem::take(&mut out.spare_path)), self.via);
+        self.send(id, way, (&notes, answers), out, now);
+    }
+
+    fn send(
+        &mut self,
+        id: u64,
+        (path, next_hop): (RawPath, SocketAddr),
+        (mut notes, answers): (&[Note], Vec<Answer>),
+        out: &mut Outbox,
+        now: Mono,
+    ) {
+        let (way, mut answers) = (
+            Way { dst: self.from.socket(), path: &path, next_hop },
+            answers.into_iter().peekable(),
+        );
         while !notes.is_empty() || answers.peek().is_some() {
             let (mut taken, mut most_notes) = (Vec::new(), Note::PER_PACKET);
             if answers.peek().is_some() {
@@ -271,9 +304,9 @@ impl Incoming {
             });
         }
         out.spare_path = path;
-        self.notes.clear();
-        if self.notes.spilled() {
-            self.notes.shrink_to_fit();
-        }
     }
+}
+
+fn way_back((kind, bytes): &(PathType, PathBytes), spare: RawPath) -> RawPath {
+    spare.refilled(*kind, bytes).and_then(RawPath::reversed).expect("it was reversed when it came")
 }

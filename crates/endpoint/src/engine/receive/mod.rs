@@ -366,12 +366,19 @@ impl Receiver {
             && self.sessions.get(&name.0).is_some_and(|it| name.1 >= it.inbox.floor())
         {
             self.kept.insert(name, claim.member, reply);
-            // A successor may forbid the way back. If the caller still runs, it asks.
-            if !self.has_successor(name.0, cx.now.mono) {
+            // Otherwise a caller that still runs asks for it.
+            if self.is_awaited(token, cx.now.mono) {
                 self.repeat_reply(name);
             }
         }
         self.settle(token, Verdict::Acknowledged, cx);
+    }
+
+    /// Whether a delivery's sender is known to wait for its answer. One that has fallen quiet may have a policy,
+    /// or a successor with one, that forbids the way back.
+    pub fn is_awaited(&mut self, token: Token, now: Mono) -> bool {
+        let Some(&Handed { name: (id, _), .. }) = self.handed.get(token) else { return false };
+        self.sessions.get(&id).is_some_and(|it| it.is_attended(now)) && !self.has_successor(id, now)
     }
 
     /// Sends the reply to a call that has been acknowledged, or says that there is none to be had.

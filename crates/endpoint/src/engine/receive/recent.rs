@@ -19,6 +19,10 @@ pub(super) struct Recent {
 }
 
 impl Recent {
+    pub fn is_newest(&self, number: u32) -> bool {
+        number >= self.next
+    }
+
     /// Notes a genuine packet, and returns whether it is recent.
     pub fn admit(&mut self, number: u32, now: Mono) -> bool {
         if now >= self.noted_at + OLD_AFTER {
