@@ -121,8 +121,15 @@ impl RouteState {
 
     /// What its users are told of why it has no path. No refusal by policy is final while the map may give one.
     pub fn told(&self) -> Option<NoPaths> {
-        let Some(NoPaths::NoneAllowed(why)) = self.why.clone() else { return self.why.clone() };
-        Some(match self.requests.as_ref()?.shown? {
+        let shown = self.requests.as_ref().and_then(|it| it.shown);
+        let why = match (self.why.clone()?, shown) {
+            (NoPaths::NoneAllowed(why), _) => why,
+            (NoPaths::PolicyForNow(_), Some(Shown::AWay | Shown::Down)) => {
+                return Some(NoPaths::NoneForNow(self.dst));
+            }
+            (other, _) => return Some(other),
+        };
+        Some(match shown? {
             Shown::AWay => NoPaths::Unsigned(why),
             Shown::NoWay => NoPaths::NoneAllowed(why),
             Shown::Down => NoPaths::AllowedAreDown(why),

@@ -198,13 +198,13 @@ impl Policies {
 }
 
 impl Apart {
-    /// If policies alone have made a send fail, and neither a repair nor a fuller map could mend that.
+    /// If policies alone have made a send fail, as far as the map shows.
     pub(crate) fn of(error: &SendError) -> Option<Apart> {
-        use NoPaths::{NoneAllowed, Policy};
+        use NoPaths::{NoneAllowed, Policy, PolicyForNow};
         match error {
-            SendError::NotSent(NotSent::NoPaths(Policy(why) | NoneAllowed(why))) => {
-                Some(Apart(why.to_string()))
-            }
+            SendError::NotSent(NotSent::NoPaths(
+                Policy(why) | PolicyForNow(why) | NoneAllowed(why),
+            )) => Some(Apart(why.to_string())),
             _ => None,
         }
     }

@@ -116,7 +116,13 @@ fn a_refusal_becomes_final_once_no_detour_has_come() {
         }
     }
     assert_eq!(told[0], [NoPaths::NoneForNow(ia(D)), NoPaths::NoneExists(ia(D))]);
-    assert!(matches!(told[1][..], [NoPaths::PolicyForNow(_), NoPaths::NoneAllowed(_)]), "{told:?}");
+    assert!(
+        matches!(
+            told[1][..],
+            [NoPaths::PolicyForNow(_), NoPaths::NoneForNow(_), NoPaths::AllowedAreDown(_)]
+        ),
+        "{told:?}"
+    );
 }
 
 #[test]

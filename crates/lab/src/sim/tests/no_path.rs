@@ -102,7 +102,7 @@ fn a_cached_set_makes_no_refusal_final() {
     script.run_ms(70_000);
     let route = script.want_without(Y, E, C);
     let refusals = script.refusals_in(Duration::from_secs(3));
-    assert!(matches!(refusals[&route], NoPaths::NoneAllowed(_)), "{refusals:?}");
+    assert!(matches!(refusals[&route], NoPaths::AllowedAreDown(_)), "{refusals:?}");
     script.world.directory(script.host(Y)).0.release(route);
     script.run_ms(10_000);
     script.world.end(direct);
@@ -158,7 +158,10 @@ fn a_peering_link_that_only_a_silent_member_lists_as_down_makes_no_refusal_final
     script.world.begin(cut);
     script.run_ms(70_000);
     let route = script.want_without(B, C, A);
-    assert!(matches!(script.refusals_in(Duration::from_secs(3))[&route], NoPaths::NoneAllowed(_)));
+    assert!(matches!(
+        script.refusals_in(Duration::from_secs(3))[&route],
+        NoPaths::AllowedAreDown(_)
+    ));
     script.each_replica(C, Fault::Pause);
     script.world.end(cut);
     let told = script.refusals_in(Duration::from_secs(15)).remove(&route);
