@@ -169,3 +169,37 @@ fn a_call_follows_what_the_endpoint_at_that_address_answers_now() {
         net.pay(ALICE, BOB);
     }
 }
+
+/// Twenty calls are given replies of `len` bytes together, on a way back that carries packets of `mtu`.
+fn outcomes_on_a_narrow_way(len: usize, mtu: usize, within: Duration) -> [Outcome; 20] {
+    let mut net = Net::answering();
+    let calls = [(); 20].map(|()| net.call());
+    net.run(ms(20));
+    let (bob, reply) = (net.host(BOB), Reply::new(&vec![1; len]).unwrap());
+    bob.received.drain(..).for_each(|(_, it)| bob.engine.reply(it.token, reply.clone()));
+    for _ in 0..within.as_millis() {
+        net.host(BOB).held = Some(Vec::new());
+        net.run(ms(1));
+        net.host(BOB).held.as_mut().unwrap().retain(|packet| packet.len() <= mtu);
+        net.release(BOB);
+    }
+    assert!(net.host(BOB).received.is_empty(), "a call was handed over again");
+    calls.map(|tag| net.outcome(tag))
+}
+
+/// KE-2.
+#[test]
+fn replies_that_do_not_fit_their_path_together_come_one_by_one() {
+    assert!(
+        outcomes_on_a_narrow_way(200, 512, ms(400)).iter().all(|it| *it == Outcome::Acknowledged)
+    );
+}
+
+/// What is left of KE-2.
+#[test]
+#[should_panic(expected = "a reply is never split")]
+fn known_issue_a_reply_comes_that_is_longer_than_its_paths_packets() {
+    let [outcome, ..] = outcomes_on_a_narrow_way(MAX_REPLY, 576, 6 * SECOND);
+    assert_ne!(outcome, Outcome::Unknown(Unknown::TimedOut), "a reply is never split");
+    assert_eq!(outcome, Outcome::Acknowledged);
+}

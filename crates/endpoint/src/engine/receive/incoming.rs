@@ -15,6 +15,7 @@ use super::recent::Recent;
 use crate::engine::outbox::{Outbox, Way};
 use crate::engine::{LINGER, SENDER_IDLE};
 use crate::packet::{Answer, Chunk, Kind, Note, Prefix, Receipt, SAFE_MTU, Verdict};
+use crate::protocol::LEAST_ROOM;
 use crate::session::{Authority, Keys, TAG_LEN, millis};
 use crate::{Address, EndpointId, Networks, Reply};
 
@@ -54,6 +55,8 @@ pub(super) struct Incoming {
     pub linger: Duration,
     /// Its sender misses a verdict. It can ask about only so many, so the next receipt repeats others.
     pub is_asked: bool,
+    /// A reply is being repeated. Its first packet may have been too large for the path, so the next are the smallest.
+    pub is_repeating: bool,
     /// When it was closed because its sender had lost trust.
     pub untrusted_at: Option<Mono>,
     /// When its latest packet arrived.
@@ -109,6 +112,7 @@ impl Incoming {
             is_replaced: false,
             linger,
             is_asked: false,
+            is_repeating: false,
             untrusted_at: None,
             heard: now,
             born: now,
@@ -257,6 +261,7 @@ impl Incoming {
         }
         let way = (way_back(&self.came_by, std::mem::take(&mut out.spare_path)), self.via);
         self.send(id, way, (&notes, answers), out, now);
+        self.is_repeating = false;
     }
 
     fn send(
@@ -275,14 +280,15 @@ impl Incoming {
             let (mut taken, mut most_notes) = (Vec::new(), Note::PER_PACKET);
             if answers.peek().is_some() {
                 let mut size = out.overhead(way) + Prefix::LEN + Receipt::OVERHEAD + TAG_LEN;
-                let fits = |size| size <= usize::from(SAFE_MTU);
+                let least = path.as_bytes().len() + LEAST_ROOM;
+                let mtu = if self.is_repeating { least } else { SAFE_MTU.into() };
                 while let Some(it) =
-                    answers.next_if(|it| taken.is_empty() || fits(size + it.size()))
+                    answers.next_if(|it| taken.is_empty() || size + it.size() <= mtu)
                 {
                     size += it.size();
                     taken.push(it);
                 }
-                most_notes = most_notes.min(usize::from(SAFE_MTU).saturating_sub(size) / Note::LEN);
+                most_notes = most_notes.min(mtu.saturating_sub(size) / Note::LEN);
             }
             let (these, later) = notes.split_at(most_notes.min(notes.len()));
             notes = later;

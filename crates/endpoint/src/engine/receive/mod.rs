@@ -248,6 +248,7 @@ impl Receiver {
                 session.is_asked = true;
             }
             if chunk.is_call && session.inbox.may_be_acknowledged(chunk.message) {
+                session.is_repeating = true;
                 self.repeat_reply(name);
             } else if let State::Ended(verdict) = state {
                 self.note(id, verdict, chunk.message);

@@ -409,5 +409,6 @@ fn bottlenecks(paths: &[Path]) -> SmallVec<[IsdAs; 4]> {
 
 /// Whether the path leaves room for the longest addresses and a receipt.
 fn has_room(path: &Path) -> bool {
-    usize::from(path.mtu().min(SAFE_MTU)) >= path.raw().as_bytes().len() + 400
+    usize::from(path.mtu().min(SAFE_MTU))
+        >= path.raw().as_bytes().len() + crate::protocol::LEAST_ROOM
 }
