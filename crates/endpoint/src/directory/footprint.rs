@@ -9,7 +9,7 @@ use foldhash::quality::FixedState;
 use tessa_path::Path;
 use tessa_wire::{IfId, IsdAs};
 
-/// Sorted fingerprints of members and interfaces. It never misses one, and with the usual hundred
+/// Sorted fingerprints of interfaces. It never misses one, and with the usual hundred
 /// it wrongly says yes to one question in 650.
 #[derive(Default)]
 pub(super) struct Footprint(Box<[u16]>);
@@ -17,7 +17,7 @@ pub(super) struct Footprint(Box<[u16]>);
 impl Footprint {
     pub fn of(paths: &[Path]) -> Footprint {
         let hops = paths.iter().flat_map(Path::hops);
-        let ends = hops.flat_map(|hop| [0, hop.ingress, hop.egress].map(|id| (hop.isd_as, id)));
+        let ends = hops.flat_map(|hop| [hop.ingress, hop.egress].map(|id| (hop.isd_as, id)));
         let mut prints = Vec::from_iter(ends.map(fingerprint));
         prints.sort_unstable();
         prints.dedup();
@@ -26,10 +26,6 @@ impl Footprint {
 
     pub fn may_cross(&self, end: (IsdAs, IfId)) -> bool {
         self.0.binary_search(&fingerprint(end)).is_ok()
-    }
-
-    pub fn may_visit(&self, member: IsdAs) -> bool {
-        self.may_cross((member, 0))
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Senders hear at once. All hosts get a link state together, at the worst moment, so routes hear of
 //! it only if it concerns them, and one after another. Only a route with no path left goes first.
+//! On a starved machine the others wait longer still, so that their work does not hold up payments.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,6 +21,10 @@ const LINKS_DELAY: Duration = Duration::from_millis(400);
 /// The last has heard after this long: before a repaired link has new segments to look up.
 const SPREAD_OVER: Duration = Duration::from_secs(4);
 
+/// A starved host takes so many times as long, but puts no more than this between two routes.
+const SLOWER_IF_STARVED: u32 = 5;
+const STARVED_GAP: Duration = Duration::from_millis(250);
+
 type End = (IsdAs, IfId);
 
 /// The news that routes have yet to hear.
@@ -28,9 +33,13 @@ pub(super) struct LinkNews {
     unsorted: Changes,
     /// When the host heard of each interface that is down.
     down_since: BTreeMap<End, Mono>,
-    /// When each route that is concerned hears, and the same in the order of time.
+    /// The routes that hear at once.
+    urgent: BTreeSet<(RouteId, Change)>,
+    /// When each other route that is concerned hears, less `lag`, and the same in the order of time.
     turns: BTreeMap<(RouteId, Change), Mono>,
     order: BTreeSet<(Mono, RouteId, Change)>,
+    /// By how much starvation has put those turns off.
+    lag: Duration,
 }
 
 #[derive(Default)]
@@ -55,7 +64,7 @@ impl LinkNews {
 
     /// Whether the route has yet to hear that some of its paths are down.
     pub fn owes_downs(&self, id: RouteId) -> bool {
-        self.turns.contains_key(&(id, Change::Down))
+        self.urgent.contains(&(id, Change::Down)) || self.turns.contains_key(&(id, Change::Down))
     }
 
     fn note(&mut self, end: End, is_down: bool, now: Mono) {
@@ -72,24 +81,35 @@ impl LinkNews {
     fn spread(&mut self, mut routes: Vec<(usize, RouteId)>, change: Change, now: Mono) {
         routes.sort_unstable();
         let gap = SPREAD_OVER / routes.len().max(1) as u32;
-        let mut next = now + LINKS_DELAY * u32::from(change == Change::Down);
+        let mut next = now - self.lag + LINKS_DELAY * u32::from(change == Change::Down);
         for (left, id) in routes {
-            let due = if left == 0 { now } else { next };
-            next = next.max(due + gap * u32::from(left > 0));
-            let turn = self.turns.entry((id, change)).or_insert(due);
-            self.order.remove(&(*turn, id, change));
-            *turn = due.min(*turn);
-            self.order.insert((*turn, id, change));
+            let turn = self.turns.remove(&(id, change)).unwrap_or(Mono::NEVER);
+            self.order.remove(&(turn, id, change));
+            if left == 0 {
+                self.urgent.insert((id, change));
+            } else {
+                self.turns.insert((id, change), turn.min(next));
+                self.order.insert((turn.min(next), id, change));
+                next += gap;
+            }
         }
     }
 
     fn next_turn(&self) -> Mono {
-        self.order.first().map_or(Mono::NEVER, |turn| turn.0)
+        let paced = self.order.first().map_or(Mono::NEVER, |turn| turn.0 + self.lag);
+        if self.urgent.is_empty() { paced } else { Mono(0) }
     }
 
-    fn take_turn(&mut self, now: Mono) -> Option<(RouteId, Change)> {
-        let (_, id, change) = (self.next_turn() <= now).then(|| self.order.pop_first())??;
+    fn take_turn(&mut self, is_starved: bool, now: Mono) -> Option<(RouteId, Change)> {
+        if !self.urgent.is_empty() {
+            return self.urgent.pop_first();
+        }
+        let (due, id, change) = (self.next_turn() <= now).then(|| self.order.pop_first())??;
         self.turns.remove(&(id, change));
+        if is_starved && let Some(&(next, ..)) = self.order.first() {
+            let gap = next - due;
+            self.lag += (gap * SLOWER_IF_STARVED).min(STARVED_GAP).saturating_sub(gap);
+        }
         Some((id, change))
     }
 }
@@ -145,8 +165,9 @@ impl Directory {
             self.find_concerned(&changes, now);
             self.map.iter_mut().for_each(|map| map.on_links_changed(&self.routes, &self.host));
         }
+        let is_starved = self.host.work.is_starved(now.mono);
         for _ in 0..ROUTES_PER_POLL {
-            let Some((id, change)) = self.link_news.take_turn(now.mono) else { break };
+            let Some((id, change)) = self.link_news.take_turn(is_starved, now.mono) else { break };
             let (sets, host) = (&self.fetcher.sets, &mut self.host);
             self.stats.routes_told += 1;
             self.routes.update(id, &mut self.events, now, |route| match change {
@@ -178,8 +199,9 @@ impl Directory {
             // No segment over a link that was down at its lookup could show that the link would serve it.
             let may_serve = |&(end, since): &(End, Mono)| {
                 route.answered_at >= since
-                    && footprint.may_visit(end.0)
                     && !footprint.may_cross(end)
+                    && ([host.me.isd(), route.dst.isd()].contains(&end.0.isd())
+                        || host.is_core(end.0, now.wall))
             };
             strangers.extend(ups.iter().any(may_serve).then_some(id));
         }

@@ -167,7 +167,7 @@ impl Directory {
             routes: Routes::default(),
             top_ups: TopUps::default(),
             retiring: Retiring::default(),
-            uncached: Uncached::default(),
+            uncached: Uncached::new(),
             events: VecDeque::new(),
             windows: Queue::ALL.map(Window::new),
             deadline: Mono::NEVER,

@@ -27,7 +27,7 @@ pub(super) const RECENT: Duration = Duration::from_millis(500);
 pub(super) const SECOND: Duration = Duration::from_secs(1);
 
 /// How many tries in a row a lookup that is told "busy" has before those behind it.
-const KEEPS_PLACE: u32 = 4;
+pub(super) const KEEPS_PLACE: u32 = 4;
 
 /// What a route asks for. It goes on to the next step for as long as that may give what it lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -16,6 +16,9 @@ use tessa_wire::IsdAs;
 
 use super::world::{Node, NodeId, Observation, Process, World};
 
+/// No work that is done in slices takes so many turns.
+const SPINS_AFTER: u32 = 100;
+
 impl World {
     /// A replica, unless it is dead.
     pub fn replica(&self, node: NodeId) -> Option<&Replica> {
@@ -149,6 +152,9 @@ impl World {
                 deadline = replica.poll(now);
             }
         }
+        let restless = &mut self.nodes[node].restless_turns;
+        *restless = if deadline <= now.mono { *restless + 1 } else { 0 };
+        assert!(*restless < SPINS_AFTER, "replica {node} spins: its deadline stays in the past");
         self.wake(node, deadline);
         self.carry_out(node);
         for (client, busy) in self.nodes[node].owed.take_overdue(Cause::Overloaded, now.mono) {

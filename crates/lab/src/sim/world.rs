@@ -92,6 +92,8 @@ pub(super) struct Node {
     pub door_due: Mono,
     /// How often its worker has been woken.
     pub worker_turns: u64,
+    /// How many turns in a row have asked for the next at once.
+    pub restless_turns: u32,
     pub wake_at: Duration,
     pub disk: Disk,
     pub identity: Option<Chain>,
@@ -276,6 +278,7 @@ impl World {
             owed: Owed::new(self.seed),
             door_due: Mono::NEVER,
             worker_turns: 0,
+            restless_turns: 0,
             wake_at: Duration::MAX,
             disk: Disk::default(),
             identity: None,

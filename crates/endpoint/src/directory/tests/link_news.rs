@@ -72,3 +72,22 @@ fn a_link_that_flaps_puts_off_no_turn() {
     }
     assert!(bench.directory.routes.iter().all(|(_, route)| route.is_cut));
 }
+
+/// WL-2.
+#[test]
+fn on_a_starved_host_only_routes_without_a_path_keep_their_pace() {
+    let (mut bench, routes) = Bench::with_many_routes();
+    let hop = bench.directory.paths(routes[0])[0].hops()[1];
+    bench.link_state(&hop.isd_as.to_string(), 1, &[hop.egress]);
+    (0..2).for_each(|_| bench.directory.host.work.on_late(SECOND / 10, bench.now.mono));
+    let starved = bench.told_within(SECOND * 3);
+    assert!((5..=15).contains(&starved), "{starved}");
+    let lookups = bench.lookups();
+    bench.link_state(LAST, 1, &[1]);
+    bench.run(SECOND / 100);
+    assert!(bench.lookups() > lookups);
+    // Those that are owed their turns do not all have them once it is over.
+    let told = [(); 14].map(|()| bench.told_within(SECOND / 2));
+    assert!(told.iter().all(|&it| it <= 15), "{told:?}");
+    assert!(routes.iter().all(|&route| !bench.directory.link_news.owes_downs(route)));
+}

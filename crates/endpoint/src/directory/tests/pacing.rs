@@ -21,6 +21,16 @@ impl Bench {
         bench.asked.clear();
         (bench, routes)
     }
+
+    /// A host whose application asks for so many lookups, while all replicas are busy.
+    fn with_busy_lookups(count: usize) -> Bench {
+        let mut bench = Bench::new(1);
+        bench.manners = [Manner::Busy; 3];
+        for _ in 0..count {
+            bench.directory.lookup(Lookup { dst: ia(BOB), ..Lookup::default() }, bench.now);
+        }
+        bench
+    }
 }
 
 #[test]
@@ -268,4 +278,34 @@ fn a_route_that_a_cut_has_left_short_of_paths_makes_do_for_a_minute_at_most() {
     let paths = bench.directory.paths(route);
     let usable = paths.iter().filter(|path| bench.directory.host.is_up(path)).count();
     assert!(usable >= 20, "{usable}");
+}
+
+/// WL-2.
+#[test]
+fn lookups_that_are_told_busy_are_retried_a_few_at_a_time_and_ever_less_often() {
+    for count in [4, 100, 1_000] {
+        let mut bench = Bench::with_busy_lookups(count);
+        let mut tries_in = |time| {
+            bench.events.clear();
+            bench.run(time);
+            bench.attempts().len()
+        };
+        assert_eq!(tries_in(SECOND / 10), count);
+        let [early, late] = [SECOND * 4; 2].map(&mut tries_in);
+        assert!(late < early && early <= 50, "{early}, then {late} of {count}");
+        bench.manners = [Manner::Honest; 3];
+        bench.run(SECOND);
+        let answered = bench.attempts().into_iter().filter(|it| it.segments().count() > 0);
+        assert_eq!(answered.count(), count);
+    }
+}
+
+#[test]
+fn a_lookup_that_waits_for_its_turn_to_be_retried_still_ends_after_30_s() {
+    let mut bench = Bench::with_busy_lookups(1_000);
+    let ended = |bench: &Bench| bench.attempts().iter().filter(|it| it.last).count();
+    bench.run(SECOND * 29);
+    assert_eq!(ended(&bench), 0);
+    bench.run(SECOND * 2);
+    assert_eq!(ended(&bench), 1_000);
 }

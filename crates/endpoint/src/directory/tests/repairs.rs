@@ -120,8 +120,7 @@ fn a_route_with_enough_paths_looks_for_a_repaired_link_that_it_has_never_had() {
 
 /// FO-41.
 #[test]
-#[should_panic = "the repaired link is not used"]
-fn known_issue_a_route_lacks_a_repaired_link_between_members_that_it_does_not_visit() {
+fn a_route_looks_for_a_repaired_link_between_members_that_it_does_not_visit() {
     let mut links = vec![Link::core(ia("1-1"), ia("2-1"))];
     for (core, end) in [("1-1", ALICE), ("2-1", BOB)] {
         links.extend(vec![Link::child(ia(core), ia(end)); 5]);
