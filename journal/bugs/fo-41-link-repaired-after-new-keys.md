@@ -10,4 +10,6 @@
 - **Tests.** `directory/tests/repairs.rs`.
 - **Later.** A route that had 20 paths and had never had the link found it only at its next refresh. Now it asks once, within 30 s, if it was looked up while the link was down
   and its paths visit a member at either end. Treating such a link as lost was simpler, but would cost twenty lookups for each link of a core that serves the route nothing.
-- **Left.** A link between two members that none of a route's paths visit waits for the refresh. The host cannot know that it would serve the route, so every route that was looked up during any outage would have to ask again at its end. That was not built. `known_issue_a_route_lacks_a_repaired_link_between_members_that_it_does_not_visit` shows it.
+- **The rest.** A link between two members that none of a route's paths visit still waited for the refresh. Now every route that was looked up while a link was down asks once after its repair,
+  unless no path could cross it: it is below the cores of a third domain. After a long outage that is one lookup for each route, within 30 s and at the lowest need.
+  Test: `a_route_looks_for_a_repaired_link_between_members_that_it_does_not_visit`, which was the expected failure.

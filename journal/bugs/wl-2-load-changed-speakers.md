@@ -12,5 +12,12 @@
   | 4f7809c1 | 2,363; 14; 8 | 4,009; 0; 0 | 26,438; 536; 114 |
   | With both | 31; 49; 5 | 39; 82; 0 | 358; 220; 174 |
 
-- **Left.** The burst of work after the link state. It should be spread while a route still has paths.
 - **Test.** `a_speaker_whose_worker_is_late_does_not_give_way_to_an_idle_sibling`.
+
+## The second fix: bound what feeds on itself
+
+- **Retries.** An application's lookups had no window, so a stampede that met busy servers was repeated whole, three times a second. Retries now share the window that routes have.
+  Their least pause grows with the number of tries, and not with age as in the attempt above, so a first retry still comes when the replica says.
+- **Link news.** Routes heard of a cut within 4 s however short of processor their host was. A starved host now takes up to 20 s for those that still have a path.
+- **Cost.** On such a host a route can be without a spare for that long. A sender that needs one still gets it at once.
+- **Tests.** `lookups_that_are_told_busy_are_retried_a_few_at_a_time_and_ever_less_often` and `on_a_starved_host_only_routes_without_a_path_keep_their_pace`. Both failed without the fix.
