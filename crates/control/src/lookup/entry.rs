@@ -151,6 +151,9 @@ impl Entry {
         let Some(part) = self.parts.get_mut(&source) else { return };
         (part.open[usize::from(ask.park.is_some())], part.hedges) = (None, 0);
         (part.has_failed, part.asked_since) = (false, None);
+        if part.has_overtaken(&fetched) {
+            return;
+        }
         let was_unconfirmed = std::mem::take(&mut part.unconfirmed);
         // One core's word that there is nothing is not enough.
         self.gathers |= matches!(source, Source::Gatherer(_))
@@ -449,4 +452,34 @@ fn is_of_a_core(cx: &Cx, name: SetName) -> bool {
 
 fn max_age(request: &Request) -> Duration {
     request.max_age.min(if request.name.breadth == Breadth::All { MAX_AGE_OF_ALL } else { MAX_AGE })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::trust::tests::Bench;
+
+    #[test]
+    fn an_overtaken_answer_ends_no_doubt_about_the_one_that_is_kept() {
+        let bench = Bench::new();
+        let (cx, source, mut entry) = (bench.replica.cx(), Source::AnyCore(1), Entry::default());
+        let part = entry.parts.entry(source).or_default();
+        part.fetched = Some(Fetched { asked: cx.now.mono, ..Fetched::default() });
+        (part.unconfirmed, part.settling) = (true, true);
+        let ask = Ask {
+            name: SetName { kind: SetKind::Core(2), breadth: Breadth::Usual, local: false },
+            need: Need::NoPath,
+            ahead: 0,
+            max_age: MAX_AGE,
+            made: cx.now.mono - JUST_READ,
+            verify_by: Mono::NEVER,
+            held: SegmentSet::default(),
+            park: None,
+            avoid: Default::default(),
+            confirm: false,
+        };
+        let earlier = Fetched { asked: ask.made, ..Fetched::default() };
+        entry.on_fetched(cx, (source, IsdAs::new(1, 1), &ask), earlier, &Conditions::default());
+        assert!(entry.parts[&source].unconfirmed && entry.parts[&source].settling);
+    }
 }

@@ -39,11 +39,13 @@ pub(super) struct Part {
 }
 
 impl Part {
-    /// Takes an answer, unless a later question was answered first.
+    /// Whether a later question was answered first. Then `fetched` says nothing about the part.
+    pub fn has_overtaken(&self, fetched: &Fetched) -> bool {
+        self.fetched.as_ref().is_some_and(|held| held.asked > fetched.asked)
+    }
+
     pub fn replace(&mut self, fetched: Fetched, now: Mono) {
-        if self.fetched.as_ref().is_none_or(|old| old.asked <= fetched.asked) {
-            (self.fetched, self.received, self.distrusted) = (Some(fetched), now, (None, false));
-        }
+        (self.fetched, self.received, self.distrusted) = (Some(fetched), now, (None, false));
     }
 
     /// Judges its signers, if trust has changed since that was last done.

@@ -23,7 +23,7 @@ mod moves;
 mod names;
 mod saving;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 pub(crate) mod ways;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -24,15 +24,15 @@ const ME: IsdAs = IsdAs::new(1, 10);
 /// The neighbours on interfaces 1 to 3: two parents and a child.
 const NEIGHBOURS: [IsdAs; 3] = [IsdAs::new(1, 1), IsdAs::new(1, 2), IsdAs::new(1, 20)];
 
-struct Bench {
+pub(crate) struct Bench {
     domain: Domain,
-    replica: Replica,
+    pub replica: Replica,
     now: Now,
 }
 
 impl Bench {
     /// A replica that its three neighbours have dialled. It holds none of their chains.
-    fn new() -> Bench {
+    pub fn new() -> Bench {
         Bench::with(|_| None)
     }
 
