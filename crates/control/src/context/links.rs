@@ -35,7 +35,9 @@ pub(crate) struct LinkView {
     pub is_outdone: bool,
     /// That has lasted, so hosts had better ask the sibling: calls to other members may not get out.
     pub is_deaf: bool,
-    /// It keeps stalling or losing packets, and leaves its work to a sibling that does not.
+    /// It keeps stalling or losing packets.
+    pub is_ailing: bool,
+    /// So it leaves its work to a sibling that does not.
     pub gives_way: bool,
     /// It has just done so again, so hosts had better ask that sibling.
     pub limps: bool,

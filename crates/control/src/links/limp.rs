@@ -86,6 +86,7 @@ impl Limp {
         } else {
             self.limps(now) && heirs.any(|&(is_steady, _)| is_steady)
         };
+        cx.links.is_ailing = gives_way || self.limps(now);
         cx.links.limps = gives_way && now + REMEMBERED_FOR < self.well_from + STALE_FOR;
         if gives_way != std::mem::replace(&mut cx.links.gives_way, gives_way) {
             cx.raise(Event::HearingChanged);

@@ -164,6 +164,11 @@ impl Replica {
         self.cx.hop_key = HopKey::derive(setup.master_key.as_bytes());
         self.cx.internal_key = setup.internal_key;
         self.modules.trust.on_credentials(&mut self.cx, setup.credentials);
+        for (sender, _) in Vec::from_iter(self.cx.sessions.all()) {
+            if !self.fits_its_link(sender) {
+                self.cx.hang_up(sender.peer);
+            }
+        }
         self.cx.raise(Event::Reloaded);
         self.settle();
     }
@@ -210,11 +215,10 @@ impl Replica {
     /// a sibling or host shows none.
     pub fn on_opened(&mut self, sender: Sender, chain: Option<Chain>, now: Now) {
         self.on_closed(sender.peer, now);
-        let cx = &mut self.cx;
-        let neighbour = |id| cx.member.topology.interface(id).map(|interface| interface.isd_as);
-        if sender.interface.is_some_and(|id| neighbour(id) != Some(sender.isd_as)) {
-            return cx.hang_up(sender.peer);
+        if !self.fits_its_link(sender) {
+            return self.cx.hang_up(sender.peer);
         }
+        let cx = &mut self.cx;
         if let Peer::Sibling(sibling) = sender.peer {
             cx.store.on_connected(sibling);
             self.speaker.on_connected(sibling, now.mono);
@@ -382,6 +386,12 @@ impl Replica {
         self.modules.lookup.is_starting(now)
     }
 
+    /// Whether the link that a connection runs over, if any, leads to that member.
+    fn fits_its_link(&self, sender: Sender) -> bool {
+        let neighbour = |id| self.cx.member.topology.interface(id).map(|link| link.isd_as);
+        sender.interface.is_none_or(|id| neighbour(id) == Some(sender.isd_as))
+    }
+
     fn caught_up(&self) -> bool {
         self.cx.store.state() != State::CatchingUp
     }
@@ -467,8 +477,9 @@ impl Replica {
             let (hearing, steady) = (Some(self.cx.links.hearing.clone()), self.cx.links.is_steady);
             let called =
                 std::mem::take(&mut self.cx.links.called).into_iter().map(u32::from).collect();
-            let changes = self.outdated.changes;
-            let beat = Heartbeat { able, speaking, hearing, steady, called, changes, can_sign };
+            let (changes, ailing) = (self.outdated.changes, self.cx.links.is_ailing);
+            let beat =
+                Heartbeat { able, speaking, hearing, steady, called, changes, can_sign, ailing };
             for sibling in 0..self.cx.member.topology.replicas.len() as u8 {
                 self.cx.send(Peer::Sibling(sibling), Body::Heartbeat(beat.clone()));
             }

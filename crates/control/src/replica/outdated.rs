@@ -29,7 +29,7 @@ impl Outdated {
     }
 
     /// Whether a sibling has a later folder, or a trusted key while this replica has none. One that hears fewer
-    /// routers does not count, since it can give way only to a replica that is able.
+    /// routers does not count, since it can give way only to a replica that is able. Nor does the folder of one that ails.
     pub fn judge(&mut self, own: &Hearing, can_sign: bool, is_speaking: bool, now: Mono) -> bool {
         let is_behind = self.siblings.values().any(|it| it.changes > self.changes);
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
@@ -38,7 +38,9 @@ impl Outdated {
         let is_due = !is_speaking || self.has_lasted(now);
         let mut heirs =
             self.siblings.values().filter(|it| !it.hearing.as_ref().is_some_and(hears_fewer));
-        heirs.any(|it| is_due && it.changes > self.changes || !can_sign && it.able && it.can_sign)
+        heirs.any(|it| {
+            is_due && it.changes > self.changes && !it.ailing || !can_sign && it.able && it.can_sign
+        })
     }
 
     fn has_lasted(&self, now: Mono) -> bool {

@@ -2,6 +2,8 @@
 
 use tessa_config::Member;
 
+use tessa_trust::{Acts, Change, ConfigFile};
+
 use super::*;
 use crate::sim::world::Process;
 use crate::sim::{DiskAfter, Fault};
@@ -331,6 +333,19 @@ fn a_cores_speaker_that_loses_packets_leaves_its_members_to_a_sibling() {
     let mut rng = fastrand::Rng::with_seed(1);
     let parted = |node| [0, 1].map(|router| Fault::PartFromRouter(node, router)).into();
     assert_it_gives_way(parted, |_| rng.u8(..3) == 0);
+}
+
+/// WC-1.
+#[test]
+fn a_speaker_that_stutters_gives_way_although_it_alone_has_later_settings() {
+    let (mut script, mut acts) = (Script::new(), Acts::default());
+    let first = script.replica(A, 0);
+    acts.record(&Change::File(ConfigFile::Settings, Some("{}".into())), None);
+    script.world.replica_mut(first).unwrap().on_acts(&acts);
+    let lost = share_lost(&mut script, &[Fault::Pause(first)], |millis| millis % 2_500 >= 50);
+    assert!(lost == 0.0, "{lost} are lost, though its siblings are sound");
+    script.run_ms(25_000);
+    assert_eq!(script.speakers(A), [0]);
 }
 
 #[test]

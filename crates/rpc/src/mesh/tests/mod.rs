@@ -29,6 +29,7 @@ const BEAT: Body = Body::Heartbeat(Heartbeat {
     speaking: true,
     hearing: None,
     steady: true,
+    ailing: false,
     called: Vec::new(),
 });
 
