@@ -23,4 +23,7 @@
 - **Test.** `a_core_that_hides_a_link_state_keeps_no_dead_link_…`: `at_a_member_with_a_second_core` and `at_a_member_without_a_second_core`.
   Two earlier versions passed without the fix, since an honest core held the segments and left them out.
   `if_no_other_core_can_be_asked` was expected to fail until the hubs came, and `the_only_core_hides_no_dead_link_while_one_of_two_hubs_runs` is new with them.
-  `…_if_no_hub_can_be_asked_either` shows what is open.
+- **Dead hubs.** Members kept to the same two hubs although both were dead. They now take the first two of 16 members that answer, which costs up to 14 handshakes each when a hub dies.
+  `…_if_no_hub_can_be_asked_either` was the expected failure, and holds.
+- **Still open.** A core that also drops what the link's ends tell others: `known_issue_the_only_core_hides_no_dead_link_although_it_drops_…`. No further witness helps against that, and only signed reports would.
+  They could do without the wall clock, if each member signed a digest of the askers' tokens. But a server would have to refuse unsigned reports, which are all that an earlier build sends or relays.

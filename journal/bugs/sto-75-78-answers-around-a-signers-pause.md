@@ -24,5 +24,11 @@ Each rule above narrowed the time in which two answers could meet, and STO-82 wa
 - **Left.** A client that kept an up segment from before the link was signed down can still join it, as it can use any link that was cut after its lookup.
 - **Tests.** `a_segment_that_cannot_be_signed_again_is_withheld_even_if_it_is_the_last` and `no_replica_serves_a_dead_link_in_an_up_segment_while_its_signer_is_away_or_after`, which failed without the fix.
   They replace seven that described the old rules, three of them expected failures.
-- **Not built, for what is left.** To withhold the down segment too brings STO-76 back for as long as the link is dead. A copy without the link needs a new exchange between members that are no neighbours,
-  and a client that has kept both halves would join them still. `known_issue_new_down_segments_do_not_meet_a_kept_up_segment_at_a_dead_link` shows it.
+
+## The third fix: the down segment too
+
+- **Fix.** A down segment that meets one of the member's up segments at a dead link is signed again as well, or withheld. The request is the same, and goes through the cores to the segment's last member.
+  So only a client that has kept both halves can join them, as with any link that is cut after its lookup.
+- **Not chosen.** To have that member register a copy at every such cut. A dead router would set off hundreds of signatures, for clients that may not exist.
+- **Cost.** While the link is dead, one such lookup in 10 s waits a round trip to the destination. The client has no path there at all while a signer has no replica, or the destination or a core between runs an earlier build.
+- **Tests.** `new_down_segments_do_not_meet_a_kept_up_segment_at_a_dead_link` was the expected failure. The two after it are new, and `test_grpc_answers_lack_a_dead_peering_link.py` now allows the link in neither half. All failed without the fix.

@@ -2,6 +2,7 @@
 
 The peering link between A and B is cut, and both ends sign it down. B7, X8: 5 s later no gRPC answers at A or its child
 may offer it. A stock client combines the peer entries of an up and a down segment into a path, and gets no link states.
+It may have kept either segment from before the cut, so neither may list the link (STO-78).
 The control cuts an ordinary link, which does leave the answers.
 """
 
@@ -38,13 +39,13 @@ def test_grpc_answers_lack_a_dead_peering_link() -> None:
             unsure(f"lookups fail: {tally(ups + downs)}")
         say(f"tessa paths, which follows link states: {a.paths(b)}")
         offers = sum(
-            dead.number in up.peering_links & down.peering_links or (dead.number,) in down.segments
+            dead.number in up.peering_links | down.peering_links or (dead.number,) in down.segments
             for up, down in zip(ups, downs)
         )
         if offers:
             fault(
                 f"expected link {dead.number} to be gone {since} s after it was signed down; {offers} of 6 replicas "
-                "list it in both the up and the down segments of a fresh gRPC answer"
+                "list it in the up or the down segments of a fresh gRPC answer"
             )
     for router in dead.ends:
         router.heal()

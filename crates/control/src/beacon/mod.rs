@@ -133,7 +133,7 @@ impl Beaconing {
         match (from.peer, &message.kind) {
             (Peer::Sibling(_), Some(Kind::Wish(wish))) => drop(self.on_wish(cx, *wish)),
             (_, Some(Kind::Trim(it))) => self.trimmer.on_wanted(cx, &self.local, from, it),
-            (Peer::Sibling(_) | Peer::Neighbour(_), Some(Kind::Trimmed(it))) => {
+            (Peer::Sibling(_) | Peer::Neighbour(_) | Peer::Member(_), Some(Kind::Trimmed(it))) => {
                 self.trimmer.on_copy(cx, it)
             }
             _ => {}
@@ -170,7 +170,7 @@ impl Beaconing {
     pub fn trim(&mut self, cx: &mut Cx, kind: SetKind, segments: &[Segment]) -> Option<Trimmed> {
         match kind {
             SetKind::Up => self.trimmer.ups(cx, &self.local, segments),
-            _ => Some(trim::downs(cx, segments)),
+            _ => self.trimmer.downs(cx, &self.local, segments),
         }
     }
 

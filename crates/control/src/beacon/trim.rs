@@ -1,9 +1,11 @@
 //! Answers of which a stock client can make no path over a dead peering link.
 //!
 //! Entries list every peering link, and link states say which are usable. A stock client gets none,
-//! so it is given a copy that is signed again from the entry that lists the link downwards. A path
-//! needs the link in two segments, so the client's own up segments are enough. No copy is stored.
-//! An up segment whose copy does not come is withheld, even if it is the client's last.
+//! so it is given a copy that is signed again from the entry that lists the link downwards. That goes
+//! for its up segments, and for the down segments that meet one there, since it may have kept either
+//! from before. No copy is stored. A segment whose copy does not come is withheld, even the last.
+//!
+//! A member asks its parent. For another member's down segment it asks through the cores.
 //!
 //! Nobody remembers who has asked: whoever still lacks a copy asks again.
 
@@ -11,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessa_clock::Mono;
+use tessa_clock::{Budget, Mono};
 use tessa_path::{Extender, Segment, SegmentId};
 use tessa_proto::tessa::beacon::beacon_message::Kind;
 use tessa_rpc::Peer;
@@ -21,7 +23,7 @@ use super::local::Local;
 use super::send;
 use crate::context::links::Verdict;
 use crate::context::{Cx, Sender};
-use crate::lookup::up_segments;
+use crate::lookup::{has_way, live_cores, up_segments};
 
 pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// Clients wait this long for the members above.
@@ -32,13 +34,17 @@ const TAKEOVER: Duration = Duration::from_secs(4);
 const BREAK: Duration = Duration::from_millis(1_500);
 const KEPT_FOR: Duration = Duration::from_secs(10);
 const MAX_COPIES: usize = 4_096;
+/// Segments that do not verify, from one member. Past that, what it asks for is not looked at.
+const FORGERIES: Budget = Budget::new(20, 100);
 
 type End = (IsdAs, IfId);
+/// The route and the timestamp, which a copy shares with its original.
+type Key = (SegmentId, u32);
 
 #[derive(Default)]
 pub(super) struct Trimmer {
-    /// By the route and the timestamp, which a copy shares with its original.
-    copies: BTreeMap<(SegmentId, u32), Copy>,
+    copies: BTreeMap<Key, Copy>,
+    forgeries: BTreeMap<IsdAs, Budget>,
     sweep_at: Mono,
 }
 
@@ -74,24 +80,68 @@ impl Trimmer {
                 None => missing.push(key(up)),
             }
         }
+        self.unless_awaited(segments, &missing, cx.now.mono)
+    }
+
+    /// The same for another member's segments. Those are left out that meet an up segment at a link whose
+    /// ends are both silent, since nobody could sign that away.
+    pub fn downs(&mut self, cx: &mut Cx, local: &Local, downs: &[Segment]) -> Option<Trimmed> {
+        let (cut, doubtful): (BTreeSet<_>, BTreeSet<_>) =
+            unsafe_meetings(cx, downs).into_iter().partition(|link| is_dead(cx, link));
+        let (mut segments, mut missing) = (Vec::new(), Vec::new());
+        for down in downs.iter().filter(|it| peerings(it).all(|link| !doubtful.contains(&link))) {
+            // One of a single entry reaches no stock client.
+            if down.hops().len() == 1 || peerings(down).all(|link| !cut.contains(&link)) {
+                segments.push(down.clone());
+                continue;
+            }
+            match self.copy(cx, local, (down, &dead_links(cx, down)), true) {
+                Some(copy) => segments.push(copy),
+                None => missing.push(key(down)),
+            }
+        }
+        let trimmed = self.unless_awaited(segments, &missing, cx.now.mono)?;
+        Some(Trimmed { is_partial: trimmed.is_partial || !doubtful.is_empty(), ..trimmed })
+    }
+
+    fn unless_awaited(
+        &self,
+        segments: Vec<Segment>,
+        missing: &[Key],
+        now: Mono,
+    ) -> Option<Trimmed> {
         let mut awaited = missing.iter().filter_map(|key| self.copies.get(key));
         let is_partial = !missing.is_empty();
         // A stock client sees no mark, and would take an empty answer for the truth.
-        let must_wait = is_partial && segments.is_empty()
-            || awaited.any(|copy| cx.now.mono < copy.since + PATIENCE);
+        let must_wait =
+            is_partial && segments.is_empty() || awaited.any(|copy| now < copy.since + PATIENCE);
         (!must_wait).then_some(Trimmed { segments, is_partial })
     }
 
-    /// A child or a sibling wants a copy of a segment that ends with this member's entry.
+    /// Another replica wants a copy.
     pub fn on_wanted(&mut self, cx: &mut Cx, local: &Local, from: Sender, bytes: &Bytes) {
         let Ok(segment) = Segment::decode(bytes) else { return };
         let (is_sibling, dead) = (matches!(from.peer, Peer::Sibling(_)), dead_links(cx, &segment));
-        if segment.last() == cx.me
-            && (is_sibling || from.interface == Some(segment.last_hop().egress))
-            && !dead.is_empty()
-            && let Ok(segment) = cx.verifier.verify(&cx.trust, segment, cx.now.wall)
-            && let Some(copy) = self.copy(cx, local, (&segment, &dead), !is_sibling)
-        {
+        let is_for_us = match from.peer {
+            Peer::Host(_) => false,
+            Peer::Sibling(_) => segment.last() == cx.me,
+            _ if segment.is_beacon() => {
+                segment.last() == cx.me && from.interface == Some(segment.last_hop().egress)
+            }
+            _ if segment.last() == cx.me => from.isd_as == segment.first(),
+            _ => {
+                cx.member.topology.core
+                    && (segment.first() == cx.me || from.isd_as.isd() == cx.me.isd())
+            }
+        };
+        let forgeries = self.forgeries.entry(from.isd_as).or_insert(FORGERIES);
+        if !is_for_us || dead.is_empty() || forgeries.available(cx.now.mono) == 0 {
+            return;
+        }
+        let Ok(segment) = cx.verifier.verify(&cx.trust, segment, cx.now.wall) else {
+            return forgeries.spend(1, cx.now.mono);
+        };
+        if let Some(copy) = self.copy(cx, local, (&segment, &dead), !is_sibling) {
             send(cx, from.peer, Kind::Trimmed(copy.bytes().clone()));
         }
     }
@@ -107,8 +157,7 @@ impl Trimmer {
         }
     }
 
-    /// The copy, without its `dead` links, of a segment that ends with this member's entry. Only the
-    /// speaker can ask the parent.
+    /// The copy of a segment without its `dead` links. Only the speaker can ask the parent.
     fn copy(
         &mut self,
         cx: &mut Cx,
@@ -116,6 +165,10 @@ impl Trimmer {
         (of, dead): (&Segment, &[End]),
         relay: bool,
     ) -> Option<Segment> {
+        if of.last() != cx.me {
+            let next = towards_owner(cx, of).filter(|&it| cx.dial(it));
+            return self.ask(cx, (of, dead), Vec::from_iter(next.map(Peer::Member)));
+        }
         let dead_above = Vec::from_iter(dead.iter().copied().filter(|end| end.0 != cx.me));
         let parent = Peer::Neighbour(of.last_hop().ingress);
         let can_make = dead_above.is_empty() || cx.is_connected(parent);
@@ -189,25 +242,31 @@ impl Trimmer {
     }
 }
 
-/// Leaves out the down segments that meet an up segment at a link whose ends are both silent. Nobody
-/// could sign that away.
-pub(super) fn downs(cx: &Cx, downs: &[Segment]) -> Trimmed {
+/// The peering links of `downs` that an up segment lists too, and that are not known to be up.
+fn unsafe_meetings(cx: &Cx, downs: &[Segment]) -> BTreeSet<[End; 2]> {
     let (states, now) = (cx.store.link_states(), cx.now);
-    let mut doubtful = BTreeSet::from_iter(downs.iter().flat_map(peerings));
-    doubtful.retain(|link @ &[a, b]| {
-        !is_dead(cx, link) && cx.links.verdict(states, a, b, now.mono) != Verdict::Up
-    });
-    if !doubtful.is_empty() {
+    let mut links = BTreeSet::from_iter(downs.iter().flat_map(peerings));
+    links.retain(|&[a, b]| cx.links.verdict(states, a, b, now.mono) != Verdict::Up);
+    if !links.is_empty() {
         let ups = up_segments(cx).filter(|up| up.hops().len() > 1 && up.servable(now.wall));
         let listed = BTreeSet::from_iter(ups.flat_map(|up| peerings(up)));
-        doubtful.retain(|&[far, near]| listed.contains(&[near, far]));
+        links.retain(|&[far, near]| listed.contains(&[near, far]));
     }
-    let is_clear = |down: &&Segment| peerings(down).all(|link| !doubtful.contains(&link));
-    let segments = downs.iter().filter(is_clear).cloned().collect();
-    Trimmed { segments, is_partial: !doubtful.is_empty() }
+    links
 }
 
-fn key(segment: &Segment) -> (SegmentId, u32) {
+/// Who is next on the way to the member that a down segment ends at.
+fn towards_owner(cx: &Cx, down: &Segment) -> Option<IsdAs> {
+    if down.first() == cx.me {
+        Some(down.last())
+    } else if cx.member.topology.core || has_way(cx, down.first()) {
+        Some(down.first())
+    } else {
+        live_cores(cx, cx.me.isd()).find(|&core| !cx.sessions.is_unanswered(core, cx.now.mono))
+    }
+}
+
+fn key(segment: &Segment) -> Key {
     (segment.id(), segment.timestamp())
 }
 

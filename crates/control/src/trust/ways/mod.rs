@@ -32,8 +32,9 @@ use crate::link_questions;
 /// The near ways lead to so many cores of the own domain, as many of others, and so many hubs.
 const NEAR_CORES: usize = 2;
 const HUBS: usize = 4;
-/// Below the only core, a member compares its link states with so many hubs, and so often.
+/// Below the only core, a member compares its link states with so many others, of so many that it tries, and so often.
 const WITNESSES: usize = 2;
+const WITNESSES_TRIED: usize = 16;
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// The most in one answer, each of which may have a spare, and the most paths to one far end.
 const MAX_WAYS: usize = 32;
@@ -57,6 +58,8 @@ pub struct Ways {
     ask_gap: Duration,
     /// Since when no core has answered.
     lost_since: Option<Mono>,
+    /// Since when too few of the first hubs have.
+    lacks_hubs_since: Option<Mono>,
     look_at: Mono,
     /// When this member has last decided something.
     decided_at: Wall,
@@ -171,7 +174,7 @@ impl Ways {
         } else if cx.member.topology.core {
             self.further.poll(cx)
         } else if let Some(core) = own_core(cx) {
-            self.ask(cx, core).min(self.further.poll(cx)).min(compare_with_hubs(cx))
+            self.ask(cx, core).min(self.further.poll(cx)).min(self.compare_with_hubs(cx))
         } else {
             self.lost_since = Some(lost_since);
             let is_urgent = cx.now.wall < self.decided_at + URGENT_FOR;
@@ -179,6 +182,28 @@ impl Ways {
         };
         cx.links.has_lost_cores = self.lost_since.is_some_and(|since| now - since >= patience(cx));
         self.look_at
+    }
+
+    /// A network's only core could keep a link state to itself, so all its members exchange theirs with the
+    /// first others that answer, in an order that is the same for all. Returns when that is next due.
+    fn compare_with_hubs(&mut self, cx: &mut Cx) -> Mono {
+        let (now, trust) = (cx.now.mono, &cx.trust);
+        if trust.domains().flat_map(|isd| trust.cores(isd, cx.now.wall)).count() > 1 {
+            return Mono::NEVER;
+        }
+        let lacks_one = hubs(cx).take(WITNESSES).any(|hub| !answers(cx, hub));
+        self.lacks_hubs_since = lacks_one.then(|| self.lacks_hubs_since.unwrap_or(now));
+        let has_waited = self.lacks_hubs_since.is_some_and(|since| now - since >= patience(cx));
+        let mut lacking = WITNESSES;
+        for hub in below_own_cores(cx).take(if has_waited { WITNESSES_TRIED } else { WITNESSES }) {
+            // On a starved machine the handshake would only add to the wait.
+            let may_dial = cx.is_connected(Peer::Member(hub)) || !cx.work.is_starved(now);
+            if lacking > 0 && may_dial && cx.dial(hub) {
+                link_questions::compare(cx, Peer::Member(hub));
+                lacking -= usize::from(answers(cx, hub));
+            }
+        }
+        now + COMPARE_EVERY
     }
 
     /// Asks for the near ones, and returns when to ask next.
@@ -203,23 +228,6 @@ impl Ways {
 fn own_core(cx: &Cx) -> Option<Peer> {
     let mut above = cx.store.origins(Shelf::Up).filter(|&core| is_core(cx, core));
     above.find(|&core| answers(cx, core)).map(Peer::Member)
-}
-
-/// A network's only core could keep a link state to itself, so all its members exchange theirs with the
-/// same hubs. Returns when that is next due.
-fn compare_with_hubs(cx: &mut Cx) -> Mono {
-    let (now, trust) = (cx.now.mono, &cx.trust);
-    if trust.domains().flat_map(|isd| trust.cores(isd, cx.now.wall)).count() > 1 {
-        return Mono::NEVER;
-    }
-    for hub in hubs(cx).take(WITNESSES) {
-        // On a starved machine the handshake would only add to the wait.
-        let may_dial = cx.is_connected(Peer::Member(hub)) || !cx.work.is_starved(now);
-        if may_dial && cx.dial(hub) {
-            link_questions::compare(cx, Peer::Member(hub));
-        }
-    }
-    now + COMPARE_EVERY
 }
 
 pub(super) fn patience(cx: &Cx) -> Duration {
@@ -277,9 +285,13 @@ fn near_ends(cx: &Cx) -> Vec<IsdAs> {
 }
 
 fn hubs(cx: &Cx) -> impl Iterator<Item = IsdAs> + use<> {
+    below_own_cores(cx).take(HUBS)
+}
+
+fn below_own_cores(cx: &Cx) -> impl Iterator<Item = IsdAs> + use<> {
     let below = cx.store.origins(Shelf::Up).flat_map(|it| cx.store.starting_at(Shelf::Beacon, it));
     let below = below.map(|way| way.last()).filter(|&it| it != cx.me && !is_core(cx, it));
-    BTreeSet::from_iter(below).into_iter().take(HUBS)
+    BTreeSet::from_iter(below).into_iter()
 }
 
 /// The best of the cores that the ways lead to: one that takes calls, and if possible the own domain's.
@@ -298,10 +310,11 @@ pub(super) fn answers(cx: &Cx, member: IsdAs) -> bool {
     cx.is_connected(Peer::Member(member)) && !cx.sessions.is_unanswered(member, cx.now.mono)
 }
 
-/// The paths to `member` along the ways that lead there.
+/// The paths to `member` along the ways that lead there, or from a core along the segments that it has registered.
 pub(crate) fn paths_to(cx: &Cx, member: IsdAs) -> Vec<Path> {
+    let ways = leading_to(cx, member).chain(cx.store.ending_at(Shelf::Down, member));
     let (mut cores, downs): (Vec<_>, Vec<_>) =
-        leading_to(cx, member).cloned().partition(|way| is_core(cx, way.last()));
+        ways.cloned().partition(|way| is_core(cx, way.last()));
     if cores.is_empty() && downs.is_empty() {
         return Vec::new();
     }

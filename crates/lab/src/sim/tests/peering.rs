@@ -29,6 +29,23 @@ fn trimmed(script: &mut Script, node: NodeId) -> Trimmed {
     served(script, node, SetKind::Up, 1)
 }
 
+/// What the gRPC service does after its question, which for down segments has brought reports.
+fn trim(script: &mut Script, node: NodeId, kind: SetKind, segments: &[Segment]) -> Option<Trimmed> {
+    if let SetKind::Down(dst) = kind {
+        let member = script.world.replica(node).unwrap().member().topology.isd_as;
+        let index = node - script.world.replicas_of(member).start;
+        script.answers();
+        script.ask(&member.to_string(), Some(index), &dst.to_string());
+        while script.answers().is_empty() {
+            script.run_ms(1);
+        }
+    }
+    let now = script.world.now(node);
+    let answer = script.world.replica_mut(node).unwrap().trim(kind, segments, now);
+    script.world.wake(node, now.mono);
+    answer
+}
+
 /// Asks as the gRPC service and a client that retries do, for so many seconds at most.
 fn served(script: &mut Script, node: NodeId, kind: SetKind, seconds: u32) -> Trimmed {
     let answer = (0..20 * seconds).find_map(|_| {
@@ -36,9 +53,7 @@ fn served(script: &mut Script, node: NodeId, kind: SetKind, seconds: u32) -> Tri
             SetKind::Down(member) => stored(script, script.replica(&member.to_string(), 0)),
             _ => stored(script, node),
         };
-        let now = script.world.now(node);
-        let answer = script.world.replica_mut(node).unwrap().trim(kind, &segments, now);
-        script.world.wake(node, now.mono);
+        let answer = trim(script, node, kind, &segments);
         script.run_ms(50);
         answer
     });
@@ -96,12 +111,15 @@ fn with_its_signer_away() -> Script {
     script
 }
 
-/// Whether a client that keeps asking for so many seconds gets none of these up segments.
-fn are_withheld(script: &mut Script, node: NodeId, ups: &[Segment], seconds: u32) -> bool {
+/// Whether a client that keeps asking for so many seconds gets none of these segments.
+fn are_withheld(
+    script: &mut Script,
+    node: NodeId,
+    (kind, segments): (SetKind, &[Segment]),
+    seconds: u32,
+) -> bool {
     (0..10 * seconds).all(|_| {
-        let now = script.world.now(node);
-        let answer = script.world.replica_mut(node).unwrap().trim(SetKind::Up, ups, now);
-        script.world.wake(node, now.mono);
+        let answer = trim(script, node, kind, segments);
         script.run_ms(100);
         answer.is_none()
     })
@@ -115,7 +133,7 @@ fn a_segment_that_cannot_be_signed_again_is_withheld_even_if_it_is_the_last() {
     assert!(is_partial && segments.len() == 1 && listing(&segments).is_empty());
     let mut last = stored(&script, node);
     last.retain(|it| it.first() == ia("1-1"));
-    assert!(are_withheld(&mut script, node, &last, 20));
+    assert!(are_withheld(&mut script, node, (SetKind::Up, &last), 20));
 }
 
 /// The down segments of 1-9 that a standby of `member` serves, once lookups have brought it reports.
@@ -135,7 +153,7 @@ fn no_replica_serves_a_dead_link_in_an_up_segment_while_its_signer_is_away_or_af
     let nodes = [0, 1, 2].map(|at| script.replica("1-3", at));
     for node in nodes {
         let ups = stored(&script, node);
-        assert!(are_withheld(&mut script, node, &ups, 10));
+        assert!(are_withheld(&mut script, node, (SetKind::Up, &ups), 10));
     }
     let downs = downs_at(&mut script, "1-3");
     assert_eq!((downs.segments.len(), downs.is_partial), (1, false));
@@ -207,27 +225,53 @@ fn a_question_that_was_given_up_uses_up_no_replicas_patience() {
     }
 }
 
+/// Whether they list the peering link whose far end this is.
+fn lists(segments: &[Segment], far_end: (&str, IfId)) -> bool {
+    let mut peers = segments.iter().flat_map(|it| (0..it.hops().len()).flat_map(|at| it.peers(at)));
+    peers.any(|it| (it.isd_as, it.remote) == (ia(far_end.0), far_end.1))
+}
+
 /// STO-78. The client has kept its up segment from before the cut.
 #[test]
-#[should_panic = "both halves list the dead link"]
-fn known_issue_new_down_segments_do_not_meet_a_kept_up_segment_at_a_dead_link() {
-    let lists = |segments: &[Segment], far_end: (&str, IfId)| {
-        let mut peers =
-            segments.iter().flat_map(|it| (0..it.hops().len()).flat_map(|at| it.peers(at)));
-        peers.any(|it| (it.isd_as, it.remote) == (ia(far_end.0), far_end.1))
-    };
+fn new_down_segments_do_not_meet_a_kept_up_segment_at_a_dead_link() {
     let mut script = peered();
     let node = script.replica("1-3", 1);
     let kept = trimmed(&mut script, node).segments;
     script.world.begin(Fault::Cut(script.slot("1-2", 5)));
     script.run_ms(5_000);
-    assert!(!lists(&trimmed(&mut script, node).segments, ("1-9", 3)));
+    assert!(lists(&kept, ("1-9", 3)) && !lists(&trimmed(&mut script, node).segments, ("1-9", 3)));
     let downs = downs_at(&mut script, "1-3").segments;
     assert_eq!(downs.len(), 1);
-    assert!(
-        !(lists(&kept, ("1-9", 3)) && lists(&downs, ("1-2", 5))),
-        "both halves list the dead link"
-    );
+    assert!(!lists(&downs, ("1-2", 5)), "both halves list the dead link");
+    assert!(lists(&downs, ("1-3", 5)));
+}
+
+#[test]
+fn any_replica_gets_down_segments_signed_again_from_above_their_member_and_from_abroad() {
+    for (mut script, (asker, link), dst) in
+        [(peered(), ("1-9", 2), "1-4"), (peered(), ("1-9", 3), "1-4"), (Script::new(), (Y, 2), E)]
+    {
+        script.world.begin(Fault::Cut(script.slot(asker, link)));
+        script.run_ms(5_000);
+        for node in script.world.replicas_of(ia(asker)) {
+            let downs = served(&mut script, node, SetKind::Down(ia(dst)), 1);
+            assert!(downs.segments.len() == 2 && !lists(&downs.segments, (asker, link)));
+        }
+    }
+}
+
+#[test]
+fn a_down_segment_that_nobody_signs_again_is_withheld_only_where_it_meets_an_up_segment() {
+    let mut script = peered();
+    script.world.begin(Fault::Cut(script.slot("1-2", 5)));
+    script.run_ms(5_000);
+    let (node, kind) = (script.replica("1-3", 1), SetKind::Down(ia("1-9")));
+    let downs = stored(&script, script.replica("1-9", 0));
+    let pauses = script.each_replica("1-9", Fault::Pause);
+    assert!(are_withheld(&mut script, node, (kind, &downs), 10));
+    assert_eq!(downs_at(&mut script, "1-8").segments.len(), 1);
+    pauses.into_iter().for_each(|pause| script.world.end(pause));
+    assert!(!lists(&served(&mut script, node, kind, 5).segments, ("1-2", 5)));
 }
 
 /// STO-76.

@@ -412,7 +412,8 @@ fn a_core_that_hides_a_link_state_keeps_no_dead_link_if_no_other_core_can_be_ask
 }
 
 /// Six members below the only core, of which the last has two links to a seventh. The `dead` have no replica.
-fn assert_the_hubs_pass_on_what_the_only_core_hides(dead: &[&str], wait_ms: u64) {
+/// If the core `drops`, nothing passes through it from those two to the others.
+fn assert_the_hubs_pass_on_what_the_only_core_hides(dead: &[&str], drops: bool, wait_ms: u64) {
     let [core, first, last, leaf] = ["1-1", "1-2", "1-7", "1-8"];
     let children = (1..).zip([first, "1-3", "1-4", "1-5", "1-6", last]);
     let links = children.map(|(id, child)| (core, id, child, 1));
@@ -422,6 +423,10 @@ fn assert_the_hubs_pass_on_what_the_only_core_hides(dead: &[&str], wait_ms: u64)
     script.each_replica(core, Fault::HideLinkStates);
     for member in dead {
         script.each_replica(member, |replica| Fault::Kill(replica, DiskAfter::Kept));
+    }
+    for from in (script.replica(last, 0)..=script.replica(leaf, 2)).filter(|_| drops) {
+        let others = script.replica(first, 0)..script.replica(last, 0);
+        others.for_each(|to| script.world.begin(Fault::Block(from, to)));
     }
     script.run_ms(wait_ms);
     script.world.begin(Fault::Cut(script.slot(last, 2)));
@@ -437,14 +442,19 @@ fn assert_the_hubs_pass_on_what_the_only_core_hides(dead: &[&str], wait_ms: u64)
 fn the_only_core_hides_no_dead_link_while_one_of_two_hubs_runs() {
     for dead in [&[][..], &["1-2"], &["1-3"]] {
         for wait_ms in [0, 300, 700, 100_000] {
-            assert_the_hubs_pass_on_what_the_only_core_hides(dead, wait_ms);
+            assert_the_hubs_pass_on_what_the_only_core_hides(dead, false, wait_ms);
         }
     }
 }
 
-/// What is left of KN-13. To the others it is the same if the core drops what goes to the hubs.
+#[test]
+fn the_only_core_hides_no_dead_link_if_no_hub_can_be_asked_either() {
+    assert_the_hubs_pass_on_what_the_only_core_hides(&["1-2", "1-3", "1-4", "1-5"], false, 0);
+}
+
+/// What is left of KN-13.
 #[test]
 #[should_panic(expected = "the dead link is still served")]
-fn the_only_core_hides_no_dead_link_if_no_hub_can_be_asked_either() {
-    assert_the_hubs_pass_on_what_the_only_core_hides(&["1-2", "1-3", "1-4", "1-5"], 0);
+fn known_issue_the_only_core_hides_no_dead_link_although_it_drops_what_its_ends_tell_others() {
+    assert_the_hubs_pass_on_what_the_only_core_hides(&[], true, 0);
 }
