@@ -3,16 +3,13 @@
 Control: the application does answer 422.
 """
 
-import pytest
-
 from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 
-@pytest.mark.xfail(raises=Fault, reason="OR-5: an operator's rejection is reported as the application's 422")
 def test_operators_rejection_names_the_operator() -> None:
     start_network()
     status = 422 if CONTROL else 500

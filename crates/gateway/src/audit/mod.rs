@@ -11,11 +11,11 @@ mod thread;
 
 use std::collections::HashMap;
 use std::io::{self, Write};
-use std::path::Path;
+use std::ops::Range;
 
 pub(crate) use self::line::record_of;
 pub use self::thread::AuditFile;
-use crate::log::{Folder, History, Item, LogError, Stage};
+use crate::log::{History, Item, LogError, LogId, Seq, Stage};
 
 /// Why lines could not be printed or copied.
 #[derive(Debug, thiserror::Error)]
@@ -28,36 +28,63 @@ pub enum AuditError {
     Io(#[from] io::Error),
 }
 
-/// Prints the tries in the log at `folder` in the order in which they ended, and then the open ones.
-pub fn print_tries(folder: &Path, out: &mut impl Write) -> Result<(), AuditError> {
-    let mut history = History::of_folder(Folder::unlocked(folder)?)?;
-    let mut open = HashMap::new();
-    while let Some((log, stored)) = history.read()? {
-        let Item::Entry(entry, _) = stored.item else { continue };
-        open.remove(&entry.key);
-        match entry.stage {
-            Stage::Open => {
-                let entry = entry.detached();
-                open.insert(entry.key.clone(), (stored.seq, log, entry));
+/// Prints the tries of each log in the order in which they ended, and then the open ones.
+pub fn print_tries(logs: Vec<History>, out: &mut impl Write) -> Result<(), AuditError> {
+    let (mut seen, mut still_open) = (Seen::default(), HashMap::new());
+    for mut history in logs {
+        let mut open = HashMap::new();
+        while let Some((log, stored)) = history.read()? {
+            let (id, is_new) = ((stored.seq, log), seen.add(log, stored.seq));
+            let Item::Entry(entry, _) = stored.item else { continue };
+            open.remove(&entry.key).and_then(|id| still_open.remove(&id));
+            match entry.stage {
+                Stage::Open => {
+                    let entry = entry.detached();
+                    open.insert(entry.key.clone(), id);
+                    still_open.extend(is_new.then_some((id, entry)));
+                }
+                Stage::Ended if is_new => line::write(log, stored.seq, &entry, out)?,
+                Stage::Ended | Stage::Noted => {}
             }
-            Stage::Ended => line::write(log, stored.seq, &entry, out)?,
-            Stage::Noted => {}
         }
     }
-    let mut open: Vec<_> = open.into_values().collect();
-    open.sort_unstable_by_key(|(seq, ..)| *seq);
-    open.iter().try_for_each(|(seq, log, entry)| line::write(*log, *seq, entry, out))
+    let mut open = Vec::from_iter(still_open);
+    open.sort_unstable_by_key(|((seq, log), _)| (*seq, log.0));
+    open.iter().try_for_each(|((seq, log), entry)| line::write(*log, *seq, entry, out))
 }
 
 /// Prints how many requests were refused with each status, and by when.
-pub fn print_refusals(folder: &Path, out: &mut impl Write) -> Result<(), AuditError> {
-    let mut history = History::of_folder(Folder::unlocked(folder)?)?;
-    while let Some((_, stored)) = history.read()? {
-        let Item::Refusals(counts) = stored.item else { continue };
-        let time = humantime::format_rfc3339_millis(stored.written);
-        for (status, count) in counts {
-            writeln!(out, r#"{{"time":"{time}","status":{status},"refused":{count}}}"#)?;
+pub fn print_refusals(logs: Vec<History>, out: &mut impl Write) -> Result<(), AuditError> {
+    let mut seen = Seen::default();
+    for mut history in logs {
+        while let Some((log, stored)) = history.read()? {
+            let (true, Item::Refusals(counts)) = (seen.add(log, stored.seq), stored.item) else {
+                continue;
+            };
+            let time = humantime::format_rfc3339_millis(stored.written);
+            for (status, count) in counts {
+                writeln!(out, r#"{{"time":"{time}","status":{status},"refused":{count}}}"#)?;
+            }
         }
     }
     Ok(())
+}
+
+/// The records that have been read, since a log and its copy share some.
+#[derive(Default)]
+struct Seen(HashMap<LogId, Vec<Range<Seq>>>);
+
+impl Seen {
+    /// Returns whether it is new.
+    fn add(&mut self, log: LogId, seq: Seq) -> bool {
+        let runs = self.0.entry(log).or_default();
+        if runs.iter().any(|it| it.contains(&seq)) {
+            return false;
+        }
+        match runs.iter_mut().find(|it| it.end == seq) {
+            Some(run) => run.end += 1,
+            None => runs.push(seq..seq + 1),
+        }
+        true
+    }
 }

@@ -147,7 +147,7 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
     let (Message { from, body, label, networks, .. }, permit) =
         (&pending.message, pending.permit());
     let (from, clock) = (*from, &gateway.receiver.clock);
-    let offered = |kind: String, is_bulk, until| {
+    let offered = |kind: String, is_bulk| {
         let content = Content::of(&kind, body);
         Offered {
             kind,
@@ -155,38 +155,48 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
             content,
             route: Route::new(Vec::new(), networks.to_vec()),
             is_bulk,
-            until,
             stray: None,
         }
     };
-    let request = |key, (arbiter, opened, deadline), fingerprint, message: Option<Offered>| {
-        let fingerprint = message.as_ref().map(|it| it.content.fingerprint).or(fingerprint);
-        let answer_by = clock.mono_at(permit.answer_by);
-        Some(Request { from, key, arbiter, opened, deadline, answer_by, fingerprint, message })
-    };
+    let request =
+        |key, (arbiter, opened, deadline, until), fingerprint, message: Option<Offered>| {
+            let fingerprint = message.as_ref().map(|it| it.content.fingerprint).or(fingerprint);
+            let answer_by = clock.mono_at(permit.answer_by);
+            Some(Request {
+                from,
+                key,
+                arbiter,
+                opened,
+                deadline,
+                until,
+                answer_by,
+                fingerprint,
+                message,
+            })
+        };
     if !pending.is_call() {
         let (label, unique) = (Label::parse(label)?, format!("{:032x}", fastrand::u128(..)));
         let key = Key::plain(from.isd_as, &unique, label.key().unwrap_or_default());
         let deadline = deadline_at(permit.hand_over_by.wall_at_most()).unwrap_or_default();
-        let terms = (Arbiter::Nobody, clock.now().wall, deadline);
-        return Ok(request(
-            key,
-            terms,
-            None,
-            Some(offered(label.kind().to_owned(), false, deadline)),
-        ));
+        let terms = (Arbiter::Nobody, clock.now().wall, deadline, deadline);
+        return Ok(request(key, terms, None, Some(offered(label.kind().to_owned(), false))));
     }
     let (about, fingerprint, message) = match Question::parse(label) {
         None => return Err("its label is not a gateway's".to_owned()),
         Some(Question::Describe) => return Ok(None),
-        Some(Question::Offer { about, kind, is_bulk, until, named }) => {
+        Some(Question::Offer { about, kind, is_bulk, named }) => {
             let stray = named.and_then(|(name, to)| super::names::check(gateway, &name, to).err());
-            (about, None, Some(Offered { stray, ..offered(kind, is_bulk, until) }))
+            (about, None, Some(Offered { stray, ..offered(kind, is_bulk) }))
         }
         Some(Question::Void { about, fingerprint }) => (about, fingerprint, None),
     };
     let key = Key::received(from.isd_as, &about.key);
-    Ok(request(key, (about.arbiter, about.opened, about.deadline), fingerprint, message))
+    Ok(request(
+        key,
+        (about.arbiter, about.opened, about.deadline, about.until),
+        fingerprint,
+        message,
+    ))
 }
 
 /// Keeps the receiving side going.

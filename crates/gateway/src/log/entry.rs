@@ -149,12 +149,12 @@ impl Item {
 }
 
 impl Stored {
-    /// The entry of a sent key that is final, if its retention may begin after its segment's end. Its client
+    /// The entry of a key that is final, if its retention may begin after its segment's end. Its client
     /// may repeat the request until the deadline.
     pub(super) fn early_final(&self) -> Option<&Entry> {
         let Item::Entry(entry, _) = &self.item else { return None };
-        let is_early = entry.kept_since.is_some() || entry.deadline > self.written + LONGEST_TRY;
-        (is_early && entry.key.from.is_none() && entry.stage != Stage::Open).then_some(entry)
+        let is_far = entry.key.from.is_none() && entry.deadline > self.written + LONGEST_TRY;
+        ((entry.kept_since.is_some() || is_far) && entry.stage != Stage::Open).then_some(entry)
     }
 
     pub(super) fn decode(seq: Seq, mut bytes: Bytes) -> Option<Stored> {

@@ -8,7 +8,7 @@ use tessa_endpoint::IsdAs;
 
 use super::ahead::Ahead;
 use super::disk::{Access, Disk, Stamp, if_found};
-use super::tag::FOLDER as TAG;
+use super::tag::{FOLDER as TAG, Tag};
 use super::{LogError, Seq};
 
 /// Of the folder as a whole. Version 1 had no tag, and its readers do not know the records of version 2.
@@ -142,14 +142,25 @@ impl Head {
 
     /// The record that its tag calls durable, or `None` if the tag is not the one that was set.
     pub fn tagged(&self, disk: &dyn Disk) -> Result<Option<Seq>, LogError> {
-        let (tags, start) = (disk.tags().map_err(disk.failed(TAG))?, format!("{}.", self.id));
-        let own =
-            tags.iter().filter_map(|it| Some((it.text.strip_prefix(&start)?, it.is_original)));
-        Ok(match own.collect::<Vec<_>>()[..] {
+        Ok(match self.own_tags(disk)?[..] {
             [] if !self.is_tagged => Some(0),
-            [(durable, true)] => durable.parse().ok(),
+            [(durable, true)] => durable,
             _ => None,
         })
+    }
+
+    /// The last record that a copy's original is known to have had.
+    pub fn reached(&self, disk: &dyn Disk) -> Result<Seq, LogError> {
+        // A later tag is left from the state over which it was restored.
+        let tagged = self.own_tags(disk)?.into_iter().filter_map(|it| it.0).min();
+        Ok(self.durable.max(tagged.unwrap_or(0)))
+    }
+
+    /// The record that each tag of this log names, and whether that is the very file which was set.
+    fn own_tags(&self, disk: &dyn Disk) -> Result<Vec<(Option<Seq>, bool)>, LogError> {
+        let (tags, start) = (disk.tags().map_err(disk.failed(TAG))?, format!("{}.", self.id));
+        let read = |it: &Tag| Some((it.text.strip_prefix(&start)?.parse().ok(), it.is_original));
+        Ok(tags.iter().filter_map(read).collect())
     }
 
     pub fn write(&self, disk: &dyn Disk) -> Result<(), LogError> {

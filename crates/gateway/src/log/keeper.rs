@@ -239,7 +239,7 @@ impl Keeper {
             // Another member's times must not keep a log crowded.
             let may_wait = entry.key.from.is_none() || is_spared || keep == limits.keep;
             let must_stay =
-                is_open || is_within(keep, since) || may_wait && is_ahead(millis(entry.deadline));
+                is_open || may_wait && (is_within(keep, since) || is_ahead(millis(entry.deadline)));
             if !(must_stay || is_spared && is_young(since)) {
                 match (entry.key.from, millis(entry.deadline)) {
                     (Some(member), time) if is_ahead(time) => {

@@ -59,7 +59,7 @@ use self::keeper::Keeper;
 pub(crate) use self::limits::Shares;
 pub use self::limits::{Limits, NoRoom};
 pub use self::owner::Owner;
-pub use self::place::{Place, announce_leaving, default_folders};
+pub use self::place::{Place, announce_leaving, known_folders};
 use self::recover::{Recovered, recover};
 use self::segment::Scan;
 use self::table::{Known, Table};
@@ -156,6 +156,14 @@ pub enum LogError {
         folder.display(), later.display()
     )]
     Replaced { folder: PathBuf, later: PathBuf },
+    #[error("{} holds no log for --new-id to take; name with --state the folder that has the file `head`", .0.display())]
+    NoCopy(PathBuf),
+    #[error(
+        "the copy in {} lacks the records from number {from} on, which its original had; copy it again, or if \
+         that ran meanwhile and there is no better copy, give --new-id={id}",
+        folder.display()
+    )]
+    CutShort { folder: PathBuf, from: Seq, id: LogId },
     #[error("{} holds a log already; leave --new-log out", .0.display())]
     NotNew(PathBuf),
     #[error(

@@ -113,6 +113,8 @@ impl Place<'_> {
     fn check_first(&self, owner: &Owner) -> Result<(), LogError> {
         if self.is_new {
             return Ok(());
+        } else if self.is_copy {
+            return Err(LogError::NoCopy(self.state.map_or(self.host.join(LOGS), Path::to_owned)));
         }
         if let Some(state) = self.state {
             let absent = |why: &str| LogError::Absent { folder: state.into(), why: why.into() };
@@ -226,8 +228,15 @@ fn names(folder: &dyn Disk) -> Result<Vec<String>, LogError> {
     folder.list().map_err(folder.failed(""))
 }
 
+/// All logs that a host's folder knows of: those in it, and then those that `--state` has named.
+pub fn known_folders(host: &Path) -> Result<Vec<PathBuf>, LogError> {
+    let mut named = Vec::from_iter(elsewhere::logs(host)?.into_iter().map(|(folder, _)| folder));
+    named.sort();
+    Ok([default_folders(host)?, named].concat())
+}
+
 /// The logs in a host's folder, oldest first.
-pub fn default_folders(host: &Path) -> Result<Vec<PathBuf>, LogError> {
+fn default_folders(host: &Path) -> Result<Vec<PathBuf>, LogError> {
     let logs = host.join(LOGS);
     let list = || {
         let mut numbers = Vec::<u32>::new();

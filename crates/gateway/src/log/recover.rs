@@ -124,6 +124,10 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         ..head.clone()
     };
     if setup.new_id {
+        if table.last < head.reached(disk)? && setup.old_id != Some(head.id) {
+            let (folder, from) = (disk.path().to_owned(), table.last + 1);
+            return Err(LogError::CutShort { folder, from, id: head.id });
+        }
         let id = LogId(setup.random[0]);
         tracing::warn!(old = %head.id, new = %id, "the log takes a new id; leave --new-id out at the next start");
         sync_all(disk)?;

@@ -9,7 +9,9 @@ use tessa_clock::Wall;
 use tessa_endpoint::IsdAs;
 use tessa_endpoint::courier::{Answer, Missing};
 
-use super::{Id, Key, MAX_OFFERING, NoOutcome, Record, State, deadline_at, system_time};
+use super::{
+    Arbiter, EVERY_TRY, Id, Key, MAX_OFFERING, NoOutcome, Record, State, deadline_at, system_time,
+};
 use crate::log::{self, Entry, Log, Seq, Stage};
 
 /// A key's last record, and its place in the log.
@@ -55,14 +57,22 @@ impl Book {
             // Forgetting a sender's void makes no later answer wrong, and neither does a key that nobody can name.
             () => SystemTime::UNIX_EPOCH,
         };
-        // Counted from the try's start, since the clock may have been stepped past the deadline meanwhile.
-        let lasts = record.marks.latest - record.time;
+        // A ledger remembers by itself, and an earlier release does not tell its deadline.
+        let is_needed = is_sent_and_final
+            || is_decided
+                && stage != Stage::Open
+                && record.marks.latest != EVERY_TRY
+                && (record.marks.is_operators
+                    || !matches!(record.bound, Some((_, Arbiter::Ledger(_)))));
+        // By its sender's clock at the try's start, which may have been stepped past the deadline since.
+        let began = if record.key.member.is_some() { record.opened } else { record.time };
+        let lasts = record.marks.latest - began;
         self.0.put(Entry {
             key: stored(&record.key),
             member: holder(record),
             deadline: horizon,
             stage,
-            kept_since: (is_sent_and_final && lasts > MAX_OFFERING).then(|| self.0.age() + lasts),
+            kept_since: (is_needed && lasts > MAX_OFFERING).then(|| self.0.age() + lasts),
             record: record.encode(),
         })
     }

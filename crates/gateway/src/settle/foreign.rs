@@ -46,7 +46,8 @@ impl Inquiry {
     pub fn calls(&self) -> Vec<(Address, Question)> {
         let question = self.record.bound.map_or(Question::Describe, |(_, arbiter)| {
             let key = self.record.key.name.to_string();
-            let about = About { arbiter, opened: self.record.opened, deadline: EVERY_TRY, key };
+            let (opened, deadline, until) = (self.record.opened, EVERY_TRY, EVERY_TRY);
+            let about = About { arbiter, opened, deadline, until, key };
             Question::Void { about, fingerprint: None }
         });
         self.record.to.iter().map(|&to| (to, question.clone())).collect()
@@ -56,13 +57,16 @@ impl Inquiry {
     pub fn hear(&mut self, heard: Vec<(Address, Heard)>) -> Option<Told> {
         if let Some((_, ledger)) = self.record.bound.take() {
             let decided = heard.iter().filter_map(|(to, heard)| match heard {
-                Heard::Word(Word::Decided(state)) => Some((*to, *state)),
+                Heard::Word(Word::Decided(state)) => Some((*to, *state, state.reason())),
+                Heard::Word(Word::Settled(state)) => {
+                    Some((*to, *state, Some(super::by_operator_at(*to))))
+                }
                 _ => None,
             });
             let mut record = self.record.clone();
-            match decided.clone().find(|(_, state)| state.is_verdict()) {
-                Some((to, state)) => {
-                    (record.state, record.reason) = (state, state.reason());
+            match decided.clone().find(|(_, state, _)| state.is_verdict()) {
+                Some((to, state, reason)) => {
+                    (record.state, record.reason) = (state, reason);
                     (record.bound, record.answer) = (Some((to, ledger)), self.answer.take());
                 }
                 None if decided.count() == heard.len() => {}

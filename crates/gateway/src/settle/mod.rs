@@ -38,3 +38,7 @@ pub(crate) const SETTLE_WAIT: Duration = Duration::from_secs(5);
 
 const BY_OPERATOR: &str = "the operator has settled it";
 const BY_DELETE: &str = "a DELETE has voided it";
+
+fn by_operator_at(instance: tessa_endpoint::Address) -> String {
+    format!("{instance}: its operator has settled it")
+}

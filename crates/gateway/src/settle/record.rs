@@ -198,6 +198,8 @@ pub(crate) struct Marks {
     pub horizon: Wall,
     /// The operator has said "not sent" up to this deadline.
     pub settled: Wall,
+    /// Receiver: the record's state is the operator's word.
+    pub is_operators: bool,
     /// Sender: the try was open in a backup, so nothing tells where the original log went on to offer it.
     pub is_inherited: bool,
     /// Sender: the operator lets such a try's stored message be sent, if none of its instances has it.

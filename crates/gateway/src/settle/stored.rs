@@ -15,8 +15,8 @@ use tessa_endpoint::{Address, IsdAs};
 use super::plan::Plan;
 use super::{Arbiter, Content, EVERY_TRY, Key, Marks, Record, Route, State};
 
-/// Version 1 has no marks.
-const VERSION: u8 = 2;
+/// Version 1 has no marks, and version 2 lacks the last.
+const VERSION: u8 = 3;
 /// A record may have 60 KiB. Reasons can quote what a peer says, and a message that is resent for a
 /// minute can take very many paths; its networks are all kept even then.
 const MAX_REASON_BYTES: usize = 2 << 10;
@@ -59,16 +59,12 @@ impl Record {
         }
         put_option(&mut out, &self.plan, |out, plan| Plan::put(out, plan));
         put_option(&mut out, &self.answer, |out, answer| answer.write(out));
-        let Marks { latest, horizon, settled, is_inherited, is_released } = self.marks;
+        let Marks { latest, horizon, settled, is_operators, is_inherited, is_released } =
+            self.marks;
         for time in [latest, horizon, settled] {
             out.put_u64(time.0);
         }
-        out.put_u8(match () {
-            () if is_released => 2,
-            // A build that knows only 1 would send it.
-            () if self.is_held() => 3,
-            () => is_inherited.into(),
-        });
+        out.extend([u8::from(is_inherited) + u8::from(is_released), is_operators.into()]);
         if !self.added().is_empty() {
             put_list(&mut out, self.added(), put_address);
         }
@@ -100,7 +96,16 @@ impl Record {
             answer: option(bytes, Answer::read)?.map(Arc::new),
             marks: Marks::default(),
         };
-        record.marks = if version == 1 { record.marks_of_version_1() } else { marks(bytes)? };
+        if version > 1 {
+            record.marks = marks(bytes)?;
+        }
+        record.marks.is_operators = match version {
+            1 | 2 => record.reason.as_deref() == Some("the operator has settled it"),
+            _ => flag(bytes)?,
+        };
+        if version == 1 {
+            record.marks = record.marks_of_version_1();
+        }
         if version > 1 && !bytes.is_empty() {
             record.plan.as_mut()?.added = list(bytes, address).filter(|it| !it.is_empty())?;
         }
@@ -109,7 +114,7 @@ impl Record {
 
     /// Any try that was over before this one began may have been forgotten.
     fn marks_of_version_1(&self) -> Marks {
-        let is_settled = self.reason.as_deref() == Some(super::BY_OPERATOR);
+        let is_settled = self.marks.is_operators;
         Marks {
             latest: match self.key.member {
                 // It may be a round, which any other can follow.
@@ -119,7 +124,7 @@ impl Record {
             },
             horizon: self.time.min(Wall(self.deadline.0.saturating_sub(1))),
             settled: if is_settled && self.state == State::Void { self.deadline } else { Wall(0) },
-            ..Marks::default()
+            ..self.marks
         }
     }
 }
@@ -127,7 +132,8 @@ impl Record {
 fn marks(bytes: &mut &[u8]) -> Option<Marks> {
     let (latest, horizon, settled) = (wall(bytes)?, wall(bytes)?, wall(bytes)?);
     let origin = bytes.try_get_u8().ok().filter(|&it| it <= 3)?;
-    Some(Marks { latest, horizon, settled, is_inherited: origin > 0, is_released: origin == 2 })
+    let (is_inherited, is_released) = (origin > 0, origin == 2);
+    Some(Marks { latest, horizon, settled, is_operators: false, is_inherited, is_released })
 }
 
 pub(super) fn flag(bytes: &mut &[u8]) -> Option<bool> {

@@ -24,10 +24,9 @@ const MAX_NETWORKS: usize = (MAX_ANSWERED_REPLY - 7) / 8;
 pub(crate) enum Question {
     /// Who decides the keys that come here?
     Describe,
-    /// Take this try. The call's body is the message, and `kind` its type. If it is a round of a stored message,
-    /// that is offered `until` a later deadline than the round's. If it is `named`, that has the name, and the instance
-    /// as the name lists it.
-    Offer { about: About, kind: String, is_bulk: bool, until: Wall, named: Option<(Name, Address)> },
+    /// Take this try. The call's body is the message, and `kind` its type. If it is `named`, that has the name, and the
+    /// instance as the name lists it.
+    Offer { about: About, kind: String, is_bulk: bool, named: Option<(Name, Address)> },
     /// Take no try up to this one. The fingerprint is missing if the caller's log never had the key.
     Void { about: About, fingerprint: Option<Fingerprint> },
 }
@@ -39,6 +38,8 @@ pub(crate) struct About {
     pub arbiter: Arbiter,
     pub opened: Wall,
     pub deadline: Wall,
+    /// The client's, which is later if this is a round of a stored message.
+    pub until: Wall,
     pub key: String,
 }
 
@@ -47,8 +48,8 @@ pub(crate) struct About {
 pub(crate) enum Word {
     /// The arbiter's record: a verdict, or a void that covers the try.
     Decided(State),
-    /// A void that the receiver's operator has made, after which no round may follow.
-    Settled,
+    /// The word of the receiver's operator. No round may follow such a void.
+    Settled(State),
     /// The reply to a void: the try is void, but the key has had a later one.
     Overtaken,
     /// The application may have it, and has not said.
@@ -114,11 +115,11 @@ impl Question {
         };
         match self {
             Question::Describe => out.extend([VERSION, 0]),
-            Question::Offer { about, kind, is_bulk, until, named } => {
+            Question::Offer { about, kind, is_bulk, named } => {
                 begin(1, about);
                 put_text(&mut out, kind);
                 out.put_u8((*is_bulk).into());
-                out.put_u64(until.0);
+                out.put_u64(about.until.0);
                 put_option(&mut out, named, |out, (name, instance)| {
                     put_text(out, &name.to_string());
                     put_address(out, instance);
@@ -127,6 +128,7 @@ impl Question {
             Question::Void { about, fingerprint } => {
                 begin(2, about);
                 put_option(&mut out, fingerprint, |out, it| out.put_slice(it));
+                out.put_u64(about.until.0);
             }
         }
         out.into()
@@ -138,7 +140,12 @@ impl Question {
         let about = |bytes: &mut &[u8]| {
             let (arbiter, opened, deadline) = (arbiter(bytes)?, wall(bytes)?, wall(bytes)?);
             let key = text(bytes).filter(|key| is_header_value(key))?.to_owned();
-            Some(About { arbiter, opened, deadline, key })
+            Some(About { arbiter, opened, deadline, until: deadline, key })
+        };
+        // An earlier release does not say whether rounds will follow.
+        let with_until = |about: About, bytes: &mut &[u8]| About {
+            until: wall(bytes).unwrap_or(EVERY_TRY).max(about.deadline),
+            ..about
         };
         match array(bytes)? {
             [VERSION, 0] => Some(Question::Describe),
@@ -148,14 +155,13 @@ impl Question {
                 Some(Question::Offer {
                     kind: text(bytes).filter(|it| it.is_empty() || is_header_value(it))?.to_owned(),
                     is_bulk: bytes.try_get_u8().ok()? != 0,
-                    // An earlier release does not say whether rounds will follow.
-                    until: wall(bytes).unwrap_or(EVERY_TRY).max(about.deadline),
+                    about: with_until(about, bytes),
                     named: if bytes.is_empty() { None } else { option(bytes, named)? },
-                    about,
                 })
             }
             [VERSION, 2] => {
-                Some(Question::Void { about: about(bytes)?, fingerprint: option(bytes, array)? })
+                let (about, fingerprint) = (about(bytes)?, option(bytes, array)?);
+                Some(Question::Void { about: with_until(about, bytes), fingerprint })
             }
             _ => None,
         }
@@ -173,9 +179,13 @@ impl Word {
                 let networks = if networks.len() > MAX_NETWORKS { &[] } else { networks };
                 put_networks(&mut out, networks);
             }
-            Word::Settled | Word::Overtaken => {
+            Word::Settled(state) => {
+                out = Word::Decided(state).to_bytes(networks);
+                out.put_u8(1);
+            }
+            Word::Overtaken => {
                 out = Word::Decided(State::Void).to_bytes(networks);
-                out.put_u8(if self == Word::Settled { 1 } else { 2 });
+                out.put_u8(2);
             }
             Word::Open => out.put_u8(2),
             Word::Forgotten => out.put_u8(3),
@@ -197,7 +207,7 @@ impl Word {
                 let state = state(bytes).filter(|it| it.is_verdict() || *it == State::Void)?;
                 let networks = networks(bytes)?;
                 let word = match (state, bytes.first()) {
-                    (State::Void, Some(1)) => Word::Settled,
+                    (_, Some(1)) => Word::Settled(state),
                     (State::Void, Some(2)) => Word::Overtaken,
                     _ => Word::Decided(state),
                 };
@@ -233,8 +243,8 @@ mod tests {
     use super::*;
 
     fn about(key: &str) -> About {
-        let (opened, deadline) = (Wall(1), Wall(2));
-        About { arbiter: Arbiter::Ledger([7; 16]), opened, deadline, key: key.to_owned() }
+        let (opened, deadline, until) = (Wall(1), Wall(2), Wall(3));
+        About { arbiter: Arbiter::Ledger([7; 16]), opened, deadline, until, key: key.to_owned() }
     }
 
     #[test]
@@ -243,10 +253,9 @@ mod tests {
         let bytes = |text: &str| hex::decode(text.replace(' ', "")).unwrap();
         let named = "000a 6140 42414e4b44454646 0001000000000002 04 0a000007 0003 0004";
         let offer = |until, named| Question::Offer {
-            about: about("k"),
+            about: About { until: Wall(until), ..about("k") },
             kind: "t".into(),
             is_bulk: true,
-            until: Wall(until),
             named,
         };
         for (question, text) in [
@@ -259,10 +268,13 @@ mod tests {
                 ),
                 format!("0201{about_k}000174 01 0000000000000003 01 {named}"),
             ),
-            (Question::Void { about: about("k"), fingerprint: None }, format!("0202{about_k}00")),
+            (
+                Question::Void { about: about("k"), fingerprint: None },
+                format!("0202{about_k}00 0000000000000003"),
+            ),
             (
                 Question::Void { about: about("k"), fingerprint: Some([0x11; 32]) },
-                format!("0202{about_k}01{}", "11".repeat(32)),
+                format!("0202{about_k}01{} 0000000000000003", "11".repeat(32)),
             ),
         ] {
             assert_eq!(question.to_bytes(), bytes(&text));
@@ -277,7 +289,8 @@ mod tests {
             (Word::Decided(State::Acknowledged), "01 05 0000 0000"),
             (Word::Decided(State::Rejected(409)), "01 06 0199 0000"),
             (Word::Decided(State::Conflict), "01 07 01a6 0000"),
-            (Word::Settled, "01 04 0000 0000 01"),
+            (Word::Settled(State::Void), "01 04 0000 0000 01"),
+            (Word::Settled(State::Rejected(422)), "01 06 01a6 0000 01"),
             (Word::Overtaken, "01 04 0000 0000 02"),
             (Word::Open, "02"),
             (Word::Taken, "06"),
@@ -301,7 +314,6 @@ mod tests {
                 about: about(key),
                 kind: String::new(),
                 is_bulk: false,
-                until: Wall(2),
                 named: None,
             }
             .to_bytes();

@@ -15,7 +15,7 @@ use tessa_clock::Wall;
 use super::copy::Copy;
 use super::mark::{Mark, MarkFile};
 use super::*;
-use crate::log::{self, Entry, Log, Now, Setup, Writer, sim::SimDisk};
+use crate::log::{self, Entry, Folder, Log, Now, Setup, Writer, sim::SimDisk};
 use crate::settle::{Content, Key, Record, State};
 
 /// A log, and how many payments it has.
@@ -243,8 +243,9 @@ fn a_try_is_printed_once_and_copied_again_if_it_settles_late() {
     rig.payer.commit(Duration::from_secs(4));
 
     let [mut tries, mut refusals] = [Vec::new(), Vec::new()];
-    print_tries(folder.path(), &mut tries).unwrap();
-    print_refusals(folder.path(), &mut refusals).unwrap();
+    let logs = || vec![History::of_folder(Folder::unlocked(folder.path()).unwrap()).unwrap()];
+    print_tries(logs(), &mut tries).unwrap();
+    print_refusals(logs(), &mut refusals).unwrap();
     let tries = String::from_utf8(tries).unwrap();
     assert_eq!(column(&tries, "key"), ["late", "never"]);
     assert_eq!(column(&tries, "outcome"), ["acknowledged", "unknown"]);

@@ -3,6 +3,8 @@
 
 use std::os::unix::fs::MetadataExt;
 
+use std::path::Path;
+
 use super::*;
 
 fn text(path: &Path) -> String {

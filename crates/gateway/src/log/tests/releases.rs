@@ -35,7 +35,8 @@ async fn upgrade(name: &str, host: &TempDir, port: u16) -> (Rig, Vec<Record>) {
     assert_eq!((rig.log.id(), rig.log.inherited()), (head.id, 0));
     assert_eq!(Head::read(rig.log.disk()).unwrap().unwrap().version, 2);
     let mut tries = Vec::new();
-    print_tries(&to, &mut tries).unwrap();
+    print_tries(vec![History::of_folder(Folder::unlocked(&to).unwrap()).unwrap()], &mut tries)
+        .unwrap();
     assert_eq!(
         String::from_utf8(tries).unwrap(),
         fs::read_to_string(from.join("tries.jsonl")).unwrap()

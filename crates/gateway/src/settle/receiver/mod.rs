@@ -31,7 +31,7 @@ use super::agenda::Agenda;
 use super::book::Last;
 use super::census::{Census, Mark};
 use super::wire::{Enclosed, Why, Word};
-use super::{Arbiter, Book, Id, Key, Machine, NoOutcome, Record, Ruling, State};
+use super::{Arbiter, Book, EVERY_TRY, Id, Key, Machine, Marks, NoOutcome, Record, Ruling, State};
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
 
@@ -73,6 +73,8 @@ pub(crate) struct Receiver<C: Caller> {
     last_job: JobId,
     /// The keys that wait for the operator.
     unanswered: Census,
+    /// So do these, which it handed to a ledger that it no longer has. Their senders ask again after each start.
+    orphans: HashMap<Key, Mark>,
     lacks_ledger: bool,
     /// For POSTs, and for DELETEs.
     slots: [Slots; 2],
@@ -110,6 +112,7 @@ impl<C: Caller> Receiver<C> {
             busy: HashMap::new(),
             last_job: 0,
             unanswered,
+            orphans: HashMap::new(),
             lacks_ledger: false,
             slots: MAX_REQUESTS.map(Slots::new),
             fills_at: None,
@@ -138,7 +141,10 @@ impl<C: Caller> Receiver<C> {
     /// Ends a key with the operator's word, which holds once the record is durable.
     pub fn settle(&mut self, key: &Key, ruling: Ruling) -> Result<(Record, Seq), NoOutcome> {
         let last = self.book.get(key).map_err(NoOutcome::NoRoom)?;
-        let (mut record, seq) = last.ok_or(NoOutcome::NoRecord)?;
+        let Some((mut record, seq)) = last else {
+            self.orphans.remove(key);
+            return Err(NoOutcome::NoRecord);
+        };
         if self.busy.contains_key(&(key.clone(), false)) {
             return Err(NoOutcome::NotOpen("its POST is still running".to_owned()));
         }
@@ -148,19 +154,19 @@ impl<C: Caller> Receiver<C> {
             return record.repeats(state).map(|()| (record, seq));
         }
         // Once the application is known to keep none, nobody else can.
-        if matches!(record.bound, Some((_, Arbiter::Ledger(_))))
-            && !matches!(self.arbiter, Some(Arbiter::Log(_)))
-        {
+        if rules::is_of_ledger(&record) && !matches!(self.arbiter, Some(Arbiter::Log(_))) {
             return Err(NoOutcome::NotOpen("only the application's ledger decides it".to_owned()));
         }
         if may_return && state != State::Void {
             return Err(NoOutcome::NotOpen("the application has not taken it".to_owned()));
         }
         record.is_meant_by(ruling)?;
+        self.orphans.remove(key);
         if rules::stage_at_rest(&record) == Stage::Open {
             self.unanswered.remove(Mark::of(&record));
         }
         (record.state, record.reason) = (state, Some(super::BY_OPERATOR.to_owned()));
+        record.marks.is_operators = true;
         if state == State::Void {
             record.voided = record.marks.latest.max(record.deadline);
             record.marks.settled = record.voided;
@@ -172,6 +178,7 @@ impl<C: Caller> Receiver<C> {
     /// The keys that the application may have, and has not decided.
     pub fn open_keys(&self, now: Now) -> Census {
         let mut open = self.unanswered.clone();
+        self.orphans.values().for_each(|&mark| open.add(mark));
         self.jobs.values().filter_map(|job| job.mark(now)).for_each(|mark| open.add(mark));
         open
     }
@@ -197,6 +204,7 @@ impl<C: Caller> Receiver<C> {
             || is_void && request.arbiter == Arbiter::Log(self.book.id())
             || request.key.is_plain() && self.arbiter.is_some();
         if !is_ours {
+            self.note_orphan(&request);
             if let Some((last, state)) = self.decided_under_former_id(&request) {
                 return self.reply_from(last, &request, caller, state);
             }
@@ -215,7 +223,8 @@ impl<C: Caller> Receiver<C> {
             let gone = job.park(request, caller, now.mono);
             return gone.into_iter().for_each(|caller| self.reply(caller, Word::Open));
         }
-        if last.as_ref().is_some_and(|it| request.is_held_by(it)) {
+        if let Some(held) = last.as_ref().filter(|it| request.is_held_by(it)) {
+            self.learn_until(held, &request);
             return self.reply(caller, Word::Open);
         }
         // Only now, since what was decided while the name led here stays true.
@@ -235,6 +244,31 @@ impl<C: Caller> Receiver<C> {
         self.reply_from((record, seq), &request, caller, State::Void);
     }
 
+    /// A sender that has upgraded since its offer tells how far the operator's "not sent" must reach, and no further.
+    fn learn_until(&self, held: &Record, request: &Request) {
+        if held.marks.latest == EVERY_TRY
+            && request.until != EVERY_TRY
+            && request.is_of_try(held)
+            && rules::is_of_log(held)
+        {
+            let marks = Marks { latest: request.until, ..held.marks };
+            self.book.put(&Record { marks, ..held.clone() }, Stage::Open);
+        }
+    }
+
+    /// Counts a key whose sender still asks for the ledger that this gateway was once said to have.
+    fn note_orphan(&mut self, request: &Request) {
+        if request.is_for_ledger()
+            && matches!(self.arbiter, Some(Arbiter::Log(_)))
+            && let Ok(last) = self.book.get(&request.key)
+        {
+            match last.filter(|(it, _)| it.state == State::Handed && rules::is_of_ledger(it)) {
+                Some((record, _)) => self.orphans.insert(record.key.clone(), Mark::of(&record)),
+                None => self.orphans.remove(&request.key),
+            };
+        }
+    }
+
     /// A verdict stays true in a copy of the log that recorded it, and so does the operator's word for one try.
     fn decided_under_former_id(&self, request: &Request) -> Option<(Last, State)> {
         let last = self.book.get(&request.key).ok()??;
@@ -246,8 +280,7 @@ impl<C: Caller> Receiver<C> {
             state => state != State::Conflict,
         };
         let is_named = record.bound.is_some_and(|(_, arbiter)| arbiter == request.arbiter);
-        let is_ours =
-            rules::is_of_log(record) || record.reason.as_deref() == Some(super::BY_OPERATOR);
+        let is_ours = rules::is_of_log(record) || record.marks.is_operators;
         (holds && is_named && is_ours).then_some((last, state))
     }
 
@@ -298,10 +331,13 @@ impl<C: Caller> Receiver<C> {
         let networks = record.route.filter(|_| is_wanted).unwrap_or_default().networks().to_vec();
         // Another message under the same key does not get this one's answer.
         let answer = record.answer.filter(|_| state.agrees_with(record.state));
-        let is_settled = state == State::Void && request.deadline <= record.marks.settled;
+        let is_settled = match state {
+            State::Void => request.deadline <= record.marks.settled,
+            _ => state == record.state && record.marks.is_operators,
+        };
         let is_overtaken = request.message.is_none() && request.deadline < record.deadline;
         let word = match state {
-            _ if is_settled => Word::Settled,
+            _ if is_settled => Word::Settled(state),
             State::Void if is_overtaken => Word::Overtaken,
             _ => Word::Decided(state),
         };

@@ -20,6 +20,8 @@ pub(crate) struct Request {
     pub arbiter: Arbiter,
     pub opened: Wall,
     pub deadline: Wall,
+    /// That of the whole try, of which this may be a round.
+    pub until: Wall,
     /// An answer that is given by then reaches the caller.
     pub answer_by: Mono,
     pub fingerprint: Option<Fingerprint>,
@@ -34,8 +36,6 @@ pub(crate) struct Offered {
     pub content: Content,
     pub route: Route,
     pub is_bulk: bool,
-    /// The deadline of the whole try, of which this may be a round.
-    pub until: Wall,
     /// Why the name that it was sent to is not known to lead here.
     pub stray: Option<String>,
 }
@@ -77,8 +77,7 @@ impl Request {
 
     /// Whether the application may have the key, and no ledger would know a repeat.
     pub(super) fn is_held_by(&self, last: &Record) -> bool {
-        let is_of_ledger = matches!(last.bound, Some((_, Arbiter::Ledger(_))));
-        last.state == State::Handed && !(self.is_for_ledger() && is_of_ledger)
+        last.state == State::Handed && !(self.is_for_ledger() && is_of_ledger(last))
     }
 
     /// The answer that the key's `last` record gives for good, if any.
@@ -131,7 +130,8 @@ impl Request {
             plan: None,
             answer: None,
             marks: Marks {
-                latest: self.message.as_ref().map_or(self.deadline, |it| it.until),
+                latest: self.until,
+                is_operators: false,
                 ..last.map(|it| it.marks).unwrap_or_default()
             },
         }
@@ -170,6 +170,10 @@ impl Answer {
 /// Whether the log was the arbiter of this record. That holds also once the application has a ledger.
 pub(super) fn is_of_log(record: &Record) -> bool {
     matches!(record.bound, Some((_, Arbiter::Log(_))))
+}
+
+pub(super) fn is_of_ledger(record: &Record) -> bool {
+    matches!(record.bound, Some((_, Arbiter::Ledger(_))))
 }
 
 /// The stage of a record that is written once the application is no longer being asked. Only where the log

@@ -431,7 +431,7 @@ impl Attempt {
                     _ => return Some(Step::Wait(Some(self.ends))),
                 };
                 message.offers -= 1;
-                let (about, until) = (about(record, arbiter), record.deadline.max(record.round()));
+                let about = about(record, arbiter);
                 let named = name.clone().map(|name| (name, to));
                 match arbiter {
                     // A stop waits for this one, since nobody could be asked afterwards.
@@ -441,7 +441,7 @@ impl Attempt {
                     ),
                     _ => (
                         self.ends,
-                        Sent::Call(Question::Offer { about, kind, is_bulk, until, named }, body),
+                        Sent::Call(Question::Offer { about, kind, is_bulk, named }, body),
                     ),
                 }
             }
@@ -531,14 +531,14 @@ impl Attempt {
         let (why, may_pass, may_have_acted) = match heard {
             Heard::Word(
                 Word::Decided(State::Void | State::Conflict)
-                | Word::Settled
+                | Word::Settled(State::Void)
                 | Word::Overtaken
                 | Word::Arbiter(Arbiter::Nobody),
             ) if record.marks.is_inherited => ("it has no verdict".to_owned(), false, false),
-            Heard::Word(Word::Decided(state)) if !is_describe => return Some(state),
-            Heard::Word(Word::Settled | Word::Overtaken) if !is_describe => {
-                return Some(State::Void);
+            Heard::Word(Word::Decided(state) | Word::Settled(state)) if !is_describe => {
+                return Some(state);
             }
+            Heard::Word(Word::Overtaken) if !is_describe => return Some(State::Void),
             Heard::Word(Word::Arbiter(arbiter)) => {
                 self.instances.learn(to, arbiter);
                 if is_describe {
@@ -559,7 +559,7 @@ impl Attempt {
             Heard::Word(Word::Forgotten) => {
                 ("its log has forgotten so far back".into(), false, true)
             }
-            Heard::Word(Word::Open | Word::Settled | Word::Overtaken | Word::Decided(_)) => {
+            Heard::Word(Word::Open | Word::Settled(_) | Word::Overtaken | Word::Decided(_)) => {
                 // A log never hands a message over twice.
                 ("its application has given no final answer".to_owned(), offer.is_none(), true)
             }
@@ -589,5 +589,6 @@ impl Attempt {
 
 pub(super) fn about(record: &Record, arbiter: Arbiter) -> About {
     let (opened, deadline) = (record.opened, record.round());
-    About { arbiter, opened, deadline, key: record.key.name.to_string() }
+    let until = record.deadline.max(deadline);
+    About { arbiter, opened, deadline, until, key: record.key.name.to_string() }
 }

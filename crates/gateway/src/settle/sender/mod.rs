@@ -191,7 +191,7 @@ impl<W> Sender<W> {
             payment.short_rounds +=
                 u32::from(is_unanswered && call.deadline <= now.mono + MAX_LATENESS);
         }
-        let is_settled = matches!(heard, Heard::Word(Word::Settled));
+        let is_settled = matches!(heard, Heard::Word(Word::Settled(_)));
         if let Some(payment) = self.payments.get_mut(&call.key)
             && let Some(attempt) = &mut payment.attempt
             && let Some(state) = attempt.hear(&payment.record, call.id, heard, &route)

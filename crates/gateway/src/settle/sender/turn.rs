@@ -340,7 +340,7 @@ impl<W> Shared<W> {
             State::Void if payment.record.voided == EVERY_TRY => {
                 Some(crate::settle::BY_DELETE.to_owned())
             }
-            State::Void if is_settled => Some(format!("{by}: its operator has settled it")),
+            _ if is_settled => Some(crate::settle::by_operator_at(by)),
             State::Void => Some(format!("{by}: it was voided there before it was taken")),
             _ => state.reason(),
         };

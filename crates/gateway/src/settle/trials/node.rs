@@ -19,6 +19,8 @@ pub struct Node<M> {
     pub is_restored: bool,
     /// How long its log keeps a final key.
     pub keep: Duration,
+    /// Whether it is too crowded to keep a received one until a far deadline.
+    pub is_crowded: bool,
     /// What its wall clock shows at the start of the trial.
     pub epoch: Wall,
     /// Until then its disk does not answer.
@@ -46,6 +48,7 @@ impl<M> Node<M> {
             backup: None,
             is_restored: false,
             keep,
+            is_crowded: false,
             epoch: EPOCH,
             hangs_until: Mono::default(),
             run: 0,
@@ -68,7 +71,8 @@ impl<M> Node<M> {
         mono: Mono,
         machine: impl FnOnce(Book, Address, Now) -> Result<M, String>,
     ) -> Result<(), String> {
-        let limits = Limits { keep: self.keep, keep_at_least: self.keep, ..Limits::tiny() };
+        let kept = if self.is_crowded { 0 } else { Limits::tiny().kept };
+        let limits = Limits { keep: self.keep, keep_at_least: self.keep, kept, ..Limits::tiny() };
         let setup = Setup {
             limits,
             new_id: self.is_restored,

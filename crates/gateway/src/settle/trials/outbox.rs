@@ -63,6 +63,12 @@ impl World {
         world
     }
 
+    pub fn crowded(mut self) -> World {
+        (self.receivers[0].is_crowded, self.receivers[0].process) = (true, None);
+        self.start(2).unwrap();
+        self
+    }
+
     pub fn store(&mut self, keys: Range<usize>, time: Duration, is_bulk: bool) {
         let (deadline, to) = (self.senders[0].now(self.now).wall + time, self.receivers[0].address);
         for key in keys {
@@ -129,7 +135,7 @@ fn an_outage_costs_a_few_calls_and_no_record_and_its_end_brings_no_storm() {
 /// The receiver forgets the first, which is in doubt. The sender forgets the second, which the third follows.
 #[test]
 fn what_either_log_forgets_in_a_long_outage_is_neither_booked_again_nor_waited_for() {
-    let mut world = World::calm(10, |_, _| 0.5);
+    let mut world = World::calm(10, |_, _| 0.5).crowded();
     world.store(1..2, 10 * SECOND, false);
     world.run_for(2 * SECOND);
     world.store(0..1, WEEK, false);
@@ -369,4 +375,21 @@ fn the_void_of_an_earlier_try_ends_no_stored_message() {
         world.run_for(20 * SECOND);
         assert_eq!(world.count(0..1, State::Acknowledged), 1, "{keeps_log}");
     }
+}
+
+#[test]
+fn a_receiver_remembers_a_key_until_its_deadline_for_another_gateway_that_has_stored_it() {
+    let mut world = World::calm(10, |_, _| 0.01);
+    let (to, deadline) =
+        (vec![world.receivers[0].address], world.senders[0].now(world.now).wall + 3 * HOUR);
+    world.store(0..1, 3 * HOUR, false);
+    world.run_for(2 * HOUR);
+    world.clients.insert((0, 1), Client { to, storing: vec![deadline], ..Client::default() });
+    world.request((0, 1), Asked::Post(Some(deadline)), SECOND);
+    world.run_for(10 * SECOND);
+    let booked = [0, 1].map(|at| world.books.look_up((0, at)));
+    assert_eq!(booked, [State::Acknowledged, State::Void]);
+    world.run_for(3 * HOUR);
+    let book = Book(world.receivers[0].process.as_ref().unwrap().log.clone());
+    assert_eq!(book.get(&Key::received(world.senders[0].address.isd_as, "0")), Ok(None));
 }

@@ -39,6 +39,7 @@ fn all_are_acknowledged(workers: usize, service: Duration, timeout: Duration) {
             deadline: start.wall,
             answer_by: start.mono + timeout,
             fingerprint: None,
+            until: start.wall,
             message: Some(Offered {
                 stray: None,
                 kind,
@@ -46,7 +47,6 @@ fn all_are_acknowledged(workers: usize, service: Duration, timeout: Duration) {
                 content: Content::of("", b""),
                 route,
                 is_bulk: false,
-                until: start.wall,
             }),
         };
         node.process.as_mut().unwrap().machine.call(request, CallId(n), start);

@@ -29,15 +29,8 @@ fn set_up() -> (Node<Receiver<CallId>>, [Request; 2]) {
         deadline: start.wall + second,
         answer_by: start.mono + second,
         fingerprint: Some(content.fingerprint),
-        message: Some(Offered {
-            stray: None,
-            kind,
-            body,
-            content,
-            route,
-            is_bulk: false,
-            until: start.wall + second,
-        }),
+        until: start.wall + second,
+        message: Some(Offered { stray: None, kind, body, content, route, is_bulk: false }),
     };
     let void = Request { deadline: EVERY_TRY, fingerprint: None, message: None, ..offer.clone() };
     (node, [offer, void])

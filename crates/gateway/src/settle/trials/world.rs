@@ -372,24 +372,26 @@ impl World {
         let (about, fingerprint, message) = match Question::parse(&question.to_bytes()).unwrap() {
             Question::Describe => return self.reply(id, process.machine.describe()),
             Question::Void { about, fingerprint } => (about, fingerprint, None),
-            Question::Offer { about, kind, is_bulk, until, .. } => {
+            Question::Offer { about, kind, is_bulk, .. } => {
                 let content = Content::of(&kind, &body);
-                let message = Offered {
-                    kind,
-                    body,
-                    content,
-                    route: Route::default(),
-                    is_bulk,
-                    until,
-                    stray: None,
-                };
+                let message =
+                    Offered { kind, body, content, route: Route::default(), is_bulk, stray: None };
                 (about, Some(content.fingerprint), Some(message))
             }
         };
         let (key, arbiter) = (Key::received(from.isd_as, &about.key), about.arbiter);
-        let (opened, deadline) = (about.opened, about.deadline);
-        let request =
-            Request { from, key, arbiter, opened, deadline, answer_by, fingerprint, message };
+        let (opened, deadline, until) = (about.opened, about.deadline, about.until);
+        let request = Request {
+            from,
+            key,
+            arbiter,
+            opened,
+            deadline,
+            until,
+            answer_by,
+            fingerprint,
+            message,
+        };
         self.receive(at, |receiver, now| receiver.call(request, id, now));
     }
 

@@ -1,13 +1,13 @@
 //! `tessa gateway audit`, `settle` and `resend`.
 
 use std::io::{self, BufWriter, ErrorKind, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use tessa_endpoint::IsdAs;
 use tessa_gateway::audit::{AuditError, print_refusals, print_tries};
-use tessa_gateway::log::default_folders;
+use tessa_gateway::log::{Folder, History, LogError, known_folders};
 use tessa_gateway::{Site, resend_held, settle_key};
 
 use super::tls::identity;
@@ -29,7 +29,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Audit {
-    /// Print each log in this member's folder.
+    /// Print each log in this host's folder, and each that --state has named there.
     #[arg(long, value_name = "NETDIR", required_unless_present = "state")]
     net: Option<PathBuf>,
     /// Print the log in this folder instead.
@@ -100,17 +100,36 @@ pub fn run(command: Command) -> Result<ExitCode> {
 }
 
 fn audit(Audit { net, state, refused }: Audit) -> Result<()> {
-    let net = net.unwrap_or_default();
-    let folders = state.map_or_else(|| default_folders(&net), |state| Ok(vec![state]))?;
-    ensure!(!folders.is_empty(), "{} holds no gateway's log; name one with --state", net.display());
+    let logs = match state {
+        Some(state) => vec![History::of_folder(Folder::unlocked(&state)?)?],
+        None => logs_of(&net.unwrap_or_default())?,
+    };
     let mut out = BufWriter::new(tessa_ops::stdout());
     let print = if refused { print_refusals } else { print_tries };
-    let printed = folders.iter().try_for_each(|folder| print(folder, &mut out));
-    match printed.and(out.flush().map_err(AuditError::Io)) {
+    match print(logs, &mut out).and(out.flush().map_err(AuditError::Io)) {
         // The reader may want only the start.
         Err(AuditError::Io(error)) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         printed => Ok(printed?),
     }
+}
+
+/// A note outlasts a log that was deleted on purpose, so one that is not there is only named.
+fn logs_of(host: &Path) -> Result<Vec<History>> {
+    let mut logs = Vec::new();
+    for folder in known_folders(host)? {
+        match folder.exists().then(|| Folder::unlocked(&folder).and_then(History::of_folder)) {
+            None | Some(Err(LogError::NoLog(_))) => {
+                let (folder, mut err) = (folder.display(), io::stderr());
+                writeln!(
+                    err,
+                    "tessa: the log in {folder} is not there, so its lines are left out"
+                )?;
+            }
+            Some(log) => logs.push(log?),
+        }
+    }
+    ensure!(!logs.is_empty(), "{} holds no gateway's log; name one with --state", host.display());
+    Ok(logs)
 }
 
 impl Access {
