@@ -145,7 +145,7 @@ impl Keeper {
             let (limits, table) = (&self.shared.limits, self.shared.table());
             let is_crowded =
                 table.kept.total > limits.kept || table.segments.len() as u64 > MAX_SEGMENTS / 2;
-            let keep = if is_crowded { limits.keep_at_least } else { limits.keep };
+            let keep = limits.keep_if(is_crowded);
             drop(table);
             let floor = Duration::from_secs(if is_crowded { 0 } else { self.head.kept_since });
             if self.shared.age + now.running < next.began.max(floor) + LONGEST_TRY + keep {
@@ -153,7 +153,8 @@ impl Keeper {
             }
             let summary = self.summary([oldest, next])?;
             let mut ahead = self.head.ahead.clone();
-            let Some(mut raised) = self.carry(&summary, [oldest, next], keep, &mut ahead, now)?
+            let Some(mut raised) =
+                self.carry(&summary, [oldest, next], is_crowded, &mut ahead, now)?
             else {
                 break;
             };
@@ -208,11 +209,12 @@ impl Keeper {
         &mut self,
         summary: &Summary,
         [segment, next]: [Header; 2],
-        keep: Duration,
+        is_crowded: bool,
         ahead: &mut Ahead,
         now: Now,
     ) -> Result<Option<Horizons>, LogError> {
         let (shared, limits) = (&self.shared, &self.shared.limits);
+        let keep = limits.keep_if(is_crowded);
         // With half of the room for these, a crowded log writes each record twice at most, on average.
         let spared =
             self.spared.get_or_insert_with(|| shared.table().kept.smallest(limits.kept / 2));
@@ -237,7 +239,7 @@ impl Keeper {
                 stored.early_final().and_then(|it| it.deadline.duration_since(stored.written).ok());
             let since = entry.kept_since.unwrap_or(next.began + left.unwrap_or_default());
             // Another member's times must not keep a log crowded.
-            let may_wait = entry.key.from.is_none() || is_spared || keep == limits.keep;
+            let may_wait = entry.key.from.is_none() || is_spared || !is_crowded;
             let must_stay =
                 is_open || may_wait && (is_within(keep, since) || is_ahead(millis(entry.deadline)));
             if !(must_stay || is_spared && is_young(since)) {

@@ -49,6 +49,12 @@ impl Default for Limits {
     }
 }
 
+impl Limits {
+    pub(super) fn keep_if(&self, is_crowded: bool) -> Duration {
+        if is_crowded { self.keep_at_least } else { self.keep }
+    }
+}
+
 #[cfg(any(test, feature = "testing"))]
 impl Limits {
     /// Ends a segment after a few records.

@@ -93,8 +93,18 @@ impl Request {
             // A ledger's verdicts are only copied here, and it knows which message it decided.
             true if self.is_for_ledger() && !is_of_log(last) => None,
             true => Some(State::Conflict),
-            false => (self.deadline <= last.voided).then_some(State::Void),
+            false => (self.deadline <= self.voided_in(last)).then_some(State::Void),
         }
+    }
+
+    /// How far that record voids the key at the arbiter which this call names. A try that one has voided may have
+    /// gone on to another, so only the operator's word bars an offer whoever decides.
+    fn voided_in(&self, last: &Record) -> Wall {
+        let is_same = last.bound.is_some_and(|(_, its)| its == self.arbiter)
+            || !self.is_for_ledger() && !is_of_ledger(last);
+        let own = if is_same { last.voided } else { Wall(0) };
+        let asks_ledger = self.message.is_none() && self.is_for_ledger();
+        if asks_ledger { own } else { own.max(last.marks.settled) }
     }
 
     /// The record that puts this try into `state`, at the gateway `here`.
@@ -111,7 +121,8 @@ impl Request {
             let is_same_message = self.fingerprint.is_none() || recorded == self.fingerprint;
             last.deadline == self.deadline && is_same_message
         };
-        let (voided, same) = (last.map(|it| it.voided).unwrap_or_default(), last.filter(is_same));
+        let (voided, same) =
+            (last.map(|it| self.voided_in(it)).unwrap_or_default(), last.filter(is_same));
         let route = |it: &Offered| it.route.clone();
         Record {
             key: self.key.clone(),

@@ -142,6 +142,18 @@ impl Instances {
         self.0.iter().find(|it| it.may_serve(doubt)).expect("the bound instance is among them")
     }
 
+    /// Those of the bound member that have named another arbiter. They may since have joined its ledger, or got its log.
+    pub fn strangers(&self, doubt: Doubt) -> impl Iterator<Item = Address> {
+        let others = self.0.iter().filter(move |it| !it.may_serve(doubt)).map(|it| it.address);
+        others.filter(move |it| doubt.is_some_and(|(bound, _)| bound.isd_as == it.isd_as))
+    }
+
+    /// Takes up which of them have last named the `bound` arbiter, to any payment.
+    pub fn find(&mut self, bound: Arbiter, roll: &Roll) {
+        let found = self.0.iter_mut().filter(|it| roll.arbiter_at(it.address) == Some(bound));
+        found.for_each(|it| it.arbiter = Some(bound));
+    }
+
     /// The next that has not been [ruled out](Self::fail).
     pub fn unspent(&self) -> Option<&Instance> {
         self.0.iter().find(|it| !it.is_spent)

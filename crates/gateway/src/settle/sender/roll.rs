@@ -183,17 +183,17 @@ impl Watch {
         if among.len() < 2 || self.calls.insert(id, false).is_some() {
             return;
         }
-        for address in among {
-            let is_to_watch = self.roll.change(address, |it| {
-                if address == to {
-                    it.open_calls += 1;
-                    it.silent_since.get_or_insert(now);
-                }
-                it.named_at = now;
-                it.silent_since.is_some() && !std::mem::replace(&mut it.is_watched, true)
-            });
-            self.timers.extend(is_to_watch.then_some((now + PROBE_AFTER, address)));
-        }
+        self.roll.change(to, |it| it.open_calls += 1);
+        among.for_each(|address| self.name(address, address == to, now));
+    }
+
+    /// A try has a use for the instance. One that `owes` an answer is probed until it gives one.
+    pub fn name(&mut self, address: Address, owes: bool, now: Mono) {
+        let is_to_watch = self.roll.change(address, |it| {
+            (it.silent_since, it.named_at) = (it.silent_since.or(owes.then_some(now)), now);
+            it.silent_since.is_some() && !std::mem::replace(&mut it.is_watched, true)
+        });
+        self.timers.extend(is_to_watch.then_some((now + PROBE_AFTER, address)));
     }
 
     /// Takes the end of any call.

@@ -153,6 +153,12 @@ impl<W> Shared<W> {
                         }
                     });
                 }
+                Step::Move(to) => {
+                    self.put(payment, Stage::Open, |record| (record.to, record.bound) = (to, None));
+                    self.open_tries.remove(payment.mark);
+                    payment.mark.member = Mark::of(&payment.record).member;
+                    self.open_tries.add(payment.mark);
+                }
                 Step::Load => self.actions.push(Action::Load(Arc::clone(&payment.record))),
                 Step::KeepRoute => {
                     let route = attempt.route_to_record(None);
@@ -169,6 +175,9 @@ impl<W> Shared<W> {
                         line.under_way += 1;
                         let call = attempt.void(&payment.record, self.last_call, now.mono);
                         self.place(Box::new(call), attempt, now.mono);
+                        for other in attempt.to_ask_again(&payment.record) {
+                            self.watch.name(other, true, now.mono);
+                        }
                     }
                 }
                 Step::End => {

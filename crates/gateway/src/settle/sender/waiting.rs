@@ -206,6 +206,7 @@ impl<W> Shared<W> {
     pub fn prolong(&mut self, payment: &mut Payment<W>, order: &Order, now: Now) {
         payment.record.awaited().inspect(|first| self.outbox.unfollow(first, &order.key));
         payment.next = None;
+        payment.attempt.iter_mut().for_each(|attempt| attempt.keep_member());
         if payment.attempt.is_none() {
             self.leave_line(payment, Fate::Withdrawn, now);
         }
@@ -219,6 +220,7 @@ impl<W> Shared<W> {
             record.marks.latest = record.marks.latest.max(record.deadline);
             follow_order(record, order);
             follow_move(record, order);
+            record.name = order.name.clone().or(record.name.take());
         });
         old.into_iter().for_each(|place| self.outbox.bodies.free(place, payment.seq));
         self.open_tries.remove(payment.mark);

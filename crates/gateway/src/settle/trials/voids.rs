@@ -205,3 +205,17 @@ fn a_not_sent_that_the_operator_gives_twice_ends_no_later_try() {
         assert!(settle(&mut node, &offer, Some(offer.deadline)));
     }
 }
+
+#[test]
+fn one_arbiters_void_is_not_repeated_as_another_ledgers() {
+    for (mut node, [offer, _]) in [set_up(), set_up_without_ledger()] {
+        let (void, other) = (Request { message: None, ..offer }, ledger_id("other"));
+        let voided = ask(&mut node, &void, Answer::Decided(State::Void, None)).0;
+        assert_eq!(voided, Word::Decided(State::Void));
+        node.process = None;
+        node.start(0, Mono::START, |book, here, _| Receiver::new(book, here, true, Some(other)))
+            .unwrap();
+        let void = Request { arbiter: Arbiter::Ledger(other), ..void };
+        assert_eq!(ask(&mut node, &void, PAID), (ACKNOWLEDGED, true));
+    }
+}
