@@ -75,6 +75,8 @@ pub struct Submission {
     pub protected: bool,
     /// Whether it has [`Priority::Low`](crate::Priority::Low).
     pub yields: bool,
+    /// Whether it has [`Priority::Control`](crate::Priority::Control).
+    pub leads: bool,
     /// Whether it is a call: only an endpoint that answers calls gets it, and its acknowledgement
     /// carries a [`Reply`].
     pub is_call: bool,
@@ -94,6 +96,7 @@ impl Submission {
             reserve: Duration::ZERO,
             protected: false,
             yields: false,
+            leads: false,
             is_call: false,
         }
     }

@@ -1,21 +1,18 @@
 """EP-4: `tessa send` sends files of 150 kB, one at a time, over two idle, sound lines of 1 Mbit/s whose routers report their
-queues. Each needs 1.3 s of one line, and has 5 s. Some end as unknown, or as "too much is waiting".
+queues. Each needs 1.3 s of one line, and has 5 s. All must be acknowledged.
 
 In the control the lines have 10 Mbit/s, and the files are ten times as large.
 """
 
 import os
 
-import pytest
-
 from harness.lab import Network
 from harness.setting import CONTROL, WORK
-from harness.verdict import Fault, fault, held, need
+from harness.verdict import fault, held, need
 
 COMMANDS, FILES, SCALE = 8, 4, 10 if CONTROL else 1
 
 
-@pytest.mark.xfail(raises=Fault, reason="EP-4: its own resends fill the line")
 def test_lone_file_crosses_an_idle_thin_line() -> None:
     network, file, lines = Network(alice_mbit=SCALE), WORK / "file", []
     file.write_bytes(os.urandom(150_000 * SCALE))

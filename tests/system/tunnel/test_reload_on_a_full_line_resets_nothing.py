@@ -7,13 +7,11 @@ import time
 from contextlib import suppress
 from threading import Thread
 
-import pytest
-
 from harness.lab import ALLOW_ALL, Network, avoiding, reload
 from harness.setting import CONTROL, write
 from harness.tcp import dial, echo, echoes, server
 from harness.timing import comes_true
-from harness.verdict import Fault, fault, held, need, unsure
+from harness.verdict import fault, held, need, unsure
 
 COUNT, MBIT = 32, 1
 
@@ -31,7 +29,6 @@ def download(connection, ends):
     ends.append(connection)
 
 
-@pytest.mark.xfail(raises=Fault, strict=False, reason="EP-1: at one reload in three, the statement waits behind data")
 def test_reload_on_a_full_line_resets_nothing() -> None:
     network, reloads = Network(alice_mbit=MBIT), 0
     for turn in range(3):

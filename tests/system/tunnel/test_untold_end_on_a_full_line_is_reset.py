@@ -6,23 +6,18 @@ no data may come through NORTH while a connection is open. Control: the lines ha
 
 import time
 
-import pytest
-
 from harness.commands import run
 from harness.lab import ALICE, ALLOW_ALL, NORTH, Network, reload
 from harness.setting import CONTROL, write
 from harness.tcp import dial, echo, echoes, server
 from harness.timing import Later
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 from .test_reload_on_a_full_line_resets_nothing import download, upload
 
 COUNT, MBIT = 16, 30 if CONTROL else 0.3
 
 
-@pytest.mark.xfail(
-    raises=Fault, strict=False, reason="WS-2: an end that takes frames is not reset, however long untold"
-)
 def test_untold_end_on_a_full_line_is_reset() -> None:
     def through_north():
         return int(run("nft", "list", "table", "ip", "count").split("packets ")[1].split()[0])

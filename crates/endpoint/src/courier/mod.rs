@@ -157,7 +157,7 @@ impl Courier {
         // Only now: a later policy than this is told to all that are being called.
         let marks = shared.policies.marks(twin(to));
         let marks = marks.unwrap_or_else(|| [shared.policies.mark(), Mark::NO_POLICY]);
-        let (protected, yields) = (terms.protected, terms.priority != Priority::Normal);
+        let (protected, yields) = (terms.protected, terms.priority.yields());
         terms.label = Ticket { number, marks, protected, yields }.after(&terms.label);
         let is_bulk = terms.priority == Priority::Bulk;
         let calling = shared.endpoint.call_until_dropped(to, body, terms, astray);

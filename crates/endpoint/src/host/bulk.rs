@@ -14,7 +14,10 @@ use crate::{Address, NotSent};
 /// Whether a message yields to others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Priority {
-    /// It does not.
+    /// It passes the host's other messages to its receiver. That is for the few that steer the rest, and so must not wait
+    /// behind them: a credit, a reset, the statement of a policy.
+    Control,
+    /// It neither passes nor yields.
     #[default]
     Normal,
     /// It leaves after the host's other messages to its receiver, which leave it a sixteenth of the line.
@@ -23,6 +26,12 @@ pub enum Priority {
     /// That keeps the queues short that other messages share with them, on the links and at the receiver.
     /// One whose turn does not come in time is [`NotSent::Busy`].
     Bulk,
+}
+
+impl Priority {
+    pub(crate) fn yields(self) -> bool {
+        matches!(self, Priority::Low | Priority::Bulk)
+    }
 }
 
 pub(super) struct Bulk {

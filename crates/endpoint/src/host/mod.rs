@@ -285,7 +285,7 @@ impl Endpoint {
     }
 
     /// Like [`send_by`](Self::send_by), but no more of it is sent once its name has gone
-    /// [`astray`](crate::Resolver::astray). It is then not sent, or unknown if it has left whole.
+    /// [`astray`](crate::Resolver::astray), or the future is dropped. It is then not sent, or unknown if it has left whole.
     pub async fn send_until(
         &self,
         to: Address,
@@ -350,8 +350,9 @@ impl Endpoint {
         acknowledged: impl FnOnce(&[SharedPath], bool, Reply) -> T,
     ) -> Report<T> {
         let Terms { deadline, leave_by, protected, priority, label, witness } = terms;
-        let (reserve, yields) = (deadline - leave_by, priority != Priority::Normal);
-        let submission = Submission { label, reserve, protected, yields, ..plain };
+        let (reserve, yields, leads) =
+            (deadline - leave_by, priority.yields(), priority == Priority::Control);
+        let submission = Submission { label, reserve, protected, yields, leads, ..plain };
         let (mut paths, mut resent, mut pause) = (Vec::new(), false, BUSY_PAUSE.0);
         // A message that has waited for room needs time for a failover, or it would end in doubt.
         let last_try = leave_by.min(deadline - (deadline.left() / 4).min(Duration::from_secs(1)));

@@ -20,7 +20,7 @@ pub use self::statement::{Mark, Statement};
 use crate::directory::NoPaths;
 use crate::{
     Address, Deadline, Endpoint, EndpointOptions, Host, HostError, NotSent, PeerPolicy, Policy,
-    PolicyError, SendError, Terms,
+    PolicyError, Priority, SendError, Terms,
 };
 
 /// How long one try to state a policy lasts: a lookup, a handshake and a failover.
@@ -146,7 +146,8 @@ impl Policies {
 
     async fn state(&self, by: &Endpoint, peer: Address, asks: bool) -> Result<(), SendError> {
         let body = Statement { asks, ..self.own.borrow().clone() }.to_bytes(self.tag);
-        by.call(peer, body, Terms::by(Deadline::after(TELLING))).await.result.map(drop)
+        let terms = Terms { priority: Priority::Control, ..Terms::by(Deadline::after(TELLING)) };
+        by.call_until_dropped(peer, body, terms, std::future::pending()).await.result.map(drop)
     }
 
     /// Takes a far end's statement. Returns whether its policy now binds what goes there. Ends that are

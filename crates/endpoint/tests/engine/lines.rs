@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tessa_endpoint::sim::{Fault, Line, Make, Pace};
-use tessa_endpoint::{EndpointOptions, MAX_MESSAGE, NotSent};
+use tessa_endpoint::{EndpointOptions, MAX_MESSAGE, NotSent, Policy};
 
 use super::*;
 
@@ -216,6 +216,57 @@ fn the_probes_of_a_trial_leave_thin_lines_to_messages() {
     }
     // The two lines could carry 180 in each of the 30 seconds.
     assert!(probes < 30 * 180 / 4, "{probes} probes");
+}
+
+/// EP-4. One line carries about 105 kB a second.
+#[test]
+fn a_message_does_not_fill_a_thin_line_with_its_own_resends() {
+    for (lines, len) in [(1, 60_000), (2, 60_000), (1, 150_000), (2, 150_000)] {
+        let mut world = reported_lines(lines);
+        for _ in 0..12 {
+            let message = world.send(ALICE, BOB, len);
+            while world.messages[message].settled.is_none() {
+                world.run(ms(1));
+            }
+        }
+        assert_all_delivered(&world, ms(2500));
+        // The first finds out how thin the line is.
+        let repeats: usize = world.messages[2..].iter().map(|it| it.repeats).sum();
+        assert!(repeats < 11 * len / 1400 / 4, "{repeats} repeats of {len} bytes on {lines} lines");
+    }
+}
+
+/// WS-6. The two lines carry about 84 such payments a second.
+#[test]
+fn two_full_lines_carry_more_than_one() {
+    for rate in [60, 76, 90, 125, 160] {
+        let mut world = reported_lines(2);
+        let sent = play(&mut world, 20 * SECOND, |world, tick| {
+            if tick * rate % 1000 < rate {
+                world.send(ALICE, BOB, 2425);
+            }
+        });
+        world.run(6 * SECOND);
+        let carried = sent.filter(|&it| world.messages[it].delay().is_some()).count() / 20;
+        assert!(carried > 55, "{carried} of {rate} a second");
+        assert_none_unknown(&world);
+    }
+}
+
+/// EP-1. A new policy has all that was under way sent again.
+#[test]
+fn a_message_that_leads_passes_a_full_lines_backlog() {
+    for busy_for in [100, 700, 1500, 3000].map(ms) {
+        let mut world = reported_lines(1);
+        (0..128).for_each(|_| _ = world.send_as(ALICE, BOB, 4000, |it| it.timeout = 40 * SECOND));
+        world.run(busy_for);
+        let (policy, now) = (Policy::parse("acl: ['- 9', '+']").unwrap(), world.now);
+        world.host(ALICE).set_policy(0, policy, now);
+        world.run(ms(5));
+        let statement = world.send_as(ALICE, BOB, 100, |it| it.leads = true);
+        world.run(SECOND);
+        assert_eq!(outcome(&world, statement), Outcome::Acknowledged, "after {busy_for:?}");
+    }
 }
 
 #[test]

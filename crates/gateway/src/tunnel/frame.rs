@@ -9,7 +9,7 @@ pub(super) const FAILING: u64 = 1;
 /// The reply to an open whose marks are not those that the serving side holds. It was not taken.
 pub(super) const OTHER_POLICIES: &[u8] = &[1];
 /// The first byte of a [`Kind::Policy`] frame.
-pub(super) const POLICY_TAG: u8 = VERSION << 4 | Kind::Policy as u8;
+pub(super) const POLICY_TAG: u8 = Kind::Policy.tag();
 const HEADER_BYTES: usize = 17;
 
 /// One message of a tunnel.
@@ -43,6 +43,13 @@ pub(super) enum Kind {
     Policy = 7,
 }
 
+impl Kind {
+    /// The first byte of its frames.
+    const fn tag(self) -> u8 {
+        VERSION << 4 | self as u8
+    }
+}
+
 /// Why a message is no frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum BadFrame {
@@ -58,7 +65,13 @@ impl Frame {
     }
 
     pub fn is_data(bytes: &[u8]) -> bool {
-        bytes.first() == Some(&(VERSION << 4 | Kind::Data as u8))
+        bytes.first() == Some(&Kind::Data.tag())
+    }
+
+    /// A ping does not: they never end, and any frame that is taken shows that the other side is there.
+    pub fn passes_data(bytes: &[u8]) -> bool {
+        let kinds = [Kind::Open, Kind::Reset, Kind::Credit, Kind::Done];
+        kinds.iter().any(|kind| bytes.first() == Some(&kind.tag()))
     }
 
     pub fn parse(mut bytes: Bytes) -> Result<Frame, BadFrame> {
@@ -77,7 +90,7 @@ impl Frame {
 
     pub fn to_bytes(&self) -> Bytes {
         let mut bytes = Vec::with_capacity(HEADER_BYTES + self.data.len());
-        bytes.put_u8(VERSION << 4 | self.kind as u8);
+        bytes.put_u8(self.kind.tag());
         bytes.put_u64(self.stream);
         bytes.put_u64(self.sequence);
         bytes.put_slice(&self.data);

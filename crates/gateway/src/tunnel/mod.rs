@@ -21,11 +21,14 @@ use socket2::SockRef;
 use tessa_clock::Deadline;
 pub use tessa_endpoint::policies::OpenError;
 use tessa_endpoint::policies::Policies;
-use tessa_endpoint::{Address, EndpointOptions, Host, HostError, Policy, Reply, SendError, Terms};
+use tessa_endpoint::{
+    Address, EndpointOptions, Host, HostError, Policy, Priority, Reply, SendError, Terms,
+};
 use tessa_ops::Snapshot;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep_until};
 
+use self::frame::Frame;
 use self::switch::Switch;
 use crate::meter::Outcome;
 use crate::{ACCEPT_PAUSE, Station};
@@ -167,17 +170,24 @@ impl Tunnel {
         snapshot
     }
 
+    /// Dropping the future withdraws the frame, so nothing is sent for a connection that has ended.
     async fn send(&self, to: Address, frame: Bytes, timeout: Duration) -> Result<(), SendError> {
-        let began = Instant::now();
-        let result = self.station.endpoint.send_within(to, frame, timeout).await;
+        let (began, terms) = (Instant::now(), terms(&frame, timeout));
+        let result =
+            self.station.endpoint.send_until(to, frame, terms, std::future::pending()).await.result;
         self.station.sent.record(Outcome::of(&result), began.elapsed());
         result.map(drop)
     }
 
     async fn call(&self, to: Address, frame: Bytes, timeout: Duration) -> Result<Reply, SendError> {
-        let (began, terms) = (Instant::now(), Terms::by(Deadline::after(timeout)));
+        let (began, terms) = (Instant::now(), terms(&frame, timeout));
         let result = self.station.endpoint.call(to, frame, terms).await.result;
         self.station.sent.record(Outcome::of(&result), began.elapsed());
         result
     }
+}
+
+fn terms(frame: &[u8], timeout: Duration) -> Terms {
+    let priority = if Frame::passes_data(frame) { Priority::Control } else { Priority::Normal };
+    Terms { priority, ..Terms::by(Deadline::after(timeout)) }
 }

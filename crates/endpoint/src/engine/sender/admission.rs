@@ -2,8 +2,8 @@
 //!
 //! | A piece | Waits for |
 //! | --- | --- |
-//! | The rest of a payment, a small message's resend, or a question | A path, and the peer's pace |
-//! | The same, lost twice in a queue that nobody reports | Those, and a debt of a few packets at most |
+//! | The rest of a payment, or a question | A path, and the peer's pace |
+//! | A small message's resend, or one that leads | Those, and a debt of a few packets at most |
 //! | Any other | Those, room in flight, and a token of each limit on its way. A payment needs none of a guess from mild loss |
 //!
 //! So what is in doubt gets through, and what a limit holds for too long can still end as "not sent".
@@ -141,9 +141,10 @@ impl Peer {
             && let Some(path) = self.clearance(cx)
         {
             let (hold, strain) = (self.hold(path, cx), self.strain(cx));
-            if self.backlog.next_begun().is_some_and(|it| it.losses > 1) && hold.for_repeats() > now
+            if let Some(at) = self.backlog.next_begun().map(|it| hold.out_of_turn(it))
+                && at > now
             {
-                self.resume_at = hold.for_repeats().max(now + TIMER_GRAIN / 2);
+                self.resume_at = at.max(now + TIMER_GRAIN / 2);
                 break;
             }
             let mut piece = self.backlog.pop_begun();

@@ -27,19 +27,20 @@ pub(super) struct Piece {
     pub is_knock: bool,
     /// Its message is not [`SMALL`].
     pub is_large: bool,
-    /// Its message does.
+    /// As its message does.
     pub yields: bool,
+    pub leads: bool,
 }
 
 impl Piece {
     /// The whole of a message.
     pub fn of(key: MessageKey, message: &Message) -> Piece {
-        Piece { yields: message.yields, ..Piece::whole(key, message.len()) }
+        Piece { yields: message.yields, leads: message.leads, ..Piece::whole(key, message.len()) }
     }
 
     pub fn whole(message: MessageKey, len: u32) -> Piece {
-        let (is_large, [is_ask, is_knock, yields]) = (len as usize > SMALL, [false; 3]);
-        Piece { message, offset: 0, len, losses: 0, is_ask, is_knock, is_large, yields }
+        let (is_large, [is_ask, is_knock, yields, leads]) = (len as usize > SMALL, [false; 4]);
+        Piece { message, offset: 0, len, losses: 0, is_ask, is_knock, is_large, yields, leads }
     }
 
     pub fn ask(message: MessageKey) -> Piece {
@@ -62,12 +63,17 @@ impl Piece {
     }
 
     fn small_bytes(&self) -> usize {
-        if self.is_large || self.goes_last() { 0 } else { self.len as usize + HEADERS }
+        if self.is_large || self.leads || self.goes_last() {
+            0
+        } else {
+            self.len as usize + HEADERS
+        }
     }
 }
 
 /// Resends go before new bytes, and small messages before large ones. While both kinds wait they take
-/// turns by the byte, so that neither starves. Large messages go one after another. Those that yield go last.
+/// turns by the byte, so that neither starves. Large messages go one after another. Those that lead go first,
+/// and those that yield go last.
 ///
 /// It holds a few pieces for each open message at most, whose number the sessions bound.
 #[derive(Default)]
@@ -78,6 +84,7 @@ pub(super) struct Backlog {
     lead: usize,
     /// By size, and then resends and new pieces.
     queues: [[VecDeque<Piece>; 2]; 2],
+    first: VecDeque<Piece>,
     last: VecDeque<Piece>,
     /// How many more bytes of the others go before the next of those.
     last_after: usize,
@@ -91,7 +98,9 @@ impl Backlog {
     fn queue(&mut self, piece: &Piece) -> &mut VecDeque<Piece> {
         self.count += 1;
         self.small_bytes += piece.small_bytes();
-        if piece.goes_last() {
+        if piece.leads {
+            return &mut self.first;
+        } else if piece.goes_last() {
             return &mut self.last;
         }
         &mut self.queues[usize::from(piece.is_large)][usize::from(piece.is_new())]
@@ -109,8 +118,10 @@ impl Backlog {
     /// Drops the pieces that are no longer `wanted`.
     pub fn retain(&mut self, wanted: impl Fn(&Piece) -> bool) {
         self.queues.as_flattened_mut().iter_mut().for_each(|queue| queue.retain(&wanted));
+        self.first.retain(&wanted);
         self.last.retain(&wanted);
-        let pieces = self.queues.as_flattened().iter().flatten().chain(&self.last);
+        let pieces =
+            self.queues.as_flattened().iter().flatten().chain(&self.first).chain(&self.last);
         (self.count, self.small_bytes) =
             (pieces.clone().count(), pieces.map(Piece::small_bytes).sum());
     }
@@ -139,12 +150,12 @@ impl Backlog {
     }
 
     pub fn next_begun(&self) -> Option<&Piece> {
-        self.queues[0][0].front()
+        self.first.front().or(self.queues[0][0].front())
     }
 
-    /// The next piece of a small message that has begun to leave. No limit holds those.
+    /// The next piece of a message that leads, or of a small one that has begun to leave. Those wait for no turn.
     pub fn pop_begun(&mut self) -> Option<Piece> {
-        let piece = self.queues[0][0].pop_front()?;
+        let piece = self.first.pop_front().or_else(|| self.queues[0][0].pop_front())?;
         self.taken(piece)
     }
 
@@ -166,6 +177,7 @@ impl Backlog {
         self.small_bytes -= piece.small_bytes();
         if self.count == 0 {
             self.queues.as_flattened_mut().iter_mut().for_each(|queue| queue.shrink_to(16));
+            self.first.shrink_to(16);
             self.last.shrink_to(16);
         }
         Some(piece)

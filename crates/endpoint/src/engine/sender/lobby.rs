@@ -95,12 +95,15 @@ impl Context {
 }
 
 impl Sender {
-    /// Bulk passes, since its peer's pace bounds it.
+    /// Bulk passes, since its peer's pace bounds it, and so does what leads.
     #[inline]
     pub fn submit(&mut self, submission: Submission, deadline: Mono) {
         let (now, len) = (self.cx.now.mono, submission.body.len());
         let Context { lobby, credit, held, .. } = &mut self.cx;
-        if lobby.held == 0 && credit.covers(self.submitted.len(), now) || len > BULK as usize {
+        if lobby.held == 0 && credit.covers(self.submitted.len(), now)
+            || len > BULK as usize
+            || submission.leads
+        {
             return self.let_in(submission, deadline);
         }
         let line = &mut lobby.lines[usize::from(submission.yields)];

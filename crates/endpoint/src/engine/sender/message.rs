@@ -27,6 +27,7 @@ pub(super) struct Message {
     pub leave_by: Mono,
     pub is_protected: bool,
     pub yields: bool,
+    pub leads: bool,
     fate: Fate,
     /// Its bytes up to here have left under this number, the first of them at `first_sent`.
     sent: u32,
@@ -65,6 +66,7 @@ impl Message {
             leave_by: deadline,
             is_protected,
             yields: false,
+            leads: false,
             fate: Fate::Unsent,
             sent: 0,
             first_sent: Mono::NEVER,
@@ -86,6 +88,7 @@ impl Message {
             paths,
             leave_by: self.leave_by,
             yields: self.yields,
+            leads: self.leads,
             ..Message::new(
                 self.content,
                 self.tag,

@@ -226,16 +226,18 @@ impl Sender {
     fn start_message(&mut self, mut submission: Submission, deadline: Mono) {
         let (body, label) =
             (std::mem::take(&mut submission.body), std::mem::take(&mut submission.label));
-        let Submission { from, to, tag, reserve, protected, is_call, .. } = submission;
+        let Submission { from, to, tag, reserve, protected, is_call, yields, leads, .. } =
+            submission;
         let admit = |content: Content| match deadline > self.cx.now.mono {
-            true => Ok((self.admit(from, to, Some(content.len()))?, content)),
+            true => Ok((self.admit(from, to, Some((content.len(), leads)))?, content)),
             false => Err(NotSent::Late),
         };
         match Content::new(label, body, is_call).and_then(admit) {
             Ok((key, content)) => {
                 let mut message =
                     Message::new(content, tag, [self.cx.now.mono, deadline], protected);
-                (message.leave_by, message.yields) = (deadline - reserve, submission.yields);
+                (message.leave_by, message.yields, message.leads) =
+                    (deadline - reserve, yields, leads);
                 // A dead peer's messages would keep their credit until their deadlines.
                 if self.cx.credit.binds(self.cx.now.mono)
                     && message.len() <= tuning::BULK
@@ -275,12 +277,12 @@ impl Sender {
         self.cx.out.events.push_back(Event::Connected { from, to, result });
     }
 
-    /// The session that a new message of `len` bytes joins.
+    /// The session that a new `message` joins, given its length and whether it leads.
     fn admit(
         &mut self,
         from: EndpointId,
         to: Address,
-        len: Option<usize>,
+        message: Option<(usize, bool)>,
     ) -> Result<SessionKey, NotSent> {
         let now = self.cx.now.mono;
         let key = match self.flows.get(&(from, to)) {
@@ -298,14 +300,14 @@ impl Sender {
             return Err(NotSent::NoPaths(lack.clone()));
         }
         peer.upkeep.want(now);
-        let Some(len) = len else { return Ok(key) };
+        let Some((len, leads)) = message else { return Ok(key) };
         // A session holds two of the largest messages, whose parts the receiver has room for.
         // Small ones have room of their own, here as there.
         let is_large = len > SMALL;
         let most = MAX_HOST_BYTES - if is_large { MAX_SESSION_BYTES } else { 0 };
         let is_full = session.held[usize::from(is_large)] + len > charge(MAX_SESSION_BYTES)
             || peer.held + cx.held + charge(len) > most;
-        if is_full || !is_large && peer.is_backed_up(&mut self.cx) {
+        if is_full || !is_large && !leads && peer.is_backed_up(&mut self.cx) {
             return Err(NotSent::Busy);
         }
         Ok(key)

@@ -161,6 +161,7 @@ impl<'a> Messages<'a> {
                 tag: tag as u64,
                 timeout: Duration::from_nanos(left),
                 yields: false,
+                leads: false,
                 is_call: false,
             };
             driver.submit_at(submission, at);

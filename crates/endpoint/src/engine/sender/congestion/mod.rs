@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tessa_clock::Mono;
+use tessa_wire::notice::Load;
 
 pub(super) use self::credit::Credit;
 use self::guess::Guess;
@@ -35,6 +36,7 @@ pub(super) use self::pace::Pace;
 use self::told::Told;
 pub(super) use self::told::Word;
 use super::PROMISE;
+use super::backlog::Piece;
 use super::links::PartId;
 use super::route::PathKey;
 use super::tuning::{GROWS_IN, PACKET, ROUND, SAMPLE, TOLERATED};
@@ -109,14 +111,23 @@ impl Hold {
 
     /// The bytes of one peer's turn: a few packets, which one receipt can answer, if the limit soon makes up for them.
     pub fn turn(&self) -> usize {
-        (self.rate * ROUND.as_secs_f32() / 2.0).min(4.0 * PACKET) as usize
+        (self.rate * self.burst().as_secs_f32()).min(4.0 * PACKET) as usize
     }
 
-    /// When what has been lost again and again may leave, ahead of all that is new. A guess comes late, and by
-    /// then resends alone can keep its queue full.
-    pub fn for_repeats(&self) -> Mono {
-        let lead = seconds(SAMPLE / 2.0 * PACKET / self.rate).min(GROWS_IN.0);
-        if self.reported > 0 || self.is_for_bulk { Mono(0) } else { self.until - lead }
+    /// How much of the limit's time may leave at once. More would itself be reported as a queue.
+    fn burst(&self) -> Duration {
+        if self.reported > 0 { Load::TARGET } else { ROUND / 2 }
+    }
+
+    /// When a `piece` may leave that goes out of turn, ahead of all that is new. Resends alone can keep a queue
+    /// full, so they wait too. A first loss under a guess does not, since that may be no queue's.
+    pub fn out_of_turn(&self, piece: &Piece) -> Mono {
+        let (losses, lead) = match self.reported {
+            0 => (2, SAMPLE / 2.0 * PACKET),
+            _ => (1, self.turn() as f32 + PACKET),
+        };
+        let waits = !self.is_for_bulk && (piece.losses >= losses || piece.is_new());
+        if waits { self.until - seconds(lead / self.rate).min(GROWS_IN.0) } else { Mono(0) }
     }
 
     /// When a trial may go on whose probe of this `size` has left `now`. Its probes take a quarter of a
@@ -224,7 +235,10 @@ impl Congestion {
     /// Takes an answer, and returns what is left of its peer's `trouble`.
     pub fn on_answer(&mut self, way: Way, sample: Sample, trouble: Trouble, now: Mono) -> Trouble {
         for place in way.told.iter() {
-            self.told.get_mut(&place).into_iter().for_each(|it| it.prove(sample.sent));
+            self.told
+                .get_mut(&place)
+                .into_iter()
+                .for_each(|it| it.on_answer(sample.sent, sample.bytes, now));
         }
         let seen = way.guessed.iter().filter_map(|it| self.guesses.get(&it)?.seen(now));
         let widest = seen.max_by(|a, b| a.rate.total_cmp(&b.rate)).unwrap_or_default();

@@ -44,6 +44,7 @@ impl Word {
 pub struct Told {
     pub limit: Option<Limit>,
     sent: Meter,
+    arrived: Meter,
     heard_at: Mono,
     /// When the newest packet left that has passed.
     passed: Mono,
@@ -54,7 +55,8 @@ pub struct Told {
 impl Told {
     pub fn new(word: Word, now: Mono) -> Told {
         let first = Some(word).filter(|it| it.is_line && it.factor() < KEPT.1);
-        Told { limit: None, sent: Meter::new(now), heard_at: now, passed: now, first }
+        let [sent, arrived] = [Meter::new(now); 2];
+        Told { limit: None, sent, arrived, heard_at: now, passed: now, first }
     }
 
     /// Whether a report can show what has come of the last.
@@ -77,7 +79,14 @@ impl Told {
         // A share speaks of all that was sent, resends too. But a rate that spans several limits is out of date.
         let is_exact = word.is_line && self.sent.has_sample(now);
         let known = self.limit.filter(|_| !is_exact || self.sent.since < self.heard_at);
-        let rate = self.sent.rate(now).min(known.map_or(f32::MAX, |it| it.rate)) * word.factor();
+        let mut rate =
+            self.sent.rate(now).min(known.map_or(f32::MAX, |it| it.rate)) * word.factor();
+        if word.is_line {
+            // What arrives from all senders fits the line, so a little less drains it, whatever a share says. On a
+            // thin line that speaks of only two or three packets.
+            let arrived = KEPT.1 * self.arrived.rate(now);
+            rate = rate.max(self.limit.map_or(arrived, |it| it.rate.min(arrived)));
+        }
         if word.factor() >= 1.0 && self.limit.is_some_and(|it| rate <= it.rate) {
             return;
         }
@@ -99,7 +108,8 @@ impl Told {
         self.limit.iter_mut().for_each(|it| it.pay(bytes, batching, now));
     }
 
-    pub fn prove(&mut self, sent: Mono) {
+    pub fn on_answer(&mut self, sent: Mono, bytes: f32, now: Mono) {
+        self.arrived.add(bytes, now);
         self.passed = self.passed.max(sent);
         self.limit.iter_mut().for_each(|it| it.prove(sent));
     }
