@@ -4,5 +4,6 @@
 - **Showed as** 36 of 60 booked payments late or unknown behind an `mtu` of 1,000, and one with an answer of 400 bytes unknown for good behind 576.
 - **Cause.** A receiver does not know a path's MTU. It packed replies up to SCION's least, 1,232, and did so again each time that they were asked for.
 - **Fix.** Replies that are repeated are packed only as far as every path that a sender takes has room.
+- **A wrong guess.** At first their receipts kept to that size too, and so went apart. A link that drops only replies was then never blamed, as [RT-23](rt-23-link-that-drops-replies.md)'s test showed.
 - **Left.** One reply is never split, so the longest needs an `mtu` of about 800. Splitting it, or telling the receiver the MTU, changes the wire, and was not tried.
 - **Tests.** `replies_that_do_not_fit_their_path_together_come_one_by_one`. `known_issue_a_reply_comes_that_is_longer_than_its_paths_packets` is expected to fail.

@@ -288,7 +288,8 @@ impl Incoming {
                     size += it.size();
                     taken.push(it);
                 }
-                most_notes = most_notes.min(mtu.saturating_sub(size) / Note::LEN);
+                // A receipt shares its reply's fate, which is how a sender finds a link that drops replies.
+                most_notes = most_notes.min(usize::from(SAFE_MTU).saturating_sub(size) / Note::LEN);
             }
             let (these, later) = notes.split_at(most_notes.min(notes.len()));
             notes = later;
