@@ -14,7 +14,7 @@ use tessa_disk::Draft;
 use tessa_endpoint::Pending;
 use tessa_gateway::cutoff;
 
-/// The folder's extended attribute that holds the last name, for when that file has gone.
+/// The folder's extended attribute that holds the last name, for other receivers and for when that file has gone.
 const LAST_NAME: &str = "user.tessa.last";
 
 /// Each message is a file that appears whole, and replaces none.
@@ -42,9 +42,7 @@ impl Inbox {
         let number = |name: &OsStr| name.to_str()?.parse::<i64>().ok()?.try_into().ok();
         let entries = fs::read_dir(folder)?.flatten();
         let last: u64 = entries.filter_map(|entry| number(&entry.file_name())).max().unwrap_or(0);
-        let mut noted = [0; 8];
-        let _ = getxattr(folder, LAST_NAME, &mut noted);
-        let inbox = Inbox { folder: folder.to_owned(), last: last.max(u64::from_be_bytes(noted)) };
+        let inbox = Inbox { folder: folder.to_owned(), last };
         let draft = inbox.draft(b"")?;
         let trial = draft.path().with_extension("link");
         draft.link(&trial).and(fs::remove_file(&trial))?;
@@ -59,6 +57,13 @@ impl Inbox {
         }
     }
 
+    /// The last name that any receiver has given in this folder.
+    fn noted(&self) -> u64 {
+        let mut noted = [0; 8];
+        let _ = getxattr(&self.folder, LAST_NAME, &mut noted);
+        u64::from_be_bytes(noted)
+    }
+
     fn draft(&self, body: &[u8]) -> io::Result<Draft> {
         Draft::beside(&self.folder.join(".draft"), 0o666)?.write(body)
     }
@@ -67,7 +72,7 @@ impl Inbox {
     fn publish(&mut self, pending: &Pending) -> io::Result<(PathBuf, File)> {
         let (folder, draft) = (File::open(&self.folder)?, self.draft(&pending.message.body)?);
         while pending.still_holds() {
-            self.last = (self.last + 1).max(Clock::system().now().wall.0);
+            self.last = (self.last.max(self.noted()) + 1).max(Clock::system().now().wall.0);
             let name = self.last.to_string();
             let linked = cutoff::before(pending.permit().hand_over_by, &folder, |folder| {
                 Ok(linkat(AT_FDCWD, draft.path(), folder, &*name, AtFlags::empty())?)
