@@ -82,7 +82,7 @@ const MAX_STEPS_IN_PART: f64 = 300.0;
 /// How long after an event its lookups are counted.
 const AFTERMATH: Nanos = 5 * SECOND;
 const MAX_REMARKS: usize = 8;
-const MAX_DETAILS: usize = 32;
+const MAX_DETAILS: usize = 40;
 
 impl Figures {
     /// `listed` is [`Flows::listed`](crate::traffic::Flows::listed).

@@ -89,6 +89,7 @@ impl<'a> Lookups<'a> {
         let Some(&(by, asked)) = self.open.get(&attempt.id) else { return };
         if attempt.last {
             self.open.remove(&attempt.id);
+            pen.lateness.on_ended("lookups", asked, t);
         }
         let (node, replica) = &self.duty.replicas[attempt.replica];
         if self.faults.is_lying(*node) {

@@ -238,6 +238,7 @@ impl<'a> Messages<'a> {
             Outcome::Unknown(_) => Fact::Unknown { flow, seq, due },
         };
         pen.fact(t, fact);
+        pen.lateness.on_ended("messages", due, t);
         let trail = |failure| {
             let attempts = earlier.iter().copied().chain(latest).collect();
             Trail { flow, seq, due, submitted, settled: t, attempts, failure }

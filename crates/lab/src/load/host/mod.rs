@@ -4,6 +4,7 @@
 //! packet share one wake-up.
 
 mod agenda;
+mod lateness;
 mod lookups;
 mod messages;
 mod pen;
@@ -175,6 +176,7 @@ impl Host<'_> {
         let Host { driver, pen, messages, events, .. } = self;
         let (t, at) = (now(), self.clock.mono());
         let start = self.board.start().unwrap_or(t);
+        pen.lateness.keep_up(t);
         loop {
             events.extend(std::iter::from_fn(|| driver.next_event_at(at)).take(EVENTS_AT_ONCE));
             if events.is_empty() {
@@ -255,12 +257,13 @@ impl Host<'_> {
             ("segments_rejected", directory.rejected_segments),
             ("host_waits_for_collector", self.pen.waits),
         ];
+        let details = details.into_iter().map(|(name, count)| (name.to_owned(), count));
         Counted {
             resent: self.messages.resent,
             wire_bytes: stats.bytes_sent,
             lookups_caused: directory.route_lookups,
             lookups_answered: directory.route_answers,
-            details: details.map(|(name, count)| (name.to_owned(), count)).into(),
+            details: details.chain(self.pen.lateness.details()).collect(),
         }
     }
 }

@@ -10,6 +10,7 @@ use tessa_check::history::{Fact, Nanos, SECOND};
 use tessa_check::{End, Name};
 use tessa_path::{Path, Segment};
 
+use super::lateness::Lateness;
 use crate::LabDir;
 use crate::layout::Node;
 use crate::load::note::Note;
@@ -24,6 +25,7 @@ pub struct Pen {
     pub waits: u64,
     /// When the host last took the endpoint's events. What it takes next happened after that.
     pub events_taken: Nanos,
+    pub lateness: Lateness,
     ring: Ring,
     words: Vec<u64>,
     /// By a hash of their hops.
@@ -55,6 +57,7 @@ impl Pen {
             name: node.name.clone(),
             waits: 0,
             events_taken: 0,
+            lateness: Lateness::default(),
             ring: Ring::open(&ring_path(dir, node))?,
             words: Vec::new(),
             paths: HashMap::default(),
