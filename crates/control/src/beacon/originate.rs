@@ -75,7 +75,7 @@ pub(super) fn originated(cx: &Cx, egress: IfId) -> Option<&Verified<Segment>> {
 }
 
 /// The earliest timestamp that all cores' certificates cover, or else all of the own domain's. Nobody can
-/// extend a beacon from before its own, and only our CAs backdate them.
+/// extend a beacon from before its own, and only our CAs backdate them. One that has yet to start covers nothing.
 fn covered_from(cx: &Cx, among_cores: bool) -> Wall {
     let (trust, now) = (&cx.trust, cx.now.wall);
     let signers = match among_cores {
@@ -83,7 +83,7 @@ fn covered_from(cx: &Cx, among_cores: bool) -> Wall {
         false => Vec::from_iter(trust.members(cx.me.isd())),
     };
     let chains = signers.into_iter().flat_map(|member| trust.chains(member));
-    let recent = chains.filter(|chain| now - LONGEST_LIFE < chain.validity().from);
+    let recent = chains.filter(|chain| (now - LONGEST_LIFE..=now).contains(&chain.validity().from));
     let in_force = recent.filter(|chain| trust.vouches_for(chain, now));
     in_force.map(|chain| chain.validity().from).max().unwrap_or_default()
 }
