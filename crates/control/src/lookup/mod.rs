@@ -127,9 +127,10 @@ impl Lookup {
         }
     }
 
-    /// Whether questions have waited for reports, which have come.
+    /// Whether questions have waited for reports, which have come. [`Module::poll`] then has work to do.
     pub fn can_go_on(&self, cx: &Cx) -> bool {
-        (self.admission.has_queued() || !self.stirred.is_empty())
+        !self.is_idle()
+            && (self.admission.has_queued() || !self.stirred.is_empty())
             && readiness(cx) == Freshness::Fresh
     }
 

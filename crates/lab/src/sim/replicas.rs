@@ -138,7 +138,7 @@ impl World {
         }
     }
 
-    /// The door's turn, and then the worker's if that is due.
+    /// The door's turn, and if the worker's is due, that and the door's again.
     pub(super) fn poll_replica(&mut self, node: NodeId) {
         let now = self.now(node);
         let Node { process, backlog, owed, door_due, worker_turns, .. } = &mut self.nodes[node];
@@ -149,7 +149,8 @@ impl World {
             deadline = replica.poll_links(now).min(replica.work_due());
             if replica.work_due() <= now.mono {
                 *worker_turns += 1;
-                deadline = replica.poll(now);
+                replica.poll(now);
+                deadline = replica.poll_links(now).min(replica.work_due());
             }
         }
         let restless = &mut self.nodes[node].restless_turns;

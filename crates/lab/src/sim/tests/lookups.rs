@@ -452,3 +452,18 @@ fn a_route_that_is_short_of_paths_asks_the_further_cores_too() {
     script.run_ms(3_000);
     assert_eq!(script.paths(C, route), 20);
 }
+
+/// The simulator itself fails a replica that spins.
+#[test]
+fn a_replica_rests_once_it_has_turned_away_all_that_waited_for_reports() {
+    for router in 0..2 {
+        let mut script = Script::new();
+        script.world.begin(Fault::KillRouter(ia(B), router));
+        for turn in 0..60 {
+            script.ask(A, Some(turn % 3), [E, Y][turn % 2]);
+            script.run_ms(450);
+        }
+        let turns = script.world.replicas_of(ia(A)).map(|it| script.world.nodes[it].worker_turns);
+        assert!(turns.max() < Some(5_000));
+    }
+}
