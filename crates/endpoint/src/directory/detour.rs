@@ -18,6 +18,7 @@ use super::fetch::{Fetch, Names, Owner};
 use super::held::Sets;
 use super::host::{Host, Stock};
 use super::lookups::WIDE_ORIGINS;
+use super::map::Map;
 use super::route::{ANY_AGE, RECENT, Refusal, RouteState, SECOND, Step, backoff, spread};
 use super::{Directory, RouteId};
 
@@ -94,8 +95,13 @@ impl Directory {
                 let is_same_trouble = now.mono - detour.ask_from < LONGEST_PAUSE;
                 detour.tries = if is_same_trouble { detour.tries.saturating_add(1) } else { 0 };
                 detour.ask_from = now.mono + backoff(SECOND / 2, 2, detour.tries, LONGEST_PAUSE);
+                let is_first = detour.tries == 0;
+                if !is_first {
+                    route.request_spares(host);
+                    Map::serve(&mut self.map, id, route, now.mono);
+                }
                 if has_suspects {
-                    wanted = Some(if detour.tries == 0 { Breadth::Usual } else { Breadth::All });
+                    wanted = Some(if is_first { Breadth::Usual } else { Breadth::All });
                 } else {
                     let need = if is_plain { Need::TooFew } else { Need::Refresh };
                     route.hurry(need, route.plan.step.max(Step::Usual), RECENT, now.mono);

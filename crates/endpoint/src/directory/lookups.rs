@@ -9,6 +9,7 @@ use tessa_path::set::{Breadth, Need, SetKind, SetName};
 use tessa_wire::IsdAs;
 
 use super::fetch::{Ending, Fetch, Names, Owner};
+use super::map::Map;
 use super::route::{Plan, Refusal, Step};
 use super::verdicts::Verdicts;
 use super::window::Queue;
@@ -68,9 +69,7 @@ impl Directory {
                                     self.top_ups.on_answer(now.mono);
                                 }
                                 route.on_answer(sets, host, now);
-                                if route.requests.as_ref().is_some_and(|it| it.is_new()) {
-                                    self.map.get_or_insert_default().serve(id, now.mono);
-                                }
+                                Map::serve(&mut self.map, id, route, now.mono);
                                 if queue == Queue::Renewal && route.awaits_new_keys() {
                                     window.on_too_early(now.mono);
                                 }

@@ -1,5 +1,5 @@
 //! The host's copy of the map of links. It is followed only while some route's policy allows none of
-//! the paths that members keep. What such a route does with it is in [`super::requests`].
+//! the paths that members keep, or none that works. What such a route does with it is in [`super::requests`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tessa_trust::TrustStore;
 
 use super::host::Host;
 use super::replicas::Replicas;
-use super::route::SECOND;
+use super::route::{RouteState, SECOND};
 use super::routes::Routes;
 use super::{Directory, RouteId};
 
@@ -75,9 +75,11 @@ impl Default for Map {
 }
 
 impl Map {
-    /// This route has come to need the map.
-    pub fn serve(&mut self, id: RouteId, now: Mono) {
-        self.searches.insert(id, now);
+    /// Takes on a route, if that has just come to need the map.
+    pub fn serve(map: &mut Option<Box<Map>>, id: RouteId, route: &RouteState, now: Mono) {
+        if route.requests.as_ref().is_some_and(|it| it.is_new()) {
+            map.get_or_insert_default().searches.insert(id, now);
+        }
     }
 
     /// Wakes the routes that lack a path or a spare.

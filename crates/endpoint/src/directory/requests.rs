@@ -1,4 +1,4 @@
-//! A route whose policy allows none of the paths that members keep.
+//! A route whose policy allows none of the paths that members keep, or none that works.
 //!
 //! It searches the [map](super::map) for a few ways that share little, and asks for each that it
 //! lacks. One rule covers the first path, renewal, a cut, new keys and a lost request: search again.
@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_clock::{Budget, Mono, Now, Wall};
 use tessa_path::map::{Finding, LinkMap, Search, Way, WayRequest};
-use tessa_path::{Path, Segment, Verifier};
+use tessa_path::{Path, Policy, Segment, Verifier};
 use tessa_wire::IsdAs;
 
 use super::NoPaths;
@@ -46,6 +46,8 @@ pub(super) struct Requests {
     /// How many replies may yet come, however late, and until when.
     owed: (usize, Mono),
     searched_at: Mono,
+    /// The policy allows a few kept paths, and the sender has got through on none of them.
+    is_for_spares: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -106,7 +108,7 @@ impl RouteState {
         now: Now,
     ) -> Vec<Path> {
         if !found.is_empty() {
-            self.requests = None;
+            self.requests.take_if(|it| !it.is_for_spares || found.len() >= host.options.enough);
             return found;
         }
         // Wider sets cost less than the map, and whole sets far more. While earlier paths serve,
@@ -117,6 +119,15 @@ impl RouteState {
             self.requests.get_or_insert_default();
         }
         self.requests.as_ref().map_or(found, |it| it.usable(host, now.wall))
+    }
+
+    /// Its sender gets through on none of its paths, and lookups have brought no other. If its policy
+    /// is why it has so few, the map may show more.
+    pub fn request_spares(&mut self, host: &Host) {
+        if self.policy != Policy::default() && (1..host.options.enough).contains(&self.paths.len())
+        {
+            self.requests.get_or_insert_default().is_for_spares = true;
+        }
     }
 
     /// What its users are told of why it has no path. No refusal by policy is final while the map may give one.
@@ -141,7 +152,9 @@ impl RouteState {
     /// From when news may make it search again.
     pub fn may_search_at(&self, host: &Host) -> Mono {
         let has_path = self.paths.iter().filter(|it| host.is_up(it)).count() > self.doubted.0;
-        self.requests.as_ref().map_or(Mono(0), |it| it.searched_at + PAUSES[usize::from(has_path)])
+        let Some(it) = &self.requests else { return Mono(0) };
+        let is_stranded = it.is_for_spares && it.granted.is_empty();
+        it.searched_at + PAUSES[usize::from(has_path && !is_stranded)]
     }
 
     /// Returns the ways to ask for and when to search again, unless it no longer needs the map.

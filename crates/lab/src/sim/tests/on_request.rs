@@ -119,6 +119,33 @@ fn the_map_costs_nothing_until_a_route_needs_it_and_nothing_afterwards() {
 }
 
 #[test]
+fn a_way_is_signed_if_the_only_kept_one_carries_nothing() {
+    let mut script = Script::line(60, None);
+    let want = |script: &mut Script, [a, b]: [IfId; 2]| {
+        script.want_only(&[(D, &[11, a, b]), (C, &[a, b, 31]), (B, &[41, 51]), (Y, &[61, 71])])
+    };
+    let mut is_kept = |id| {
+        let route = want(&mut script, [21, id]);
+        script.run_ms(1_000);
+        script.usable(route).len() == 2
+    };
+    let spare = (22..=28).find(|&id| !is_kept(id)).unwrap();
+    for suspects in [vec![(ia(D), 21)], Vec::new()] {
+        let route = want(&mut script, [21, spare]);
+        script.run_ms(1_000);
+        assert_eq!(script.usable(route).len(), 1);
+        for _ in 0..6 {
+            let (directory, now) = script.world.directory(script.host(E));
+            directory.more(route, suspects.clone(), now);
+            script.run_ms(250);
+        }
+        assert_eq!(script.usable(route).len(), 2, "with {suspects:?}");
+        script.run_ms(120_000);
+        assert_eq!(script.usable(route).len(), 2, "and it is renewed");
+    }
+}
+
+#[test]
 fn a_way_over_a_peering_link_is_signed_wherever_that_lies() {
     for peers @ [near, _] in [[C, Y], [C, Z], [A, Y], [A, Z]] {
         let mut script = Script::line(21_600, Some(peers));
