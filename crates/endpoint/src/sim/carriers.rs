@@ -36,6 +36,47 @@ pub(super) fn cut_spares(random: &mut Rng) -> Result<Trial, String> {
     conclude(world, &flows, &[], &hostile)
 }
 
+/// Its links lose a third, while every link blinks.
+pub(super) fn blinks(random: &mut Rng) -> Result<Trial, String> {
+    let (mut world, flows) = domains(random);
+    let (carrier, mut hostile) = (IsdAs::new(1, 1), Vec::new());
+    for tick in 0..2400 {
+        for id in 1..=world.network.links.len() as IfId {
+            if tick < 600 || !world.link(id).ends.contains(&carrier) {
+                let blink = |()| if random.u8(..200) == 0 { Fault::CUT } else { Fault::default() };
+                world.link(id).faults = [(); 2].map(blink);
+            } else if tick == 600 {
+                hostile.push(harm(&mut world, id, 0.33));
+            }
+        }
+        pay_once(&mut world, &flows, random);
+    }
+    for link in world.network.links.iter_mut().filter(|it| !it.ends.contains(&carrier)) {
+        link.faults = Default::default();
+    }
+    conclude(world, &flows, &[], &hostile)
+}
+
+/// Each has a core of every carrier, three regional networks with two of those, and banks with two of these.
+fn domains(random: &mut Rng) -> (World, Vec<Flow>) {
+    let (mut links, mut banks) = (Vec::new(), Vec::new());
+    for isd in 1..=3 {
+        let member = |asn| IsdAs::new(isd, asn);
+        for asn in 1..=3 {
+            links.push((member(asn), member(asn % 3 + 1), 1));
+            links.push((member(asn), IsdAs::new(isd % 3 + 1, asn), 3 + 3 * asn));
+        }
+        for (regional, second) in [(4, 2), (5, 3), (6, 2)] {
+            links.extend([(1, 1), (second, 2)].map(|it| (member(it.0), member(regional), it.1)));
+        }
+        for bank in 10..13 {
+            links.extend([bank, bank + 1].map(|it| (member(4 + it % 3), member(bank), 1)));
+            banks.push(member(bank));
+        }
+    }
+    connect(&links, &banks, random)
+}
+
 /// Each bank has a link to each carrier, and those of the first carrier come first.
 fn banks(random: &mut Rng) -> (World, Vec<Flow>) {
     let carriers @ [first, second, third] = [1, 2, 3].map(|asn| IsdAs::new(1, asn));
@@ -45,10 +86,15 @@ fn banks(random: &mut Rng) -> (World, Vec<Flow>) {
         links.extend(banks.iter().map(|&bank| (carrier, bank, scale * latency)));
     }
     links.extend([(first, second, 2), (first, third, 2), (second, third, 2)]);
-    let (mut world, mut flows) = (World::new(&links, random.u64(..)), Vec::new());
+    connect(&links, &banks, random)
+}
+
+/// Each of the `banks` pays every other.
+fn connect(links: &[(IsdAs, IsdAs, u64)], banks: &[IsdAs], random: &mut Rng) -> (World, Vec<Flow>) {
+    let (mut world, mut flows) = (World::new(links, random.u64(..)), Vec::new());
     banks.iter().for_each(|&it| world.no_transit(it));
     banks.iter().for_each(|&it| world.start(it, Default::default()));
-    for &from in &banks {
+    for &from in banks {
         for &to in banks.iter().filter(|&&to| to != from) {
             flows.push((from, to, [1.0, 3.0, 10.0, 30.0][random.usize(..4)] * TICK.as_secs_f64()));
             world.send(from, to, 16);
@@ -64,11 +110,15 @@ fn harm(world: &mut World, link: IfId, loss: f64) -> Hostile {
 
 fn pay(world: &mut World, flows: &[Flow], seconds: u32, random: &mut Rng) {
     for _ in 0..(LIMIT * seconds).as_millis() / TICK.as_millis() {
-        for &(from, to, chance) in flows {
-            if random.f64() < chance {
-                world.send(from, to, SIZES[random.usize(..SIZES.len())]);
-            }
-        }
-        world.run(TICK);
+        pay_once(world, flows, random);
     }
+}
+
+fn pay_once(world: &mut World, flows: &[Flow], random: &mut Rng) {
+    for &(from, to, chance) in flows {
+        if random.f64() < chance {
+            world.send(from, to, SIZES[random.usize(..SIZES.len())]);
+        }
+    }
+    world.run(TICK);
 }

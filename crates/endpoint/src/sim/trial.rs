@@ -37,11 +37,13 @@ pub enum Trouble {
     Grey,
     /// They lose 20%, and those of a second carrier are cut one by one.
     CutSpares,
+    /// In three domains, they lose a third, while all links blink for 5 ms twice a second.
+    Blinks,
 }
 
 impl Trouble {
     /// Every kind.
-    pub const ALL: [Trouble; 9] = [
+    pub const ALL: [Trouble; 10] = [
         Self::OneLink,
         Self::TwoLinks,
         Self::Machine,
@@ -51,6 +53,7 @@ impl Trouble {
         Self::Noise,
         Self::Grey,
         Self::CutSpares,
+        Self::Blinks,
     ];
 }
 
@@ -96,6 +99,7 @@ pub fn trial_of(trouble: Trouble, seed: u64) -> Result<Trial, String> {
         Trouble::Noise => crowd::hostile_among_lossy(random),
         Trouble::Grey => carriers::grey(random),
         Trouble::CutSpares => carriers::cut_spares(random),
+        Trouble::Blinks => carriers::blinks(random),
         _ => play(trouble, random),
     };
     played.map_err(|broken| format!("seed {seed}: {broken}"))
