@@ -127,7 +127,9 @@ fn a_way_is_signed_if_the_only_kept_one_carries_nothing() {
     let mut is_kept = |id| {
         let route = want(&mut script, [21, id]);
         script.run_ms(1_000);
-        script.usable(route).len() == 2
+        let is_kept = script.usable(route).len() == 2;
+        script.world.directory(script.host(E)).0.release(route);
+        is_kept
     };
     let spare = (22..=28).find(|&id| !is_kept(id)).unwrap();
     for suspects in [vec![(ia(D), 21)], Vec::new()] {
@@ -142,6 +144,7 @@ fn a_way_is_signed_if_the_only_kept_one_carries_nothing() {
         assert_eq!(script.usable(route).len(), 2, "with {suspects:?}");
         script.run_ms(120_000);
         assert_eq!(script.usable(route).len(), 2, "and it is renewed");
+        script.world.directory(script.host(E)).0.release(route);
     }
 }
 
