@@ -1,4 +1,4 @@
-# CO-3, WS-5, WS-6: A lossy carrier that claims a queue is never left (open)
+# CO-3, WS-5: A lossy carrier that claimed a queue was never left
 
 - **Found by** independent model testers.
 - **Showed as** 100 of 100 payments on a carrier that dropped half, 10 s after it began. None was lost.
@@ -12,6 +12,17 @@
   | It blames no link, but costs its path 0.125 s until answers make up for it | 1,295 to 3,050 in 8 runs, with a mean of 2,368 against 2,512 and 2,727 | Too few runs to be sure of harm, or of none |
 
   The second is the commit "Put a price on losses at a reported queue".
-- **A wrong guess.** I took it that a limit ends the losses of a real queue. On a thin line it does not: one burst runs up the debt, and the limit swings (EP-4). The simulator's lines are too fast to show it.
-- **Next.** A flow that is far under its limit cannot have filled the queue, so its losses need no excuse.
-- **Tests,** in `tests/system/failover/`. `test_claiming_a_queue_holds_no_flow` and `test_claimed_queue_holds_no_slow_flow.py` are expected to fail. `test_full_line_is_not_blamed` guards against the first attempt.
+- **Fix.** A report keeps blame off a link, but makes no losing path a home. From its first such loss a path costs 0.5 s, until it has answered 31 packets in a row.
+  That price is left out where the current path has no room, so a full line is never barred and still takes what its limit allows.
+- **Cost.** Payments a second for each Mbit/s of two simulated lines, which have room for about 85. Each is the mean of 12 offered rates, from 60 to 160:
+
+  | Mbit/s | 1 | 2 | 3 | 5 |
+  | --- | --- | --- | --- | --- |
+  | Before | 42 | 70 | 73 | 75 |
+  | After | 29 | 68 | 73 | 75 |
+
+  At 1 Mbit/s nine of the 12 rates collapsed already (WS-6), and all did with this change alone.
+- **Wrong guesses.** That a limit ends the losses of a real queue: on a thin line it swings (EP-4). That the simulator could not show this: it needed only thinner lines.
+  That a flow far under its limit needs no excuse: a limit is set from the flow's own rate, so none is far under it.
+- **Tests.** `a_carrier_that_claims_a_queue_is_left_all_the_same`, in which 16 of 24 cases failed before. In `tests/system/failover/`, `test_claiming_a_queue_holds_no_flow` and
+  `test_claimed_queue_holds_no_slow_flow.py`. `test_full_line_is_not_blamed` guards against the first attempt.

@@ -7,6 +7,4 @@
   or [a protected payment](rt-22-protected-payment-ended-steering.md), and [the herald was not steered](rt-27-heralds-probes.md).
 - **Fix.** [Keeping to shared paths](../keeping-to-shared-paths.md). A first attempt caused GW-88.
 - **Test.** `tests/system/policy/test_answers_obey_both_ends_across_a_cut.py`. Its script was unsure whenever the first exchange did not happen to touch both carriers, so other gateways now pay through each one first.
-- **Left,** as a model tester found in trying the fix. `test_working_shared_path_is_kept.py` has both, and is expected to fail.
-  - WS-3: a payment of 2 MB on a line of 10 Mbit/s sends 139 of 600 payments astray, where it was 358. Its first burst overflows the line. Keeping losses at reported queues out of the path's debt changed nothing.
-  - WS-4: 1% loss at a round trip of 220 ms sends 7 to 163 of 1,200 astray, where it was 1,058. Asking for four losses before a conviction counts did not end it. Probably two losses in a row leave a message only its last try.
+- **Found in trying the fix:** [a large payment](ws-3-bulk-ended-steering.md) and [slight loss on a long path](ws-4-slight-loss-on-a-long-path.md) still ended the steering.

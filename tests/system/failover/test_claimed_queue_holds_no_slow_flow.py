@@ -6,10 +6,8 @@ From 3 s on, no payment may cross it. Control: it drops as many, and sends no no
 
 from itertools import count
 
-import pytest
-
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 from .carrier import DATA, Carrier, Packet, crosses_north
 from .test_false_notices_hold_no_flow_on_a_lossy_carrier import router_is_busy
@@ -17,7 +15,6 @@ from .test_false_notices_hold_no_flow_on_a_lossy_carrier import router_is_busy
 RATE = 5
 
 
-@pytest.mark.xfail(raises=Fault, strict=False, reason="WS-5: a claimed queue excuses losses until their debt is 5")
 def test_claimed_queue_holds_no_slow_flow() -> None:
     def passes(packet: Packet) -> bool:
         if packet.kind == DATA and not CONTROL:

@@ -9,13 +9,11 @@ import struct
 import time
 from collections.abc import Callable
 
-import pytest
-
 from harness.gateways import MEMBERS
 from harness.packets import INTERFACE_DOWN, SCMP
 from harness.segments import isd_as_number
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 from .carrier import BUSY, DATA, Carrier, Packet, crosses_north
 
@@ -51,6 +49,5 @@ def test_blaming_another_link_holds_no_flow() -> None:
     play(own_link_is_down)
 
 
-@pytest.mark.xfail(raises=Fault, reason="CO-3: a carrier that claims a queue is never left")
 def test_claiming_a_queue_holds_no_flow() -> None:
     play(router_is_busy)

@@ -49,7 +49,6 @@ def pay(alice, bob, sizes):
     )
 
 
-@pytest.mark.xfail(raises=Fault, strict=False, reason="WS-3: one large payment ends the steering")
 def test_large_payment_sends_none_astray() -> None:
     """The shared line has 10 Mbit/s, and one payment in each 10 s has 2 MB. Control: all are small."""
     start_far_lab()
@@ -58,7 +57,7 @@ def test_large_payment_sends_none_astray() -> None:
     pay(*steered_pair(), sizes)
 
 
-@pytest.mark.xfail(raises=Fault, strict=False, reason="WS-4: on a long path, two losses by chance end the steering")
+@pytest.mark.xfail(raises=Fault, strict=False, reason="WS-4: on a long path, a few losses by chance end the steering")
 def test_slight_loss_on_a_long_path_sends_no_payment_astray() -> None:
     """The shared path has a round trip of 220 ms, and loses 1% of its packets. Control: it loses none."""
     start_far_lab()

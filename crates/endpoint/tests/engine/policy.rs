@@ -1,7 +1,7 @@
 //! No message, handshake or resend crosses a network that its sender's policy forbids.
 
 use tessa_endpoint::directory::NoPaths;
-use tessa_endpoint::sim::{Fault, Link};
+use tessa_endpoint::sim::{Fault, Line, Link, Make};
 use tessa_endpoint::{EndpointOptions, NotSent, PeerPolicy, Policy, Unknown};
 
 use super::*;
@@ -328,18 +328,35 @@ fn only_the_copy_of_a_protected_message_leaves_the_one_preferred_path() {
     assert_all_delivered(&world, SECOND);
 }
 
+/// How many payments stray in a minute, while the last preferred path loses 1%.
+fn strays_under_slight_loss(rtt: u64, gap: u64) -> usize {
+    let mut world = with_preference(rtt);
+    world.link(4).faults = [Fault::CUT; 2];
+    stream(&mut world, 2425, ms(gap), 2 * SECOND);
+    world.link(6).faults = [Fault { loss: 0.01, ..Fault::default() }; 2];
+    stream(&mut world, 2425, ms(gap), 60 * SECOND);
+    world.run(SECOND);
+    assert_all_delivered(&world, SECOND);
+    let strays = world.messages[1..].iter().filter(|it| it.last_use(1).is_some()).count();
+    assert!(strays > 0 || world.link(1).packets == 0, "a probe strayed");
+    strays
+}
+
 #[test]
 fn slight_loss_is_no_reason_to_leave_the_last_preferred_path() {
-    for (rtt, gap) in [(2, 5), (40, 20), (90, 20), (90, 200), (160, 20), (230, 50)] {
-        let mut world = with_preference(rtt);
-        world.link(4).faults = [Fault::CUT; 2];
-        stream(&mut world, 2425, ms(gap), 2 * SECOND);
-        world.link(6).faults = [Fault { loss: 0.01, ..Fault::default() }; 2];
-        stream(&mut world, 2425, ms(gap), 60 * SECOND);
-        world.run(SECOND);
-        assert_all_delivered(&world, SECOND);
-        assert_eq!(world.link(1).packets, 0, "at {rtt} ms, with gaps of {gap} ms");
+    let near = [(2, 5), (40, 20), (90, 20), (90, 200)];
+    for (rtt, gap) in near.into_iter().chain([(160, 20), (230, 50), (270, 50), (330, 20)]) {
+        assert_eq!(strays_under_slight_loss(rtt, gap), 0, "at {rtt} ms, with gaps of {gap} ms");
     }
+}
+
+/// WS-4.
+#[test]
+#[should_panic(expected = "only the known strays")]
+fn known_issue_slight_loss_sends_no_sparse_flow_astray_on_a_long_path() {
+    let strays = strays_under_slight_loss(330, 200);
+    assert!(strays < 200, "it got worse: {strays} of 310");
+    assert_eq!(strays, 0, "only the known strays");
 }
 
 #[test]
@@ -356,4 +373,33 @@ fn a_heavy_loss_on_the_last_preferred_path_is_left_within_a_second_and_for_good(
         let stayed = messages().filter_map(|it| it.last_use(6)).max().unwrap() - lost;
         assert!(stayed < SECOND, "{stayed:?} at {rtt} ms, with gaps of {gap} ms");
     }
+}
+
+#[test]
+fn a_line_that_the_senders_own_bulk_fills_is_no_reason_to_leave_it() {
+    let (dave, mut strays) = (IsdAs::new(4, 1), Vec::new());
+    for (make, mbit, queue, latency) in [
+        (Make::Present, 10, 50, 20),
+        (Make::Present, 10, 20, 2),
+        (Make::Present, 5, 300, 20),
+        (Make::Stock, 10, 50, 20),
+        (Make::Stock, 10, 300, 2),
+    ] {
+        let links = [ALICE, dave].map(|it| [(it, NEAR, 1), (it, FAR, latency)]);
+        let mut world = World::new(links.as_flattened(), 1);
+        world.link(4).line = Some(Line { mbit, queue: ms(queue) });
+        [ALICE, dave, NEAR, FAR].into_iter().for_each(|it| world.start_routers(it, make));
+        [ALICE, dave].into_iter().for_each(|it| world.start(it, Default::default()));
+        world.run(2 * SECOND);
+        let now = world.now;
+        world.host(ALICE).prefer(0, World::address(dave), stated(&without(NEAR)), now);
+        for number in 0..600 {
+            let len = if number % 200 == 60 { 2_000_000 } else { 2425 };
+            world.send_as(ALICE, dave, len, |it| it.timeout = 30 * SECOND);
+            world.run(ms(50));
+        }
+        world.run(SECOND);
+        strays.push(world.messages.iter().filter(|it| it.last_use(1).is_some()).count());
+    }
+    assert_eq!(strays, [0; 5]);
 }

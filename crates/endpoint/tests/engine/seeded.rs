@@ -91,6 +91,13 @@ fn flows_stay_off_a_lossy_carrier_amid_slight_loss_and_when_their_spares_are_cut
     }
 }
 
+/// WL-1 still breaks about three seeds in 100.
+#[test]
+fn flows_stay_off_a_lossy_carrier_among_links_that_blink() {
+    let broken = broken(Trouble::Blinks, 0..12);
+    assert!(broken.len() <= 1 && broken.iter().all(|it| it.contains("used link")), "{broken:#?}");
+}
+
 /// RT-24 and RT-26, in about one seed of 100: a sound link runs up a debt beside hostile ones.
 #[test]
 #[should_panic(expected = "only the known returns")]

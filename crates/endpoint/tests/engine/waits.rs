@@ -12,7 +12,11 @@ const CAROL: IsdAs = IsdAs::new(4, 2);
 
 /// Has `member` say, with the key of `signer`, that its router is a minute behind. It quotes Alice's last
 /// packet, and comes back along the path of `came_by`.
-fn tell(world: &mut World, [member, signer]: [IsdAs; 2], came_by: &[u8]) {
+fn tell(world: &mut World, names: [IsdAs; 2], came_by: &[u8]) {
+    claim(world, names, Load { wait: 60 * SECOND, share: Share(1) }, came_by);
+}
+
+fn claim(world: &mut World, [member, signer]: [IsdAs; 2], load: Load, came_by: &[u8]) {
     let quoted = world.last_packets[&ALICE].clone();
     let udp = Packet::parse(&*quoted).unwrap();
     let udp = udp.udp().unwrap();
@@ -21,7 +25,6 @@ fn tell(world: &mut World, [member, signer]: [IsdAs; 2], came_by: &[u8]) {
         internal_addr: World::address(member).host,
         interfaces: Vec::new(),
     };
-    let load = Load { wait: 60 * SECOND, share: Share(1) };
     let report =
         Report { isd_as: member, part: Part::Router(router.tag()), load, at: world.now.wall };
     let signature = HopKey::new(u128::from(signer.0).to_be_bytes()).notices().sign(report);
@@ -77,6 +80,35 @@ fn a_signed_report_counts_for_every_flow_through_its_router_and_for_200_ms_at_mo
 fn a_forged_one_counts_only_on_the_path_that_holds_its_forger() {
     let held = [DAVE, CAROL].map(|to| held_back(to, |world, last| tell(world, [NEAR, DAVE], last)));
     assert_eq!(held, [ms(200), Duration::ZERO]);
+}
+
+/// Near drops payments, and answers each with a report. The delay that a report may add is 200 ms.
+#[test]
+fn a_carrier_that_claims_a_queue_is_left_all_the_same() {
+    let mut stays = Vec::new();
+    for (gap, loss) in [(10, 0.5), (10, 0.25), (2, 0.25), (50, 0.25), (200, 0.25), (200, 0.9)] {
+        for (signer, share) in [(NEAR, 80), (DAVE, 80), (NEAR, 1), (DAVE, 1)] {
+            let mut world = behind_real_routers();
+            let (first, by_near) = (world.messages.len(), world.last_packets[&ALICE].clone());
+            (world.link(1).is_hostile, world.link(1).faults[0].loss) = (true, loss);
+            for tick in 0..10_000 {
+                if tick % (gap / 2) == 0 {
+                    world.send(ALICE, DAVE, 1028);
+                }
+                world.run(ms(2));
+                let path = |packet: &[u8]| Packet::parse(packet).unwrap().reply_path().unwrap();
+                if tick % 10 == 0 && path(&world.last_packets[&ALICE]) == path(&by_near) {
+                    let load = Load { wait: ms(100), share: Share(share) };
+                    claim(&mut world, [NEAR, signer], load, &by_near);
+                }
+            }
+            let messages = || world.messages[first..].iter();
+            let lost = messages().find(|it| it.resent_at.is_some()).map(|it| it.submitted);
+            let last = messages().filter_map(|it| it.last_use(1)).max().unwrap();
+            stays.push(last - lost.unwrap_or(last));
+        }
+    }
+    assert!(stays.iter().all(|&it| it < SECOND), "{stays:?}");
 }
 
 #[test]

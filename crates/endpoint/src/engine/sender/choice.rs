@@ -25,6 +25,8 @@ pub(super) struct Judged {
     pub is_shared: bool,
     /// Its own packets have shown a heavy loss.
     pub is_lossy: bool,
+    /// It has lately lost one at a queue, or at what a router says is one.
+    pub overflows: bool,
     /// Its usual round trip, and how much slower it has been measured.
     pub delay: f32,
     pub surplus: f32,
@@ -72,11 +74,18 @@ impl Judged {
         let breach = self.exposure.sqrt() + (1.0 - (1.0 - self.guilt) / HEAVY).clamp(0.0, 1.0);
         // A hostile part that lets an answer through is not dead.
         let loss = self.guilt * if self.has_answered { HEAVY } else { 1.0 };
-        SETBACK * (loss + facts) + BREACH * breach + OVERDRAFT * self.excess
+        SETBACK * (loss + facts + f32::from(self.overflows))
+            + BREACH * breach
+            + OVERDRAFT * self.excess
     }
 
     pub fn cost(&self) -> f32 {
         self.delay + self.surplus + self.risk()
+    }
+
+    /// The same for what the current path has no room for, which a full line takes as far as its limit allows.
+    pub fn cost_as_detour(&self) -> f32 {
+        Judged { overflows: false, ..*self }.cost()
     }
 }
 
@@ -200,6 +209,8 @@ impl Peer {
                 has_answered: !record.is_failing() && record.passed >= since.max(Mono(1)),
                 is_awaited: state.awaited > 0 && record.missed < search.widened,
                 lost: record.lost,
+                overflows: record.overflow > 0,
+                owed: it.owed.max(record.overflow.into()),
                 is_lossy: record.lossy_since().is_some(),
                 used_at: state.used_at,
                 ..it

@@ -155,6 +155,7 @@ impl Peer {
         self.pace.pay(sent.charge() as f32, cx.congestion.batching, sent.at);
         if matches!(sent.cargo, Cargo::Lead(piece) if piece.is_bulk()) {
             cx.congestion.bulk_until = sent.at + RETRY;
+            cx.paths[sent.path].record.fill(sent.at, sent.size);
         }
         if !self.is_calm(cx) {
             let way = self.way(sent.path, &cx.paths[sent.path], &cx.routes, &cx.congestion);

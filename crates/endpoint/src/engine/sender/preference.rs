@@ -11,6 +11,7 @@ use tessa_clock::Mono;
 use super::choice::{Judged, Paths};
 use super::flight::{Cargo, Sent};
 use super::peer::Peer;
+use super::record::Record;
 use super::tuning::{FEW, RETRY, UNCONFIRMED};
 use super::{Context, PROMISE};
 
@@ -43,6 +44,30 @@ enum Standing {
 /// What has waited `since` then still has time for a probe of the other paths, and for its way.
 fn last_chance(since: Mono, rto: Duration) -> Mono {
     since + PROMISE - rto * 3 / 2
+}
+
+fn record(it: &Judged, cx: &Context) -> Record {
+    it.key.map(|key| cx.paths[key].record).unwrap_or_default()
+}
+
+/// When the latest packet left that it answered, or would have left but for the queue of its own bulk.
+fn silent_since(it: &Judged, cx: &Context) -> Mono {
+    let Some(state) = it.key.map(|key| &cx.paths[key]) else { return Mono(0) };
+    let delay = Duration::from_secs_f32(it.delay);
+    match state.record.was_filled() {
+        true => state.heard - delay,
+        // Shorter ones count until a large one has had time for a second try.
+        false => state.answered.min(state.record.passed + delay),
+    }
+}
+
+/// Nothing speaks against a path that is new or forgotten, or has answered its latest packet.
+fn is_proved(it: &Judged, cx: &Context) -> bool {
+    let is_clean = |key| cx.paths[key].answered >= cx.paths[key].used_at;
+    match it.has_answered {
+        true => it.owed == 0 || usize::from(it.lost) < FEW,
+        false => it.owed == 0 && it.key.is_none_or(is_clean),
+    }
 }
 
 impl Preference {
@@ -94,30 +119,15 @@ impl Peer {
             || self.is_searching() && shared.iter().all(|it| !it.has_answered);
         // On a long path no rate is measured within promise 4's second.
         let is_far = self.current().is_some() && self.rto(cx) > RETRY;
-        let is_judged = |it: &Judged| is_far && it.is_convicted() && usize::from(it.lost) > FEW;
-        let is_lossy = |it: &Judged| it.is_lossy || is_judged(it);
+        let is_judged =
+            |it: &Judged| is_far && it.is_convicted() && record(it, cx).debt() > FEW as f32;
+        let is_lossy = |it: &Judged| (it.is_lossy || is_judged(it)) && !record(it, cx).was_filled();
         let delivers = |it: &Judged| !is_silent && !it.is_noticed && !is_lossy(it);
-        // Only the round trips of packets count that left `from` then on.
-        let is_quick = |it: &Judged, from: Mono| {
-            let counts = it.key.is_some_and(|key| cx.paths[key].record.sampled >= from);
-            self.toll(it.place, cx).as_secs_f32() + if counts { it.surplus } else { 0.0 }
-                < MOST_WAIT
-        };
-        let is_sound = |it: &Judged| delivers(it) && is_quick(it, Mono(0));
+        let is_sound = |it: &Judged| delivers(it) && self.is_quick(it, Mono(0), cx);
         let since = match steering.preference.standing {
             left @ Standing::Left { until, .. } => {
-                // Nothing speaks against a path that is new or forgotten, or has answered its latest packet.
-                let is_clean = |key| cx.paths[key].answered >= cx.paths[key].used_at;
-                let is_proved = |it: &Judged| match it.has_answered {
-                    _ if !is_sound(it) => false,
-                    true => it.owed == 0 || usize::from(it.lost) < FEW,
-                    false => it.owed == 0 && it.key.is_none_or(is_clean),
-                };
-                return if now >= until && shared.iter().any(is_proved) {
-                    Standing::Kept
-                } else {
-                    left
-                };
+                let may_return = shared.iter().any(|it| is_sound(it) && is_proved(it, cx));
+                return if now >= until && may_return { Standing::Kept } else { left };
             }
             _ if shared.iter().any(is_sound) => return Standing::Kept,
             Standing::Doubted { since, .. } => since,
@@ -126,15 +136,19 @@ impl Peer {
             Standing::Kept => now,
         };
         // A heavy loss has been in doubt from its start. A notice is only a doubt too: a router's stall brings one.
-        let lossy_since = |it: &Judged| cx.paths[it.key?].record.lossy_since();
         let hopes = shared.iter().filter(|it| !(is_judged(it) && it.is_barred()));
-        let last_hope = hopes.map(|it| lossy_since(it).map_or(since, |it| it.min(since))).max();
+        let in_doubt = |it: &Judged| match record(it, cx).lossy_since().filter(|_| is_lossy(it)) {
+            Some(lossy) => lossy.min(since),
+            None if is_silent && !it.is_noticed => since.max(silent_since(it, cx)),
+            None => since,
+        };
+        let last_hope = hopes.map(in_doubt).max();
         let since = last_hope.unwrap_or(since);
         let has_spare = shared.iter().filter(|it| !it.is_noticed).count() > 1;
         let due = self.end_of_patience(since, has_spare, cx);
         if (is_sought || last_hope.is_some()) && now < due {
             Standing::Doubted { since, due }
-        } else if shared.iter().any(|it| delivers(it) && is_quick(it, since + PATIENCE)) {
+        } else if shared.iter().any(|it| delivers(it) && self.is_quick(it, since + PATIENCE, cx)) {
             Standing::Doubted { since, due: Mono::NEVER }
         } else if shared.is_empty() {
             Standing::Left { until: now, due: now, have_failed: false }
@@ -142,6 +156,13 @@ impl Peer {
             let is_queued = shared.iter().any(delivers);
             self.steering.preference.left(is_queued, now)
         }
+    }
+
+    /// Whether it has no queue but that of its own bulk. Only the round trips of packets count that left `from` then on.
+    fn is_quick(&self, it: &Judged, from: Mono, cx: &Context) -> bool {
+        let Record { sampled, filled_until, .. } = record(it, cx);
+        let surplus = if sampled >= from.max(filled_until) { it.surplus } else { 0.0 };
+        cx.now.mono < filled_until || self.toll(it.place, cx).as_secs_f32() + surplus < MOST_WAIT
     }
 
     /// When a doubt ends that began `since` then. A shared spare has its try first, and all a second, if there is time.
@@ -157,10 +178,15 @@ impl Peer {
     /// Gives all paths to the last try of a message that has been `resent` in vain.
     pub fn allow_last_tries(&mut self, resent: &[Sent], cx: &Context) {
         let (now, preference) = (cx.now.mono, &self.steering.preference);
+        // Two losses come by chance, on a path that has answered all else `since` the first.
+        let works = |it: Record, since: Mono| it.passed > since && it.debt() < FEW as f32;
         let is_last = |sent: &Sent| match sent.cargo {
             Cargo::Lead(piece) if piece.losses > 0 && !piece.is_ask && !piece.is_large => {
                 let message = cx.messages.get(piece.message);
-                message.is_some_and(|it| now >= last_chance(it.submitted, self.rto(cx)))
+                message.is_some_and(|it| {
+                    now >= last_chance(it.submitted, self.rto(cx))
+                        && !works(cx.paths[sent.path].record, it.first_sent)
+                })
             }
             _ => false,
         };

@@ -8,7 +8,7 @@ use super::PROMISE;
 use super::debt::Debt;
 use super::estimate::speaks_for;
 use super::rtt::LEAST_MARGIN;
-use super::tuning::{FORGOTTEN, PROOF};
+use super::tuning::{FORGOTTEN, LOSSY_RATE, PROOF};
 
 /// All times are when a packet left.
 #[derive(Clone, Copy, Default)]
@@ -27,6 +27,10 @@ pub(super) struct Record {
     pub run: u8,
     /// What it has lost beyond chance.
     debt: Debt,
+    /// The answers in a row that it owes for a loss at a reported queue, for which no part is blamed.
+    pub overflow: u8,
+    /// It carries bulk until then, which fills any line.
+    pub filled_until: Mono,
     /// When it last lost a reply twice over. No probe clears it of that, since a probe's receipt is short.
     pub lost_reply_at: Option<Mono>,
     /// Its round trip of late, and the least since it was compared with another path.
@@ -50,6 +54,27 @@ impl Record {
     pub fn count_loss(&mut self, sent: Mono) {
         (self.lost, self.run) = (self.lost.saturating_add(1), 0);
         self.debt.miss(sent, false);
+    }
+
+    /// Counts a loss at a reported queue. Returns whether that is news.
+    pub fn count_overflow(&mut self) -> bool {
+        std::mem::replace(&mut self.overflow, PROOF as u8 / 2) == 0
+    }
+
+    /// Takes a packet of bulk, whose queue may last for as long as a thin line needs for it.
+    pub fn fill(&mut self, sent: Mono, size: u16) {
+        let takes = Duration::from_secs_f32(f32::from(size) / LOSSY_RATE);
+        self.filled_until = (self.filled_until.max(sent) + takes).min(sent + PROMISE);
+    }
+
+    /// Whether its own bulk explains its latest loss.
+    pub fn was_filled(&self) -> bool {
+        self.missed < self.filled_until
+    }
+
+    /// The packets that it has lost beyond chance.
+    pub fn debt(&self) -> f32 {
+        self.debt.lost()
     }
 
     /// That packet was only late.
@@ -77,6 +102,7 @@ impl Record {
         self.run = self.run.saturating_add((sent > self.passed).into());
         if sent > self.passed {
             self.debt.pass();
+            self.overflow = self.overflow.saturating_sub(1);
         }
         self.passed_size = if sent > self.passed { size } else { size.max(self.passed_size) };
         self.passed = sent;

@@ -188,10 +188,10 @@ impl Peer {
         if self.steering.detours.is_none() || cx.now.mono - self.steering.planned > RETRY {
             let mut paths = self.plan(cx);
             let place = cx.paths[self.current()?].place?;
-            let own = paths.iter().find(|it| it.place == place)?.cost();
+            let own = paths.iter().find(|it| it.place == place)?.cost_as_detour();
             paths.retain(|it| it.place != place && it.is_fit());
-            paths.sort_by_key(|it| order(it.cost()));
-            let extra = |it: &Judged| (it.place, (it.cost() - own).max(0.0));
+            paths.sort_by_key(|it| order(it.cost_as_detour()));
+            let extra = |it: &Judged| (it.place, (it.cost_as_detour() - own).max(0.0));
             self.steering.detours = Some(paths.iter().map(extra).collect());
             least = toll(self, cx)?;
         }
@@ -372,7 +372,9 @@ impl Peer {
         self.steering.links = Sketch::default();
         known.retain(|&key| {
             let state = &cx.paths[key];
-            let has_lost = state.record.lost > 0 || state.record.drops_replies(cx.now.mono);
+            let has_lost = state.record.lost > 0
+                || state.record.overflow > 0
+                || state.record.drops_replies(cx.now.mono);
             let kept_for = if has_lost { FORGOTTEN } else { UNCONFIRMED };
             let is_needed = cx.now.mono - state.used_at < kept_for
                 || state.awaited > 0
