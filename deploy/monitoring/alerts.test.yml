@@ -76,7 +76,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {instance: "ill", severity: "critical"}
-            exp_annotations: {summary: "ill has no room for new payments, or cannot write its log."}
+            exp_annotations: {summary: "ill refuses new payments: it has no room, cannot write its log, or has no current names."}
   - interval: 1m
     input_series:
       - {series: 'tessa_spare_paths{instance="well", to="1-ff00:0:111"}', values: "1x10"}

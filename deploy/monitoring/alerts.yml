@@ -47,7 +47,7 @@ groups:
         for: 3m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has no room for new payments, or cannot write its log."
+          summary: "{{ $labels.instance }} refuses new payments: it has no room, cannot write its log, or has no current names."
       - alert: TessaNoSparePath
         expr: tessa_spare_paths == 0
         for: 5m

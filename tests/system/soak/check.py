@@ -123,6 +123,10 @@ def message(record, sent):
 
 def timing(record, sent, ended, handed, hosts):
     outcome, began = ended["outcome"], ended.get("began", sent["at"])
+    if sent["kind"] == "gateway":
+        # The timeout counts from when the gateway reads the request.
+        pauses = [it["at"] for it in record.faults(began, began + 0.05, hosts[:1]) if it["kind"] == "pause"]
+        began = max([began, *pauses])
     deadline = began + sent["timeout"]
     own = {it["kind"] for it in record.faults(sent["at"] - 0.1, ended["at"], hosts[:1]) if it["kind"] not in NETWORK}
     # `send` takes its files in turn, and the library's client may begin one that it never reports.

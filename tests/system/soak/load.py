@@ -18,6 +18,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 from harness.lab import ALICE, ALLOW_ALL, BOB, NORTH, SOUTH, Network, avoiding
+from harness.segments import isd_as_number
 from harness.setting import CONTROL, TESSA, WORK, write
 from harness.verdict import fault, held, on_exception, unsure
 from soak import check
@@ -454,11 +455,12 @@ async def main():
     connect = Host("connect", ALICE, "tunnel", "connect", serve.address, "--listen", f"127.0.0.1:{near}")
     host, driver = Library("host", ALICE, "host"), Library("driver", BOB, "driver")
     hosts = [*gateways, receiver, serve, connect, host, driver]
-    # `strict` only sends and b3 hears only from it, so no packet of either may pass a router to NORTH.
+    # `strict` only sends, and is all of ALICE that b3 hears from, so none of those packets may pass a router to NORTH.
+    from_alice = f"@th,{(8 + 20) * 8},64 {isd_as_number(ALICE)}"
     (out_ip, out_port), (in_ip, in_port) = (NET.router(it, "A").split(":") for it in (ALICE, BOB))
     rules = (
         f"udp sport {strict.port} ip daddr {out_ip} udp dport {out_port} counter\n"
-        f"udp dport {b3.port} ip saddr {in_ip} udp sport {in_port} counter\n"
+        f"udp dport {b3.port} ip saddr {in_ip} udp sport {in_port} {from_alice} counter\n"
     )
     chain = f"chain c {{\ntype filter hook input priority -9;\n{rules}}}\n"
     await shell("nft", "-f", "-", text=f"table ip north {{\n{chain}}}\n")

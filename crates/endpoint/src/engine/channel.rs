@@ -97,11 +97,12 @@ impl Greeting {
         Greeting { id: opening.session(), opening, hellos: 0 }
     }
 
-    /// The session's name on the wire.
+    /// Whether its hello has this credential.
     pub fn shows(&self, own: &Identity) -> bool {
         self.opening.shows(own)
     }
 
+    /// The session's name on the wire.
     pub fn id(&self) -> u64 {
         self.id
     }
