@@ -74,16 +74,18 @@ pub struct Counted {
 }
 
 impl Counted {
-    /// The growth since `earlier`, which lists the same details.
+    /// The growth since `earlier`.
     pub fn since(&self, earlier: &Counted) -> Counted {
-        let details =
-            self.details.iter().zip(&earlier.details).filter(|(now, then)| now.1 > then.1);
+        let details = self.details.iter().filter_map(|(name, now)| {
+            let then = earlier.details.iter().find(|it| it.0 == *name).map_or(0, |it| it.1);
+            (*now > then).then(|| (name.clone(), now - then))
+        });
         Counted {
             resent: self.resent - earlier.resent,
             wire_bytes: self.wire_bytes - earlier.wire_bytes,
             lookups_caused: self.lookups_caused - earlier.lookups_caused,
             lookups_answered: self.lookups_answered - earlier.lookups_answered,
-            details: details.map(|(now, then)| (now.0.clone(), now.1 - then.1)).collect(),
+            details: details.collect(),
         }
     }
 }
