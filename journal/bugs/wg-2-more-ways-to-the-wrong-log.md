@@ -8,6 +8,6 @@
 - **A wrong guess.** At first only a copy counted, which missed a log that `--new-log` had begun (WG-8, `gateway_log/test_log_that_a_new_one_replaced_is_not_taken.py`).
 - **Another.** Then any fitting log with a later id counted. A further model tester had a sound gateway refused for taking over a retired one's port (WR-1), and the stale log taken after a fast clock (WR-2).
   A head now lists the ids that it replaces, and no clock is asked. The tests are `gateway_log/test_another_gateways_log_replaces_none.py` and `gateway_log/test_latest_log_is_known_whatever_the_clock.py`.
-  A copy that an earlier build renamed is known by its secret (WR-3, with no test).
+  A copy that an earlier build renamed is known by its secret (WR-3, `a_copy_that_an_earlier_release_renamed_has_replaced_its_original_and_no_other`).
 - **Test.** `gateway_log/test_replaced_log_is_not_taken_again.py` and `gateway_log/test_another_users_note_stops_no_start.py`.
-- **Limit.** The copy must be readable. With `--state` left out and its disk not mounted, the original is taken.
+- **Limit.** The copy must be readable. With `--state` left out and its disk not mounted, the original was taken, until [KO-5](ko-5-trial-log-taken-after-an-upgrade.md).

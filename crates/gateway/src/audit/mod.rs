@@ -8,6 +8,7 @@ mod target;
 #[cfg(test)]
 mod tests;
 mod thread;
+mod verdicts;
 
 use std::collections::HashMap;
 use std::io::{self, Write};

@@ -67,6 +67,8 @@ struct Files {
 
 #[derive(Default)]
 struct File {
+    /// Whether it was gone or cut short at the start.
+    is_short: bool,
     member: IsdAs,
     bytes: u64,
     messages: u64,
@@ -115,7 +117,10 @@ impl Bodies {
             }
         }
         // Those that are left are gone or cut short. Other damage shows when the body is read.
-        files.damaged = last_starts.into_keys().next_back();
+        files
+            .all
+            .iter_mut()
+            .for_each(|(number, it)| it.is_short = last_starts.contains_key(number));
         files.last = files.all.keys().next_back().copied().unwrap_or(0);
         Ok(Bodies { log: log.clone(), limits, files: Arc::new(Mutex::new(files)) })
     }
@@ -231,7 +236,8 @@ impl Bodies {
         let files = self.files();
         snapshot.gauge("tessa_gateway_outbox_messages", &[], files.messages.total as f64);
         snapshot.gauge("tessa_gateway_outbox_bytes", &[], files.bytes.total as f64);
-        if let Some(name) = files.damaged.map(name) {
+        let short = files.all.iter().find(|(_, it)| it.is_short && it.messages > 0);
+        if let Some(name) = files.damaged.or(short.map(|(&number, _)| number)).map(name) {
             snapshot
                 .alarm(format!("stored messages are not sent, since {name} is damaged or gone"));
         }

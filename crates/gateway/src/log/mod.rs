@@ -159,8 +159,8 @@ pub enum LogError {
     #[error("{} holds no log for --new-id to take; name with --state the folder that has the file `head`", .0.display())]
     NoCopy(PathBuf),
     #[error(
-        "the copy in {} lacks the records from number {from} on, which its original had; copy it again, or if \
-         that ran meanwhile and there is no better copy, give --new-id={id}",
+        "the copy in {} breaks off before record {from}, which its original had; copy it again, or if \
+         that ran meanwhile and there is no better copy, give --new-id={id} to go on from there",
         folder.display()
     )]
     CutShort { folder: PathBuf, from: Seq, id: LogId },

@@ -135,10 +135,22 @@ impl Place<'_> {
     fn check_latest(&self, folder: &Path, owner: &Owner) -> Result<(), LogError> {
         let Some(own) = head_in(folder).filter(|_| !self.is_copy) else { return Ok(()) };
         let is_later = |it: &PathBuf| head_in(it).is_some_and(|it| it.has_replaced(&own));
-        match self.fitting(owner)?.into_iter().find(is_later) {
-            Some(later) => Err(LogError::Replaced { folder: folder.to_owned(), later }),
-            None => Ok(()),
+        if let Some(later) = self.fitting(owner)?.into_iter().find(is_later) {
+            return Err(LogError::Replaced { folder: folder.to_owned(), later });
+        } else if self.state.is_some() || owner.is_loose() {
+            return Ok(());
         }
+        // A named log does not say that it is the later if an earlier release began it, or its disk is not mounted.
+        let fit = |last: Option<Owner>| last.map(|it| owner.fit(&it));
+        for (other, last) in elsewhere::logs(self.host)? {
+            let is_rival =
+                head_in(&other).is_none_or(|it| it.id != own.id && !own.has_replaced(&it));
+            if is_rival && last.is_some() && fit(last) >= fit(Owner::of(folder)?) {
+                let why = format!("{} fits as well", other.display());
+                return Err(LogError::Unsure { folder: folder.to_owned(), why });
+            }
+        }
+        Ok(())
     }
 
     /// The logs that the one in `folder` replaces, if it is begun or renamed now.

@@ -76,11 +76,20 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         let scan = Scan::of(disk, pair[0].number)?;
         remember(&mut table, Summary::of(disk, scan, pair[1].first, &head.secret)?);
     }
-    let (mut end, mut unsure) = (None, Vec::new());
+    let (mut end, mut unsure, mut hole) = (None, Vec::new(), None);
     if let Some(last) = headers.last() {
         let (mut scan, mut summary) = (Scan::of(disk, last.number)?, Summary::default());
         loop {
-            let found = scan.next_or_end()?;
+            let found = match scan.next_or_end() {
+                // A slow copy of a growing segment has zeros where it was ahead of the writer.
+                Err(LogError::Damaged { at, .. })
+                    if at == scan.at && !head.is_original(disk)? =>
+                {
+                    hole = Some((segment::name(last.number), at));
+                    None
+                }
+                found => found?,
+            };
             // A record keeps the id under which it was written, so an inherited one stays where it is.
             if found.is_none()
                 && (setup.new_id || scan.next <= head.durable.min(head.inherited) + 1)
@@ -124,9 +133,17 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         ..head.clone()
     };
     if setup.new_id {
-        if table.last < head.reached(disk)? && setup.old_id != Some(head.id) {
+        if hole.is_some() || table.last < head.reached(disk)? {
             let (folder, from) = (disk.path().to_owned(), table.last + 1);
-            return Err(LogError::CutShort { folder, from, id: head.id });
+            if setup.old_id != Some(head.id) {
+                return Err(LogError::CutShort { folder, from, id: head.id });
+            }
+            tracing::warn!(from, "going on without the records that this copy lacks");
+        }
+        if let Some((name, at)) = hole {
+            disk.open(&name, Access::Write)
+                .and_then(|it| it.cut(at))
+                .map_err(disk.failed(&name))?;
         }
         let id = LogId(setup.random[0]);
         tracing::warn!(old = %head.id, new = %id, "the log takes a new id; leave --new-id out at the next start");

@@ -68,3 +68,51 @@ fn records_that_were_moved_away_are_not_skipped_in_silence() {
     copy.add_batch().unwrap();
     assert_eq!((copy.skipped(), copy.written()), (Some(3..=6), 6));
 }
+
+#[test]
+fn a_verdict_that_the_original_has_copied_is_not_copied_again() {
+    let disk = SimDisk::new(1);
+    let mut rig = Rig::on(disk.clone());
+    let mut copy = rig.open().unwrap();
+    (0..4).for_each(|key| rig.payer.put(&key.to_string(), State::Bound, Stage::Open));
+    rig.payer.commit(Duration::ZERO);
+    copy.add_batch().unwrap();
+    let backup = disk.backup();
+    ["0", "2"].iter().for_each(|key| rig.payer.put(key, State::Acknowledged, Stage::Ended));
+    rig.payer.commit(Duration::ZERO);
+    copy.add_batch().unwrap();
+    drop(copy);
+    rig.payer = Payer::restored(backup, 0);
+    let mut copy = rig.open().unwrap();
+    rig.payer.pay(5);
+    while copy.written() < rig.payer.log.durable() {
+        copy.add_batch().unwrap();
+    }
+    drop(copy);
+    rig.open().unwrap().add_batch().unwrap();
+    rig.check("after a kill");
+}
+
+/// OR-3.
+#[test]
+#[should_panic(expected = "the verdict is repeated")]
+fn known_issue_nor_is_one_that_it_has_copied_after_a_rotation() {
+    let disk = SimDisk::new(1);
+    let mut rig = Rig::on(disk.clone());
+    let mut copy = rig.open().unwrap();
+    rig.payer.put("0", State::Bound, Stage::Open);
+    rig.payer.commit(Duration::ZERO);
+    copy.add_batch().unwrap();
+    let backup = disk.backup();
+    fs::rename(rig.path(), rig.folders[1].path().join("archived")).unwrap();
+    rig.payer.pay(1);
+    copy.reopen().and_then(|()| copy.add_batch()).unwrap();
+    drop(copy);
+    rig.payer = Payer::restored(backup, 0);
+    let mut copy = rig.open().unwrap();
+    rig.payer.pay(2);
+    (0..2).for_each(|_| copy.add_batch().unwrap());
+    let keys = column(&fs::read_to_string(rig.path()).unwrap(), "key");
+    assert_ne!(keys, ["0", "0", "1"], "the verdict is repeated");
+    rig.check("another line is lost or doubled");
+}

@@ -1,5 +1,5 @@
-//! Logs that gateways of commit 4f7809c1 wrote before they were killed, less the zeros after 4 KiB.
-//! `tries.jsonl` is what that commit's `tessa gateway audit` printed.
+//! Logs that gateways of earlier commits wrote, less the zeros at their ends. Those of 4f7809c1 were killed.
+//! `tries.jsonl` is what each commit's `tessa gateway audit` printed.
 
 use std::fs;
 use std::path::Path;
@@ -14,25 +14,26 @@ use crate::settle::{Content, Record};
 
 /// A host's folder with that log, as if it had been written there. Returns its open keys.
 async fn upgrade(name: &str, host: &TempDir, port: u16) -> (Rig, Vec<Record>) {
-    let from = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/log/tests/4f7809c1").join(name);
+    let from = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/log/tests").join(name);
     let to = host.path().join("data/payments/1");
     fs::create_dir_all(&to).unwrap();
     for file in fs::read_dir(&from).unwrap().map(Result::unwrap) {
         fs::write(to.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
     }
     let disk = Folder::unlocked(&to).unwrap();
-    let head = Head::read(&disk).unwrap().unwrap();
+    let head = Head { is_tagged: false, ..Head::read(&disk).unwrap().unwrap() };
     head.write(&disk).unwrap();
 
     let owner = Owner::new(([127, 0, 0, 1], port).into(), None, None);
     let place = Place { host: host.path(), state: None, is_new: false, is_copy: false };
     let (folder, _) = place.find(&owner).await.unwrap().unwrap();
-    let setup = || Setup { member: Some(BANK), ..Setup::new(Limits::default(), false) };
+    let setup =
+        || Setup { member: head.member.or(Some(BANK)), ..Setup::new(Limits::default(), false) };
     drop(Log::open(folder, setup()).unwrap());
     let (log, writer) = Log::open(disk, setup()).unwrap();
     let mut rig = Rig { log, writer, now: Now { running: Duration::ZERO, wall: UNIX_EPOCH } };
     rig.step();
-    assert_eq!((rig.log.id(), rig.log.inherited()), (head.id, 0));
+    assert_eq!((rig.log.id(), rig.log.inherited()), (head.id, head.inherited));
     assert_eq!(Head::read(rig.log.disk()).unwrap().unwrap().version, 2);
     let mut tries = Vec::new();
     print_tries(vec![History::of_folder(Folder::unlocked(&to).unwrap()).unwrap()], &mut tries)
@@ -56,7 +57,7 @@ fn has_answers(rig: &Rig, from: Option<IsdAs>) -> bool {
 #[tokio::test]
 async fn a_payers_log_opens_with_its_open_keys_and_stored_messages() {
     let host = TempDir::new().unwrap();
-    let (rig, open) = upgrade("payer", &host, 22000).await;
+    let (rig, open) = upgrade("4f7809c1/payer", &host, 22000).await;
     assert!(open.iter().map(|it| &*it.key.name).eq(["open", "stored-1", "stored-2"]));
     assert_eq!(open[2].awaited(), Some(&open[1].key));
     assert!(has_answers(&rig, None));
@@ -73,7 +74,7 @@ async fn a_payers_log_opens_with_its_open_keys_and_stored_messages() {
 #[tokio::test]
 async fn its_keys_are_kept_for_a_week_longer() {
     let host = TempDir::new().unwrap();
-    let (mut rig, _) = upgrade("payer", &host, 22000).await;
+    let (mut rig, _) = upgrade("4f7809c1/payer", &host, 22000).await;
     for (days, is_known) in [(11, true), (2, false)] {
         (0..days * 24).for_each(|_| rig.run_for(60 * MINUTE));
         rig.now.wall = UNIX_EPOCH + 100 * 365 * 24 * 60 * MINUTE;
@@ -88,10 +89,28 @@ async fn its_keys_are_kept_for_a_week_longer() {
 #[tokio::test]
 async fn a_payees_log_opens_with_its_open_key() {
     let host = TempDir::new().unwrap();
-    let (rig, open) = upgrade("payee", &host, 22003).await;
+    let (rig, open) = upgrade("4f7809c1/payee", &host, 22003).await;
     assert!(open.iter().map(|it| &*it.key.name).eq(["open"]));
     assert!(has_answers(&rig, open[0].key.member));
     assert_eq!(open[0].marks.latest, crate::settle::EVERY_TRY);
+}
+
+#[tokio::test]
+async fn records_of_version_2_keep_their_marks() {
+    let hosts = [(); 2].map(|()| TempDir::new().unwrap());
+    let (payer, open) = upgrade("7f9b182a/payer", &hosts[0], 22000).await;
+    let [held] = Vec::from_iter(open.iter().filter(|it| it.is_held()))[..] else { panic!() };
+    assert!(open.len() == 2 && !held.marks.is_released && payer.log.has_predecessor());
+    assert!(held.encode()[0] > 2, "a build that cannot hold a message would send it");
+
+    let (payee, open) = upgrade("7f9b182a/payee", &hosts[1], 22003).await;
+    let is_operators = ["rejected", "settled"].map(|text| {
+        let key = Key { from: open[0].key.member, text: text.into() };
+        let (entry, seq) = payee.log.get(&key).unwrap().unwrap();
+        record_of(seq, &entry).unwrap().marks.is_operators
+    });
+    assert_eq!(is_operators, [false, true]);
+    assert!(has_answers(&payer, None) && has_answers(&payee, open[0].key.member));
 }
 
 #[test]

@@ -114,3 +114,36 @@ fn no_segment_can_be_moved_away_before_the_audit_file_has_it() {
         assert_eq!((rig.stage(0), has_retired()), (None, copied == 24));
     }
 }
+
+#[test]
+fn a_copy_with_a_hole_goes_on_from_there_once_it_is_named() {
+    let disk = SimDisk::new(1);
+    let mut rig = Rig::on(&disk);
+    rig.pay([1]);
+    let (name, original): (_, &dyn Disk) = (segment::name(1), &disk);
+    let end = original.read_whole(&name).unwrap().iter().rposition(|&it| it != 0).unwrap();
+    rig.pay(2..4);
+    original.open(&name, disk::Access::Write).unwrap().write(end as u64 + 1, &[0; 100]).unwrap();
+    let named = || Setup { old_id: Some(rig.log.id()), ..restoring() };
+    let copy = disk.backup();
+    let refusal = Rig::open(disk, named()).err();
+    assert!(matches!(refusal, Some(LogError::Damaged { .. })), "{refusal:?}");
+    assert!(matches!(
+        Rig::open(copy.clone(), restoring()),
+        Err(LogError::CutShort { from: 3, .. })
+    ));
+    drop(Log::open(copy.clone(), named()).unwrap());
+    copy.power_cut();
+    let rig = Rig::on(&copy);
+    assert_eq!([1, 3].map(|key| rig.stage(key)), [Some(Stage::Ended), None]);
+}
+
+/// An earlier release does not list the ids that a copy replaces.
+#[test]
+fn a_copy_that_an_earlier_release_renamed_has_replaced_its_original_and_no_other() {
+    let original = head::Head::new(LogId([1; 16]), [7; 16]);
+    let copy = head::Head { id: LogId([2; 16]), inherited: 5, ..original.clone() };
+    let other = head::Head::new(LogId([3; 16]), [8; 16]);
+    assert!(copy.has_replaced(&original) && copy.has_predecessor());
+    assert!(!original.has_replaced(&copy) && !copy.has_replaced(&other));
+}

@@ -327,7 +327,8 @@ impl<C: Caller> Receiver<C> {
     /// Gives a decision once the record that holds it is durable.
     fn reply_from(&mut self, (record, seq): Last, request: &Request, caller: C, state: State) {
         // An offer's sender knows where it went.
-        let is_wanted = request.message.is_none() && record.deadline == request.deadline;
+        let is_wanted = request.message.is_none()
+            && (record.deadline == request.deadline || state.is_verdict() && state == record.state);
         let networks = record.route.filter(|_| is_wanted).unwrap_or_default().networks().to_vec();
         // Another message under the same key does not get this one's answer.
         let answer = record.answer.filter(|_| state.agrees_with(record.state));

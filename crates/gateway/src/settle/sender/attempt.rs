@@ -132,7 +132,8 @@ impl Attempt {
         instances.add(record.bound.map(|(to, _)| to).as_slice(), &known);
         instances.add(&record.to, &known);
         let is_in_doubt = record.bound.is_some() || record.marks.is_inherited;
-        let route = record.route.clone().unwrap_or(Route::default().estimated(is_in_doubt));
+        let mut route = record.route.clone().unwrap_or(Route::default().estimated(is_in_doubt));
+        route.is_estimate |= record.marks.is_inherited;
         let hindrance = Some("the gateway was restarted before it was taken".to_owned());
         Attempt { is_in_doubt, hindrance, route, ..Attempt::idle(instances) }
     }
@@ -201,6 +202,11 @@ impl Attempt {
                         self.instances.reorder(&roll.in_turn(name, &service, now));
                     }
                 }
+                return None;
+            }
+            Destination::Nowhere { .. } if !record.added().is_empty() => {
+                self.instances.relist(record.added().iter().copied(), &self.in_use(record), roll);
+                self.hindrance.take_if(|_| self.message.is_some());
                 return None;
             }
             Destination::Nowhere { why, may_pass } => (why, may_pass),
