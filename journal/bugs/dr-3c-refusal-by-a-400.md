@@ -18,3 +18,10 @@
 - **Cost.** One more request for each such rejection. An application that answers a GET just as it rejects has those payments offered again until they are `not_sent`, with an alarm.
 - **Limits.** A proxy that refuses only some requests, by their method, size or content, speaks for the application. So can one of several behind one address, until a GET has met it too.
 - **Test.** The same file has four refusals, of which three failed before. It no longer asserts that a bare 400 to *every* request is a rejection, which is the very case that the tester first showed. One that only a payment gets must still be.
+
+A model tester then found three faults in that fix.
+
+- **XG-2.** With two nginx at one address, of which one refused, the GET met the other. That was worse than before, so nginx's three titles are back beside the rule. Only a GET on the payment's own connection would be proof, and a server that refuses closes it, as Tomcat does after an application's own 400.
+  Any other page still has this fault: `test_nor_does_one_of_two_servers_at_one_address` is expected to fail.
+- **XG-3.** The page was remembered for good, so an application that learnt to answer a GET with 405 never got its rejections back. It now counts only for messages that set off before a GET fared otherwise.
+- **XG-4.** "Cannot POST" is a byte longer than "Cannot GET". Lengths now count only for a 400.

@@ -7,10 +7,12 @@ Whatever its page, a payment must be `not_sent`, and a new try must pass once th
 import time
 from uuid import uuid4
 
+import pytest
+
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
 from harness.tls import Certificate, TlsApplication, saved
-from harness.verdict import judge_faults, need
+from harness.verdict import Fault, judge, judge_faults, need
 
 PAGE = (
     b"<html>\r\n<head><title>400 The SSL certificate error</title></head>\r\n<body>\r\n"
@@ -21,13 +23,13 @@ PAGE = (
 
 def refusing(status, page):
     def refuse(delivery):
-        delivery.answer = page.replace(b"ID", uuid4().hex.encode())
+        delivery.answer = page.replace(b"ID", uuid4().hex.encode()).replace(b"HOW", b"POST" if delivery.key else b"GET")
         return 429 if CONTROL else status
 
     return refuse
 
 
-def test_own_certificate_that_is_refused_with_a_400_rejects_no_payment() -> None:
+def start():
     start_network()
     root, alice, bob = Certificate("root"), Gateway("alice"), Gateway("bob", start=False)
     server = TlsApplication(Certificate("books", root))
@@ -35,9 +37,19 @@ def test_own_certificate_that_is_refused_with_a_400_rejects_no_payment() -> None
     bob.command += ["--deliver-cert", Certificate("gateway", root).file]
     bob.start()
     alice.warm(bob)
-    server.answer = own = lambda it: {"malformed": 400, None: 405}.get(it.key, 204)
+    return alice, bob, server
+
+
+def test_own_certificate_that_is_refused_with_a_400_rejects_no_payment() -> None:
+    alice, bob, server = start()
+    server.answer = own = lambda it: {"malformed": 400, "malformed again": 400, None: 405}.get(it.key, 204)
     need(alice.post(bob, "malformed", timeout=20).outcome == "rejected", "the application's own 400 is a rejection")
-    refusals = {"nginx": (400, PAGE), "bare": (400, b""), "other": (403, b'{"request": "ID"}'), "path": (404, b"")}
+    refusals = {
+        "nginx": (400, PAGE),
+        "other": (403, b'{"request": "ID"}'),
+        "path": (404, b"Cannot HOW /"),
+        "bare": (400, b""),
+    }
     faults = []
     for key, refusal in refusals.items():
         server.answer = refusing(*refusal)
@@ -46,4 +58,16 @@ def test_own_certificate_that_is_refused_with_a_400_rejects_no_payment() -> None
         server.answer = own
         again = alice.post(bob, key, deadline=time.time() + 20).outcome
         faults += [f"{key} is {outcome}, and then {again}"] * ((outcome, again) != ("not_sent", "acknowledged"))
+    own_again = alice.post(bob, "malformed again", timeout=20).outcome
+    faults += [f"its own 400 is {own_again} after that"] * (own_again != "rejected")
     judge_faults(faults, "none was rejected")
+
+
+@pytest.mark.xfail(raises=Fault, reason="DR-3c: the GET may reach another server than the payment did")
+def test_nor_does_one_of_two_servers_at_one_address() -> None:
+    alice, bob, server = start()
+    server.answer = lambda it: refusing(403, b"")(it) if it.key else 405
+    alice.post(bob, "payment", timeout=5)
+    outcome = alice.outcome("payment", 20)
+    need(outcome in ("not_sent", "rejected"), f"the payment is {outcome}")
+    judge(outcome == "rejected", f"the payment is {outcome}")

@@ -53,7 +53,8 @@ impl<T: Target> Copy<T> {
         (mark.synced, mark.boot, mark.log) = (mark.written, boot, Some(log.id()));
         let is_found = marked.is_some();
         let file = marked.map_or_else(|| target.take(), Ok)?;
-        let (end, own, verdicts) = (mark.len, 0..0, Verdicts::find(&log, &file, mark.len)?);
+        let (end, own, mut verdicts) = (mark.len, 0..0, Verdicts::default());
+        verdicts.read(&log, &file, if is_found { end } else { 0 })?;
         let mut copy = Copy {
             log,
             target,
@@ -151,8 +152,9 @@ impl<T: Target> Copy<T> {
         Ok(())
     }
 
-    fn begin(&mut self) -> io::Result<()> {
+    fn begin(&mut self) -> Result<(), AuditError> {
         let file = self.target.take()?;
+        self.verdicts.read(&self.log, &file, 0)?;
         self.count_from(file.stamp()?, file.size()?);
         self.file = file;
         Ok(())

@@ -30,10 +30,9 @@ struct Line {
 
 impl Verdicts {
     /// Reads the `file` from where the log's own lines end.
-    pub fn find(log: &Log, file: &impl DiskFile, mut at: u64) -> Result<Verdicts, AuditError> {
-        let mut found = HashMap::new();
-        if log.inherited() == 0 {
-            return Ok(Verdicts(found));
+    pub fn read(&mut self, log: &Log, file: &impl DiskFile, mut at: u64) -> Result<(), AuditError> {
+        if log.inherited() == 0 || file.size()? <= at {
+            return Ok(());
         }
         let began =
             |(entry, seq): (Entry, Seq)| record_of(seq, &entry).map(|it| (entry.key, it.time));
@@ -42,10 +41,10 @@ impl Verdicts {
         loop {
             let text = file.read(at, READ_BYTES)?;
             let Some(end) = text.iter().rposition(|&byte| byte == b'\n') else {
-                return Ok(Verdicts(found));
+                return Ok(());
             };
             for (key, outcome) in text[..end].split(|&byte| byte == b'\n').filter_map(parse) {
-                found.extend(open.get(&key).map(|&time| (key, (time, outcome))));
+                self.0.extend(open.get(&key).map(|&time| (key, (time, outcome))));
             }
             at += end as u64 + 1;
         }

@@ -282,7 +282,7 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
         Some(message) => (Method::POST, message.body.clone()),
         None => (Method::DELETE, Bytes::new()),
     };
-    let times = Times { permit, begin_by, late };
+    let (times, began) = (Times { permit, begin_by, late }, Deadline::now());
     let mut reply = match application.ask(thread, method, headers, body, &times).await {
         Ok(reply) => reply,
         Err(Failure::Unseen(why)) => {
@@ -294,7 +294,8 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
     let answer = match meaning(reply.status, &reply.headers, has_ledger) {
         Answer::Decided(state, _) if !has_ledger && door::may_give(reply.status) => {
             let said = reply.read(patience).await;
-            let checking = application.check_rejection(thread, reply, said.as_ref(), times.permit);
+            let checking =
+                application.check_rejection(thread, reply, said.as_ref(), began, times.permit);
             let answer = match Box::pin(checking).await {
                 Ok(()) => Answer::Decided(state, said.filter(|_| is_call).map(Arc::new)),
                 Err(why) => Answer::NotTaken(Why::NotTaken, why),

@@ -22,18 +22,19 @@ pub(super) struct Door(Mutex<Known>);
 
 #[derive(Default)]
 struct Known {
-    /// The last that a message and a GET both got. The next GET may come after the server is mended, or reach another.
-    page: Option<Page>,
+    /// The last that a message and a GET both got, and when a GET first fared otherwise. Messages that set off
+    /// before then may have met the server before it was mended.
+    page: Option<(Page, Option<Deadline>)>,
     /// Why the last reply did not count. No mere connection shows whether that has ended.
     trouble: Option<String>,
 }
 
-/// What replies are compared by. Their text may have a time, or a request's id.
+/// What replies are compared by. Their text may have a time, or a request's id or method.
 #[derive(PartialEq)]
 struct Page {
     status: StatusCode,
     kind: Option<HeaderValue>,
-    /// `None` if the body could not be read.
+    /// Only that of a 400, which many applications give to a GET too.
     bytes: Option<usize>,
 }
 
@@ -41,6 +42,27 @@ struct Page {
 pub(super) fn may_give(status: StatusCode) -> bool {
     status.is_client_error()
         && !matches!(status, StatusCode::CONFLICT | StatusCode::UNPROCESSABLE_ENTITY)
+}
+
+/// nginx hangs up after it has refused a connection (its errors 495 to 497), so the GET may reach another server.
+fn is_from_nginx(said: Option<&courier::Answer>) -> bool {
+    let Some(courier::Answer::Given { body, .. }) = said else { return false };
+    let title = body.strip_prefix(b"<html>\r\n<head><title>400 ").unwrap_or_default();
+    ["The SSL certificate error", "No required SSL certificate", "The plain HTTP request"]
+        .iter()
+        .any(|it| title.starts_with(it.as_bytes()))
+}
+
+impl Known {
+    /// Whether the `page` for a message that `began` then may be a refusal, now that a GET has had the `other`.
+    fn is_refusal(&mut self, page: Page, other: &Page, began: Deadline) -> bool {
+        if page == *other {
+            self.page = Some((page, None));
+            return true;
+        }
+        let known = self.page.as_mut().filter(|(it, _)| *it == page);
+        known.is_some_and(|(_, mended)| began <= *mended.get_or_insert_with(Deadline::now))
+    }
 }
 
 impl Door {
@@ -64,34 +86,32 @@ impl Page {
             courier::Answer::Given { body, .. } => Some(body.len()),
             courier::Answer::Missing(..) => None,
         });
+        let bytes = bytes.filter(|_| reply.status == StatusCode::BAD_REQUEST);
         Page { status: reply.status, kind: reply.headers.get(CONTENT_TYPE).cloned(), bytes }
     }
 }
 
 impl Application {
-    /// Checks that a `reply`, whose body has `said` that, is about the message with this `permit`.
+    /// Checks that a `reply`, whose body has `said` that, is about the message that `began` with this `permit`.
     pub(super) async fn check_rejection(
         &self,
         thread: usize,
         reply: Answer,
         said: Option<&courier::Answer>,
+        began: Deadline,
         permit: Permit,
     ) -> Result<(), String> {
         let (page, status) = (Page::of(&reply, said), reply.status);
         // First, since the application may serve one connection at a time.
         let _ = timeout(KEEP_IDLE, self.finish(thread, reply)).await;
-        let is_known = self.door.known().page.as_ref() == Some(&page);
-        let is_for_all = match is_known {
-            true => Ok(true),
-            false => self.get(thread, permit).await.map(|other| other == page),
-        };
+        let other = self.get(thread, permit).await;
         let mut known = self.door.known();
-        let doubt = match is_for_all {
-            Ok(false) => None,
-            Ok(true) => {
-                known.page = Some(page);
-                Some("just as it does a GET with no message".to_owned())
+        let doubt = match other {
+            _ if is_from_nginx(said) => {
+                Some("with nginx's page for a refused connection".to_owned())
             }
+            Ok(other) => (known.is_refusal(page, &other, began))
+                .then(|| "just as it did a GET with no message".to_owned()),
             Err(Failure::Unseen(why) | Failure::Unanswered(why)) => {
                 Some(format!("and then a GET with no message failed: {why}"))
             }

@@ -93,10 +93,24 @@ fn a_verdict_that_the_original_has_copied_is_not_copied_again() {
     rig.check("after a kill");
 }
 
+#[test]
+fn nor_is_one_that_it_has_copied_after_a_rotation() {
+    let (rig, keys) = restore_after_rotations(1);
+    assert_eq!(keys, ["0", "1"]);
+    rig.check("one rotation");
+}
+
 /// OR-3.
 #[test]
 #[should_panic(expected = "the verdict is repeated")]
-fn known_issue_nor_is_one_that_it_has_copied_after_a_rotation() {
+fn known_issue_nor_one_whose_file_has_been_moved_away() {
+    let (rig, keys) = restore_after_rotations(2);
+    assert_ne!(keys, ["0", "1"], "the verdict is repeated");
+    rig.check("another line is lost or doubled");
+}
+
+/// The original has the verdict after the first. Returns the keys in the present file.
+fn restore_after_rotations(count: usize) -> (Rig, Vec<String>) {
     let disk = SimDisk::new(1);
     let mut rig = Rig::on(disk.clone());
     let mut copy = rig.open().unwrap();
@@ -104,15 +118,16 @@ fn known_issue_nor_is_one_that_it_has_copied_after_a_rotation() {
     rig.payer.commit(Duration::ZERO);
     copy.add_batch().unwrap();
     let backup = disk.backup();
-    fs::rename(rig.path(), rig.folders[1].path().join("archived")).unwrap();
     rig.payer.pay(1);
-    copy.reopen().and_then(|()| copy.add_batch()).unwrap();
+    for number in 0..count {
+        fs::rename(rig.path(), rig.folders[1].path().join(number.to_string())).unwrap();
+        copy.reopen().and_then(|()| copy.add_batch()).unwrap();
+    }
     drop(copy);
     rig.payer = Payer::restored(backup, 0);
     let mut copy = rig.open().unwrap();
     rig.payer.pay(2);
     (0..2).for_each(|_| copy.add_batch().unwrap());
     let keys = column(&fs::read_to_string(rig.path()).unwrap(), "key");
-    assert_ne!(keys, ["0", "0", "1"], "the verdict is repeated");
-    rig.check("another line is lost or doubled");
+    (rig, keys)
 }

@@ -208,6 +208,7 @@ impl<W> Payment<W> {
     }
 }
 
-fn due_by_clock(record: &Record, now: Now) -> Mono {
+/// When the offering of a stored message ends.
+pub(super) fn due_by_clock(record: &Record, now: Now) -> Mono {
     now.mono + record.kept().map_or(Duration::ZERO, |kept| kept.until - now.wall)
 }

@@ -12,7 +12,7 @@ use super::Action;
 use super::attempt::Attempt;
 use super::destination::Destination;
 use super::outbox::Payee;
-use super::payment::Payment;
+use super::payment::{Payment, due_by_clock};
 use super::roll::Roll;
 use super::turn::{Proof, Shared};
 use crate::log::Stage;
@@ -77,7 +77,8 @@ impl<W> Shared<W> {
             // A receiver that has failed is first asked whether it is there, which needs no record and no body.
             let has_failed = payment.seat.as_ref().and_then(Seat::failure).is_some();
             let known = if has_failed { &Roll::default() } else { &self.watch.roll };
-            let ends = ends.min(now.mono + payment.record.round_time(payment.short_rounds));
+            let ends = due_by_clock(&payment.record, now)
+                .min(now.mono + payment.record.round_time(payment.short_rounds));
             let mut to = self.watch.roll.for_round(&payment.record, now.mono);
             to.sort_by_key(|to| payment.hung.iter().position(|it| it == to));
             Some(Box::new(Attempt::of_round(&payment.record, &to, ends, known)))

@@ -393,3 +393,18 @@ fn a_receiver_remembers_a_key_until_its_deadline_for_another_gateway_that_has_st
     let book = Book(world.receivers[0].process.as_ref().unwrap().log.clone());
     assert_eq!(book.get(&Key::received(world.senders[0].address.isd_as, "0")), Ok(None));
 }
+
+#[test]
+fn a_clock_that_is_set_forward_has_nothing_offered_past_its_deadline() {
+    let mut world = World::calm(10, |_, _| 0.01);
+    world.unreachable = Some(0);
+    world.store(0..1, 200 * SECOND, false);
+    world.run_for(SECOND);
+    world.senders[0].epoch += 100 * SECOND;
+    world.run_for(80 * SECOND);
+    world.unreachable = None;
+    world.is_application_down = true;
+    world.run_for(200 * SECOND);
+    assert_eq!(world.offered_until, Mono::START + 100 * SECOND);
+    assert_eq!(world.count(0..1, State::Void), 1);
+}

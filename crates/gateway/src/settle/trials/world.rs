@@ -66,6 +66,8 @@ pub struct World {
     pub fault: Option<String>,
     /// How many the senders have made.
     pub calls: usize,
+    /// The latest deadline of any offer.
+    pub offered_until: Mono,
     events: BTreeMap<(Mono, u64), Event>,
     endings: BTreeMap<u64, Ending>,
     count: u64,
@@ -125,6 +127,7 @@ impl World {
             senders,
             outboxes: [None, None],
             calls: 0,
+            offered_until: now,
             receivers,
             books,
             workers,
@@ -304,6 +307,7 @@ impl World {
         let (run, from) = (self.senders[at].run, self.senders[at].address);
         let (to, sent, deadline) = (call.to, call.sent.clone(), call.deadline);
         if call.trail.is_some() {
+            self.offered_until = self.offered_until.max(deadline);
             // A plain message does not name its try, but the judge must know it.
             let book = Book(self.senders[at].process.as_ref().unwrap().log.clone());
             let (record, _) = book.get(&call.key).unwrap().unwrap();
