@@ -40,8 +40,8 @@ use tessa_store::Event::Removed;
 use tessa_store::{Record, Shelf, State};
 use tessa_trust::folder::{Folder, FolderError};
 use tessa_trust::{
-    Announcement, Authority, Decision, Material, MaterialId, Signer, Subject, TrustError,
-    TrustStore,
+    Announcement, Authority, Decision, Material, MaterialId, SecretKind, Signer, Subject,
+    TrustError, TrustStore,
 };
 use tessa_wire::Isd;
 
@@ -234,7 +234,8 @@ impl Trust {
             Some(Kind::Save(ids)) if from_host => self.saving.on_save(cx, from.peer, ids),
             Some(Kind::WantLastAct(_)) if from_host => {
                 let (own, lost) = (Some(self.own.past.given_up()), self.deposits.lost());
-                send(cx, from.peer, Kind::LastAct(LastAct { own, lost }))
+                let heeded = self.deposits.heeded();
+                send(cx, from.peer, Kind::LastAct(LastAct { own, lost, heeded }))
             }
             Some(Kind::WantWaysOut(tag)) if from_host => self.ways.on_host_asks(cx, from.peer, tag),
             Some(Kind::Have(ids)) if !from_host => self.flood.on_have(cx, from, &ids),
@@ -350,6 +351,7 @@ impl Trust {
         let is_cut_off = self.issuer.is_some() && self.contact.is_cut_off(cx);
         let deaf_until = self.contact.deaf_until;
         match &mut self.issuer {
+            Some(_) if self.deposits.has_given_up(SecretKind::Ca) => Wall::NEVER,
             Some(_) if cx.now.mono < deaf_until && !self.flood.has_caught_up(cx) => {
                 cx.now.wall + (deaf_until - cx.now.mono)
             }
