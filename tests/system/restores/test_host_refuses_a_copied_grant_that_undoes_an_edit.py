@@ -7,20 +7,29 @@ import shutil
 from pathlib import Path
 
 from harness.clearing import house_and_bank
-from harness.commands import pki
+from harness.commands import pki, shell
 from harness.setting import CONTROL
 from harness.timing import comes_true
 from harness.verdict import held, judge, need
 
 
 def test_host_refuses_a_copied_grant_that_undoes_an_edit() -> None:
+    restore_and_grant("rw")
+
+
+def test_host_with_a_read_only_folder_refuses_it_too() -> None:
+    restore_and_grant("ro")
+
+
+def restore_and_grant(access: str) -> None:
     house, bank, _ = house_and_bank()
     teller, till = bank.host("teller"), house.host("till").recv()
+    shell(f"mv teller writable && mkdir teller && mount --bind -o {access} writable teller")
 
     def grant() -> None:
         shutil.rmtree("parcel", ignore_errors=True)
         pki(f"host grant teller.pub --ip {teller.ip} --net bank --out parcel")
-        shutil.copytree("parcel", "teller", dirs_exist_ok=True)
+        shutil.copytree("parcel", "writable", dirs_exist_ok=True)
 
     shutil.copytree("bank", "before")
     bank.settings["pinned_bics"] = {"SHOPDEFF": 7}
@@ -34,10 +43,10 @@ def test_host_refuses_a_copied_grant_that_undoes_an_edit() -> None:
     if "SHOPDEFF" in Path("teller/tessa.json").read_text():
         teller.must_pay(till)
         held("the grant has the pin")
-    has_alarm = comes_true(30, lambda: teller.pays(till) and "ran-with.json" in teller.page("/health"))
+    has_alarm = comes_true(30, lambda: teller.pays(till) and "the last grant lacks" in teller.page("/health"))
     teller.stop()
     starts = teller.pay(till) != "refused"
-    need(starts or "ran-with.json" in teller.said, f"it names no cause: {teller.said}")
+    need(starts or "the last grant lacks" in teller.said, f"it names no cause: {teller.said}")
     bank.describe()
     grant()
     teller.must_pay(till)

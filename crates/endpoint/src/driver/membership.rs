@@ -57,7 +57,6 @@ impl Membership {
         let granted = credentials.installed_signer().grant().map(|grant| grant.ip);
         member.settings.host_ip = member.settings.host_ip.or(granted);
         let trust = credentials.trust_store(now.wall)?;
-        note_edits(&member);
         let membership = Membership {
             member,
             credentials,
@@ -137,7 +136,6 @@ impl Membership {
         grant.map_or(Ok(()), |grant| grant.covers(ip, grant.until))?;
         directory.install(&credentials, now)?;
         directory.on_topology(&member.topology, now);
-        note_edits(&member);
         (self.member, self.credentials) = (member, credentials);
         Ok(())
     }
@@ -173,12 +171,5 @@ impl Membership {
             .err()
             .map(|why| format!("nobody trusts this host, unless its clock is wrong: {why}"));
         refusal.into_iter().chain(unsaved).chain(untrusted)
-    }
-}
-
-/// It waits for no disk. A host in a read-only folder does without.
-fn note_edits(member: &Member) {
-    if let Err(error) = Folder::scratch(member.dir.root()).run_with_edits() {
-        tracing::debug!(%error, "this host cannot note which edits it runs with");
     }
 }

@@ -1,19 +1,20 @@
 //! Lets a host notice files from a restored folder that would undo an edit of its configuration.
 //!
-//! A grant may be written into an empty folder and copied later. Then only the host knows better.
+//! A grant may be written into an empty folder and copied later. So each leaves a note under a name of its own,
+//! which no later copy overwrites. The host writes nothing, and need not have been running.
+
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tessa_config::read_text;
 
-use super::{Folder, FolderError, at};
+use super::{Folder, FolderError, HOST, at};
 use crate::{ActId, Acts, Change, ConfigFile, Topic};
 
-/// Written by each grant.
+/// The last grant's note. Every other `*.json` beside it is an earlier one.
 pub(super) const GIVEN: &str = "crypto/host/edits.json";
-/// The host's copy of that, which no grant brings.
-pub(super) const RAN_WITH: &str = "crypto/host/ran-with.json";
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Edits {
     /// Every act on the configuration.
     acts: Vec<ActId>,
@@ -25,44 +26,56 @@ struct Edits {
 }
 
 impl Edits {
-    fn lacks_one_of(&self, ran: &Edits) -> bool {
-        let news = || self.acts.iter().zip(&self.editions).filter(|it| !ran.acts.contains(it.0));
+    fn lacks_one_of(&self, other: &Edits) -> bool {
+        let news = || self.acts.iter().zip(&self.editions).filter(|it| !other.acts.contains(it.0));
         let is_repeated = |file| self.files.contains(file) || news().any(|it| it.1 == file);
-        !ran.files.iter().all(is_repeated) && !ran.acts.iter().all(|act| self.acts.contains(act))
+        !other.files.iter().all(is_repeated) && !self.follows(other)
+    }
+
+    fn follows(&self, other: &Edits) -> bool {
+        other.acts.iter().all(|act| self.acts.contains(act))
     }
 }
 
 impl Folder {
     /// Notes in a host's folder which edits its configuration has.
-    pub(super) fn note_edits(&self, acts: &Acts) -> Result<(), FolderError> {
+    pub(super) fn note_edits(&self, chain: &Acts) -> Result<(), FolderError> {
         let topics = [ConfigFile::Topology, ConfigFile::Settings].map(Topic::File);
-        let files = topics.iter().filter_map(|topic| acts.latest(topic)).cloned().collect();
-        let edits = topics.iter().flat_map(|topic| acts.on(topic));
+        let files = topics.iter().filter_map(|topic| chain.latest(topic)).cloned().collect();
+        let edits = topics.iter().flat_map(|topic| chain.on(topic));
         let (acts, editions) =
             edits.filter_map(|it| Some((it.id.clone(), it.change.clone()?))).unzip();
-        self.write_json(GIVEN, &Edits { acts, files, editions })
+        let note = Edits { acts, files, editions };
+        self.write_json(GIVEN, &note)?;
+        let lasts = topics.iter().filter_map(|topic| chain.on(topic).last());
+        let name = String::from_iter(lasts.map(|act| format!("-{}", act.id)));
+        self.write_json(&format!("{HOST}/edits{name}.json"), &note)
     }
 
-    /// Fails if this host's configuration lacks an edit that it has run with.
-    pub fn check_edits(&self) -> Result<(), FolderError> {
-        let is_behind = self
-            .edits(GIVEN)
-            .zip(self.edits(RAN_WITH))
-            .is_some_and(|(given, ran)| given.lacks_one_of(&ran));
-        let problem = "names an edit of topology.json or tessa.json that the last grant lacks, as after \
-            a restore; repeat it in the member's folder and grant again, or if the present files are the \
-            right ones, remove this one";
-        at(&self.root.join(RAN_WITH), (!is_behind).then_some(()).ok_or(problem))
+    /// Removes the notes of earlier grants.
+    pub(super) fn forget_edits(&self) -> Result<(), FolderError> {
+        self.each(HOST, "json", |path| at(path, tessa_disk::remove(path))).map(drop)
     }
 
-    /// Notes that this host runs with its present configuration.
-    pub fn run_with_edits(&self) -> Result<(), FolderError> {
-        let news = self.edits(GIVEN).filter(|given| self.edits(RAN_WITH).as_ref() != Some(given));
-        news.map_or(Ok(()), |given| self.write_json(RAN_WITH, &given))
+    /// Fails if this host's configuration lacks an edit that an earlier grant has brought.
+    pub(super) fn check_edits(&self) -> Result<(), FolderError> {
+        let Some(given) = read(&self.root.join(GIVEN)) else { return Ok(()) };
+        let with_note = |path: PathBuf| Some((read(&path)?, path));
+        let notes = Vec::from_iter(self.list(HOST, "json")?.into_iter().filter_map(with_note));
+        // Of edits that were made one after the other, only the outcome need be repeated.
+        let is_had = |note| notes.iter().any(|(it, _)| it.follows(note) && !given.lacks_one_of(it));
+        let lost = notes.iter().filter(|(note, _)| !is_had(note));
+        let lost = Vec::from_iter(lost.map(|(_, path)| self.name_of(path))).join(", ");
+        let problem = format!(
+            "was given an edit of topology.json or tessa.json that the last grant lacks, as after a \
+             restore; repeat it in the member's folder and grant again, or if the present files are \
+             the right ones, remove {lost}"
+        );
+        at(&self.root, lost.is_empty().then_some(()).ok_or(problem))
     }
+}
 
-    /// A damaged note must not stop a host, and the next grant or start mends it.
-    fn edits(&self, name: &str) -> Option<Edits> {
-        serde_json::from_str(&read_text(self.root.join(name)).ok()?).ok()
-    }
+/// A damaged note must not stop a host.
+fn read(path: &Path) -> Option<Edits> {
+    serde_json::from_str(&read_text(path).ok()?).ok()
 }

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use tessa_clock::Wall;
 use tessa_config::read_text;
 
-use super::edits::RAN_WITH;
 use super::{Folder, FolderError, GRANT_LABEL, GRANTS, at, read_blocks, read_one, to_pem};
 use crate::{Acts, Grant, PublicKey};
 
@@ -74,12 +73,10 @@ impl Folder {
 
     /// Notes in a host's folder which `acts` its files rest on. It does not get the chain, since
     /// no folder may take a host's word for an act. The caller has compared the files, or its operator has removed
-    /// the last note. So what the host has run with under other acts no longer binds it.
+    /// the last note. So what the host was given under other acts no longer binds it.
     pub fn note_last_act(&self, acts: &Acts) -> Result<(), FolderError> {
-        let ran_with = self.root.join(RAN_WITH);
-        let is_anew = !self.root.join(LAST_ACT).exists() || self.unknown_last_act(acts).is_some();
-        if is_anew && ran_with.exists() {
-            at(&ran_with, tessa_disk::remove(&ran_with))?;
+        if !self.root.join(LAST_ACT).exists() || self.unknown_last_act(acts).is_some() {
+            self.forget_edits()?;
         }
         self.note_edits(acts)?;
         acts.last().map_or(Ok(()), |act| self.write(LAST_ACT, &format!("{}\n", act.id)).map(drop))

@@ -60,6 +60,7 @@ use crate::{Chain, Credentials, Grant, PrivateKey, PublicKey, Trc, TrustStore};
 
 const CERTS: &str = "certs";
 const MEMBER: &str = "crypto/as";
+const HOST: &str = "crypto/host";
 const HOST_KEY: &str = "crypto/host/host.key";
 const GRANTS: &str = "crypto/host/grants.pem";
 const GRANT_LABEL: &str = "TESSA HOST GRANT";
