@@ -24,6 +24,8 @@ pub struct Credentials {
     /// The folder's administrative acts. A host's has none.
     pub past: Arc<Past>,
     pub(crate) keys: Keys,
+    /// What a host goes by while its last grants are revoked, since their folder knew of no predecessor.
+    pub(crate) spare: Option<Keys>,
     /// The chains that its CA's operator has issued to others. They may be for keys that another CA has
     /// retired, so they are not added with the rest.
     pub issued: Vec<Chain>,
@@ -94,8 +96,11 @@ impl Credentials {
     pub fn signer(&self, store: &TrustStore, now: Wall) -> Signer {
         let isd_as = self.installed.isd_as();
         let notice = store.notice(isd_as.isd(), now);
+        let is_revoked =
+            || self.installed.grant().is_some_and(|it| store.is_grant_revoked(isd_as, it));
+        let keys = self.spare.as_ref().filter(|_| is_revoked()).unwrap_or(&self.keys);
         let usable = store.chains(isd_as).iter().filter_map(|chain| {
-            let (key, signer) = self.keys.signer(chain, store.latest(isd_as.isd(), now)?.id())?;
+            let (key, signer) = keys.signer(chain, store.latest(isd_as.isd(), now)?.id())?;
             let valid = chain.validity();
             let is_known = notice.is_none_or(|it| !it.holds_back(chain, now));
             Some((

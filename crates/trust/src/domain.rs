@@ -249,6 +249,7 @@ impl Domain {
             decisions: self.authority(isd_as).map_or(Vec::new(), |_| self.admissions.clone()),
             past: Default::default(),
             keys: Keys::Member(self.members[&isd_as].keys.clone()),
+            spare: None,
             chains: chains.map(|(_, member)| member.chain.clone()).collect(),
             installed: self.signer(isd_as),
         }

@@ -6,15 +6,13 @@ folder that first granted it does so.
 
 import shutil
 
-import pytest
-
 from harness.commands import pki, tell
 from harness.setting import CONTROL
-from harness.verdict import Fault, held, judge
+from harness.timing import wait
+from harness.verdict import fault, held
 from revocation.by_address import unrecorded_teller
 
 
-@pytest.mark.xfail(raises=Fault, reason="WR-5: a successor's renewed grant is revoked from the start")
 def test_offline_renewal_cuts_no_successor_off() -> None:
     _, _, teller, till = unrecorded_teller()
     tell(f"host revoke --ip {teller.ip} --force --net bank")
@@ -28,4 +26,11 @@ def test_offline_renewal_cuts_no_successor_off() -> None:
         held("the renewal is refused")
     shutil.copytree("parcel", "teller", dirs_exist_ok=True)
     teller.stop()
-    judge(not teller.pays(till, 8), f"the successor cannot pay: {teller.said}", "it pays on")
+    if not teller.pays(till, 8):
+        fault(f"the successor cannot pay: {teller.said}")
+    teller.gateway()
+    wait("the alarm", lambda: CONTROL or "--successor" in teller.page("/health"))
+    pki(f"{grant} --successor --net other --out parcel", offline=True)
+    shutil.copytree("parcel", "teller", dirs_exist_ok=True)
+    wait("the alarm's end", lambda: teller.pays(till) and "--successor" not in teller.page("/health"))
+    held("it pays on")

@@ -165,11 +165,20 @@ impl Membership {
             format!("this host's folder has changed, but the old configuration stays: {why}")
         });
         let unsaved = self.keeper.alarm(self.member.topology.isd_as, &self.credentials, trust);
-        let signed = self.signer(trust, now).sign(&[], &[], now.wall);
+        let signer = self.signer(trust, now);
+        let last = self.credentials.installed_signer().grant();
+        let spare = signer.grant().filter(|&it| Some(it) != last).map(|it| {
+            format!(
+                "this host's last grant is revoked with its address, so it goes by one that ends at {}; \
+                 run `tessa pki host grant --successor`",
+                it.until
+            )
+        });
+        let signed = signer.sign(&[], &[], now.wall);
         let untrusted = trust
             .verify_for_host(ip, &signed, &[], now.wall)
             .err()
             .map(|why| format!("nobody trusts this host, unless its clock is wrong: {why}"));
-        refusal.into_iter().chain(unsaved).chain(untrusted)
+        refusal.into_iter().chain(unsaved).chain(untrusted.or(spare))
     }
 }

@@ -47,7 +47,7 @@ impl Folder {
             edits.filter_map(|it| Some((it.id.clone(), it.change.clone()?))).unzip();
         let note = Edits { acts, files, editions };
         self.write_json(GIVEN, &note)?;
-        let lasts = topics.iter().filter_map(|topic| chain.on(topic).last());
+        let lasts = topics.iter().filter_map(|topic| chain.on(topic).next_back());
         let name = String::from_iter(lasts.map(|act| format!("-{}", act.id)));
         self.write_json(&format!("{HOST}/edits{name}.json"), &note)
     }

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use tessa_clock::Wall;
 use tessa_config::read_text;
 
-use super::{Folder, FolderError, GRANT_LABEL, GRANTS, at, read_blocks, read_one, to_pem};
+use super::{Folder, FolderError, GRANT_LABEL, HOST, at, read_blocks, read_one, to_pem};
+use crate::credentials::Keys;
 use crate::{Acts, Grant, PublicKey};
 
 const GRANTED: &str = "crypto/granted";
@@ -32,11 +33,24 @@ impl Folder {
         Ok(paths.iter().flat_map(|path| read_public_key(path)).collect())
     }
 
-    /// The last grant of `ip` to `key`, as a member's folder has kept it or that host's has it.
-    pub fn last_grant(&self, key: &PublicKey, ip: IpAddr) -> Option<Grant> {
-        let files = [grants_name(key, ip), GRANTS.to_owned()].map(|name| self.root.join(name));
-        let grants = files.iter().filter_map(|path| read_grants(path).ok());
-        grants.flatten().find(|it| (&it.key, it.ip) == (key, ip))
+    /// The grants of `ip` to `key` that succeed the latest revocation, as a member's folder has kept them or
+    /// that host's has them.
+    pub fn best_grants(&self, key: &PublicKey, ip: IpAddr) -> Vec<Grant> {
+        let mut files = self.list(HOST, "pem").unwrap_or_default();
+        files.push(self.root.join(grants_name(key, ip)));
+        let sets = files.iter().flat_map(|path| read_grants(path)).map(|mut grants| {
+            grants.retain(|it| (&it.key, it.ip) == (key, ip));
+            grants
+        });
+        sets.max_by_key(|grants| grants.first().map(|it| it.succeeds)).unwrap_or_default()
+    }
+
+    /// A host's earlier grants, if they succeed a later revocation than its present `keys` do.
+    pub(super) fn spare_grants(&self, keys: &Keys) -> Option<Keys> {
+        let Keys::Host(key, present) = keys else { return None };
+        let present = present.first()?;
+        let best = self.best_grants(&present.key, present.ip);
+        (best.first()?.succeeds > present.succeeds).then(|| Keys::Host(key.clone(), best))
     }
 
     /// Keeps, beside that key, the last `grants` to it.

@@ -112,7 +112,8 @@ impl Credentials {
         let past = matches!(keys, Keys::Member(_)).then(|| folder.past().ok()).flatten();
         let past = past.unwrap_or_default().into();
         let (decisions, fetched) = (folder.decisions()?, folder.fetched_revocations()?);
-        Ok(Credentials { trcs, decisions, fetched, past, keys, chains, issued, installed })
+        let spare = folder.spare_grants(&keys);
+        Ok(Credentials { trcs, decisions, fetched, past, keys, spare, chains, issued, installed })
     }
 }
 
@@ -182,9 +183,14 @@ impl Folder {
         read_key(&path)
     }
 
-    /// Installs a host's grants, in place of earlier ones.
+    /// Installs a host's grants, in place of earlier ones. A successor's also get a file that only grants
+    /// which succeed the same revocation overwrite.
     pub fn save_grants(&self, grants: &[Grant]) -> Result<PathBuf, FolderError> {
-        self.write(GRANTS, &to_pem(GRANT_LABEL, grants.iter().map(Grant::encode)))
+        let text = to_pem(GRANT_LABEL, grants.iter().map(Grant::encode));
+        if let Some(Grant { succeeds: Wall(after @ 1..), .. }) = grants.first() {
+            self.write(&format!("{HOST}/grants-after-{after}.pem"), &text)?;
+        }
+        self.write(GRANTS, &text)
     }
 
     /// Where the CA's key is.

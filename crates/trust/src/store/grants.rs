@@ -4,6 +4,7 @@ use std::net::IpAddr;
 
 use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
+use tessa_wire::IsdAs;
 
 use crate::{Decision, Grant, Signed, TrustError, TrustStore, Validity};
 
@@ -43,6 +44,12 @@ impl TrustStore {
         Ok(grant.map_or(until, |grant| grant.until.min(until)))
     }
 
+    pub(crate) fn is_grant_revoked(&self, member: IsdAs, grant: &Grant) -> bool {
+        let is_meant = |it: &&Decision| it.signed_by() == member && it.ends(grant);
+        self.revoked_hosts(member).iter().any(|it| is_meant(&it))
+            || self.saved_hosts.values().filter(is_meant).any(|it| self.counts(it))
+    }
+
     /// The grant that a host's message carries, if it does. Its signature is yet to be checked.
     fn grant_in(
         &self,
@@ -55,10 +62,7 @@ impl TrustStore {
         }
         let grant = Grant::parse(&signed.metadata)?;
         grant.covers(ip, now)?;
-        let is_meant = |it: &&Decision| it.signed_by() == signed.isd_as && it.ends(&grant);
-        if self.revoked_hosts(signed.isd_as).iter().any(|it| is_meant(&it))
-            || self.saved_hosts.values().filter(is_meant).any(|it| self.counts(it))
-        {
+        if self.is_grant_revoked(signed.isd_as, &grant) {
             return Err(TrustError::GrantRevoked(grant.ip));
         }
         if self.awaits_revocations(signed.isd_as, now) {

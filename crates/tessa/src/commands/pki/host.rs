@@ -135,7 +135,8 @@ fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
 /// The last revocation of the address that this key is from after. Refuses if it may be one that has `ended`.
 fn succeeds(args: &GrantArgs, key: &PublicKey, ended: Option<Wall>, now: Wall) -> Result<Wall> {
     let folders = [args.net.folder(), Folder::new(&args.out)];
-    let known = folders.iter().filter_map(|it| Some(it.last_grant(key, args.ip)?.succeeds));
+    let known =
+        folders.iter().filter_map(|it| Some(it.best_grants(key, args.ip).first()?.succeeds));
     let succeeds =
         known.chain(args.successor.then(|| ended.unwrap_or(now))).max().unwrap_or_default();
     match ended.filter(|&ended| succeeds < ended) {
