@@ -1,16 +1,18 @@
-//! Whether a CA has had the chance to hear that its register is out of date.
+//! When a CA may issue: once it has had the chance to hear that its register is out of date.
 //!
 //! Its folder and disk may be from a backup. So it certifies no other member until one of them has been heard,
 //! and none could be told of a certificate before that.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::Peer;
+use tessa_store::State;
 
+use super::flood::Flood;
 use super::send;
 use crate::context::Cx;
 
@@ -19,51 +21,88 @@ const NEWS_WITHIN: Duration = Duration::from_secs(5);
 /// Longer than any start takes, and far shorter than what is left of a certificate at its renewal.
 const ALARM_AFTER: Duration = Duration::from_secs(120);
 
+/// Whom a CA may certify now.
+#[derive(Clone, Copy)]
+pub enum Leave {
+    /// It is to ask again by this time.
+    Nobody(Mono),
+    OwnKeys,
+    Everybody,
+}
+
 pub struct Contact {
     /// Whether this replica has heard another member, and whether a sibling says that it has.
     has_heard: bool,
     sibling_has_heard: bool,
+    /// The connected siblings that say neither yes nor no, as those of an earlier release do.
+    mute: BTreeSet<Peer>,
     cut_off_since: Option<Mono>,
-    pub deaf_until: Mono,
+    deaf_until: Mono,
 }
 
 impl Contact {
     pub fn new(now: Mono) -> Contact {
-        let deaf_until = now + NEWS_WITHIN;
-        Contact { has_heard: false, sibling_has_heard: false, cut_off_since: None, deaf_until }
+        let (mute, deaf_until) = (BTreeSet::new(), now + NEWS_WITHIN);
+        Contact {
+            has_heard: false,
+            sibling_has_heard: false,
+            mute,
+            cut_off_since: None,
+            deaf_until,
+        }
     }
 
-    /// A standby calls no neighbour, so its siblings tell it. Earlier releases pass that message over.
-    pub fn on_heard(&mut self, cx: &mut Cx) {
-        if !std::mem::replace(&mut self.has_heard, true) {
+    /// A standby calls no neighbour, so its siblings tell it.
+    pub fn follow(&mut self, cx: &mut Cx, flood: &Flood) {
+        if flood.has_heard() && !std::mem::replace(&mut self.has_heard, true) {
             let siblings = 0..cx.member.topology.replicas.len() as u8;
-            siblings.for_each(|it| self.on_opened(cx, Peer::Sibling(it)));
+            siblings.for_each(|it| send(cx, Peer::Sibling(it), Kind::HasHeard(true)));
         }
     }
 
-    pub fn on_opened(&self, cx: &mut Cx, peer: Peer) {
-        if self.has_heard && matches!(peer, Peer::Sibling(_)) {
-            send(cx, peer, Kind::Digest(Bytes::new()));
+    pub fn on_opened(&mut self, cx: &mut Cx, peer: Peer) {
+        if matches!(peer, Peer::Sibling(_)) {
+            self.mute.insert(peer);
+            send(cx, peer, Kind::HasHeard(self.has_heard));
         }
     }
 
-    pub fn on_siblings_word(&mut self) {
-        self.sibling_has_heard = true;
+    pub fn on_gone(&mut self, peer: Peer) {
+        self.mute.remove(&peer);
     }
 
-    /// Beside a speaker of an earlier release, a standby goes by the chains that have come through the store.
-    pub fn is_cut_off(&mut self, cx: &Cx) -> bool {
+    pub fn on_siblings_word(&mut self, sibling: Peer, has_heard: bool) {
+        self.mute.remove(&sibling);
+        self.sibling_has_heard |= has_heard;
+    }
+
+    pub fn leave(&mut self, cx: &Cx, flood: &mut Flood) -> Leave {
+        let (has_news, now) = (self.has_news(cx), cx.now.mono);
+        if !has_news {
+            self.cut_off_since.get_or_insert(now);
+        } else if self.cut_off_since.take().is_some() {
+            self.deaf_until = now + NEWS_WITHIN;
+        }
+        let is_able = cx.speaker || cx.store.state() == State::Ready && cx.links.clock_ok();
+        if now < self.deaf_until && !flood.has_caught_up(cx) {
+            Leave::Nobody(self.deaf_until)
+        } else if !is_able {
+            Leave::Nobody(Mono::NEVER)
+        } else if has_news {
+            Leave::Everybody
+        } else {
+            Leave::OwnKeys
+        }
+    }
+
+    /// Beside a speaker that may be of an earlier release, a standby goes by the chains in its store.
+    fn has_news(&self, cx: &Cx) -> bool {
         let is_other = |member| member != cx.me && !cx.trust.chains(member).is_empty();
-        let has_news = self.has_heard
+        let is_left_untold = !cx.watches_links && !self.mute.is_empty();
+        self.has_heard
             || self.sibling_has_heard
             || cx.member.topology.interfaces().next().is_none()
-            || !cx.watches_links && cx.trust.members(cx.me.isd()).any(is_other);
-        if !has_news {
-            self.cut_off_since.get_or_insert(cx.now.mono);
-        } else if self.cut_off_since.take().is_some() {
-            self.deaf_until = cx.now.mono + NEWS_WITHIN;
-        }
-        !has_news
+            || is_left_untold && cx.trust.members(cx.me.isd()).any(is_other)
     }
 
     pub fn report(&self, now: Mono, snapshot: &mut Snapshot) {

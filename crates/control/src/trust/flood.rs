@@ -55,6 +55,8 @@ const BUDGET: Budget = Budget::new(512 << 10, 16 << 20);
 const MESSAGE_BYTES: usize = 256;
 /// Every deposit costs as much as the largest, since a small one is held against a whole register too.
 const DEPOSIT_BYTES: usize = 16 << 10;
+/// The digest of no pieces. A neighbour of any release answers it by offering all that it holds.
+const NOTHING_HELD: [u8; 16] = [0; 16];
 
 pub struct Flood {
     neighbours: BTreeMap<Peer, Neighbour>,
@@ -136,7 +138,7 @@ impl Flood {
             kept_back: (Vec::new(), Mono::NEVER),
             turns: Turns::default(),
             next_compare: Mono::NEVER,
-            digest: (0, [0; 16]),
+            digest: (0, NOTHING_HELD),
             budgets: BTreeMap::new(),
             offered: false,
             caught_up: false,
@@ -181,7 +183,7 @@ impl Flood {
     /// Answers the digest that a far member has sent before it was proven.
     pub fn on_proven(&mut self, cx: &mut Cx, sender: Sender) {
         if is_far_caller(sender) && self.neighbours.contains_key(&sender.peer) {
-            self.on_digest(cx, sender, &[]);
+            self.on_digest(cx, sender, &NOTHING_HELD);
         }
     }
 
@@ -581,7 +583,8 @@ impl Flood {
 
     fn compare(&mut self, cx: &mut Cx) {
         // An equal digest gets no answer, and the neighbours' own offers may all have gone to siblings.
-        let (now, digest) = (cx.now.mono, if self.offered { self.digest(cx) } else { [0; 16] });
+        let (now, digest) =
+            (cx.now.mono, if self.offered { self.digest(cx) } else { NOTHING_HELD });
         for (&peer, neighbour) in &mut self.neighbours {
             if neighbour.owed.1 <= now {
                 let (ids, _) =

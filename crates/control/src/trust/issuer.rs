@@ -4,17 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use prost::Message;
-use tessa_clock::{Now, Wall};
+use tessa_clock::{Mono, Now, Wall};
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::trust::SavedMoves;
 use tessa_trust::{
-    Announcement, Authority, Certificate, Chain, Decision, Enrolment, FormatError, Kind,
-    PrivateKey, PublicKey, Roster, Trc, TrcId, TrustStore, Validity,
+    Announcement, Authority, Certificate, Chain, Credentials, Decision, Enrolment, FormatError,
+    Kind, PrivateKey, PublicKey, Roster, SecretKind, Trc, TrcId, TrustStore, Validity,
 };
 use tessa_wire::IsdAs;
 
+use super::contact::Leave;
+use super::deposits::Deposits;
 use super::health::NOTICE;
 use super::moves::{Moves, PATIENCE};
+use crate::context::Cx;
 
 /// How long each CA in line gives the one before it, once a member's chain is outdated.
 const TURN: Duration = Duration::from_secs(1);
@@ -115,6 +118,27 @@ impl Issuer {
         Issuer { moves, ..Issuer::new(authority) }
     }
 
+    /// Does what is due and allowed, and returns when more will be.
+    pub fn serve(
+        &mut self,
+        cx: &mut Cx,
+        leave: Leave,
+        own: &mut Credentials,
+        deposits: &Deposits,
+    ) -> Mono {
+        let mut barred = deposits.unenrolled();
+        match leave {
+            _ if deposits.has_given_up(SecretKind::Ca) => return Mono::NEVER,
+            Leave::Nobody(until) => return until,
+            Leave::OwnKeys => barred.extend(self.members_without(own.keys())),
+            Leave::Everybody => self.approved.append(&mut own.issued),
+        }
+        self.set_standby(!cx.speaker);
+        self.set_barred(barred);
+        self.allowance = cx.work.allowance(cx.now.mono);
+        cx.now.mono + (self.poll(&mut cx.trust, cx.now) - cx.now.wall)
+    }
+
     pub fn set_standby(&mut self, is_standby: bool) {
         if std::mem::replace(&mut self.is_standby, is_standby) != is_standby {
             self.next = Wall(0);
@@ -128,7 +152,7 @@ impl Issuer {
     }
 
     /// Those whose next certificate would be for none of these keys.
-    pub fn members_without(&self, keys: &[PrivateKey]) -> BTreeSet<IsdAs> {
+    fn members_without(&self, keys: &[PrivateKey]) -> BTreeSet<IsdAs> {
         let is_held = |key: &PublicKey| keys.iter().any(|it| it.public() == key);
         let entries = self.authority.register.iter();
         entries.filter(|(_, it)| !it.keys.first().is_some_and(is_held)).map(|it| *it.0).collect()

@@ -37,11 +37,11 @@ use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{Batch, LastAct, TrustMessage};
 use tessa_rpc::Peer;
 use tessa_store::Event::Removed;
-use tessa_store::{Record, Shelf, State};
+use tessa_store::{Record, Shelf};
 use tessa_trust::folder::{Folder, FolderError};
 use tessa_trust::{
-    Announcement, Authority, Decision, Material, MaterialId, SecretKind, Signer, Subject,
-    TrustError, TrustStore,
+    Announcement, Authority, Decision, Material, MaterialId, Signer, Subject, TrustError,
+    TrustStore,
 };
 use tessa_wire::Isd;
 
@@ -213,8 +213,8 @@ impl Trust {
         if let (Some(Kind::Have(_)), Peer::Sibling(_)) = (&message.kind, from.peer) {
             return self.flood.hurry(cx);
         }
-        if let (Some(Kind::Digest(_)), Peer::Sibling(_)) = (&message.kind, from.peer) {
-            return self.contact.on_siblings_word();
+        if let (&Some(Kind::HasHeard(yes)), Peer::Sibling(_)) = (&message.kind, from.peer) {
+            return self.contact.on_siblings_word(from.peer, yes);
         }
         let from_host = matches!(from.peer, Peer::Host(_));
         // Anybody can claim to be a member, so only a link or our own call stands in for a proof.
@@ -344,32 +344,11 @@ impl Trust {
     }
 
     /// Lets the CA do what is due, and returns when more will be.
-    fn issue(&mut self, cx: &mut Cx) -> Wall {
-        if self.flood.has_heard() {
-            self.contact.on_heard(cx);
-        }
-        let is_cut_off = self.issuer.is_some() && self.contact.is_cut_off(cx);
-        let deaf_until = self.contact.deaf_until;
-        match &mut self.issuer {
-            Some(_) if self.deposits.has_given_up(SecretKind::Ca) => Wall::NEVER,
-            Some(_) if cx.now.mono < deaf_until && !self.flood.has_caught_up(cx) => {
-                cx.now.wall + (deaf_until - cx.now.mono)
-            }
-            Some(issuer)
-                if cx.speaker || cx.store.state() == State::Ready && cx.links.clock_ok() =>
-            {
-                issuer.set_standby(!cx.speaker);
-                let mut barred = self.deposits.unenrolled();
-                match is_cut_off {
-                    true => barred.extend(issuer.members_without(self.own.keys())),
-                    false => issuer.approved.append(&mut self.own.issued),
-                }
-                issuer.set_barred(barred);
-                issuer.allowance = cx.work.allowance(cx.now.mono);
-                issuer.poll(&mut cx.trust, cx.now)
-            }
-            _ => Wall::NEVER,
-        }
+    fn issue(&mut self, cx: &mut Cx) -> Mono {
+        self.contact.follow(cx, &self.flood);
+        let Some(issuer) = &mut self.issuer else { return Mono::NEVER };
+        let leave = self.contact.leave(cx, &mut self.flood);
+        issuer.serve(cx, leave, &mut self.own, &self.deposits)
     }
 
     /// Gives the hosts and the folder whatever is new, and looks for a better chain of our own.
@@ -476,6 +455,7 @@ impl Module for Trust {
             }
             Event::Gone(peer) => {
                 self.deposits.on_gone(peer);
+                self.contact.on_gone(peer);
                 self.hosts.on_gone(peer);
                 self.waiting.remove(&peer);
                 self.flood.on_gone(cx, peer);
@@ -529,7 +509,7 @@ impl Module for Trust {
         // A wrong clock must not make us drop good chains.
         if cx.links.clock_ok() {
             cx.trust.tick(cx.now.wall);
-            next = next.min(cx.trust.next_change());
+            next = next.min(cx.now.mono + (cx.trust.next_change() - cx.now.wall));
         }
         if self.waiting.values().any(|waiting| waiting.until <= cx.now.mono) {
             let overdue = self.waiting.iter().filter(|(_, waiting)| waiting.until <= cx.now.mono);
@@ -549,7 +529,7 @@ impl Module for Trust {
         let due = due.min(self.disputes.poll(cx)).min(announced.err().unwrap_or(cx.now.mono));
         let due = due.min(self.names.poll(cx)).min(self.deposits.save(cx));
         let saves = self.issuer.as_mut().map(|issuer| self.saving.write_moves(cx, issuer));
-        waits.chain(saves).fold(due, Mono::min).min(cx.now.mono + (next - cx.now.wall))
+        waits.chain(saves).fold(due, Mono::min).min(next)
     }
 
     fn report(&self, cx: &Cx, snapshot: &mut Snapshot) {
