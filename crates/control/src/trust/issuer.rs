@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use prost::Message;
-use tessa_clock::{Mono, Now, Wall};
+use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::trust::SavedMoves;
 use tessa_trust::{
@@ -52,6 +52,8 @@ pub struct Issuer {
     /// The store's generation at the last look, and when the next is due.
     looked_at: u64,
     next: Wall,
+    /// What the clock said at the last poll.
+    polled_at: Wall,
     issued: u64,
     failure: Option<String>,
     /// A sibling speaks, and may have the CA's key too. So this replica is the next in line.
@@ -79,6 +81,7 @@ impl Issuer {
             named: Vec::new(),
             looked_at: 0,
             next: Wall(0),
+            polled_at: Wall(0),
             issued: 0,
             failure: None,
             is_standby: false,
@@ -195,6 +198,10 @@ impl Issuer {
     /// Adds to `trust` the chains that are due, and returns when the next one is.
     pub fn poll(&mut self, trust: &mut TrustStore, now: Now) -> Wall {
         let now = now.wall;
+        if now + MAX_SKEW < std::mem::replace(&mut self.polled_at, now) {
+            self.failure = None;
+            self.plan_anew(now);
+        }
         if self.looked_at == trust.generation() && now < self.next {
             return self.next;
         }
@@ -203,9 +210,7 @@ impl Issuer {
         };
         if self.trc != trc.id() {
             self.trc = trc.id();
-            self.lacking_since.clear();
-            self.resting.clear();
-            self.trc_since = now;
+            self.plan_anew(now);
         }
         self.add_approved(trust, now);
         let carry_at = self.carry_over(trust, &trc, now);
@@ -231,6 +236,13 @@ impl Issuer {
         self.next = dues.fold(carry_at, Wall::min);
         (self.looked_at, self.has_looked) = (trust.generation(), true);
         self.next
+    }
+
+    /// Ends the waits that began under another TRC, or by a clock that has since been set back.
+    fn plan_anew(&mut self, now: Wall) {
+        self.lacking_since.clear();
+        self.resting.clear();
+        (self.trc_since, self.next) = (now, Wall(0));
     }
 
     /// Settles which key to certify, and says when this CA is to issue the member's next chain or to look again.

@@ -52,6 +52,27 @@ fn a_standby_renews_what_the_speaker_has_not_and_nothing_else() {
 }
 
 #[test]
+fn a_ca_whose_clock_was_ahead_goes_on_renewing_and_retiring() {
+    for days in [2, 5, 30, 8 * 365] {
+        let (domain, mut trust) = founded();
+        let mut ca = domain.authority(NEIGHBOURS[0]).unwrap().clone();
+        let mut issuer = Issuer::new(ca.clone());
+        issuer.poll(&mut trust, at(START + days * 86_400 * SECOND));
+        for hour in 0..24 * 40 {
+            let now = START + hour * 3600 * SECOND;
+            if hour == 24 * 10 {
+                assert!(ca.register.get_mut(&ME).unwrap().retire_key());
+                issuer = Issuer::after(Some(issuer), ca.clone());
+            }
+            trust.tick(now);
+            issuer.poll(&mut trust, at(now));
+            let is_certified = trusted_keys(&trust, now).contains(&ca.register[&ME].keys[0]);
+            assert!(is_certified, "no certificate in hour {hour} after {days} days ahead");
+        }
+    }
+}
+
+#[test]
 fn a_ca_that_cannot_issue_says_so_before_anything_is_due() {
     let (mut domain, mut trust) = founded();
     let ca = domain.authority(NEIGHBOURS[1]).unwrap().clone();
