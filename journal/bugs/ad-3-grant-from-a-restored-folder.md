@@ -9,6 +9,8 @@
 - **Then.** An edit that was never exported could still be undone by a grant into an empty folder that is then copied. Only the host knows better, so it now keeps a note of the edits that it has run with,
   and refuses files that lack one: running, it keeps the old ones with an alarm, and it does not start on them. The same edit, repeated, passes.
   `test_host_refuses_a_copied_grant_that_undoes_an_edit.py` failed before.
-- **Left.** A host whose folder is read-only keeps no note. One that reads its folder in the midst of the copy can take the files before their note, and then has only the alarm.
+- **Last.** A host with a read-only folder kept no note, nor did one that was down between the two grants. Each grant now leaves its note under a name of its own, which no later copy overwrites, and the host writes none.
+  `test_host_with_a_read_only_folder_refuses_it_too` failed before.
+- **Left.** If the host's folder is made anew for each grant, and the edit was never exported, nothing remains that knows of it. A host that reads its folder in the midst of the copy can take the files before their note, and then has only the alarm.
 - **Cost.** A grant waits 1 s for a replica that hangs. A folder that stays behind renews no grant, and one with an edit that is not yet recorded must be writable.
 - **Test.** `no_grant_undoes_an_edit_whether_or_not_that_was_exported` and `no_grant_is_written_that_cannot_count`.

@@ -5,9 +5,9 @@
 - **Fix.** A router refuses keys that are older than the chain beside them, and on SIGHUP a chain that lacks its last act. It writes nothing, so a whole backup of its machine
   agrees with itself. At its start it therefore asks the replicas which secrets their acts have replaced.
 - **Not chosen.** A `data/` for routers: it is lost with the machine, and their unit has no writable path. To compare last acts: routers rightly lack the CA's.
-  To ask again while it runs: the answer proves nothing, and must not be able to stop a router that forwards.
+  To stop a running router whenever a replica is ahead of it: that one may only have been reloaded first.
 - **A start while no replica answers** was first left open (OP-94b). The router now forwards, asks each second, and acts on the first answer as it would have at its start.
-  Only that one answer can end it, so nobody gains a power that they lacked. Until then no running process knows better.
+  Until then no running process knows better.
   To forward nothing until then would stop every restarted router while the replicas are down. `tests/system/restores/test_restored_router_forwards_nothing_on_replaced_secrets.py` expects that failure.
 - **Why no fix is possible.** Take two routers that start while no replica answers. One was restarted, and the other restored from before a replacement. Their disks are equal byte for byte, and so is all that they hear:
   sibling routers may be down or restored too, and neighbours' routers know nothing of the member's secrets. So both do the same. The first must forward, since paths are promised to outlive every replica.
