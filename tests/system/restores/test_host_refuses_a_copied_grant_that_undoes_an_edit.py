@@ -36,7 +36,7 @@ def restore_and_grant(access: str) -> None:
     bank.describe()
     grant()
     shutil.copytree("bank", "after")
-    teller.gateway("--state log").must_pay(till)
+    teller.gateway("--state log --new-log").must_pay(till)
     shutil.rmtree("bank")
     shutil.copytree("after" if CONTROL else "before", "bank")
     grant()
