@@ -108,8 +108,8 @@ Afterwards `tessa doctor` was content, and a signed payment by name passed from 
    | febb9b3c | 0.41, 0.38 s | 0.61, 0.76 s |
    | e7304d31 | 2.46, 1.21, 1.81 s | 2.12, 2.25, 2.12 s |
 
-2. **Open: an answer was marked partial after the faults.** That broke `everything_recovers` in 1 of 557 cases of the second audit, 64 s after that replica's restart and in no recorded stall.
-   It had 1,500 segments, as whole answers did, and 12 s later the same question was answered in full. The cause was not traced, and the run was not repeated.
+2. **[Since traced](bugs/whole-answer-marked-partial.md): an answer was marked partial after the faults.** That broke `everything_recovers` in 1 of 557 cases of the second audit, 64 s after that replica's restart and in no recorded stall.
+   It had 1,500 segments, as whole answers did, and 12 s later the same question was answered in full. The run was not repeated.
 3. **Now in the manual:** a payee's statement of its policy, and the payer's acknowledgement of it, cross networks that only the payer forbids.
 4. **Not seen again:** the first audit, on a8e85e13 and a machine with a load of 125, held every untimed rule. But it had 92 late or refused messages and one refused payment outside its 424 stalls.
    The guess was that senders keep a limit long after a stall. Pausing routers and hosts for up to 0.7 s on quiet cores showed no such thing, in 0.3 or since.

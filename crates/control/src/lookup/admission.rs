@@ -41,6 +41,8 @@ pub(super) struct Request {
     pub confirm: bool,
     pub max_age: Duration,
     pub arrived: Mono,
+    /// When its sources could first be asked: after its wait in the queue, and for reports.
+    pub taken: Mono,
     /// If it may be a retry: when the first of the questions came that its set has just told "busy".
     pub first_try: Option<Mono>,
 }
@@ -63,6 +65,7 @@ impl Request {
             confirm: question.confirm,
             max_age: Duration::from_millis(question.max_age_ms.into()),
             arrived,
+            taken: arrived,
             first_try: None,
         })
     }

@@ -10,7 +10,7 @@ use tessa_proto::tessa::lookup::Cause;
 
 use super::admission::Request;
 use super::conditions::Conditions;
-use super::entry::JUST_READ;
+use super::entry::{JUST_READ, PARTIAL_AFTER};
 use super::replies::busy;
 use super::{Lookup, TICK, readiness, sources};
 use crate::context::Cx;
@@ -49,6 +49,12 @@ fn time_leaving(is_gathered: bool, for_waits: Duration) -> Duration {
     let (deadline, margin) =
         if is_gathered { (DEADLINE_FOR_ALL, MARGIN_FOR_ALL) } else { (DEADLINE, MARGIN) };
     deadline.saturating_sub(margin.max(for_waits)).max(LEAST_TIME + TICK)
+}
+
+/// When a request stops waiting for its sources. Their time runs from when they were asked, as far as its deadline allows.
+pub(super) fn sources_due(request: &Request) -> Mono {
+    let slack = (DEADLINE_FOR_ALL - DEADLINE) * u32::from(is_gathered(request));
+    request.taken.min(request.arrived + slack) + PARTIAL_AFTER
 }
 
 fn is_gathered(request: &Request) -> bool {

@@ -12,7 +12,7 @@ use tessa_wire::IsdAs;
 
 use super::admission::{RETRY_WITHIN, Request};
 use super::conditions::{Conditions, DETOURS_WITHIN};
-use super::deadlines::DEADLINE;
+use super::deadlines::{DEADLINE, sources_due};
 use super::part::Part;
 use super::sources::{self, Source};
 use super::upstream::Upstreams;
@@ -367,7 +367,8 @@ impl Entry {
                 }
                 // A source may take `PARTIAL_AFTER` itself, so only past its deadline is it overdue.
                 let asked = request.first_try.zip(part.asked_since).map(|(a, b)| a.max(b));
-                let overdue = overdue || asked.is_some_and(|at| cx.now.mono - at >= DEADLINE);
+                let overdue = sources_due(request) <= cx.now.mono
+                    || asked.is_some_and(|at| cx.now.mono - at >= DEADLINE);
                 let hopeless = overdue || upstreams.is_silent(source, cx.now.mono);
                 if !(part.unreachable || can_do_without && hopeless || part.unconfirmed && overdue)
                 {

@@ -288,7 +288,7 @@ impl Lookup {
                 self.advance(cx, name);
             } else if let Some(request) = self.admission.take() {
                 done += if request.avoid.is_empty() { 1 } else { SELECTION };
-                self.join(cx, request);
+                self.join(cx, Request { taken: cx.now.mono, ..request });
             } else {
                 break;
             }

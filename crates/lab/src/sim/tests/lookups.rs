@@ -467,3 +467,21 @@ fn a_replica_rests_once_it_has_turned_away_all_that_waited_for_reports() {
         assert!(turns.max() < Some(5_000));
     }
 }
+
+#[test]
+fn a_wide_lookup_after_an_idle_minute_is_not_marked_partial() {
+    let mut script = Script::new();
+    for round in 0..30 {
+        script.run_ms(60_000 + round * 270);
+        let (directory, now) = script.world.directory(script.host(D));
+        directory.lookup(Lookup { dst: ia(Y), wide: true, replica: Some(1), fresh: false }, now);
+        let until = script.world.elapsed() + Duration::from_secs(3);
+        let outcome = std::iter::from_fn(|| script.world.next_observation(until)).find_map(
+            |seen| match seen {
+                Observation::Directory(_, Event::Lookup(it)) if it.last => Some(it.outcome),
+                _ => None,
+            },
+        );
+        assert_eq!(outcome, Some(Outcome::Answered { partial: false }), "round {round}");
+    }
+}
