@@ -1,7 +1,7 @@
 """Nobody is told that no path exists while one works (L4).
 
 alice and bob are children of one core, and have a peering link. bob's link to the core is cut. A gateway of alice's goes
-on paying bob over the peering link, and a new host tries to. Control: no cut.
+on paying bob over the peering link, and so must a new host (CO-6). Control: no cut.
 """
 
 import time
@@ -27,4 +27,4 @@ def test_peer_without_a_parent_is_not_called_absent() -> None:
     time.sleep(12)
     outcome = alice.send(address)
     need(pay()["outcome"] == "acknowledged", "the peering link does not work")
-    judge("exists" in outcome, f"the gateway's payment is acknowledged, and a new host's: {outcome}")
+    judge(outcome != "acknowledged", f"the gateway's payment is acknowledged, and a new host's: {outcome}")

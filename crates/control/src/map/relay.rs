@@ -70,8 +70,13 @@ impl Relay {
     }
 
     pub fn on_follow(&mut self, cx: &mut Cx, from: Sender, follow: Follow) {
-        let (now, is_host) = (cx.now.mono, matches!(from.peer, Peer::Host(_)));
-        let reach = if cx.member.topology.core || is_host { follow.reach() } else { Reach::Member };
+        let widest = match from.peer {
+            _ if cx.member.topology.core => Reach::All,
+            Peer::Host(_) => Reach::All,
+            Peer::Sibling(_) => Reach::Callers,
+            _ => Reach::Member,
+        };
+        let (now, reach) = (cx.now.mono, follow.reach().min(widest));
         let known = self.followers.get(&from.peer).filter(|it| it.reach >= reach);
         if known.is_none() {
             self.review_at = self.review_at.min(now + GATHER_FOR);

@@ -113,7 +113,11 @@ impl Sources {
         for it in cx.connected() {
             match it.peer {
                 Peer::Sibling(_) if is_core => want(it.peer, Reach::Callers, Reach::Core, domain),
-                Peer::Sibling(_) => want(it.peer, Reach::Member, Reach::All, cx.me),
+                Peer::Sibling(_) => want(it.peer, Reach::Callers, Reach::All, IsdAs(0)),
+                // It may have no way to a core, and so its list none either.
+                Peer::Neighbour(_) if has_lost_a_link(cx, it.isd_as) => {
+                    want(it.peer, Reach::Member, Reach::Callers, it.isd_as)
+                }
                 Peer::Caller(_)
                     if is_core && it.isd_as.isd() == home && !cores.contains(&it.isd_as) =>
                 {
@@ -168,6 +172,12 @@ impl Source {
         let silence = self.owes_since.map_or(FOLLOW_GAP, |since| asked_at - since);
         asked_at + silence.clamp(PATIENCE, FOLLOW_GAP)
     }
+}
+
+/// Whether it is no core, and lists a link as down.
+fn has_lost_a_link(cx: &Cx, member: IsdAs) -> bool {
+    cx.store.link_states().get(member).is_some_and(|state| !state.down().is_empty())
+        && !cx.trust.cores(member.isd(), cx.now.wall).contains(&member)
 }
 
 /// The other cores of a domain to which a stored segment leads that is up, nearest first.

@@ -90,7 +90,12 @@ impl RouteState {
         let found =
             host.combine(&reading.stock, (self.dst, &self.policy), &reading.unvouched, limit, now);
         let forbidden = found.is_empty().then(|| self.rejection(&reading, host, now)).flatten();
-        let found = self.or_requested(found, forbidden.is_some(), host, now);
+        let found = self.or_requested(
+            found,
+            (forbidden.is_some(), reading.may_meet_below_a_cut),
+            host,
+            now,
+        );
         if found.is_empty() {
             reading.gaps.partial |=
                 self.may_be_misled(&reading, forbidden.is_some(), host, now.wall);

@@ -1,4 +1,5 @@
 //! A route whose policy allows none of the paths that members keep, or none that works.
+//! So it is with one whose ends meet only below a dead link.
 //!
 //! It searches the [map](super::map) for a few ways that share little, and asks for each that it
 //! lacks. One rule covers the first path, renewal, a cut, new keys and a lost request: search again.
@@ -103,7 +104,7 @@ impl RouteState {
     pub fn or_requested(
         &mut self,
         found: Vec<Path>,
-        is_forbidden: bool,
+        (is_forbidden, may_meet_below_a_cut): (bool, bool),
         host: &mut Host,
         now: Now,
     ) -> Vec<Path> {
@@ -115,7 +116,9 @@ impl RouteState {
         // there is time to see what those have too.
         let has_tried = self.plan.step == Step::Wide || self.refusal != Refusal::None;
         let mut is_served = || self.paths.iter().any(|path| is_usable(path, host, now.wall));
-        if is_forbidden && (self.plan.step == Step::All || has_tried && !is_served()) {
+        if is_forbidden && (self.plan.step == Step::All || has_tried && !is_served())
+            || may_meet_below_a_cut && !is_served()
+        {
             self.requests.get_or_insert_default();
         }
         self.requests.as_ref().map_or(found, |it| it.usable(host, now.wall))

@@ -127,14 +127,27 @@ fn a_member_without_a_way_to_a_core_is_absent_only_for_those_with_no_way_to_it()
     let told = |script: &mut Script, from| {
         let route = script.want(from, C);
         let told = script.refusals_in(Duration::from_secs(10)).remove(&route);
+        let paths = script.paths(from, route);
         script.world.directory(script.host(from)).0.release(route);
-        told.unwrap()
+        (paths, told.filter(|it| !it.is_transient()))
     };
-    let (maybe, absent) = (|| NoPaths::Partial(ia(C)), || NoPaths::NoneExists(ia(C)));
-    assert_eq!([B, D, E].map(|from| told(&mut script, from)), [maybe(), maybe(), absent()]);
+    let absent = || (0, Some(NoPaths::NoneExists(ia(C))));
+    assert_eq!([B, D, E].map(|from| told(&mut script, from)), [(1, None), (1, None), absent()]);
     script.world.begin(Fault::Cut(script.slot(B, 2)));
     script.run_ms(12_000);
     assert_eq!(told(&mut script, B), absent());
+}
+
+/// What is left of CO-6. D is the child of B, whose peer C loses its parent.
+#[test]
+#[should_panic(expected = "it cannot pay")]
+fn known_issue_a_new_route_reaches_a_member_without_a_core_that_is_no_neighbour() {
+    let mut script = Script::small(&[A], &[&PEERS[..], &[(B, 3, D, 1, "CHILD")]].concat());
+    script.world.begin(Fault::Cut(script.slot(A, 2)));
+    script.run_ms(70_000);
+    let route = script.want(D, C);
+    script.assert_nothing_is_final(route, 100);
+    assert!(script.paths(D, route) > 0, "it cannot pay");
 }
 
 #[test]
