@@ -6,3 +6,4 @@
 - **Fix.** That of [STO-65 and STO-67](sto-65-67-busy-too-soon.md): a source's time counts over all tries.
 - **Tests.** `tests/system/lookups/test_partial_answer_comes_after_a_ban.py`, `a_replica_that_keeps_stalling_still_answers_in_part`.
   Since lone replicas answer, those two no longer wait out a source. `just_after_a_ban_a_replica_still_does_without_a_core_that_only_says_busy` does.
+  It fails once the cause is put back: the early busy after a ban, with retries that start at zero. Either alone leaves it passing.

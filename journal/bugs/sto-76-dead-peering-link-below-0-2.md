@@ -8,3 +8,4 @@
 - **Test.** `below_a_parent_of_0_2_a_dead_peering_link_leaves_a_way_to_that_peer` was expected to fail, and went with the support for 0.2.
 - **Replaced** by the second fix of [STO-78](sto-75-78-answers-around-a-signers-pause.md): such a segment is now withheld.
 - **Test now.** `a_dead_peering_link_of_a_member_that_never_signs_leaves_another_way_to_that_peer`. A client with no other way up has no path at all while its parent does not sign.
+  It fails if down segments that meet an up segment at a dead link are simply left out.

@@ -38,3 +38,5 @@ since the host cannot know of links that it was never shown. The fault was the c
 - **Cost.** Beside a member on 0.3, a payment that its policy truly forbids waits out its timeout.
 - **Left.** A way that nobody keeps cannot be signed by a member that is dead or on 0.3. The reason says so, and claims no absence.
 - **Test.** `a_member_without_the_map_is_named_and_waited_for_only_if_a_way_could_cross_it`. It used to demand the final refusal, against the promise that such a one is true.
+- **Why the rest stays.** A hop's authenticator depends on those before it and takes the member's key, so a way that was never signed needs every member on it. Only routers that sign could help, and they hold no signing key.
+  `known_issue_a_way_that_nobody_keeps_leads_through_a_member_without_replicas` shows it.

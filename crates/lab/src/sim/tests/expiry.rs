@@ -105,3 +105,25 @@ fn a_cached_part_that_has_expired_unused_is_fetched_anew_for_the_next_asker() {
         assert_eq!(segments, *first.get_or_insert(segments));
     }
 }
+
+/// D has 36 ways up and keeps 32. Then it gets another link.
+#[test]
+#[should_panic(expected = "a saved segment is gone")]
+fn known_issue_a_saved_segment_stays_when_a_better_one_takes_its_place() {
+    let above = (1..=6).map(|id| (A, id, C, id, "CHILD"));
+    let links = Vec::from_iter(above.chain((1..=7).map(|id| (C, 10 + id, D, id, "CHILD"))));
+    let mut script = Script::small_and_cold(&[A], &links);
+    let cut = crate::sim::Fault::Cut(script.slot(D, 7));
+    let saved_after = |script: &mut Script, millis| {
+        script.run_ms(millis);
+        let store = script.world.replica(script.replica(A, 0)).unwrap().store();
+        let downs = store.ending_at(tessa_store::Shelf::Down, ia(D));
+        BTreeSet::from_iter(downs.map(|it| (it.last_hop().ingress, it.id())))
+    };
+    script.world.begin(cut);
+    let before = saved_after(&mut script, 10_000);
+    script.world.end(cut);
+    let after = saved_after(&mut script, 10_000);
+    assert!(after.len() >= 32 && after.iter().any(|it| it.0 == 7));
+    assert!(after.is_superset(&before), "a saved segment is gone");
+}

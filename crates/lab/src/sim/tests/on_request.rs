@@ -315,3 +315,14 @@ fn known_issue_a_route_with_a_kept_path_gets_the_spare_that_the_map_shows() {
     assert!(exits.contains(&11));
     assert!(exits.contains(&18), "it has no spare");
 }
+
+/// What is left of STO-79.
+#[test]
+#[should_panic(expected = "it cannot pay")]
+fn known_issue_a_way_that_nobody_keeps_leads_through_a_member_without_replicas() {
+    let mut script = Script::line(21_600, None);
+    script.each_replica(Y, |replica| Fault::Kill(replica, DiskAfter::Kept));
+    let route = script.want_the_slowest();
+    script.assert_nothing_is_final(route, 200);
+    assert!(!script.usable(route).is_empty(), "it cannot pay");
+}

@@ -1,0 +1,9 @@
+# WL-3, WL-4, WL-5: A restart of all replicas, or new keys, on one full machine (open)
+
+- **Found by** a model tester, with `bad-day`, `rollover` and `transit-rollover`.
+- **Showed as** lookups with no answer 5 s after all was calm, and as refused payments.
+- **Cause.** 1,260 replicas do at once what each would do on a machine of its own: [start](../bad-day.md), or [take in new roots](../emergency-rollover.md).
+- **Done.** Retries are [bounded](wl-2-load-changed-speakers.md). The report says how long the sending hosts of late messages and lookups waited for a processor, in sums. Replicas' and receivers' waits are not counted.
+- **Not built.** Segments that are signed beforehand under the next keys: no root vouches for those yet, and the flood of the new root tips the machine by itself.
+  Loading the log at full rank: it would take the processors from payments. Ending a `kill` only once its nodes are ready: that changes the test.
+- **Tests.** The three expected failures in `test_workloads_keep_their_promises.py`.
