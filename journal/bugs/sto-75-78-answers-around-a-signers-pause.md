@@ -32,3 +32,4 @@ Each rule above narrowed the time in which two answers could meet, and STO-82 wa
 - **Not chosen.** To have that member register a copy at every such cut. A dead router would set off hundreds of signatures, for clients that may not exist.
 - **Cost.** While the link is dead, one such lookup in 10 s waits a round trip to the destination. The client has no path there at all while a signer has no replica, or the destination or a core between runs an earlier build.
 - **Tests.** `new_down_segments_do_not_meet_a_kept_up_segment_at_a_dead_link` was the expected failure. The two after it are new, and `test_grpc_answers_lack_a_dead_peering_link.py` now allows the link in neither half. All failed without the fix.
+- **XE-4.** A model tester confirmed that cost on real processes, and found nothing else. The fix stays, since a refusal is allowed and a dead link is not. `a_down_segment_that_nobody_signs_again_is_withheld_…` shows it.
