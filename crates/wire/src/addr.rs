@@ -70,6 +70,13 @@ impl fmt::Debug for ScionAddr {
     }
 }
 
+/// Whether `ip` names a single host, and in the one way that a packet may.
+#[inline]
+pub fn is_one_host(ip: IpAddr) -> bool {
+    let is_group = ip.is_multicast() || matches!(ip, IpAddr::V4(ip) if ip.is_broadcast());
+    !(ip.is_unspecified() || ip.to_canonical() != ip || is_group)
+}
+
 /// A host within a network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Host {

@@ -18,7 +18,7 @@ mod path;
 pub mod scmp;
 pub mod status;
 
-pub use addr::{BadAddr, END_HOST_PORT, Host, ScionAddr};
+pub use addr::{BadAddr, END_HOST_PORT, Host, ScionAddr, is_one_host};
 pub use error::Malformed;
 pub use field::{HopField, HopMac, InfoField, hop_expiry};
 pub use header::Header;

@@ -1,7 +1,7 @@
 //! Which socket of this network a packet is for.
 
 use std::hash::BuildHasher;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use foldhash::quality::FixedState;
 use tessa_wire::scmp::{Problem, ScmpError};
@@ -53,9 +53,8 @@ pub fn to_host(
 #[inline]
 fn is_reachable(table: &Table, host: Host) -> bool {
     let Host::Ip(ip) = host else { return true };
-    let is_group = ip.is_multicast() || matches!(ip, IpAddr::V4(ip) if ip.is_broadcast());
     let is_ours = ip.is_loopback() && !table.addr.ip().is_loopback();
-    !(ip.is_unspecified() || ip.to_canonical() != ip || is_group || is_ours)
+    tessa_wire::is_one_host(ip) && !is_ours
 }
 
 /// A router answers pings for the member's services and for its routers' addresses.

@@ -51,6 +51,10 @@ fn only_a_bics_owner_is_found_under_it_and_two_owners_need_a_pin() {
     assert!(
         name(&lab, BOB, &["publish", NAME, &rival.address]).fails(2).contains("not an address")
     );
+    for host in ["0.0.0.0:31000", "127.0.0.1:0", "224.0.0.1:31000", "255.255.255.255:31000"] {
+        let said = name(&lab, BOB, &["publish", NAME, &format!("{BOB},{host}/0")]).fails(2);
+        assert!(said.contains("that a host can have"), "{said}");
+    }
     name(&lab, BOB, &["publish", NAME, &dead, &format!("{}=0", bob.address)]).succeeds();
     await_shown(&lab, ALICE, NAME, &bob.address);
     await_entries(3.0);

@@ -161,6 +161,8 @@ fn publish(args: &PublishArgs) -> Result<()> {
     let me = known.me;
     let instance = |&(address @ Address { isd_as, host, endpoint }, weight)| {
         ensure!(isd_as == me, "{address} is not an address of {me}");
+        let is_hosts = host.port() != 0 && tessa_wire::is_one_host(host.ip());
+        ensure!(is_hosts, "{address} is not an address that a host can have");
         Ok(Instance { host, endpoint, weight })
     };
     let count = list(known, name, |known, services| {
