@@ -22,7 +22,7 @@ pub const WORD_RUNS_LOW: Duration = Duration::from_millis(2_500);
 const ITS_OWN: IsdAs = IsdAs(0);
 
 /// The members that hold a domain's roots and are not banned, in order. If there are none, its cores.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Witnesses(Vec<IsdAs>);
 
 impl Witnesses {

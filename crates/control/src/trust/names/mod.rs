@@ -20,12 +20,13 @@ use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::names::names_message::Kind;
 use tessa_proto::tessa::names::{
-    self as wire, Footing, Ground, Have, Holders, NamesMessage, Scope, Told, Vote, WantSeals, Word,
+    self as wire, Footing, Ground, Have, NamesMessage, Scope, Told, Vote, WantSeals, Word,
 };
 use tessa_rpc::Peer;
-use tessa_trust::names::{Answer, Claimed, Exchange, Seals, Source, Table, Words};
+use tessa_trust::names::{Answer, Claimed, Exchange, Seals, Source, Table, Witnesses, Words};
 use tessa_wire::{Isd, IsdAs};
 
+use self::deputy::PARTED_AFTER;
 use self::ground::Others;
 use self::handover::Handover;
 use self::origin::Origin;
@@ -51,6 +52,8 @@ pub struct Names {
     siblings: Siblings,
     others: Others,
     handover: Handover,
+    /// When the witnesses last changed.
+    witnesses_since: Mono,
     origin: Origin,
     sources: Sources,
     votes: Votes,
@@ -78,6 +81,7 @@ impl Names {
             siblings: Siblings::default(),
             others: Others::default(),
             handover: Handover::default(),
+            witnesses_since: cx.now.mono,
             origin: Origin::default(),
             sources: Sources::default(),
             votes: Votes::default(),
@@ -169,11 +173,11 @@ impl Names {
         self.follow_witnesses(cx);
         if takes_over {
             self.siblings.on_ground(Ground::Whole);
-            self.handover.take_over(cx);
+            self.handover.take_over();
             self.origin.on_checked(claimed);
         } else if !self.table.has_bics_of(cx.me.isd()) && !self.handover.has_record() {
             self.take_for_new();
-            self.handover.complete(cx);
+            self.handover.complete();
         }
         self.follow_witnesses(cx);
     }
@@ -197,7 +201,7 @@ impl Names {
                     .to_owned(),
             );
         }
-        self.handover.check()
+        if is_witness(cx, cx.me) { self.handover.check() } else { Ok(()) }
     }
 
     pub fn on_event(&mut self, cx: &mut Cx, event: &Event) {
@@ -373,15 +377,17 @@ impl Names {
         let Some(&sender) = self.replicas.get(&from) else { return };
         if self.handover.has_been_witness(sender.isd_as) {
             let relies = !self.handover.has_record() || !self.siblings.is_whole(cx);
-            self.origin.on_answer(&answer.holders, relies);
-            self.handover.on_answer(cx, sender.isd_as, &answer.holders);
+            if relies || is_witness(cx, sender.isd_as) {
+                self.origin.on_answer(&answer.holders, relies);
+            }
+            self.handover.on_answer(cx.me, sender.isd_as, &answer.holders);
             self.follow_witnesses(cx);
         }
         let is_banned = sender.isd_as != cx.me && cx.trust.is_banned(sender.isd_as);
         if is_banned || !sources::is_believed(cx, sender) {
             answer.words = Words::default();
         }
-        let is_first_hand = is_witness(cx, sender.isd_as);
+        let is_first_hand = is_witness(cx, sender.isd_as) && self.handover.agrees(&answer.holders);
         // What a witness seals and confirms must not rest on another's say-so.
         if is_witness(cx, cx.me) && (!is_first_hand || self.handover.check().is_err()) {
             answer.words.forget(cx.me.isd());
@@ -413,13 +419,17 @@ impl Names {
     }
 
     fn follow_witnesses(&mut self, cx: &Cx) {
-        let has_bics = self.table.has_bics_of(cx.me.isd());
-        self.handover.update(cx, &mut self.words, has_bics, self.siblings.speaks_for_member(cx));
-        self.saving.on_holders(self.holders());
-    }
-
-    fn holders(&self) -> Holders {
-        self.origin.add_to(self.handover.saved())
+        let (isd, trust, now) = (cx.me.isd(), &cx.trust, cx.now.wall);
+        if self.handover.follow(Witnesses::of(isd, trust, now), Witnesses::ever(isd, trust, now)) {
+            self.words.forget(isd);
+            self.witnesses_since = cx.now.mono;
+        }
+        let speaks = self.siblings.speaks_for_member(cx);
+        self.handover.update(cx.me, self.table.has_bics_of(isd), speaks);
+        self.handover.release(|&[first, second]| {
+            first == cx.me && deputy::is_parted(cx, second, self.witnesses_since, PARTED_AFTER)
+        });
+        self.saving.on_holders(self.origin.add_to(self.handover.saved()));
     }
 
     fn give_word(&mut self, cx: &Cx) {
@@ -450,11 +460,10 @@ impl Names {
             words.merge(&self.words);
         }
         let is_stored = self.saving.is_stored(cx, &self.table);
-        let speaks = self.siblings.speaks_for_member(cx) && cx.has_majority();
-        let present = if speaks { self.handover.present().write() } else { Vec::new() };
+        let speaks = is_stored && self.siblings.speaks_for_member(cx) && cx.has_majority();
+        let holders = if speaks { self.handover.tell() } else { self.handover.saved() };
         let is_told = member.is_some_and(|it| self.handover.has_been_witness(it));
-        let holders =
-            (is_told && self.siblings.is_whole(cx)).then(|| Holders { present, ..self.holders() });
+        let holders = (is_told && self.siblings.is_whole(cx)).then(|| self.origin.add_to(holders));
         let told = words.tell(cx.now.mono);
         let ground = if matches!(asker, Peer::Sibling(_)) { self.ground(cx) } else { Ground::None };
         let footing = self.siblings.footing(cx, is_stored);

@@ -14,7 +14,7 @@ use tessa_trust::Hash;
 use tessa_trust::names::{Claimed, Entry, Source, Table, Witnesses};
 
 use super::send;
-use super::sources::is_central;
+use super::sources::{is_central, is_witness};
 use crate::context::{Action, Cx};
 
 /// From one write to the next, unless a command waits. The file has about 1 MB for 420 members.
@@ -79,7 +79,8 @@ pub fn read(file: &[u8]) -> Option<SavedNames> {
 
 /// What a file says of the domain's witnesses. One from before there were claims starts with the present ones.
 pub fn holders(cx: &Cx, saved: SavedNames, table: &Table) -> Holders {
-    let in_charge = match saved.claimed.is_none() && table.has_bics_of(cx.me.isd()) {
+    let has_bics = is_witness(cx, cx.me) && table.has_bics_of(cx.me.isd());
+    let in_charge = match saved.claimed.is_none() && has_bics {
         true => Witnesses::of(cx.me.isd(), &cx.trust, cx.now.wall).write(),
         false => saved.in_charge,
     };
