@@ -5,3 +5,4 @@
 - **Cause.** `fingerprint <> ''` is true, and the gateway took `conflict` as the answer to a question that named no message.
 - **Fix.** The SQL has `nullif`. The gateway takes such a `conflict` for no answer, and asks again.
 - **Test.** `tests/system/examples/test_void_without_a_fingerprint_rejects_nothing.py`.
+- **The tester's script** reads the manual from its old place, and holds with the new one. Ours does the same, and also runs the SQL without `nullif`.

@@ -7,3 +7,4 @@
 - **Cost.** Two syncs a payment, and a folder that can be written.
 - **Nearly missed.** A DELETE has no fingerprint, and asks whatever `to` it is given. A file that was changed, or another receiver, would so have got a false outcome. Hence the file also has a line for each digest and receiver, and the ledger is asked only if there is one.
 - **Test.** `tests/system/examples/test_payer_run_again_on_a_new_log_pays_once.py` and `test_payer_run_again_after_keep_pays_once.py`.
+- **The tester's script** for a lost log holds once it runs `init` and gives `--new-log`. Ours loses the receiver's log too, where that stops the receiver, and also counts the bookings.

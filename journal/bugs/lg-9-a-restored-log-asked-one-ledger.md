@@ -7,3 +7,4 @@
 - **Test.** The two restores in `settle/trials/proofs.rs`, and those in `edges.rs`.
 - **The proposed fix was not enough.** It accepted a void from a ledger that all instances share. But a repeat may have added an instance after the backup: the first of those tests has one instance in the backup, and got a false `not_sent`.
 - **Cost.** Keys that were open in a backup and never paid now need the operator, also with one instance or a ledger. Paid ones settle more often than before.
+- **The tester's script** reads the manual from its old place, and holds with the new one. It allows `unknown`, as ours do.
