@@ -9,3 +9,5 @@
   `nor_one_that_takes_over_half_of_the_timeout` was an expected failure until then.
 - **Test.** `tests/system/gateway_load/test_slow_application_is_not_handed_a_whole_batch.py` and `tests/system/gateway_load/test_slow_answers_have_no_quick_ones_refused.py`, `nor_does_a_first_batch_swamp_a_slow_one`, `a_tenth_that_takes_several_timeouts_has_no_other_refused`, `nor_has_a_third_that_takes_several_timeouts` and
   `nor_one_that_takes_two_fifths_of_the_timeout`, which failed before.
+- **Can the first test fail?** It once had 9 unknown of the 10 allowed. On a machine with a load over 100, 12 runs had none. With each request held up at random before its worker, for up to 0.1 s, the worst of 12 had 6; for up to 0.3 s, 7.
+  Requests that change places by over 50 ms look overtaken, which hides the queue, and the window of ten is filled again: 21 were handed over once, where 12 is usual. Nothing in the rule bounds that below the test's limit, so a machine that reorders so much can fail it. None of those 36 runs did. Not changed.

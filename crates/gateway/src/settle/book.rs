@@ -148,12 +148,17 @@ impl Book {
         if deadline.max(Wall(1)) <= horizon { Err(NoOutcome::Forgotten) } else { Ok(()) }
     }
 
-    /// A sent key's `record`, for a client that has not said which log it began the payment with. "Not sent" speaks
-    /// for this log alone, so it is "unknown" if that may have been an earlier one. The operator's word is for all.
-    pub fn for_any_log<'a>(&self, record: &'a Record) -> Cow<'a, Record> {
+    /// Whether a sent key is "not sent" for this log alone, since an earlier one may have had it. The operator's
+    /// word is for all.
+    pub(super) fn is_void_only_here(&self, record: &Record) -> bool {
         let was_over = system_time(record.deadline) < self.0.since().min(system_time(record.time));
         let is_own_void = record.state == State::Void && record.marks.settled < record.deadline;
-        if !(is_own_void && (self.0.has_predecessor() || was_over)) {
+        is_own_void && (self.0.has_predecessor() || was_over)
+    }
+
+    /// A sent key's `record`, for a client that has not said which log it began the payment with.
+    pub fn for_any_log<'a>(&self, record: &'a Record) -> Cow<'a, Record> {
+        if !self.is_void_only_here(record) {
             return Cow::Borrowed(record);
         }
         let reason = "this log has not sent it, but an earlier one may have; ask with Tessa-Log, and \

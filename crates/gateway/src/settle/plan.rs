@@ -49,8 +49,6 @@ pub(crate) struct After {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Kept {
     pub place: Place,
-    /// When offering ends.
-    pub until: Wall,
     pub kind: Arc<str>,
     pub protected: bool,
     pub is_bulk: bool,
@@ -128,7 +126,8 @@ impl Plan {
         put_option(out, &plan.kept, |out, kept| {
             out.put_u64(kept.place.file);
             out.put_u32(kept.place.offset);
-            out.put_u64(kept.until.0);
+            // Earlier releases ended its offering here, if that was before its deadline.
+            out.put_u64(Wall::NEVER.0);
             put_text(out, &kept.kind);
             out.extend([kept.protected, kept.is_bulk].map(u8::from));
         });
@@ -139,8 +138,8 @@ impl Plan {
         let kept = |bytes: &mut &[u8]| {
             let place =
                 Place { file: bytes.try_get_u64().ok()?, offset: bytes.try_get_u32().ok()? };
-            let (until, kind) = (wall(bytes)?, text(bytes)?.into());
-            Some(Kept { place, until, kind, protected: flag(bytes)?, is_bulk: flag(bytes)? })
+            let (_, kind) = (wall(bytes)?, text(bytes)?.into());
+            Some(Kept { place, kind, protected: flag(bytes)?, is_bulk: flag(bytes)? })
         };
         let (after, round) = (option(bytes, after)?, option(bytes, wall)?);
         Some(Box::new(Plan { after, round, kept: option(bytes, kept)?, added: Vec::new() }))

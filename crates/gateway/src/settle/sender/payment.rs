@@ -210,5 +210,5 @@ impl<W> Payment<W> {
 
 /// When the offering of a stored message ends.
 pub(super) fn due_by_clock(record: &Record, now: Now) -> Mono {
-    now.mono + record.kept().map_or(Duration::ZERO, |kept| kept.until - now.wall)
+    now.mono + record.kept().map_or(Duration::ZERO, |_| record.deadline - now.wall)
 }

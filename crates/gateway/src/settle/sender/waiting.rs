@@ -42,7 +42,7 @@ impl<W> Shared<W> {
             }
             () => self.has_its_lead(payment),
         };
-        payment.is_clock_ahead = record.kept().is_some_and(|kept| kept.until <= now.wall);
+        payment.is_clock_ahead = record.kept().is_some() && record.deadline <= now.wall;
         drop(record);
         let stagger = EXPIRY_GAP * (payment.seq % (1 + self.agenda.timers() as u64)) as u32;
         let turn = match ready {
@@ -257,16 +257,12 @@ pub(super) fn follow_order(record: &mut Record, order: &Order) {
     {
         record.plan_mut().after = first.clone().map(|key| After { key, is_met: false });
     }
-    let until = record.deadline;
     if let Some(body) = &order.wishes.stored {
         record.plan_mut().kept = Some(Kept {
             place: body.take(),
-            until,
             kind: order.kind.as_str().into(),
             protected: order.protected,
             is_bulk: order.wishes.is_bulk,
         });
-    } else if let Some(kept) = record.plan.as_mut().and_then(|plan| plan.kept.as_mut()) {
-        kept.until = until;
     }
 }

@@ -408,3 +408,12 @@ fn a_clock_that_is_set_forward_has_nothing_offered_past_its_deadline() {
     assert_eq!(world.offered_until, Mono::START + 100 * SECOND);
     assert_eq!(world.count(0..1, State::Void), 1);
 }
+
+#[test]
+fn a_fresh_message_is_not_told_that_its_time_is_up() {
+    let mut world = World::calm(10, |_, _| 0.01);
+    world.store(0..1, HOUR, false);
+    world.sync(0);
+    let reason = world.clients[&(0, 0)].last.clone().unwrap().unwrap().reason.clone().unwrap();
+    assert!(reason.ends_with("it has not answered yet"), "{reason}");
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tessa_clock::{Mono, Now};
+use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::Address;
 
 use super::WEEK;
@@ -66,6 +66,8 @@ pub struct World {
     pub fault: Option<String>,
     /// How many the senders have made.
     pub calls: usize,
+    /// The furthest that a sender's clock has been.
+    latest_wall: Wall,
     /// The latest deadline of any offer.
     pub offered_until: Mono,
     events: BTreeMap<(Mono, u64), Event>,
@@ -127,6 +129,7 @@ impl World {
             senders,
             outboxes: [None, None],
             calls: 0,
+            latest_wall: Wall(0),
             offered_until: now,
             receivers,
             books,
@@ -193,6 +196,7 @@ impl World {
 
     pub fn send(&mut self, at: usize, event: impl FnOnce(&mut Sender<(Payment, Asked)>, Now)) {
         let now = self.senders[at].now(self.now);
+        self.latest_wall = self.latest_wall.max(now.wall);
         if let Some(process) = &mut self.senders[at].process {
             event(&mut process.machine, now);
         }
@@ -312,7 +316,12 @@ impl World {
             let book = Book(self.senders[at].process.as_ref().unwrap().log.clone());
             let (record, _) = book.get(&call.key).unwrap().unwrap();
             let payment = payment_of(&call.key.name, from);
-            assert!(record.round() <= record.deadline + Duration::from_secs(1), "{record:?}");
+            // A copy's rounds begin past any that its original can have had.
+            let passed = (self.latest_wall - record.time) * u32::from(book.0.has_predecessor());
+            assert!(
+                record.round() <= record.deadline + passed + Duration::from_secs(1),
+                "{record:?}"
+            );
             self.books.rounds.entry((payment, record.round())).or_insert(record.deadline);
             if let Sent::Plain { .. } = sent {
                 self.clients.get_mut(&payment).unwrap().plain_try = record.round();
