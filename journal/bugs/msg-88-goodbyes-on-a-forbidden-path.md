@@ -22,3 +22,4 @@
   would leave a payment unknown, and new keys would cost every quiet session a handshake.
 - **Not a fault.** An earlier check counted a sender's packets by its IP address, and saw some on forbidden networks just as keys changed. That came again in one run, and the
   packet was a renewal to an earlier sender at another port, on a path which that one allowed.
+- **No full fix exists.** A receiver sees the same packets whether its sender is quiet, or was killed and has a silent successor. Only never speaking unasked spares the second, and the first needs its goodbye ([FO-22](fo-22-knocks-took-the-second.md)).

@@ -9,6 +9,8 @@ pub(crate) struct Ticket {
     pub marks: [Mark; 2],
     pub protected: bool,
     pub yields: bool,
+    /// Its path may be too narrow for a reply that encloses an answer.
+    pub is_narrow: bool,
 }
 
 /// Tells an end's policies apart.

@@ -1,10 +1,10 @@
 //! The calls that wait for answers.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tokio::sync::oneshot;
 
 use super::Answered;
-use crate::Address;
+use crate::{Address, IsdAs};
 
 /// Each entry belongs to a call under way.
 #[derive(Default)]
@@ -13,6 +13,8 @@ pub(super) struct Calls {
     waiting: HashMap<(Address, u64), oneshot::Sender<Answered>>,
     /// With how many calls each has.
     called: HashMap<Address, usize>,
+    /// The members to which a call has taken a path with less than the usual MTU.
+    pub narrow: HashSet<IsdAs>,
 }
 
 impl Calls {

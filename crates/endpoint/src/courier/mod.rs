@@ -35,6 +35,7 @@ use self::giving::{Giving, RETRY_PAUSE, undelivered};
 pub(crate) use self::wire::Ticket;
 use self::wire::twin;
 use crate::policies::{Mark, OpenError, Policies, TELLING};
+use crate::protocol::SAFE_MTU;
 use crate::{
     Address, Deadline, Endpoint, EndpointOptions, Host, HostError, Pending, Policy, PolicyError,
     Priority, Reply, Report, SendError, Terms,
@@ -158,14 +159,20 @@ impl Courier {
         let marks = shared.policies.marks(twin(to));
         let marks = marks.unwrap_or_else(|| [shared.policies.mark(), Mark::NO_POLICY]);
         let (protected, yields) = (terms.protected, terms.priority.yields());
-        terms.label = Ticket { number, marks, protected, yields }.after(&terms.label);
+        let is_narrow = lock(&shared.calls).narrow.contains(&to.isd_as);
+        terms.label = Ticket { number, marks, protected, yields, is_narrow }.after(&terms.label);
         let is_bulk = terms.priority == Priority::Bulk;
         let calling = shared.endpoint.call_until_dropped(to, body, terms, astray);
         tokio::select! {
             biased;
             // Bulk calls are paced by how the earlier ones ended.
             Ok(answered) = &mut answer, if !is_bulk => Ok(answered),
-            report = calling => answer.try_recv().or_else(|_| Answered::by(report)),
+            report = calling => {
+                if report.paths.iter().any(|path| path.mtu() < SAFE_MTU) {
+                    lock(&shared.calls).narrow.insert(to.isd_as);
+                }
+                answer.try_recv().or_else(|_| Answered::by(report))
+            }
         }
     }
 
@@ -195,8 +202,9 @@ impl Courier {
     pub async fn answer(&self, pending: Pending, reply: Reply, answer: &Answer) {
         assert!(reply.len() <= MAX_ANSWERED_REPLY, "the reply leaves no room for its answer");
         let Some(ticket) = pending.ticket else { return drop(pending.reply(reply)) };
-        // The call's own path will do if this end forbids none.
-        if (matches!(answer, Answer::Missing(..)) || !self.shared.policies.restricts())
+        // The call's own path will do if this end forbids none, and it has room.
+        let will_do = !self.shared.policies.restricts() && !ticket.is_narrow;
+        if (matches!(answer, Answer::Missing(..)) || will_do)
             && let Some(both) = wire::enclose(&reply, answer)
         {
             return drop(pending.reply(both));

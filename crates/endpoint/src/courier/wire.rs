@@ -26,7 +26,9 @@ impl Ticket {
         let mut out = Vec::with_capacity(label.len() + Ticket::LEN);
         out.put_slice(label);
         [self.number, self.marks[0].0, self.marks[1].0].into_iter().for_each(|it| out.put_u64(it));
-        out.put_u8(u8::from(self.protected) | u8::from(self.yields) << 1);
+        out.put_u8(
+            u8::from(self.protected) | u8::from(self.yields) << 1 | u8::from(self.is_narrow) << 2,
+        );
         out.put_slice(SEAL);
         out.into()
     }
@@ -37,7 +39,8 @@ impl Ticket {
         let mut bytes = label[start..].strip_suffix(SEAL)?;
         let (number, marks) = (bytes.get_u64(), [(); 2].map(|()| Mark(bytes.get_u64())));
         let flags = bytes.get_u8();
-        let ticket = Ticket { number, marks, protected: flags & 1 != 0, yields: flags & 2 != 0 };
+        let [protected, yields, is_narrow] = [1, 2, 4].map(|bit| flags & bit != 0);
+        let ticket = Ticket { number, marks, protected, yields, is_narrow };
         label.truncate(start);
         Some(ticket)
     }
@@ -85,8 +88,13 @@ mod tests {
 
     #[test]
     fn a_ticket_leaves_the_label_as_it_was() {
-        let ticket =
-            Ticket { number: 1, marks: [Mark(2), Mark(3)], protected: false, yields: true };
+        let ticket = Ticket {
+            number: 1,
+            marks: [Mark(2), Mark(3)],
+            protected: false,
+            yields: true,
+            is_narrow: true,
+        };
         let mut label = ticket.after(&[9; 40]);
         assert_eq!([(); 2].map(|()| Ticket::take(&mut label)), [Some(ticket), None]);
         assert_eq!(label[..], [9; 40]);

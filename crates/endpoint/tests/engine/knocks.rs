@@ -89,6 +89,29 @@ fn a_message_waits_for_a_knock_if_the_one_that_went_with_the_report_was_not_answ
     assert!(matches!(outcome(&world, message), Outcome::NotSent(_)));
 }
 
+/// MSG-28. The budget has knocks for only 360 of them.
+#[test]
+fn a_message_waits_for_a_knock_if_none_could_go_with_the_report() {
+    let peers = Vec::from_iter((10..400).map(|asn| IsdAs::new(1, asn)));
+    let mut links = vec![(ALICE, NEAR, 120), (ALICE, NEAR, 160)];
+    links.extend(peers.iter().map(|&peer| (NEAR, peer, 120)));
+    let mut world = World::new(&links, 7);
+    peers.iter().chain([&ALICE]).for_each(|&host| world.start(host, Default::default()));
+    let pay_all = |world: &mut World| {
+        let sent = Vec::from_iter(peers.iter().map(|&peer| world.send(ALICE, peer, 256)));
+        world.run(40 * SECOND);
+        Vec::from_iter(sent.into_iter().map(|it| outcome(world, it)))
+    };
+    assert!(pay_all(&mut world).iter().all(|it| *it == Outcome::Acknowledged));
+    world.link(1).faults = [Fault::CUT; 2];
+    peers.iter().for_each(|&peer| world.stop(peer));
+    let now = world.now;
+    world.host(ALICE).set_link(ALICE, 1, true, now);
+    world.run(5 * SECOND);
+    let in_doubt = pay_all(&mut world).into_iter().filter(|it| !matches!(it, Outcome::NotSent(_)));
+    assert_eq!(in_doubt.count(), 0);
+}
+
 /// Sends a message after a new policy, and then a planned stop whose goodbyes took the old way, which is cut.
 fn outcome_after_a_new_policy(each: u64) -> Outcome {
     let mut world = quiet_on_long_ways(each);
@@ -110,7 +133,7 @@ fn a_quiet_flow_on_a_very_long_path_gets_its_goodbye_after_a_new_policy() {
     assert!(matches!(outcome_after_a_new_policy(120), Outcome::NotSent(_)), "it is in doubt");
 }
 
-/// A known fault. Only a knock could tell, and that would take the failover's time.
+/// What FO-22 has left of MSG-7. Only a knock could tell, and that would take the failover's time.
 #[test]
 #[should_panic(expected = "it is in doubt")]
 fn a_planned_stop_behind_a_long_and_hostile_path_leaves_nothing_unknown() {

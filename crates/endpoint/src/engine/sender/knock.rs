@@ -91,6 +91,10 @@ impl Peer {
         let (Some(path), now) = (self.current(), cx.now.mono) else { return };
         let rtt = &cx.paths[path].rtt;
         let times @ [_, rto] = [rtt.smoothed(&cx.rtt), rtt.rto(&cx.rtt, now)];
+        // No failover on so long a way keeps to the second. There a knock that cannot go now counts as missed.
+        if !leaves_a_resend(rtt.unqueued(&cx.rtt).min(rto)) {
+            self.early_knock = Some(now + rto);
+        }
         if self.affords_knock(times, now) || self.is_overloaded(cx) {
             return;
         }
