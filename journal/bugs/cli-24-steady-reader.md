@@ -7,10 +7,10 @@
   a slower reader looked stalled.
 - **First fix.** A side whose socket fails says so in a ping, and sends the rest with no time limit. The reading side gave up on a reader that
   took nothing for 5 s, or 40 s on another machine. So a reader that paused still lost data.
-- **Fix.** No time tells a pause from a stop, so a reset now waits behind its data as an orderly end does. That alone would hang a client that reads only
-  once it has written all, so what it writes is dropped, up to the 16 MiB that a connection may have under way.
-- **Not chosen.** Dropping without a bound: an upload of any length to a dead server would seem to succeed.
-- **Limit.** A program that writes more than that, and then reads nothing for 40 s, gets the reset without the data, as it would over plain TCP. The other choices are a hang and that false success.
+- **Fix.** No time tells a pause from a stop, so a reset now waits behind its data as an orderly end does.
+- **Limit.** A program that is blocked in writing, and reads nothing for 40 s, gets the reset without the data, as it would over plain TCP. The other choices are a hang and a false success.
+- **Tried, and taken back (XE-1).** Dropping up to 16 MiB of such a program's writes, so that it would turn to reading. A model tester showed that an upload to a server which had closed then ended in order, in 7 runs of 8:
+  both ends had been exchanged, and TCP has no reset after that. `test_upload_to_a_server_that_died_fails.py` shows it.
 - **Cost.** A reader that never reads keeps its connection, like any idle one. [CLI-15](cli-15-unnoticed-reset.md)'s test wanted the reset at a reader with a full buffer, which TCP can only
   deliver by losing the data. It now reads up to the reset.
 - **Test.** `a_reset_waits_behind_its_data_unless_the_reader_only_writes`, and the two `…_reader_gets_all_before_a_reset.py` in `tests/system/tunnel/`.

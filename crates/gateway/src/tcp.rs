@@ -42,6 +42,13 @@ pub(crate) fn has_ended(socket: &impl AsFd) -> io::Result<bool> {
     has(socket, PollFlags::from_bits_retain(libc::POLLRDHUP))
 }
 
+/// Whether the other side is sure not to wait for room here. Linux closes no window until half of the buffer is used.
+pub(crate) fn peer_has_room(socket: &impl AsFd) -> io::Result<bool> {
+    // SAFETY: these are integers.
+    let [used, size]: [u32; 2] = unsafe { option(socket, libc::SOL_SOCKET, libc::SO_MEMINFO) }?;
+    Ok(used < size / 2 || has_ended(socket)?)
+}
+
 fn has(socket: &impl AsFd, event: PollFlags) -> io::Result<bool> {
     Ok(poll(&mut [PollFd::new(socket.as_fd(), event)], PollTimeout::ZERO)? > 0)
 }

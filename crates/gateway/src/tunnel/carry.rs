@@ -87,7 +87,7 @@ async fn copy(
     };
     let mut deadlocked = pin!(async {
         stream.failing().await;
-        reader::deadlocked(socket).await.map_or_else(Broken::Socket, |()| Broken::Deadlocked)
+        reader::deadlocked(socket).await;
     });
     // The other side declines late frames of a connection that it has finished, but only after this
     // side has had its done.
@@ -97,7 +97,7 @@ async fn copy(
         failed = failure => failed.map_err(Broken::Socket),
         Err(error) = probe(socket) => Err(Broken::Socket(error)),
         why = stream.broken() => Err(why),
-        why = &mut deadlocked => Err(why),
+        () = &mut deadlocked => Err(Broken::Deadlocked),
         never = stream.keep_alive() => match never {},
     };
     // What a program wrote before its connection failed goes before the reset, however long its reader takes.
@@ -117,7 +117,7 @@ async fn copy(
             tokio::select! {
                 false = async { is_written.load(Relaxed) || writing.await.is_ok() } => {}
                 () = reader::caught_up(socket, || stream.window().has_more()) => {}
-                _ = deadlocked => {}
+                () = deadlocked => {}
                 () = stream.given_up() => {}
             }
         }
@@ -181,18 +181,9 @@ impl<'a> Upload<'a> {
         }
     }
 
-    /// Sends the socket's data and its end, and waits until the other side has written them. Once that side's
-    /// socket has failed, it reads no more.
+    /// Sends the socket's data and its end, and waits until the other side has written them.
     async fn all(&mut self, socket: &TcpStream) -> io::Result<()> {
-        let stream = self.stream;
-        loop {
-            tokio::select! {
-                biased;
-                () = stream.failing() => return pending().await,
-                len = self.read(socket) => if len? == 0 {
-                    break;
-                },
-            }
+        while self.read(socket).await? > 0 {
             self.send(Kind::Data);
         }
         self.send(Kind::End);

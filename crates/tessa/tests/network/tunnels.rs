@@ -132,7 +132,7 @@ fn a_reset_waits_behind_its_data_unless_the_reader_only_writes() {
         client.set_write_timeout(Some(Duration::from_secs(50))).unwrap();
         client
     });
-    uploading.write_all(&vec![7; 15 << 20]).unwrap();
+    uploading.write_all(&[7; 10_000]).unwrap();
     let end = io::copy(&mut io::repeat(7), &mut endless).unwrap_err().kind();
     assert!(matches!(end, ErrorKind::ConnectionReset | ErrorKind::BrokenPipe), "{end}");
     for mut client in [stopped, uploading] {
