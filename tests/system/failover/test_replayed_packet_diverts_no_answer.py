@@ -7,11 +7,13 @@ The application takes 50 ms, and answers with 300 bytes. Control: north repeats 
 import time
 from threading import Event
 
+import pytest
+
 from harness.applications import Application, Delivery
 from harness.lab import ALLOW_ALL, avoiding
 from harness.setting import CONTROL, write
 from harness.timing import Later, wait
-from harness.verdict import judge, need
+from harness.verdict import Fault, judge, need
 
 from .carrier import DATA, NORTH, Carrier, Packet, crosses_north
 
@@ -53,8 +55,8 @@ def test_replayed_packet_diverts_no_answer() -> None:
     judge(diverted, f"of {len(replies)} answers, {diverted} crossed north, and {admitted} are said to have")
 
 
-def test_replayed_payment_does_not_fetch_its_own_answer() -> None:
-    """North repeats all packets of a payment that the application holds until 0.5 s after north was forbidden."""
+def play_held_payment(withholds: bool) -> None:
+    """The application holds a payment until north has been forbidden. North keeps sending on its packets."""
 
     def answer(delivery: Delivery) -> int:
         if delivery.key == "held":
@@ -73,14 +75,32 @@ def test_replayed_payment_does_not_fetch_its_own_answer() -> None:
     carrier.outward = lambda packet: not kept.append(packet)
     Later(carrier.payer.post, carrier.payee, "held", timeout=50)
     wait("the payment's arrival", lambda: carrier.application.has("held"))
-    Later(repeat, [it for it in kept if it.kind == DATA])
+    if withholds:
+        time.sleep(0.5)
+        kept = []
+        carrier.outward = lambda packet: bool(kept.append(packet))
+        while not kept:
+            time.sleep(0.001)
+    else:
+        Later(repeat, [it for it in kept if it.kind == DATA])
     policy.write_text(avoiding(NORTH))
     carrier.payer.reload()
-    wait("the new policy", lambda: not crosses_north(carrier.pay(0.5)[-1]))
+    wait("the new policy", lambda: not crosses_north(carrier.pay(0.1 if withholds else 0.5)[-1]))
     carrier.homeward = lambda packet: not sizes.append(len(packet.datagram))
     release.set()
+    if withholds:
+        Later(repeat, kept)
     got = carrier.payer.ask("GET", "/v1/messages/held?wait=30").body.get("answer") or {}
     need(got.get("body") == ANSWER.decode(), f"the answer is {got}")
     time.sleep(1)
     diverted = sum(it > len(ANSWER) for it in sizes)
     judge(diverted, f"the answer crossed north {diverted} times")
+
+
+def test_replayed_payment_does_not_fetch_its_own_answer() -> None:
+    play_held_payment(withholds=False)
+
+
+@pytest.mark.xfail(raises=Fault, strict=False, reason="CO-1: a packet that was held back looks like a slow path's")
+def test_held_packets_divert_no_answer() -> None:
+    play_held_payment(withholds=True)

@@ -76,8 +76,8 @@ pub(super) struct Incoming {
     recent: Recent,
     /// The way back, while an old packet is being answered on its own.
     put_aside: Option<Box<WayHere>>,
-    /// When the newest packet arrived that its sender has sent, and its way, if an earlier one has since come by another.
-    /// No replay moves these, so only that way is known to be allowed, and replies take no other.
+    /// When a recent packet last came for the first time, and its way, if some other has since come by another.
+    /// No replay moves these, and replies take no other way.
     pub shown_at: Mono,
     shown: Option<Box<WayHere>>,
 }
@@ -141,18 +141,19 @@ impl Incoming {
     /// Any carrier can repeat an old one, whose path its sender may forbid by now. So that one gets its
     /// answer, and then the session must [turn back](Self::turn_back).
     pub fn follow(&mut self, it: &Arrival, out: &mut Outbox, now: Mono) -> Option<bool> {
-        let is_newest = self.recent.is_newest(it.prefix.number);
+        let is_unseen = self.recent.is_unseen(it.prefix.number);
         let (path, is_recent) = (it.packet.path_bytes(), self.recent.admit(it.prefix.number, now));
+        let is_fresh = is_unseen && is_recent;
         if self.came_by.1[..] != *path || self.via != it.via {
             it.packet.reply_path().ok()?;
             self.answer(it.prefix.session, out, now);
             let left = || Box::new((self.came_by.clone(), self.via));
             self.put_aside = (!is_recent).then(left);
-            self.shown = self.shown.take().or_else(|| (!is_newest).then(left));
+            self.shown = self.shown.take().or_else(|| (!is_fresh).then(left));
             self.turn((it.packet.path_type(), PathBytes::from_slice(path)), it.via);
         }
         self.heard = now;
-        if is_newest {
+        if is_fresh {
             (self.shown_at, self.shown, self.is_replaced) = (now, None, false);
         }
         Some(is_recent)

@@ -16,11 +16,14 @@ pub(super) struct Recent {
     next: u32,
     noted: u32,
     noted_at: Mono,
+    /// Which of the numbers below `next` have come, from the highest down.
+    seen: u128,
 }
 
 impl Recent {
-    pub fn is_newest(&self, number: u32) -> bool {
-        number >= self.next
+    /// Whether a packet is known not to have come before.
+    pub fn is_unseen(&self, number: u32) -> bool {
+        number >= self.next || (!self.seen).unbounded_shr(self.next - 1 - number) & 1 == 1
     }
 
     /// Notes a genuine packet, and returns whether it is recent.
@@ -29,7 +32,9 @@ impl Recent {
             self.from = if now >= self.noted_at + 2 * OLD_AFTER { self.next } else { self.noted };
             (self.noted, self.noted_at) = (self.next, now);
         }
-        self.next = self.next.max(number.saturating_add(1));
+        let next = self.next.max(number.saturating_add(1));
+        let own = 1u128.unbounded_shl((next - 1).saturating_sub(number));
+        (self.seen, self.next) = (self.seen.unbounded_shl(next - self.next) | own, next);
         number >= self.from
     }
 }
@@ -37,6 +42,14 @@ impl Recent {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_overtaken_packet_is_unseen_once_unless_it_is_far_behind() {
+        let mut recent = Recent::default();
+        let mut comes = |number| (recent.is_unseen(number), recent.admit(number, Mono(0))).0;
+        assert_eq!([9, 9, 3, 3].map(&mut comes), [true, false, true, false]);
+        assert_eq!([132, 9, 5, 4].map(comes), [true, false, true, false]);
+    }
 
     #[test]
     fn a_packet_may_be_overtaken_but_not_repeated_for_long() {
