@@ -10,7 +10,7 @@ from files.as_root import AS_USER
 from harness.commands import run
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL, WORK
-from harness.verdict import judge
+from harness.verdict import fault, judge
 
 
 def test_another_users_note_stops_no_start() -> None:
@@ -23,6 +23,9 @@ def test_another_users_note_stops_no_start() -> None:
     state.mkdir()
     os.chown(state, 1000, 1000)
     second = Gateway("alice", state=state, start=False)
+    second.launch(*AS_USER, *second.command, stderr=said)
+    if not (second.wait(30) and "--new-log" in said.read_text()):
+        fault(f"it does not ask for --new-log: {said.read_text()[-100:]}")
     second.launch(*AS_USER, *second.command, "--new-log", stdout=subprocess.PIPE, stderr=said)
     has_started = second.process.stdout and second.process.stdout.readline()
     judge(not has_started, f"it refused: {said.read_text()[-100:]}", "it started")
