@@ -438,7 +438,10 @@ impl Names {
             self.siblings.give_word(cx, self.saving.is_stored(cx, &self.table), &mut self.words);
             deputy::stand_in(cx, &mut self.words);
             if self.has_begun && cx.links.clock_ok() {
-                let word = (&self.words, self.origin.vouches_from());
+                // It knows of no BIC then, and any that turns up calls for a handover.
+                let is_blank = !self.handover.has_record() && !self.handover.has_heard_all();
+                let word =
+                    (&self.words, if is_blank { Wall::NEVER } else { self.origin.vouches_from() });
                 self.seals.sign(&cx.signer, word, &self.table, &cx.trust, cx.now);
             }
         }
