@@ -21,3 +21,11 @@
 - **Link news.** Routes heard of a cut within 4 s however short of processor their host was. A starved host now takes up to 20 s for those that still have a path.
 - **Cost.** On such a host a route can be without a spare for that long. A sender that needs one still gets it at once.
 - **Tests.** `lookups_that_are_told_busy_are_retried_a_few_at_a_time_and_ever_less_often` and `on_a_starved_host_only_routes_without_a_path_keep_their_pace`. Both failed without the fix.
+- **Measured,** in turn on 32 quiet cores, 28 to 30 of which were busy. The later build has other changes too. No message was lost, doubled or unknown.
+
+  | | Breaks of the second | Refused | Slowest, ms | Lookups told busy | Lookups that the first cut caused |
+  | --- | --- | --- | --- | --- | --- |
+  | 4f7809c1 | 5,311; 92; 11 | 6,501; 170; 0 | 4,057; 1,862; 1,489 | 275,900; 790; 299 | 3,598; 4,105; 4,225 |
+  | abdb5372 | 66; 3; 23 | 162; 0; 0 | 1,974; 1,084; 1,547 | 564; 275; 143 | 2,977; 3,059; 2,608 |
+
+- **Left.** No run collapsed, but each still broke the second. Replicas' own work after a link state is spread no more than before. At rest the lab also takes about one core more than it did, which was not traced.
