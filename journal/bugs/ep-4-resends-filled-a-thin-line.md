@@ -16,7 +16,8 @@
   | Resends wait | 4.1 s | 1.9 s | 40 |
   | All three | 2.1 s | 2.0 s | 75 |
 
+- **Two fixes met.** CO-3's had a loss at a reported queue end a path's trial, so a full line that was once barred stayed so, and two carried 44 a second again. That now holds only for a peer that no limit holds back.
 - **Tried, for no gain.** A shallower bucket, and a ceiling of 125% of what arrives.
 - **Cost.** Under a reported limit a resend can wait for tokens, and below 560 kB/s fewer packets share a receipt.
-- **Left.** The first burst on a line is still mostly lost, which costs the first large message up to a second.
+- **Left.** The first burst on a line is still mostly lost, which costs the first large message up to a second. A loss before a queue is reported still bars its line for a while, so two carry 60 to 82 a second, and WS-6's system test can still fail.
 - **Tests.** `a_message_does_not_fill_a_thin_line_with_its_own_resends`, `two_full_lines_carry_more_than_one`, `test_lone_file_crosses_an_idle_thin_line.py` and `test_two_full_lines_share_the_load.py`.

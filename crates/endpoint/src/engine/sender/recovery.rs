@@ -73,7 +73,10 @@ impl Peer {
         let is_excused = self.met_a_queue(sent, cx);
         if is_excused {
             self.steering.has_news |= cx.paths[sent.path].record.count_overflow();
-            self.steering.trials.fail(sent.path, cx.now.mono);
+            // A peer that is held back needs even a full line's room.
+            if !self.is_overloaded(cx) {
+                self.steering.trials.fail(sent.path, cx.now.mono);
+            }
         }
         if is_excused && cx.paths[sent.path].answered > sent.at {
             // Its path is full and goes on delivering, so its limit decides how much goes elsewhere.

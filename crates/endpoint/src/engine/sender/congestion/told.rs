@@ -81,11 +81,10 @@ impl Told {
         let known = self.limit.filter(|_| !is_exact || self.sent.since < self.heard_at);
         let mut rate =
             self.sent.rate(now).min(known.map_or(f32::MAX, |it| it.rate)) * word.factor();
-        if word.is_line {
+        if let Some(limit) = self.limit.filter(|_| word.is_line) {
             // What arrives from all senders fits the line, so a little less drains it, whatever a share says. On a
             // thin line that speaks of only two or three packets.
-            let arrived = KEPT.1 * self.arrived.rate(now);
-            rate = rate.max(self.limit.map_or(arrived, |it| it.rate.min(arrived)));
+            rate = rate.max(limit.rate.min(KEPT.1 * self.arrived.rate(now)));
         }
         if word.factor() >= 1.0 && self.limit.is_some_and(|it| rate <= it.rate) {
             return;
