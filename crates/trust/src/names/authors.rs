@@ -101,6 +101,11 @@ impl Entry {
         self.with(enclosed, signer, self.head().signed_at)
     }
 
+    /// Whether it has any endorsement, true or not.
+    pub fn claims_endorsements(&self) -> bool {
+        !self.enclosed().signatures.is_empty()
+    }
+
     /// Whether whoever published it had this `key` too.
     pub fn is_endorsed_by(&self, key: &PublicKey) -> bool {
         let mut named =

@@ -75,7 +75,7 @@ impl Names {
         Names {
             table: Table::default(),
             exchange: Exchange::default(),
-            own: Own::new(folder, None),
+            own: Own::new(folder),
             saving: Saving::default(),
             has_begun: false,
             siblings: Siblings::default(),
@@ -96,9 +96,7 @@ impl Names {
 
     /// Takes up a folder that was read again.
     pub fn on_credentials(&mut self, folder: &Credentials) {
-        let has_news = self.own.has_news;
-        self.own = Own::new(folder, self.own.word.take());
-        self.own.has_news = has_news;
+        self.own.reload(folder);
     }
 
     /// The replica has caught up with a neighbour's trust material.
@@ -109,7 +107,8 @@ impl Names {
     /// Takes up what an earlier run has saved.
     pub fn on_saved(&mut self, cx: &Cx, file: &[u8]) {
         if let Some(saved) = saving::read(file) {
-            self.own.word = self.saving.restore(cx, &saved, &mut self.table);
+            self.saving.restore(cx, &saved, &mut self.table);
+            self.own.restore(cx, &saved);
             if !saved.is_partial {
                 self.siblings.on_restored();
             }
@@ -349,7 +348,7 @@ impl Names {
             due = due.min(self.votes.poll(cx, (&self.siblings, &self.words), allows, vote));
         }
         let is_whole = self.siblings.is_whole(cx);
-        due = due.min(self.saving.poll(cx, &self.table, self.own.word.as_ref(), is_whole));
+        due = due.min(self.saving.poll(cx, &self.table, &self.own, is_whole));
         let waits = self.starting.iter().filter(|it| !it.1.is_empty()).map(|it| it.0);
         waits.fold(due, Mono::min).min(self.next_ask)
     }

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Wall};
 use tessa_ops::Snapshot;
+use tessa_proto::tessa::names::SavedNames;
 use tessa_trust::names::{Book, Entry, Says, Slot, Source, Table};
-use tessa_trust::{Authority, PublicKey};
+use tessa_trust::{Authority, Decision, PublicKey, Subject};
 
 use super::Credentials;
 use crate::context::Cx;
@@ -20,6 +21,8 @@ const STANDBY_WAIT: Duration = Duration::from_millis(500);
 pub struct Own {
     /// The member's last list that one of this replica's keys has signed.
     pub word: Option<Entry>,
+    /// The last of those that a next key has endorsed. It is the operator's word, if a later one ends.
+    pub endorsed: Option<Entry>,
     folder: Vec<Entry>,
     /// The list that the operator has published, as of the last export.
     said: Option<Entry>,
@@ -34,9 +37,10 @@ pub struct Own {
 }
 
 impl Own {
-    pub fn new(folder: &Credentials, word: Option<Entry>) -> Own {
+    pub fn new(folder: &Credentials) -> Own {
         Own {
-            word,
+            word: None,
+            endorsed: None,
             folder: folder.names.clone(),
             said: folder.said_services.clone(),
             keys: folder.member.keys().iter().map(|key| key.public().clone()).collect(),
@@ -45,6 +49,17 @@ impl Own {
             seen: Default::default(),
             due: Mono(0),
         }
+    }
+
+    /// Takes up a folder that was read again.
+    pub fn reload(&mut self, folder: &Credentials) {
+        let (word, endorsed) = (self.word.take(), self.endorsed.take());
+        *self = Own { word, endorsed, has_news: self.has_news, ..Own::new(folder) };
+    }
+
+    pub fn restore(&mut self, cx: &Cx, saved: &SavedNames) {
+        [self.word, self.endorsed] = [&saved.own, &saved.endorsed]
+            .map(|raw| Entry::parse(raw).ok().filter(|it| it.signed_by() == cx.me));
     }
 
     pub fn on_news_of_keys(&mut self) {
@@ -81,8 +96,8 @@ impl Own {
         let is_next = self.word.as_ref().is_none_or(|word| {
             // The operator has spoken again since, or had said the same.
             let is_answered = || {
-                let mut known =
-                    self.said.iter().chain(self.saved(cx).filter(|it| is_sound(cx, it)));
+                let heard = self.endorsed.iter().chain(self.saved(cx));
+                let mut known = self.said.iter().chain(heard.filter(|it| is_sound(cx, it)));
                 held.says() == word.says()
                     || !held.is_remnant() && known.all(|it| it.decided_at() < held.decided_at())
             };
@@ -90,7 +105,22 @@ impl Own {
         });
         if is_next && self.has_signed(cx, held) {
             self.word = Some(held.clone());
+            // A replica may get the next key only after the theft.
+            let next = self.keys.iter().skip_while(|key| held.verify(key).is_err()).nth(1);
+            if next.map_or(held.claims_endorsements(), |key| held.is_endorsed_by(key)) {
+                self.endorsed = Some(held.clone());
+            }
         }
+    }
+
+    /// Whether a later list than this may have ended before the replica could hear of it.
+    fn may_have_missed_one(&self, cx: &Cx, list: &Entry) -> bool {
+        let is_later = |it: &Decision| {
+            matches!(it.subject, Subject::Key(member, _) if member == cx.me)
+                && it.decided_at > list.decided_at()
+        };
+        self.word.is_none()
+            && (is_revoked(cx, list) || cx.trust.decisions(cx.me.isd()).any(is_later))
     }
 
     /// A list under a key that is not the member's own was made with a stolen CA, and is never signed again.
@@ -123,10 +153,16 @@ impl Own {
         let parts = Vec::from_iter(ended.iter().filter_map(|it| it.said_part(&cx.signer, trust)));
         let is_left = |it: &&Entry| it.is_remnant() && self.has_signed(cx, it) && is_sound(cx, it);
         let remnants = parts.iter().chain(table.get(slot).filter(is_left));
-        let lists = remnants.chain(sound).chain(&self.said);
+        let endorsed = self.endorsed.iter().filter(|it| is_sound(cx, it));
+        let lists = endorsed.chain(remnants).chain(sound).chain(&self.said);
         let Some(list) = lists.max_by_key(|it| it.decided_at()) else { return };
+        if self.may_have_missed_one(cx, list) {
+            return;
+        }
         let is_said = self.said.as_ref() == Some(list);
-        if !is_said && !self.has_news && self.keys.iter().all(|key| list.verify(key).is_err()) {
+        let needs_news = self.word.is_none()
+            || !is_said && self.keys.iter().all(|key| list.verify(key).is_err());
+        if needs_news && !self.has_news {
             return;
         }
         let end = |key_id| {

@@ -13,6 +13,7 @@ use tessa_rpc::Peer;
 use tessa_trust::Hash;
 use tessa_trust::names::{Claimed, Entry, Source, Table, Witnesses};
 
+use super::own::Own;
 use super::send;
 use super::sources::{is_central, is_witness};
 use crate::context::{Action, Cx};
@@ -88,14 +89,13 @@ pub fn holders(cx: &Cx, saved: SavedNames, table: &Table) -> Holders {
 }
 
 impl Saving {
-    /// Adds a file's entries to `table`, and returns the member's own word.
-    pub fn restore(&mut self, cx: &Cx, saved: &SavedNames, table: &mut Table) -> Option<Entry> {
+    /// Adds a file's entries to `table`.
+    pub fn restore(&mut self, cx: &Cx, saved: &SavedNames, table: &mut Table) {
         self.dormant.0 = saved.entries.iter().flat_map(|raw| Entry::parse(raw)).collect();
         self.wake(cx, table);
         self.claimed = Claimed::read(saved.claimed, cx.now.wall);
         self.holders = saved.holders.clone().unwrap_or_default();
         (self.written, self.is_partial) = (self.version(table), saved.is_partial);
-        Entry::parse(&saved.own).ok().filter(|it| it.signed_by() == cx.me)
     }
 
     /// An entry stays dormant until the table takes it, or has a later one.
@@ -193,13 +193,7 @@ impl Saving {
         }
     }
 
-    pub fn poll(
-        &mut self,
-        cx: &mut Cx,
-        table: &Table,
-        word: Option<&Entry>,
-        is_whole: bool,
-    ) -> Mono {
+    pub fn poll(&mut self, cx: &mut Cx, table: &Table, own: &Own, is_whole: bool) -> Mono {
         if self.is_partial && is_whole {
             (self.is_partial, self.other_changes) = (false, self.other_changes + 1);
             self.not_before = cx.now.mono;
@@ -220,7 +214,8 @@ impl Saving {
             holders: Some(self.holders.clone()),
             is_partial: self.is_partial,
             entries: table.entries().chain(&self.dormant.0).map(Entry::encode).collect(),
-            own: word.map(Entry::encode).unwrap_or_default(),
+            own: own.word.as_ref().map(Entry::encode).unwrap_or_default(),
+            endorsed: own.endorsed.as_ref().map(Entry::encode).unwrap_or_default(),
             claimed: Some(self.claimed.write()),
         };
         let saved = saved.encode_to_vec();
