@@ -10,12 +10,16 @@ const TOOLS: &str = r#"
 pid() { echo "${1//-/_}"; }
 reload() { for dir; do name=$(pid $dir); kill -HUP ${!name}; done; }
 stop() { for dir; do name=$(pid $dir); kill ${!name} || true; wait ${!name} || true; done; }
+starts() { grep -cE '"(router )?started"' $1.log || true; }
 restart() {
   stop "$@"
   for dir; do
     if [[ $dir = *-router ]]; then node='router router-A'; else node='control control-1'; fi
+    before=$(starts $dir)
     tessa $node --net $dir 2>> $dir.log &
     declare -g $(pid $dir)=$!
+    # SIGHUP ends a process that has yet to catch it.
+    until [ $(starts $dir) != $before ]; do sleep 0.01; done
   done
 }
 pay() { tessa send "$(head -1 received)" payment --timeout 2 --net $1; }
