@@ -48,6 +48,7 @@ pub(crate) struct Status {
     /// The fingerprint of the key that a replica uses, or of those that a router accepts.
     pub forwarding_keys: Vec<u32>,
     pub links_down: Vec<IfId>,
+    links_drained: Option<Vec<IfId>>,
     links_answering_probes: Vec<IfId>,
     links_refusing_probes: Vec<IfId>,
     pub neighbours_links_down: BTreeMap<IsdAs, Vec<IfId>>,
@@ -181,6 +182,11 @@ impl Evidence {
     /// Whether the member's own link state lists the interface as down.
     pub fn is_declared_down(&self, id: IfId) -> bool {
         self.replicas().any(|status| status.links_down.contains(&id))
+    }
+
+    /// Whether a replica runs with the interface drained. Those of earlier releases do not say.
+    pub fn is_drained(&self, id: IfId) -> Option<bool> {
+        self.replicas().filter_map(|it| Some(it.links_drained.as_ref()?.contains(&id))).max()
     }
 
     /// Whether the link's router answers the replicas' probes with "interface down".

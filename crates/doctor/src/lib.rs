@@ -87,7 +87,8 @@ pub fn examine(netdir: &Path) -> Result<Vec<Finding>, tessa_config::Error> {
     let (mut findings, credentials) = folder::check(&member, &evidence);
     findings.extend(standing::check(&member, credentials.as_ref(), &evidence, clock.now().wall));
     findings.extend(nodes::check(&member, &evidence));
-    findings.extend(links::check(&member, &evidence, &findings));
+    let is_host = credentials.is_some_and(|it| it.keys().is_empty());
+    findings.extend(links::check(&member, is_host, &evidence, &findings));
     findings.extend(alarms::check(&member, &evidence, &findings));
     findings.extend(buffers::check(&evidence));
     findings.sort();

@@ -8,9 +8,16 @@ use crate::evidence::InterfaceStatus;
 use crate::{Cause, Evidence, Finding, found, nodes};
 
 const AGREE: &str = "correct topology.json at the end that is wrong, and reload there";
+const GRANT: &str = "run `tessa pki host grant` again; if that changes nothing, reload the router";
 
 /// `earlier` are the findings about the member itself, which may explain its neighbours' silence.
-pub(crate) fn check(member: &Member, evidence: &Evidence, earlier: &[Finding]) -> Vec<Finding> {
+/// A host's folder may be older than what the routers and replicas run with.
+pub(crate) fn check(
+    member: &Member,
+    is_host: bool,
+    evidence: &Evidence,
+    earlier: &[Finding],
+) -> Vec<Finding> {
     let mut findings = Vec::new();
     for router in &member.topology.routers {
         let status = evidence.nodes.get(&router.name);
@@ -18,6 +25,12 @@ pub(crate) fn check(member: &Member, evidence: &Evidence, earlier: &[Finding]) -
             [Cause::MissingRouter, Cause::OtherForwardingKey].contains(&it.cause)
                 && it.detail.starts_with(&format!("{} ", router.name))
         };
+        let run = status.iter().flat_map(|status| &status.interfaces).filter(|_| is_host);
+        for view in run.filter(|view| member.topology.interface(view.id).is_none()) {
+            let detail =
+                format!("{} runs interface {}, which this host lacks", router.name, view.id);
+            findings.push(Cause::Note.finding(detail, GRANT));
+        }
         for link in &router.interfaces {
             let name = name_of(link);
             let view =
@@ -28,7 +41,7 @@ pub(crate) fn check(member: &Member, evidence: &Evidence, earlier: &[Finding]) -
                 }
                 None if status.is_some() => Some(Cause::DeadLink.finding(
                     format!("{name} is in topology.json, but {} does not run it", router.name),
-                    "reload the router with SIGHUP, and see its log",
+                    if is_host { GRANT } else { "reload the router with SIGHUP, and see its log" },
                 )),
                 None if evidence.refuses_probes(link.id) => Some(why_down(&name, link, None)),
                 None if evidence.loses_probes(&router.name, link.id) => {
@@ -36,7 +49,8 @@ pub(crate) fn check(member: &Member, evidence: &Evidence, earlier: &[Finding]) -
                 }
                 _ => disagreement(&name, link, view, evidence),
             };
-            if member.settings.drained.contains(&link.id) {
+            let is_drained = evidence.is_drained(link.id).filter(|_| is_host);
+            if is_drained.unwrap_or(member.settings.drained.contains(&link.id)) {
                 // Links are drained in order to be worked on.
                 findings.extend(fault.map(|fault| Finding { cause: Cause::Note, ..fault }));
                 findings.push(Cause::Note.finding(

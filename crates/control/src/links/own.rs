@@ -482,6 +482,7 @@ impl OwnLinks {
         let down = cx.store.link_states().get(cx.me).map_or(&[][..], |state| state.down());
         snapshot.gauge("tessa_links_down", &[], down.len() as f64);
         snapshot.status("links_down", down);
+        snapshot.status("links_drained", Vec::from_iter(cx.member.settings.drained.clone()));
         let routers = cx.member.topology.routers.iter().zip(self.routers.iter());
         let silent = routers
             .filter(|(_, router)| router.is_silent())

@@ -55,18 +55,22 @@ fn check_published(net: &Net, now: Wall) -> Result<()> {
     Ok(())
 }
 
-/// Fails if a CA key was replaced under the same root, as after a theft, and is not revoked.
+/// Fails if a CA key was replaced under a present root, as after a theft, and is not revoked.
 fn check_former_ca_keys(net: &Net, now: Wall) -> Result<()> {
     let Some(ca) = net.folder().authority()? else { return Ok(()) };
     let roots = net.folder().identities(None)?.into_iter().map(|it| it.cert);
-    let roots =
-        Vec::from_iter(roots.filter(|it| it.kind() == Kind::Root && it.validity().contains(now)));
+    let trust = net.current(now)?;
+    let trc = trust.latest(ca.isd_as.isd(), now).into_iter();
+    let present =
+        Vec::from_iter(trc.flat_map(|it| it.payload().of_kind(Kind::Root)).map(|it| it.key()));
+    let roots = Vec::from_iter(
+        roots.filter(|it| present.contains(&it.key()) && it.validity().contains(now)),
+    );
     // A new root comes with a new key, and has certified no earlier one.
     let is_by_every_root = |key| {
         let certs = || ca.certs.iter().filter(|it| it.key() == key && it.validity().contains(now));
         roots.iter().all(|root| certs().any(|it| it.is_issued_by(root)))
     };
-    let trust = net.current(now)?;
     for key in ca.certs.iter().map(|it| it.key()).filter(|&key| key != ca.key.public()) {
         ensure!(
             roots.is_empty() || trust.is_revoked(ca.isd_as.isd(), key) || !is_by_every_root(key),
