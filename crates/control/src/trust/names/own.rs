@@ -81,6 +81,7 @@ impl Own {
             // One that fails may be waiting for its TRC or its chain.
             self.folder
                 .iter()
+                .filter(|it| it.slot().is_of_bic() || !self.may_have_missed_one(cx, it))
                 .for_each(|it| drop(table.add(it, Source::OwnMember, &cx.trust, cx.now.wall)));
             self.root.iter().for_each(|root| drop(table.carry_over(root, &cx.trust, cx.now.wall)));
             self.sign_again(cx, table);
@@ -120,7 +121,9 @@ impl Own {
                 && it.decided_at > list.decided_at()
         };
         self.word.is_none()
-            && (is_revoked(cx, list) || cx.trust.decisions(cx.me.isd()).any(is_later))
+            && (!self.has_news
+                || is_revoked(cx, list)
+                || cx.trust.decisions(cx.me.isd()).any(is_later))
     }
 
     /// A list under a key that is not the member's own was made with a stolen CA, and is never signed again.
@@ -160,9 +163,7 @@ impl Own {
             return;
         }
         let is_said = self.said.as_ref() == Some(list);
-        let needs_news = self.word.is_none()
-            || !is_said && self.keys.iter().all(|key| list.verify(key).is_err());
-        if needs_news && !self.has_news {
+        if !is_said && !self.has_news && self.keys.iter().all(|key| list.verify(key).is_err()) {
             return;
         }
         let end = |key_id| {
