@@ -38,7 +38,9 @@ pub(super) fn cut_spares(random: &mut Rng) -> Result<Trial, String> {
 
 /// Its links lose a third, while every link blinks.
 pub(super) fn blinks(random: &mut Rng) -> Result<Trial, String> {
-    let (mut world, flows) = domains(random);
+    let (mut world, mut flows) = domains(random);
+    world.network.links.iter_mut().for_each(|link| link.wait = TICK * 4 / 5);
+    flows.iter_mut().step_by(2).for_each(|it| it.2 /= 4.0);
     let (carrier, mut hostile) = (IsdAs::new(1, 1), Vec::new());
     for tick in 0..2400 {
         for id in 1..=world.network.links.len() as IfId {

@@ -403,3 +403,26 @@ fn a_line_that_the_senders_own_bulk_fills_is_no_reason_to_leave_it() {
     }
     assert_eq!(strays, [0; 5]);
 }
+
+#[test]
+fn bulk_holds_no_peer_on_a_lossy_path_that_has_no_queue() {
+    for (rtt, len, one_in) in
+        [(80, 200_000, 10), (80, 200_000, 40), (20, 200_000, 10), (80, 20_000, 1)]
+    {
+        let mut world = with_preference(rtt);
+        for number in 0..200 {
+            let loss = if number < 40 { 0.0 } else { 0.33 };
+            [4, 6]
+                .into_iter()
+                .for_each(|it| world.link(it).faults = [Fault { loss, ..Fault::default() }; 2]);
+            world.send(ALICE, BOB, if number % one_in == 0 { len } else { 2425 });
+            world.run(ms(50));
+        }
+        world.run(SECOND);
+        assert_all_delivered(&world, SECOND);
+        let lost = world.messages.iter().find(|it| it.resent_at.is_some()).unwrap().submitted;
+        let last = world.messages.iter().filter_map(|it| it.last_use(4).max(it.last_use(6))).max();
+        let stayed = last.unwrap() - lost;
+        assert!(stayed < SECOND, "{stayed:?} at {rtt} ms, with {len} bytes in one of {one_in}");
+    }
+}

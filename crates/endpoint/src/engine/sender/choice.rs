@@ -9,7 +9,7 @@ use super::links::PartId;
 use super::peer::Peer;
 use super::route::{PathKey, PathState};
 use super::tuning::{
-    AFTERMATH, BREACH, GRACE, HEAVY, ONSET, OVERDRAFT, RETRY, SETBACK, STRIKES, TOGETHER,
+    AFTERMATH, BREACH, GRACE, HEAVY, ONSET, OVERDRAFT, RETRY, SETBACK, STRIKES, TOGETHER, TRIAL,
     UNCONFIRMED,
 };
 use super::{Context, PROMISE};
@@ -38,6 +38,8 @@ pub(super) struct Judged {
     /// The answers that would clear its suspects, and all its parts.
     pub owed_by_suspects: u32,
     pub owed: u32,
+    /// It would take the peer back to a part that it has left for a loss, and has yet to pass a trial.
+    pub is_untried: bool,
     pub is_noticed: bool,
     pub is_failing: bool,
     /// It has not answered since another path was cut.
@@ -50,12 +52,15 @@ pub(super) struct Judged {
     pub used_at: Mono,
 }
 
+/// The exposure that bars a path.
+const BARRED: f32 = ONSET / 4.0;
+
 pub(super) type Paths = SmallVec<[Judged; 32]>;
 
 impl Judged {
     /// Whether messages keep off it while they have any other way.
     pub fn is_barred(&self) -> bool {
-        self.exposure > ONSET / 4.0 || self.excess > 0.0
+        self.exposure > BARRED || self.excess > 0.0
     }
 
     /// Whether it may take a message that has a path already.
@@ -99,13 +104,17 @@ pub(super) fn order(cost: f32) -> u32 {
 ///
 /// From the second rung only an answer counts, or the hope of one, so no wrong estimate can keep a message
 /// from a path that works. With no search on, a path is taken for its speed only once it has answered and is clear.
+/// Before the second rung, mere doubts about its own path send no peer back to a part that it has left.
 pub(super) fn best(paths: &[Judged], rung: u8) -> Option<Judged> {
     let own = paths.iter().find(|it| it.is_current);
     let present = own.map_or(0.0, |it| it.delay + it.surplus);
     // What a search has found is not left for a path that still owes it an answer.
     let is_owing =
         |it: &Judged| it.is_awaited && !it.has_answered && own.is_some_and(|own| own.has_answered);
+    let is_hope = |it: &Judged| it.is_awaited && !(it.is_untried && it.is_failing);
+    let may_stay = own.is_some_and(|it| !it.is_noticed && !it.is_lossy);
     let key = |it: &Judged| match rung {
+        0 | 1 if may_stay && it.is_untried => (true, order(it.cost())),
         0 if it.is_current || it.has_answered && it.owed_by_suspects == 0 => {
             (false, order(it.cost()))
         }
@@ -114,7 +123,7 @@ pub(super) fn best(paths: &[Judged], rung: u8) -> Option<Judged> {
             order(it.cost().max(present + it.risk()) + it.delay / 16.0),
         ),
         _ if it.has_answered => (false, order(it.cost())),
-        _ => (rung > 2 || rung == 2 && !it.is_awaited, order(it.cost() + SETBACK)),
+        _ => (rung > 2 || rung == 2 && !is_hope(it), order(it.cost() + SETBACK)),
     };
     paths.iter().min_by_key(|it| key(it)).copied()
 }
@@ -201,14 +210,16 @@ impl Peer {
             let Some(state @ PathState { record, .. }) = state else { return Some(it) };
             it.exposure += if record.drops_replies(now) { ONSET } else { 0.0 };
             let since = if search.rung > 0 { search.since } else { now - PROMISE - record.rtt };
+            let has_answered = !record.is_failing() && record.passed >= since.max(Mono(1));
             Some(Judged {
                 key,
                 is_current: key == self.current(),
                 surplus: state.surplus(node_delay).as_secs_f32(),
                 is_failing: record.is_failing(),
-                has_answered: !record.is_failing() && record.passed >= since.max(Mono(1)),
+                has_answered,
                 is_awaited: state.awaited > 0 && record.missed < search.widened,
                 lost: record.lost,
+                is_untried: it.is_untried && !(has_answered && record.run >= TRIAL),
                 overflows: record.overflow > 0,
                 owed: it.owed.max(record.overflow.into()),
                 is_lossy: record.lossy_since().is_some(),
@@ -248,6 +259,9 @@ impl Peer {
                     (it.excess.max(lost - f32::from(STRIKES)), it.owed.max(debt.owed()));
             }
             let (exposure, owed) = self.steering.suspects.get(id);
+            let is_left = || self.current().is_some_and(|key| !cx.paths[key].parts.contains(&id));
+            it.is_untried |=
+                (exposure > BARRED || is_suspect && lost > STRIKES.into()) && is_left();
             (it.exposure, it.owed_by_suspects) =
                 (it.exposure + exposure, it.owed_by_suspects.max(owed));
         }

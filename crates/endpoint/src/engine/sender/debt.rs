@@ -13,9 +13,11 @@ pub(super) struct Debt {
     owed: u16,
     /// When the packet left that began it.
     since: Mono,
-    /// The answers since the latest loss, or the losses since the latest answer.
+    /// The answers since the latest loss, or the losses of what left after the latest answered packet.
     answers: u8,
     pub misses: u8,
+    /// When the latest packet left that was answered.
+    pub passed: Mono,
 }
 
 impl Debt {
@@ -46,13 +48,14 @@ impl Debt {
     /// Takes a loss, which does not add to it if it `is_anothers`.
     pub fn miss(&mut self, sent: Mono, is_anothers: bool) {
         let owed = self.owed + if is_anothers { 0 } else { STRIKE };
-        let misses = self.misses.saturating_add(1);
+        let misses = self.misses.saturating_add((sent > self.passed).into());
         let since = if self.owed == 0 { sent } else { self.since };
-        *self = Debt { owed: owed.min(PROOF as u16 * STRIKE), since, answers: 0, misses };
+        *self = Debt { owed: owed.min(PROOF as u16 * STRIKE), since, answers: 0, misses, ..*self };
     }
 
     #[inline]
-    pub fn pass(&mut self) {
+    pub fn pass(&mut self, sent: Mono) {
+        self.passed = self.passed.max(sent);
         (self.answers, self.misses) = (self.answers.saturating_add(1), 0);
         self.owed = if u32::from(self.answers) < PROOF { self.owed.saturating_sub(1) } else { 0 };
     }
@@ -70,7 +73,7 @@ mod tests {
     fn after(one_in: usize) -> Debt {
         let mut debt = Debt::default();
         (1..=1000).for_each(|it| {
-            if it % one_in == 0 { debt.miss(Mono::START, false) } else { debt.pass() }
+            if it % one_in == 0 { debt.miss(Mono::START, false) } else { debt.pass(Mono::START) }
         });
         debt
     }
@@ -79,9 +82,9 @@ mod tests {
     fn only_a_heavy_loss_adds_up_and_a_proof_ends_any_debt() {
         assert_eq!([4, 5, 10, 50].map(|it| after(it).lost()), [62.0, 62.0, 1.0, 1.0]);
         let mut debt = after(4);
-        (1..debt.owed()).for_each(|_| debt.pass());
+        (1..debt.owed()).for_each(|_| debt.pass(Mono::START));
         assert!(debt.lost() > 50.0);
-        debt.pass();
+        debt.pass(Mono::START);
         assert_eq!((debt.lost(), debt.owed()), (0.0, 0));
     }
 }

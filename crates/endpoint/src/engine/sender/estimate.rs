@@ -49,8 +49,7 @@ struct Answers {
 }
 
 impl Answers {
-    /// Returns whether it counts.
-    fn add(&mut self, sent: Mono) -> bool {
+    fn add(&mut self, sent: Mono) {
         let ahead = slot(sent).saturating_sub(self.latest);
         self.slots = self.slots.unbounded_shl(ahead.min(128) as u32);
         self.latest += ahead;
@@ -60,7 +59,6 @@ impl Answers {
         self.skipped =
             (self.skipped + (f32::from(!counts) - self.skipped) / PROOF as f32).max(f32::EPSILON);
         self.slots |= bit;
-        counts
     }
 
     /// The count of those that left before a packet.
@@ -249,10 +247,20 @@ impl Estimate {
         // Numbers that fade without end become slow to compute with.
         self.strays = (self.strays * (1.0 - STRAY.0 / 2.0)).max(f32::EPSILON);
         for &part in parts {
-            if self.account(part).is_some_and(|it| speaks_for(size, it.size))
-                && self.accounts[part as usize].answers.add(sent)
-            {
-                self.accounts[part as usize].debt.pass();
+            if self.account(part).is_some_and(|it| speaks_for(size, it.size)) {
+                self.accounts[part as usize].answers.add(sent);
+            }
+        }
+    }
+
+    /// The same for their debts. Those count every loss, so they also count answers that come together.
+    #[inline]
+    pub fn repay(&mut self, parts: &[PartId], sent: Mono, size: u16) {
+        for &part in parts {
+            let counts =
+                |it: &Account| speaks_for(size, it.size) && slot(sent) != slot(it.debt.passed);
+            if self.account(part).is_some_and(counts) {
+                self.accounts[part as usize].debt.pass(sent);
             }
         }
     }

@@ -66,8 +66,11 @@ impl Peer {
         }
         // Answers that come together count once, and one that has overtaken another may hide a loss.
         let whole = |mtu| if sent.size >= mtu { u16::MAX } else { sent.size };
-        if is_timely && state.heard < now && !self.flight.awaits_before(sent) {
-            health.estimate.credit(&state.parts, sent.at, whole(state.mtu));
+        if is_timely && !self.flight.awaits_before(sent) {
+            health.estimate.repay(&state.parts, sent.at, whole(state.mtu));
+            if state.heard < now {
+                health.estimate.credit(&state.parts, sent.at, whole(state.mtu));
+            }
         }
         cx.links.crossed(&state.links, sent.at);
         // Shrunk packets speak for those that it is sent now, but clear no link for larger ones.
@@ -113,6 +116,7 @@ impl Peer {
         let was_failing = state.record.is_failing();
         if fits || is_message {
             state.record.miss(sent.at, sent.size, is_message);
+            state.record.explain(sent.at, is_excused);
         }
         let has_failed =
             steering.current == Some(sent.path) && state.record.is_failing() && !was_failing;

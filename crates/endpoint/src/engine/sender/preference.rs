@@ -54,7 +54,7 @@ fn record(it: &Judged, cx: &Context) -> Record {
 fn silent_since(it: &Judged, cx: &Context) -> Mono {
     let Some(state) = it.key.map(|key| &cx.paths[key]) else { return Mono(0) };
     let delay = Duration::from_secs_f32(it.delay);
-    match state.record.was_filled() {
+    match state.record.was_filled {
         true => state.heard - delay,
         // Shorter ones count until a large one has had time for a second try.
         false => state.answered.min(state.record.passed + delay),
@@ -121,7 +121,7 @@ impl Peer {
         let is_far = self.current().is_some() && self.rto(cx) > RETRY;
         let is_judged =
             |it: &Judged| is_far && it.is_convicted() && record(it, cx).debt() > FEW as f32;
-        let is_lossy = |it: &Judged| (it.is_lossy || is_judged(it)) && !record(it, cx).was_filled();
+        let is_lossy = |it: &Judged| it.is_lossy || is_judged(it);
         let delivers = |it: &Judged| !is_silent && !it.is_noticed && !is_lossy(it);
         let is_sound = |it: &Judged| delivers(it) && self.is_quick(it, Mono(0), cx);
         let since = match steering.preference.standing {

@@ -8,7 +8,7 @@ use super::PROMISE;
 use super::debt::Debt;
 use super::estimate::speaks_for;
 use super::rtt::LEAST_MARGIN;
-use super::tuning::{FORGOTTEN, LOSSY_RATE, PROOF};
+use super::tuning::{FORGOTTEN, LOSSY_RATE, PROOF, RETRY};
 
 /// All times are when a packet left.
 #[derive(Clone, Copy, Default)]
@@ -29,8 +29,11 @@ pub(super) struct Record {
     debt: Debt,
     /// The answers in a row that it owes for a loss at a reported queue, for which no part is blamed.
     pub overflow: u8,
-    /// It carries bulk until then, which fills any line.
+    /// From and until when it carries bulk, which fills any line.
+    filled_from: Mono,
     pub filled_until: Mono,
+    /// That explains its latest loss.
+    pub was_filled: bool,
     /// When it last lost a reply twice over. No probe clears it of that, since a probe's receipt is short.
     pub lost_reply_at: Option<Mono>,
     /// Its round trip of late, and the least since it was compared with another path.
@@ -53,7 +56,7 @@ impl Record {
     /// Counts the loss of a packet that left at `sent`.
     pub fn count_loss(&mut self, sent: Mono) {
         (self.lost, self.run) = (self.lost.saturating_add(1), 0);
-        self.debt.miss(sent, false);
+        self.debt.miss(sent, self.was_filled);
     }
 
     /// Counts a loss at a reported queue. Returns whether that is news.
@@ -64,12 +67,17 @@ impl Record {
     /// Takes a packet of bulk, whose queue may last for as long as a thin line needs for it.
     pub fn fill(&mut self, sent: Mono, size: u16) {
         let takes = Duration::from_secs_f32(f32::from(size) / LOSSY_RATE);
+        if sent >= self.filled_until {
+            self.filled_from = sent;
+        }
         self.filled_until = (self.filled_until.max(sent) + takes).min(sent + PROMISE);
     }
 
-    /// Whether its own bulk explains its latest loss.
-    pub fn was_filled(&self) -> bool {
-        self.missed < self.filled_until
+    /// Bulk explains the loss of a packet that left in its first burst, or met a queue that shows or `is_reported`.
+    pub fn explain(&mut self, sent: Mono, is_reported: bool) {
+        let has_queue = is_reported || self.rtt > self.least_rtt + LEAST_MARGIN;
+        self.was_filled =
+            sent < self.filled_until && (has_queue || sent < self.filled_from + RETRY);
     }
 
     /// The packets that it has lost beyond chance.
@@ -101,7 +109,7 @@ impl Record {
         }
         self.run = self.run.saturating_add((sent > self.passed).into());
         if sent > self.passed {
-            self.debt.pass();
+            self.debt.pass(sent);
             self.overflow = self.overflow.saturating_sub(1);
         }
         self.passed_size = if sent > self.passed { size } else { size.max(self.passed_size) };

@@ -343,7 +343,7 @@ impl Peer {
         if lost_on != PathKey::default() {
             // A last try takes what is no worse than its own path, or barred by little.
             let will_do = |it: &Judged| match it.is_barred() {
-                true => it.has_answered && it.exposure < HEAVY / 4.0,
+                true => it.has_answered && !it.is_untried && it.exposure < HEAVY / 4.0,
                 false => !it.is_convicted() || own.is_convicted(),
             };
             let is_open = |it: &&Judged| it.is_fit() || is_late && will_do(it);

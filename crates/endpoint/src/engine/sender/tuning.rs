@@ -97,6 +97,8 @@ pub(super) const RETRY: Duration = Duration::from_millis(250);
 pub(super) const HEAVY: f32 = 0.2;
 /// So many answers in a row clear a link of any losses. With a heavy loss they come once in a million.
 pub(super) const PROOF: u32 = 62;
+/// So many let a peer return to a suspect link, if its own path is in more doubt. A loss of a quarter each way passes once in 1,000.
+pub(super) const TRIAL: u8 = 12;
 /// A loss undoes so many answers, so a [debt](super::debt) grows from a loss of 14% on.
 pub(super) const STRIKE: u16 = 6;
 /// A heavy loss runs up a debt of so many packets in about 75. One of 3% does so after under one loss in 10,000.
