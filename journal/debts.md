@@ -35,3 +35,23 @@ The chosen row was picked on these seeds, so its figures flatter it. It is also 
 A sound link runs up a debt when others' probes cross it on their way to a hostile one. I expected that clearing it by a good path would cure that, and it made things worse.
 I also thought that a network's debt was noise, since a network fails whole. It is what tells a flow that a carrier's untried links are probably bad too.
 Real attribution over the long run, with counts for each path, has not been tried.
+
+## A trial before a return
+
+Real histories of `small/lossy-carrier` showed two kinds of return. A flow whose path had lost a packet or two by chance moved to an old suspect that had not answered at all.
+And the copies of a last try took one that had answered once. `Blinks` plays that workload, and broke only once its routers batched and half of its flows were quiet.
+
+Now either needs 12 answers in a row. The traces also showed sound links with the worst debt there is: answers come before timeouts, so the last five events of a trial through a hostile link
+looked like a part that passes nothing. That count now goes by when packets left, and answers that come together all repay.
+
+| Rule | Blinks | Grey | CutSpares | Seeds |
+| --- | --- | --- | --- | --- |
+| Before | 16 of 220 | 3 of 170 | 5 of 300 | From 0 and 1,000 |
+| A loss adds to each debt by its size beside the largest | 6 of 100 | 4 of 70 | 0 of 100 | From 0; with the new counting |
+| A trial before a return | 1 of 220 | 1 of 170 | 5 of 300 | From 0 and 1,000 |
+| And every answer repays | 0 of 120 | 2 of 100 | 1 of 200 | From 1,000 |
+| And at rung 2 no hope of an untried path counts | | | Over 27 of 150 | From 0. The first hostile path to answer then wins |
+| **In use: no answer repays that has overtaken another** | 3 of 120 | 0 of 100 | 7 of 300 | From 2,000 |
+
+The last row is not the best measured. It is one of two among 14 close variants that keep every hard seed of `Tangle`, which is chaotic, so it was chosen on those. On 1,500 new seeds of that none broke.
+It does nothing for RT-26, whose returns come at the second rung, where any answer is taken.

@@ -5,5 +5,5 @@
 - **Cause,** traced in simulation. The estimate keeps 128 losses and its odds level off, so a link that had lost a quarter for 20 s cost no more than one with three losses by chance.
   And where a path had two lossy links, one took the blame and the other was acquitted.
 - **Fix.** [Debts](../debts.md).
-- **Left.** About one simulated run in 100 still has a return, for one in two before.
+- **Left.** Up to three simulated runs in 100 still have a return, for one in two before.
 - **Tests.** `flows_stay_off_a_lossy_carrier_amid_slight_loss_and_when_their_spares_are_cut`. `known_issue_no_flow_returns_to_a_lossy_carrier` and the two system tests are expected to fail.

@@ -98,11 +98,12 @@ fn flows_stay_off_a_lossy_carrier_among_links_that_blink() {
     assert!(broken.len() <= 1 && broken.iter().all(|it| it.contains("used link")), "{broken:#?}");
 }
 
-/// RT-24 and RT-26, in about one seed of 100: a sound link runs up a debt beside hostile ones.
+/// RT-26, in about two seeds of 100.
 #[test]
 #[should_panic(expected = "only the known returns")]
 fn known_issue_no_flow_returns_to_a_lossy_carrier() {
-    assert_no_flow_returns(Trouble::CutSpares, 129, 3, 10_000);
+    trial_of(Trouble::CutSpares, 129).unwrap();
+    assert_no_flow_returns(Trouble::CutSpares, 2081, 3, 10_000);
 }
 
 /// The sound path has answered since the loss, but over a second ago.
