@@ -1,4 +1,4 @@
-# WS-3: One large payment sent others across what their receiver forbids
+# WS-3: One large payment sent others across what their receiver forbids (open in part)
 
 - **Found by** a model tester, in trying the fix of PAY-9.
 - **Showed as** 139 of 600 payments astray, after one of 2 MB in each 10 s on a line of 10 Mbit/s.
@@ -9,4 +9,5 @@
 - **Cost.** A shared path that has both such a queue and a hostile loss is not left while the bulk lasts.
 - **What failed.** Keeping losses at reported queues out of the debt changed nothing, since there were three triggers. A flag for the whole host would have let bulk to one peer hold all others on bad paths.
   Counting every silence from the latest answer made a message on a slow hostile line take 1,093 ms.
-- **Tests.** `a_line_that_the_senders_own_bulk_fills_is_no_reason_to_leave_it` had 135 to 337 strays on five kinds of line, and `test_large_payment_sends_none_astray`.
+- **Tests.** `a_line_that_the_senders_own_bulk_fills_is_no_reason_to_leave_it` had 135 to 337 strays on five kinds of line.
+- **Left.** On real processes 5 of 600 payments strayed in one run of four, which is not traced. `test_large_payment_sends_none_astray` is expected to fail now and then.
