@@ -11,7 +11,7 @@ from harness.bank import Bank, last_outcomes
 from harness.gateways import Gateway, logged, start_network
 from harness.payer import Payer, at_rate
 from harness.setting import CONTROL, FULL, WORK
-from harness.timing import Later
+from harness.timing import Later, wait_for
 from harness.verdict import judge
 from names.named import NAME, publish
 
@@ -27,6 +27,8 @@ async def check():
     publish(instances, alice)
     for instance in instances:
         alice.warm(instance)
+        # One that has yet to hear of its name declines, and is passed over for a second.
+        wait_for(lambda it=instance: it.ask("GET", f"/v1/names/{NAME.address}").body.get("instances"), 20, "the name")
     payer, times, began = Payer(alice, NAME), {}, time.monotonic()
 
     def kill():
