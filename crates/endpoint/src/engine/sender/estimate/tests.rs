@@ -126,6 +126,6 @@ fn one_dead_path_or_link_crowds_out_no_others_losses_and_all_are_bounded() {
 #[test]
 fn answers_count_once_a_slot_and_by_when_their_packets_left() {
     let (mut answers, at) = (Answers::default(), |slot: u32| Mono::START + TOGETHER * slot);
-    [0, 500, 502, 502, 501].into_iter().for_each(|slot| _ = answers.add(at(slot)));
+    [0, 500, 502, 502, 501].into_iter().for_each(|slot| answers.add(at(slot)));
     assert_eq!([499, 501, 503].map(|slot| answers.before(at(slot))), [1, 2, 4]);
 }
