@@ -31,7 +31,7 @@ So the refusal names each step, and ends when those are taken, though the lost a
 | --- | --- | --- |
 | An abandoned base | Alarm. It gives hosts no more trust material and says `unsure` | Refuse, and name `trc publish --reset` |
 | An unenrolled member | Alarm. Its CA issues nothing for it | Refuse, and name `unenrol` |
-| A replaced secret | Alarm. It serves no lookup, and its routers exit | Refuse, and name `keys --replace` |
+| A replaced secret | Alarm | Refuse, and name `keys --replace` |
 
 - The replica does not exit, as it does for its own `data/`. It must run to learn that the deposit's key has been revoked, and to tell the commands.
 - Commands verify the deposits themselves. After a change of key, only the own folder has the key that signed.
@@ -44,5 +44,5 @@ So the refusal names each step, and ends when those are taken, though the lost a
 - Deposits are on the neighbours' disks, and made again on each connection. None is left if all neighbours' replicas that had one lose their disks while the member is gone, or if they all run 0.3.
   Then no running process knows the lost acts. A trust reset still shows as a conflicting TRC, with an alarm: that is just what a lying neighbour would show, so it must not stop the member.
 - A key that was made after the backup has no root that the backup trusts, if trust was also reset. Its word cannot be told from a neighbour's forgery.
-- Until a neighbour is heard, which takes a link, the restored machines run on what they have.
+- Until a neighbour is heard, which takes a link, the restored machines run on what they have. Replaced secrets stay in use until the operator has taken the step.
 - What a lost act *granted* is not told: an `approve` must be repeated from memory, and so must an edit of the configuration.

@@ -7,13 +7,11 @@
   A reset is now also [an act in the chain](../chained-acts.md), so a router's folder, a running replica or a replica's `data/` is enough to have the restored folder refused.
   With nothing of the member's left, [its neighbours hand back its own word](../deposits.md) that it has given the old base up. That entry has the other options, and what is left.
   Neighbours keep that word on disk, so their restart no longer loses it.
-- **Then.** Once told, the member ran on its replaced secrets, with only an alarm. Now its routers exit, its replicas serve no lookup, and a CA does not issue with a replaced key.
-  Routers ask every 4 s for the deposits that the replicas have verified. While any replica has the later acts, nothing stops: the replacement is only under way.
+- **Tried, and taken back** (f00b2f57). Once told, the member runs on its replaced secrets, with only an alarm. That commit had its routers exit, its replicas serve no lookup, and its CA issue nothing, unless some replica had the later acts.
+  A model tester showed that this stopped members in a routine rotation of the forwarding key, which is worse. If the one reloaded replica died, its siblings said busy to all (XT-1).
+  And a router that still had the previous key exited when that replica restarted (XT-2). [Its tests](../patches/rotation-tests.patch) failed 2 of 2 each.
+- **Next.** Stop no replica for a forwarding key, and let a router that has once heard of a later replica never take the same secret for a restored one.
 - **Wrong guess.** That the member must run on, to hear whether the deposit's key is revoked. But a deposit names a secret by its fingerprint, so only the thief of a folder can forge one,
   and that folder's secrets must be replaced anyway. Replacing them ends the stop, and needs no news.
 - **What is left, and why.** Until it hears a neighbour, a member that is restored after a total loss has the very disks of one that was only restarted: [OP-94](op-94-router-on-replaced-secrets.md).
-  A stock router asks nothing, and runs on. A replica that is restarted has forgotten, so its routers run until the neighbour has told it again.
-- **Cost.** That step, and a file at each neighbour. Such a member is off the network until it is mended. Each router connects to each replica every 4 s. A new base is signed by nobody whom the old one names, so no process can take it unaided.
-- **Test.** `a_folder_from_before_a_trust_reset_is_not_exported_over_one_from_after`, and `tests/system/restores/test_total_loss_undoes_no_trust_reset.py` and `tests/system/restores/test_total_loss_undoes_no_trust_reset_while_neighbours_restart.py`, which both failed without their fix.
-  The script used to ask for the ban with no step at all, which only an unsafe rule can give. It now takes the step that a refusal names, and judges as before.
-  `test_total_loss_brings_back_no_replaced_secret.py` was an expected failure, and now also checks the router and the cure.
+- **Cost.** That step, and a file at each neighbour. A new base is signed by nobody whom the old one names, so no process can take it unaided.

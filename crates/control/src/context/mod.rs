@@ -62,8 +62,6 @@ pub(crate) struct Cx {
     pub filling: BTreeMap<IsdAs, (usize, Mono)>,
     pub rng: fastrand::Rng,
     pub footing: Footing,
-    /// Whether the member is back on a shared secret that it had replaced, so that no path of its may be used.
-    pub is_on_replaced_secrets: bool,
     /// Whether this replica speaks for the member. Two may, briefly.
     pub speaker: bool,
     /// Whether it keeps the member's link state current. The speaker does. When no sibling can, so

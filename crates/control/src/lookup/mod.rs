@@ -466,11 +466,7 @@ fn wish(cx: &mut Cx, sender: Sender, request: &Request) {
 /// Whether this replica can vouch for its answers now, in a moment, or not at all.
 fn readiness(cx: &Cx) -> Freshness {
     let leaves_it_to_a_sibling = cx.links.is_deaf || cx.links.limps && !cx.watches_links;
-    if !cx.is_informed()
-        || cx.is_on_replaced_secrets
-        || !cx.links.clock_ok()
-        || leaves_it_to_a_sibling
-    {
+    if !cx.is_informed() || !cx.links.clock_ok() || leaves_it_to_a_sibling {
         Freshness::Stale
     } else {
         cx.links.freshness(cx.now)

@@ -23,7 +23,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_store::Event::Changed;
 use tessa_store::{Checks, Output, Record, Shelf, State, Store};
-use tessa_trust::{Chain, SecretKind, TrustStore};
+use tessa_trust::{Chain, TrustStore};
 use tessa_wire::{HopKey, IfId, IsdAs, ScionAddr};
 
 use self::neighbours::Neighbours;
@@ -129,7 +129,6 @@ impl Replica {
             filling: BTreeMap::new(),
             rng,
             footing: Footing::AwaitsSiblings,
-            is_on_replaced_secrets: false,
             speaker: false,
             watches_links: false,
             sessions: Sessions::default(),
@@ -456,11 +455,6 @@ impl Replica {
         let (cx, Modules { trust, registration, .. }) = (&self.cx, &mut self.modules);
         let has_heard_all = || trust.has_caught_up(cx) && registration.has_recalled();
         self.cx.footing = self.survivor.footing(cx, has_heard_all);
-        // If a sibling has the later ones, the replacement is only under way.
-        self.cx.is_on_replaced_secrets = !self.outdated.is_behind()
-            && [SecretKind::Forwarding, SecretKind::Internal]
-                .into_iter()
-                .any(|it| trust.deposits.has_given_up(it));
     }
 
     fn choose_speaker(&mut self) {

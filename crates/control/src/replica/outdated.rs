@@ -43,10 +43,6 @@ impl Outdated {
         })
     }
 
-    pub fn is_behind(&self) -> bool {
-        self.behind_since.is_some()
-    }
-
     fn has_lasted(&self, now: Mono) -> bool {
         self.behind_since.is_some_and(|since| since + RELOAD_TAKES <= now)
     }

@@ -11,10 +11,10 @@ use bytes::Bytes;
 use prost::Message;
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
+use tessa_proto::tessa::trust::SavedDeposits;
 use tessa_proto::tessa::trust::trust_message::Kind;
-use tessa_proto::tessa::trust::{GivenUp, SavedDeposits};
 use tessa_rpc::Peer;
-use tessa_trust::{Deposit, Past, PublicKey, Revived, SecretKind};
+use tessa_trust::{Deposit, Past, PublicKey, Revived};
 use tessa_wire::IsdAs;
 
 use super::send;
@@ -174,18 +174,6 @@ impl Deposits {
         distinct.take(MAX_TOLD).collect()
     }
 
-    /// What a router is to hold its folder against. It can verify nothing.
-    pub fn heeded(&self) -> Vec<GivenUp> {
-        let words = self.counting().map(|it| &it.deposit.given_up);
-        let by_age = BTreeMap::from_iter(words.map(|it| ((it.base, it.as_of), it)));
-        by_age.into_values().rev().take(KEPT).cloned().collect()
-    }
-
-    /// Whether the member has given up this secret of the folder.
-    pub fn has_given_up(&self, secret: SecretKind) -> bool {
-        self.revived.contains(&Revived::Secret(secret))
-    }
-
     /// Whether the member has given up the roots that this replica trusts.
     pub fn has_abandoned_roots(&self) -> bool {
         self.revived.iter().any(|it| matches!(it, Revived::Base(_)))
@@ -207,7 +195,7 @@ impl Deposits {
 fn complaint(revived: &Revived) -> String {
     format!(
         "the folder is from a backup, and since then {revived}; mend the member's own folder, \
-         export, and restart its routers and replicas"
+         export, and reload"
     )
 }
 

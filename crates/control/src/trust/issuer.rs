@@ -9,7 +9,7 @@ use tessa_ops::Snapshot;
 use tessa_proto::tessa::trust::SavedMoves;
 use tessa_trust::{
     Announcement, Authority, Certificate, Chain, Credentials, Decision, Enrolment, FormatError,
-    Kind, PrivateKey, PublicKey, Roster, SecretKind, Trc, TrcId, TrustStore, Validity,
+    Kind, PrivateKey, PublicKey, Roster, Trc, TrcId, TrustStore, Validity,
 };
 use tessa_wire::IsdAs;
 
@@ -131,7 +131,6 @@ impl Issuer {
     ) -> Mono {
         let mut barred = deposits.unenrolled();
         match leave {
-            _ if deposits.has_given_up(SecretKind::Ca) => return Mono::NEVER,
             Leave::Nobody(until) => return until,
             Leave::OwnKeys => barred.extend(self.members_without(own.keys())),
             Leave::Everybody => self.approved.append(&mut own.issued),

@@ -12,8 +12,6 @@ use super::pki::{Standing, check_router};
 
 /// How often a router asks again while no replica has answered since its start.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
-/// And from then on: a replica may hear of a lost replacement whenever a link returns. It is less than a revocation may take.
-const ASK_EVERY: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,31 +25,29 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let reloader = tessa_router::Reloader::new()?;
     tessa_ops::init_logs();
-    let is_answered = match check_router(&args.net)? {
-        Standing::Current => true,
-        Standing::Unanswered => false,
-        Standing::Behind(why) | Standing::Restored(why) => anyhow::bail!(why),
-    };
-    let net = args.net.clone();
-    thread::Builder::new().name("standing".into()).spawn(move || {
-        let why = await_refusal(&net, is_answered);
-        tessa_ops::note!("tessa: {why}");
-        tessa_ops::flush_logs();
-        std::process::exit(2)
-    })?;
+    match check_router(&args.net)? {
+        Standing::Current => {}
+        Standing::Behind(why) => anyhow::bail!(why),
+        Standing::Unanswered => {
+            let net = args.net.clone();
+            thread::Builder::new().name("standing".into()).spawn(move || await_standing(&net))?;
+        }
+    }
     tessa_router::run(Member::load(&args.net)?, &args.name, Clock::system(), reloader, None)?;
     Ok(ExitCode::SUCCESS)
 }
 
-/// The router forwards meanwhile. Once it has been found current, a replica that is ahead of it has only been
-/// reloaded first.
-fn await_refusal(net: &Path, mut is_answered: bool) -> String {
+/// The router forwards meanwhile, and ends if the first answer would have refused its start.
+fn await_standing(net: &Path) {
     loop {
-        thread::sleep(if is_answered { ASK_EVERY } else { ASK_AGAIN });
+        thread::sleep(ASK_AGAIN);
         match check_router(net) {
-            Ok(Standing::Current) => is_answered = true,
-            Ok(Standing::Behind(_)) if is_answered => {}
-            Ok(Standing::Behind(why) | Standing::Restored(why)) => return why,
+            Ok(Standing::Current) => return,
+            Ok(Standing::Behind(why)) => {
+                tessa_ops::note!("tessa: {why}");
+                tessa_ops::flush_logs();
+                std::process::exit(2);
+            }
             // A folder cannot be read while an export is being copied into it.
             Ok(Standing::Unanswered) | Err(_) => {}
         }

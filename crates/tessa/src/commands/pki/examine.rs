@@ -31,7 +31,7 @@ fn check_acts(net: &Net, now: Wall) -> Result<()> {
     let own = folder.acts_in_force()?;
     folder.machines().iter().try_for_each(|data| folder.check_not_behind(&own, data))?;
     if NetDir::new(&net.dir).internal_key_path().exists()
-        && let Standing::Behind(why) | Standing::Restored(why) = check_router(&net.dir)?
+        && let Standing::Behind(why) = check_router(&net.dir)?
     {
         bail!(why);
     }
@@ -63,9 +63,11 @@ fn check_former_ca_keys(net: &Net, now: Wall) -> Result<()> {
     let trc = trust.latest(ca.isd_as.isd(), now).into_iter();
     let present =
         Vec::from_iter(trc.flat_map(|it| it.payload().of_kind(Kind::Root)).map(|it| it.key()));
-    let roots = Vec::from_iter(
-        roots.filter(|it| present.contains(&it.key()) && it.validity().contains(now)),
-    );
+    let roots =
+        Vec::from_iter(roots.filter(|it| it.kind() == Kind::Root && it.validity().contains(now)));
+    if roots.iter().all(|it| !present.contains(&it.key())) {
+        return Ok(());
+    }
     // A new root comes with a new key, and has certified no earlier one.
     let is_by_every_root = |key| {
         let certs = || ca.certs.iter().filter(|it| it.key() == key && it.validity().contains(now));
@@ -73,7 +75,7 @@ fn check_former_ca_keys(net: &Net, now: Wall) -> Result<()> {
     };
     for key in ca.certs.iter().map(|it| it.key()).filter(|&key| key != ca.key.public()) {
         ensure!(
-            roots.is_empty() || trust.is_revoked(ca.isd_as.isd(), key) || !is_by_every_root(key),
+            trust.is_revoked(ca.isd_as.isd(), key) || !is_by_every_root(key),
             "a CA key that was replaced can still certify; run `tessa pki revoke {} {}`",
             ca.isd_as,
             key.digest()
