@@ -7,4 +7,12 @@
 - **Test.** `a_receiver_remembers_a_key_until_its_deadline_for_another_gateway_that_has_stored_it`, which failed before. Two tests and the seeded trials need a receiver that forgets a stored message, and now give it a crowded log.
 - **Another fault that those showed.** With `--keep 10m` a log never counted as crowded for this, so a member's times could keep it full.
 - **Cost.** Such a key is written again once in each `--keep`.
-- **Limits.** A crowded log still forgets its largest members' keys early, since no other member's deadline may bind it. A payer on 4f7809c1 does not tell its deadline.
+
+## The second fix: crowding shortens only `--keep`
+
+- **Showed as** the same double booking, at a crowded log, and from payers on 4f7809c1. A model tester read both in the code, and the simulator repeated them.
+- **Cause.** A crowded log dropped its largest members' deadlines together with `--keep`. A deadline that was not told counted as none.
+- **Fix.** No log forgets a key before its deadline. A full one refuses new keys, first of the member that has most, as it did before. A deadline that is not told counts as 7 days, the longest that 4f7809c1 stores a message from one request.
+- **Cost.** A member can have 68 million keys whose deadlines are to come, at a receiver with no ledger. For a payer on 4f7809c1 that is 110 a second for a week. Such keys can keep the log crowded, so that other large members' go 10 minutes past their deadlines. Each that is written again pauses forgetting for 1 ms, so millions of them can have those members refused too.
+- **Tests.** The one above now has a crowded case, and `so_it_does_for_payers_that_do_not_tell_the_deadline`. Both booked twice before.
+  Half of the forgetting trials' seeds have an uncrowded receiver again. The two tests that need a forgotten stored message now prolong it in doubt, or let the receiver run past its deadline.

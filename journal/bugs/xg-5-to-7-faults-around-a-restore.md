@@ -8,4 +8,4 @@ A model tester found these. The first two tests are in `settle/trials/restores.r
 | XG-6 | `settle` could not end a key that [reads `unknown`](lg-2-successor-began-an-empty-log.md) with no `Tessa-Log` | To the log it was final | The operator's word replaces a void that holds only for this log | `the_operator_settles_a_key_that_only_an_earlier_log_may_have_sent` |
 | XG-7 | What 4f7809c1 had stored still ended after 7 days | The record had that time | The field is no longer read | Only the tester's script |
 
-- **Cost.** If a message that was sent again ends as `not_sent`, a new try needs a deadline past those rounds, as the reply says. The trials' bound of 1 s on a round's excess allows for that in a restored log.
+- That fix of XG-5 caused [XR-1](xr-1-resent-key-stays-void.md), whose fix has replaced it.

@@ -9,7 +9,7 @@ from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import Gateway, read_reply, start_network
 from harness.setting import CONTROL, WORK
-from harness.verdict import Fault, judge, need, say
+from harness.verdict import judge, need, say
 
 
 def post(payer, to, key, deadline, wait=0):
@@ -21,7 +21,6 @@ def post(payer, to, key, deadline, wait=0):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, reason="XR-1: a resent key is void for as long again as it was old")
 def test_key_that_was_resent_can_be_tried_again() -> None:
     """A resent message ends not_sent, and its client tries again for 8 s. Control: a restart in place of the restore."""
     start_network()

@@ -238,10 +238,10 @@ impl Keeper {
             let left =
                 stored.early_final().and_then(|it| it.deadline.duration_since(stored.written).ok());
             let since = entry.kept_since.unwrap_or(next.began + left.unwrap_or_default());
-            // Another member's times must not keep a log crowded.
+            // Another member's wrong clock must not keep a log crowded.
             let may_wait = entry.key.from.is_none() || is_spared || !is_crowded;
             let must_stay =
-                is_open || may_wait && (is_within(keep, since) || is_ahead(millis(entry.deadline)));
+                is_open || is_within(keep, since) || may_wait && is_ahead(millis(entry.deadline));
             if !(must_stay || is_spared && is_young(since)) {
                 match (entry.key.from, millis(entry.deadline)) {
                     (Some(member), time) if is_ahead(time) => {

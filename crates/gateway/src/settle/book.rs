@@ -14,6 +14,9 @@ use super::{
 };
 use crate::log::{self, Entry, Log, Seq, Stage};
 
+/// For how long a payer on 4f7809c1 may store a message. It tells the receiver only a round's deadline.
+const UNTOLD_STORING: Duration = Duration::from_secs(7 * 24 * 3600);
+
 /// A key's last record, and its place in the log.
 pub(super) type Last = (Record, Seq);
 
@@ -57,16 +60,18 @@ impl Book {
             // Forgetting a sender's void makes no later answer wrong, and neither does a key that nobody can name.
             () => SystemTime::UNIX_EPOCH,
         };
-        // A ledger remembers by itself, and an earlier release does not tell its deadline.
+        // A ledger remembers by itself.
         let is_needed = is_sent_and_final
             || is_decided
                 && stage != Stage::Open
-                && record.marks.latest != EVERY_TRY
                 && (record.marks.is_operators
                     || !matches!(record.bound, Some((_, Arbiter::Ledger(_)))));
         // By its sender's clock at the try's start, which may have been stepped past the deadline since.
         let began = if record.key.member.is_some() { record.opened } else { record.time };
-        let lasts = record.marks.latest - began;
+        let lasts = match record.marks.latest {
+            EVERY_TRY if record.key.member.is_some() => UNTOLD_STORING,
+            latest => latest - began,
+        };
         self.0.put(Entry {
             key: stored(&record.key),
             member: holder(record),

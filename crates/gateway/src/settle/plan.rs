@@ -97,12 +97,20 @@ impl Record {
 
     /// Notes that somebody else has voided the last round, who may not have voided the whole try. Returns whether a
     /// later round can tell.
-    pub fn skip_rounds(&mut self) -> bool {
-        let may_pass = self.kept().is_some() && self.round() < self.deadline;
-        if may_pass {
-            self.voided = self.voided.max(self.deadline - STEP);
-        }
-        may_pass
+    ///
+    /// A resent message begins past its deadline, where earlier copies may have had rounds too. It doubles its excess
+    /// until it has passed those. They cannot have come further than the message lasts, since each took over a step.
+    pub fn skip_rounds(&mut self, has_predecessor: bool) -> bool {
+        let (round, lasts) = (self.round(), self.deadline - self.time);
+        let excess = round - self.deadline;
+        let skipped = match () {
+            () if self.kept().is_none() => return false,
+            () if round < self.deadline => self.deadline - STEP,
+            () if has_predecessor && (STEP..lasts).contains(&excess) => round + excess - STEP,
+            () => return false,
+        };
+        self.voided = self.voided.max(skipped);
+        true
     }
 
     /// Names a round that is offered for so long. No earlier one may be in doubt.

@@ -94,7 +94,7 @@ impl<W> Shared<W> {
     }
 
     /// Once every instance has answered for a released message, makes it this log's own, or holds it again.
-    pub fn review_release(&mut self, payment: &mut Payment<W>, now: Now) {
+    pub fn review_release(&mut self, payment: &mut Payment<W>) {
         let (record, voided) = (&payment.record, &payment.voided_at);
         let is_released = record.marks.is_released && record.is_held();
         let Some(attempt) = payment.attempt.as_ref().filter(|it| is_released && it.has_asked_all())
@@ -119,19 +119,17 @@ impl<W> Shared<W> {
         let why = match shared_ledger(voided) {
             _ if !is_lacked => IN_DOUBT,
             None => NO_LEDGER,
-            Some(_) => return self.adopt(payment, now),
+            Some(_) => return self.adopt(payment),
         };
         self.put(payment, Stage::Open, |record| {
             (record.marks.is_released, record.reason) = (false, Some(why.to_owned()));
         });
     }
 
-    fn adopt(&mut self, payment: &mut Payment<W>, now: Now) {
+    fn adopt(&mut self, payment: &mut Payment<W>) {
         (payment.attempt, payment.voided_at) = (None, Vec::new());
         self.put(payment, Stage::Open, |record| {
             record.void_round();
-            // Other logs' rounds may have passed the deadline, each by a step, which is less than it took.
-            record.voided += STEP * (now.wall - record.time).div_duration_f64(STEP) as u32;
             (record.marks.is_inherited, record.marks.is_released) = (false, false);
             (record.from, record.bound, record.reason) = (self.address, None, None);
         });
@@ -164,7 +162,7 @@ impl<W> Sender<W> {
         let is_held = self.find(key, now).map(|found| found.map(|it| it.record.is_held()));
         let taken = match (is_held, self.payments.get_mut(key)) {
             (Ok(Some(true)), Some(payment)) => {
-                self.shared.adopt(payment, now);
+                self.shared.adopt(payment);
                 Ok(Wall::default())
             }
             (Ok(None), _) => Err(NoOutcome::NoRecord),

@@ -204,7 +204,8 @@ impl<W> Sender<W> {
             } else if is_own_void && payment.record.kept().is_some()
                 || state == State::Void
                     && !is_settled
-                    && Arc::make_mut(&mut payment.record).skip_rounds()
+                    && Arc::make_mut(&mut payment.record)
+                        .skip_rounds(self.shared.book.0.has_predecessor())
             {
                 self.shared.void_round(payment, now);
             } else {

@@ -124,7 +124,7 @@ impl<W> Shared<W> {
         loop {
             // Those who wait for a try that finds no room are told so.
             let _ = self.open_next(payment, now);
-            self.review_release(payment, now);
+            self.review_release(payment);
             if payment.is_open() && payment.attempt.is_none() {
                 match self.set_off(payment, now) {
                     Break(until) => return Some(until),

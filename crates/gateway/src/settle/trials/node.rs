@@ -19,7 +19,7 @@ pub struct Node<M> {
     pub is_restored: bool,
     /// How long its log keeps a final key.
     pub keep: Duration,
-    /// Whether it is too crowded to keep a received one until a far deadline.
+    /// Whether it has more of them than it is meant to.
     pub is_crowded: bool,
     /// What its wall clock shows at the start of the trial.
     pub epoch: Wall,

@@ -138,6 +138,9 @@ fn what_either_log_forgets_in_a_long_outage_is_neither_booked_again_nor_waited_f
     let mut world = World::calm(10, |_, _| 0.5).crowded();
     world.store(1..2, 10 * SECOND, false);
     world.run_for(2 * SECOND);
+    // The receiver hears only of the first deadline.
+    world.store(0..1, 100 * SECOND, false);
+    world.run_for(SECOND / 4);
     world.store(0..1, WEEK, false);
     while world.books.look_up((0, 0)) == State::Void {
         world.run_for(SECOND / 10_000);
@@ -155,6 +158,9 @@ fn what_either_log_forgets_in_a_long_outage_is_neither_booked_again_nor_waited_f
     world.start(2).unwrap();
     world.run_for(60 * SECOND);
     assert_eq!((world.count(0..1, State::Bound), world.count(2..3, State::Acknowledged)), (1, 1));
+    assert!(
+        world.seen.contains("word Forgotten") && world.record((0, 0)).unwrap().kept().is_some()
+    );
 }
 
 #[test]
@@ -377,9 +383,8 @@ fn the_void_of_an_earlier_try_ends_no_stored_message() {
     }
 }
 
-#[test]
-fn a_receiver_remembers_a_key_until_its_deadline_for_another_gateway_that_has_stored_it() {
-    let mut world = World::calm(10, |_, _| 0.01);
+/// Two gateways offer one message, two hours apart.
+fn assert_booked_once(world: &mut World) {
     let (to, deadline) =
         (vec![world.receivers[0].address], world.senders[0].now(world.now).wall + 3 * HOUR);
     world.store(0..1, 3 * HOUR, false);
@@ -389,9 +394,24 @@ fn a_receiver_remembers_a_key_until_its_deadline_for_another_gateway_that_has_st
     world.run_for(10 * SECOND);
     let booked = [0, 1].map(|at| world.books.look_up((0, at)));
     assert_eq!(booked, [State::Acknowledged, State::Void]);
-    world.run_for(3 * HOUR);
-    let book = Book(world.receivers[0].process.as_ref().unwrap().log.clone());
-    assert_eq!(book.get(&Key::received(world.senders[0].address.isd_as, "0")), Ok(None));
+}
+
+#[test]
+fn a_receiver_remembers_a_key_until_its_deadline_for_another_gateway_that_has_stored_it() {
+    let calm = || World::calm(10, |_, _| 0.01);
+    for mut world in [calm(), calm().crowded()] {
+        assert_booked_once(&mut world);
+        world.run_for(3 * HOUR);
+        let book = Book(world.receivers[0].process.as_ref().unwrap().log.clone());
+        assert_eq!(book.get(&Key::received(world.senders[0].address.isd_as, "0")), Ok(None));
+    }
+}
+
+#[test]
+fn so_it_does_for_payers_that_do_not_tell_the_deadline() {
+    let mut world = World::calm(10, |_, _| 0.01);
+    world.has_old_payers = true;
+    assert_booked_once(&mut world);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use super::books::Asked;
 use super::world::{NODES, World, at_node};
 use super::{KEYS, QUIET, SPAN, keep_house, seeds, strike};
 use crate::log::sim::SimDisk;
-use crate::settle::{Book, Key, Ruling, State};
+use crate::settle::{Book, EVERY_TRY, Key, Ruling, State};
 
 const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(86_400);
@@ -115,7 +115,8 @@ fn one_that_its_receiver_may_have_forgotten_is_sent_only_if_it_is_named() {
     (world.unreachable, world.defers) = (None, |_, key| key == 1);
     world.run_for(20 * SECOND);
     (world.senders[0].process, world.defers) = (None, |_, _| false);
-    world.run_for(3600 * SECOND);
+    world.run_for(DAY + 3600 * SECOND);
+    world.senders[0].epoch = world.senders[0].epoch - DAY;
     world.restore_sender(backup);
     world.release_all();
     world.run_for(20 * SECOND);
@@ -210,6 +211,41 @@ fn a_message_that_is_named_passes_the_rounds_of_every_earlier_copy() {
     world.defers = |_, _| false;
     world.run_for(60 * SECOND);
     assert_eq!(world.count(0..1, State::Acknowledged), 1);
+}
+
+#[test]
+fn a_resent_message_that_ends_unsent_can_be_tried_again_at_once() {
+    let mut world = World::calm_with_ledger(true);
+    world.unreachable = Some(0);
+    world.store(0..1, 600 * SECOND, false);
+    world.run_for(500 * SECOND);
+    world.restore_sender(world.senders[0].disk.backup());
+    world.send(0, |sender, now| sender.resend(((0, 0), Asked::Get), &Key::sent("0"), now));
+    world.run_for(101 * SECOND);
+    assert_eq!(world.count(0..1, State::Void), 1);
+    (world.unreachable, world.clients.get_mut(&(0, 0)).unwrap().log) = (None, None);
+    world.store(0..1, 8 * SECOND, false);
+    world.run_for(8 * SECOND);
+    assert_eq!(world.count(0..1, State::Acknowledged), 1);
+}
+
+/// A copy that ran on 3fbb3b06 has rounds hours past the deadline. A DELETE at another gateway voids every try.
+#[test]
+fn a_resent_message_passes_far_rounds_but_no_delete() {
+    for (is_deleted, state) in [(false, State::Acknowledged), (true, State::Void)] {
+        let mut world = World::calm_with_ledger(true);
+        let backup = world.back_up_stored(1);
+        let round = world.record((0, 0)).unwrap().deadline + DAY / 8;
+        let voided = if is_deleted { EVERY_TRY } else { round };
+        world.books.transact([1; 16], (0, 0), voided, None, None);
+        (world.unreachable, world.most_excess) = (None, if is_deleted { 2 * DAY } else { DAY / 4 });
+        world.restore_sender(backup);
+        world.send(0, |sender, now| sender.resend(((0, 0), Asked::Get), &Key::sent("0"), now));
+        world.run_for(SECOND / 2);
+        world.restart_sender();
+        world.run_for(30 * SECOND);
+        assert_eq!(world.count(0..1, state), 1);
+    }
 }
 
 #[test]

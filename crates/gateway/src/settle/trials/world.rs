@@ -66,8 +66,10 @@ pub struct World {
     pub fault: Option<String>,
     /// How many the senders have made.
     pub calls: usize,
-    /// The furthest that a sender's clock has been.
-    latest_wall: Wall,
+    /// By how much a round's deadline may pass its message's.
+    pub most_excess: Duration,
+    /// Whether calls lack the client's deadline, as those of 4f7809c1 do.
+    pub has_old_payers: bool,
     /// The latest deadline of any offer.
     pub offered_until: Mono,
     events: BTreeMap<(Mono, u64), Event>,
@@ -129,7 +131,8 @@ impl World {
             senders,
             outboxes: [None, None],
             calls: 0,
-            latest_wall: Wall(0),
+            most_excess: Duration::from_secs(1),
+            has_old_payers: false,
             offered_until: now,
             receivers,
             books,
@@ -196,7 +199,6 @@ impl World {
 
     pub fn send(&mut self, at: usize, event: impl FnOnce(&mut Sender<(Payment, Asked)>, Now)) {
         let now = self.senders[at].now(self.now);
-        self.latest_wall = self.latest_wall.max(now.wall);
         if let Some(process) = &mut self.senders[at].process {
             event(&mut process.machine, now);
         }
@@ -316,12 +318,13 @@ impl World {
             let book = Book(self.senders[at].process.as_ref().unwrap().log.clone());
             let (record, _) = book.get(&call.key).unwrap().unwrap();
             let payment = payment_of(&call.key.name, from);
-            // A copy's rounds begin past any that its original can have had.
-            let passed = (self.latest_wall - record.time) * u32::from(book.0.has_predecessor());
-            assert!(
-                record.round() <= record.deadline + passed + Duration::from_secs(1),
-                "{record:?}"
-            );
+            // A resent message cannot pass a DELETE for the former log, which leaves no later try to bar either.
+            let client = &self.clients[&payment];
+            let most = match client.has_voided && client.log != self.senders[at].log_id() {
+                true => 2 * (record.deadline - record.time),
+                false => self.most_excess,
+            };
+            assert!(record.round() <= record.deadline + most, "{record:?}");
             self.books.rounds.entry((payment, record.round())).or_insert(record.deadline);
             if let Sent::Plain { .. } = sent {
                 self.clients.get_mut(&payment).unwrap().plain_try = record.round();
@@ -393,7 +396,8 @@ impl World {
             }
         };
         let (key, arbiter) = (Key::received(from.isd_as, &about.key), about.arbiter);
-        let (opened, deadline, until) = (about.opened, about.deadline, about.until);
+        let (opened, deadline) = (about.opened, about.deadline);
+        let until = if self.has_old_payers { Wall::NEVER } else { about.until };
         let request = Request {
             from,
             key,
