@@ -26,6 +26,8 @@ pub struct Status {
     pub avoided: Vec<AvoidedLink>,
     /// What its operator must mend: a folder that it refuses, replicas that it cannot follow, or lost trust.
     pub alarms: Vec<String>,
+    /// Whether a replica has lately told a time that agrees with its wall clock.
+    pub is_clock_confirmed: bool,
 }
 
 impl Status {

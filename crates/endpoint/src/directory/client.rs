@@ -100,6 +100,11 @@ impl Client {
         self.directory.on_topology(topology, now);
     }
 
+    /// Whether a replica has lately told a time that agrees with the wall clock.
+    pub fn is_clock_confirmed(&self, now: Now) -> bool {
+        self.skew.is_confirmed(now)
+    }
+
     /// Those of [`Directory::alarms`], and a clock that disagrees with the replicas'.
     pub fn alarms(&self, now: Now) -> impl Iterator<Item = String> + use<> {
         self.directory.alarms(now).chain(self.skew.alarm(now))

@@ -54,10 +54,18 @@ impl Skew {
         ))
     }
 
+    pub fn is_confirmed(&self, now: Now) -> bool {
+        self.nearest(now).is_some_and(|clock| clock.agrees(now))
+    }
+
+    fn nearest(&self, now: Now) -> Option<&RemoteClock> {
+        let recent = self.readings.values().filter(|(_, at)| now.mono - *at < FORGET_AFTER);
+        recent.map(|(clock, _)| clock).min_by_key(|clock| clock.lead_ns(now).abs())
+    }
+
     /// How far the nearest replica's clock is ahead, if none agrees.
     fn lead_s(&self, now: Now) -> Option<f64> {
-        let recent = self.readings.values().filter(|(_, at)| now.mono - *at < FORGET_AFTER);
-        let (nearest, _) = recent.min_by_key(|(clock, _)| clock.lead_ns(now).abs())?;
+        let nearest = self.nearest(now)?;
         (!nearest.agrees(now)).then(|| nearest.lead_ns(now) as f64 / 1e9)
     }
 }

@@ -298,7 +298,8 @@ impl Driver {
             ))
             .chain(deaf)
             .collect();
-        Status { alarms, ..self.engine.status(now) }
+        let is_clock_confirmed = self.directory.is_clock_confirmed(now);
+        Status { alarms, is_clock_confirmed, ..self.engine.status(now) }
     }
 
     /// The clock on which deadlines and limits are given.

@@ -205,6 +205,8 @@ impl Gateway {
         machines.spawn_on(async move { deliver::run(&receiving).await }, first);
         let it = Arc::clone(self);
         machines.spawn_on(async move { it.store.run(&it.senders.outbox.bodies).await }, first);
+        let it = Arc::clone(self);
+        machines.spawn_on(async move { send::confirm_clock(&it).await }, first);
         // Clients are served until the last delivery is over, since it may be waiting for a reply
         // that its application sends through this gateway.
         let mut deliveries = first.spawn(deliver::all(Arc::clone(self)));

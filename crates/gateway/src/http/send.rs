@@ -309,6 +309,16 @@ pub(super) fn stop(gateway: &Arc<Gateway>) {
     (0..gateway.senders.count()).for_each(|thread| feed(gateway, thread, Sender::stop));
 }
 
+/// Tells the sending sides once a replica has confirmed the clock. They cannot tell a long stop from a wrong clock.
+pub(super) async fn confirm_clock(gateway: &Arc<Gateway>) {
+    let mut pause = Duration::from_millis(10);
+    while !gateway.station.host.status().await.is_ok_and(|it| it.is_clock_confirmed) {
+        tokio::time::sleep(pause).await;
+        pause = (2 * pause).min(Duration::from_secs(1));
+    }
+    (0..gateway.senders.count()).for_each(|thread| feed(gateway, thread, Sender::trust_clock));
+}
+
 /// Keeps a thread's sending side going.
 pub(super) async fn run(gateway: &Arc<Gateway>, thread: usize) {
     let (log, woken) = (&gateway.book.0, &gateway.senders.woken[thread]);

@@ -168,6 +168,19 @@ impl<W> Sender<W> {
         self.shared.watch.roll = roll.clone();
     }
 
+    /// Another machine's clock agrees with this one's, so the stored messages that the start has found end by it.
+    pub fn trust_clock(&mut self, now: Now) {
+        let count = self.payments.len() as u64;
+        for (key, payment) in &mut self.payments {
+            if let Some(due) = payment.trust_clock(now) {
+                let place = if payment.is_awaited() { 0 } else { payment.seq % count };
+                let turn = due + waiting::EXPIRY_GAP * place as u32;
+                let wake = turn.min(payment.wake.unwrap_or(Mono::NEVER));
+                self.shared.agenda.move_time(key, &mut payment.wake, Some(wake));
+            }
+        }
+    }
+
     /// An offer has strayed from the paths that the log has.
     pub fn trace(&mut self, call: &Call, now: Now) {
         if let Some(attempt) = self.payments.get_mut(&call.key).and_then(|it| it.attempt.as_mut()) {

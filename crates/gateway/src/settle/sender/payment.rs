@@ -41,7 +41,8 @@ pub(super) struct Payment<W> {
     /// When the try began, and when it counts as unknown if it has not by now.
     pub began: Mono,
     pub overdue: Option<Mono>,
-    /// When a stored message's deadline was to come, as it was taken or taken up.
+    /// When a stored message's deadline was to come, as it was taken. After a start, the time for which the gateway
+    /// was down counts only once its clock is [confirmed](Self::trust_clock).
     due: Mono,
     /// Whether the wall clock has passed that deadline sooner.
     pub is_clock_ahead: bool,
@@ -75,7 +76,7 @@ impl<W> Payment<W> {
         Payment {
             _claim,
             mark: Mark::of(&record),
-            due: due_by_clock(&record, now),
+            due: due_by_clock(&record, Now { wall: now.wall.min(record.opened), ..now }),
             is_clock_ahead: false,
             record: Arc::new(record),
             seq,
@@ -115,6 +116,15 @@ impl<W> Payment<W> {
         self.record.kept().map_or(now.mono, |_| self.due.max(due_by_clock(&self.record, now)))
     }
 
+    /// Takes the wall clock for right. Returns when a stored message's time is up, if that is sooner now.
+    pub fn trust_clock(&mut self, now: Now) -> Option<Mono> {
+        let due = due_by_clock(&self.record, now);
+        (self.record.kept().is_some() && due < self.due).then(|| {
+            (self.due, self.is_clock_ahead) = (due, false);
+            due
+        })
+    }
+
     pub fn is_open(&self) -> bool {
         self.record.state == State::Bound
     }
@@ -132,7 +142,8 @@ impl<W> Payment<W> {
     pub fn hold_up(&self) -> String {
         match (self.record.awaited(), self.seat.as_ref().and_then(Seat::failure)) {
             _ if self.is_clock_ahead => {
-                "waiting, since the gateway's clock has jumped past its deadline".to_owned()
+                "waiting, since the gateway's clock is past its deadline, but may be wrong"
+                    .to_owned()
             }
             (Some(first), _) => {
                 let trouble = self.lead_trouble.unwrap_or_default();

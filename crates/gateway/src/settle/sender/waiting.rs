@@ -21,7 +21,7 @@ use crate::settle::{Arbiter, BY_DELETE, EVERY_TRY, Key, Order, Record, State};
 
 /// Stored messages that share a deadline end so far apart, unless somebody asks. The threads then write
 /// 20,000 records a second, which holds no other payment up.
-const EXPIRY_GAP: Duration = Duration::from_micros(200);
+pub(super) const EXPIRY_GAP: Duration = Duration::from_micros(200);
 
 /// From a failed read of the key that a message follows to the next, and between two looks at a clock that is ahead.
 const READ_PAUSE: Duration = Duration::from_secs(1);

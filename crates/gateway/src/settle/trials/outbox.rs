@@ -210,6 +210,50 @@ fn a_clock_that_is_ahead_for_a_while_holds_stored_messages_up_and_ends_none() {
 }
 
 #[test]
+fn nor_does_a_start_with_such_a_clock() {
+    for is_in_doubt in [false, true] {
+        let mut world = World::new(1, true, KEEP);
+        (world.defers, world.rejects) = (|_, _| true, false);
+        world.unreachable = (!is_in_doubt).then_some(0);
+        [0, 2].into_iter().try_for_each(|at| world.start(at)).unwrap();
+        world.store(0..20, HOUR, false);
+        world.store(20..21, 90 * SECOND, false);
+        world.run_for(10 * SECOND);
+        world.senders[0].epoch += 2 * HOUR;
+        (world.confirms_clocks, world.defers, world.unreachable) = (false, |_, _| false, None);
+        world.restart_sender();
+        world.run_for(100 * SECOND);
+        assert_eq!((world.count(0..20, State::Void), world.count(20..21, State::Void)), (0, 1));
+        world.senders[0].epoch = world.senders[0].epoch - 2 * HOUR;
+        world.run_for(30 * SECOND);
+        assert_eq!(world.count(0..20, State::Acknowledged), 20);
+    }
+}
+
+/// XG-7. Such a record says that its offering ends after a week.
+#[test]
+fn a_message_that_4f7809c1_has_stored_for_a_month_outlasts_a_week() {
+    let mut world = World::calm(10, |_, _| 0.01);
+    world.unreachable = Some(0);
+    world.store(0..1, 4 * WEEK, false);
+    world.run_for(SECOND);
+    let log = world.senders[0].process.as_ref().unwrap().log.clone();
+    let (mut entry, _) = log.open_entries().remove(0);
+    let mut bytes = entry.record.to_vec();
+    let at = bytes.windows(8).position(|it| it == [255; 8]).unwrap();
+    let ends = world.senders[0].now(world.now).wall + WEEK;
+    bytes[at..at + 8].copy_from_slice(&ends.0.to_be_bytes());
+    entry.record = bytes.into();
+    log.put(entry);
+    world.senders[0].sync(world.now);
+    world.senders[0].epoch += 2 * WEEK;
+    world.unreachable = None;
+    world.restart_sender();
+    world.run_for(10 * SECOND);
+    assert_eq!(world.count(0..1, State::Acknowledged), 1);
+}
+
+#[test]
 fn a_chain_that_is_posted_backwards_keeps_its_order_through_crashes_and_ends_where_it_is_cut() {
     let mut world = World::calm(10, |_, _| 0.01);
     world.books.leads.extend((1..200).map(|key| ((key, 0), (key - 1, 0))));

@@ -70,6 +70,8 @@ pub struct World {
     pub most_excess: Duration,
     /// Whether calls lack the client's deadline, as those of 4f7809c1 do.
     pub has_old_payers: bool,
+    /// Whether a replica confirms the clock of a sender that starts.
+    pub confirms_clocks: bool,
     /// The latest deadline of any offer.
     pub offered_until: Mono,
     events: BTreeMap<(Mono, u64), Event>,
@@ -133,6 +135,7 @@ impl World {
             calls: 0,
             most_excess: Duration::from_secs(1),
             has_old_payers: false,
+            confirms_clocks: true,
             offered_until: now,
             receivers,
             books,
@@ -193,7 +196,10 @@ impl World {
             _ => self.receivers[at - 2]
                 .start(seed, now, |book, here, _| Receiver::new(book, here, true, ledger))?,
         }
-        self.act(at);
+        match at {
+            ..2 if self.confirms_clocks => self.send(at, Sender::trust_clock),
+            _ => self.act(at),
+        }
         Ok(())
     }
 
