@@ -47,7 +47,7 @@ pub(super) struct Requests {
     /// How many replies may yet come, however late, and until when.
     owed: (usize, Mono),
     searched_at: Mono,
-    /// The policy allows a few kept paths, and the sender has got through on none of them.
+    /// The policy allows some kept paths, and the sender has got through on none of them.
     is_for_spares: bool,
 }
 
@@ -103,13 +103,17 @@ impl RouteState {
     /// The paths that an answer gives: those `found` in it, or failing that the ones on request.
     pub fn or_requested(
         &mut self,
-        found: Vec<Path>,
+        mut found: Vec<Path>,
         (is_forbidden, may_meet_below_a_cut): (bool, bool),
         host: &mut Host,
         now: Now,
     ) -> Vec<Path> {
         if !found.is_empty() {
-            self.requests.take_if(|it| !it.is_for_spares || found.len() >= host.options.enough);
+            self.requests.take_if(|it| !it.is_for_spares || !need_spares(&found, host));
+            let mut spares =
+                self.requests.as_ref().map_or(Vec::new(), |it| it.usable(host, now.wall));
+            spares.retain(|spare| found.iter().all(|it| it.hops() != spare.hops()));
+            found.append(&mut spares);
             return found;
         }
         // Wider sets cost less than the map, and whole sets far more. While earlier paths serve,
@@ -125,9 +129,11 @@ impl RouteState {
     }
 
     /// Its sender gets through on none of its paths, and lookups have brought no other. If its policy
-    /// is why it has so few, the map may show more.
+    /// is why, the map may show more.
     pub fn request_spares(&mut self, host: &Host) {
-        if self.policy != Policy::default() && (1..host.options.enough).contains(&self.paths.len())
+        if self.policy != Policy::default()
+            && !self.paths.is_empty()
+            && need_spares(&self.paths, host)
         {
             self.requests.get_or_insert_default().is_for_spares = true;
         }
@@ -258,6 +264,13 @@ impl RouteState {
         self.take_paths(paths, false, host, now);
         (self.why, self.refusal) = (None, Refusal::None);
     }
+}
+
+/// Whether `paths` are few, or one link can end them all.
+fn need_spares(paths: &[Path], host: &Host) -> bool {
+    let mut links = paths.first().into_iter().flat_map(Path::links);
+    paths.len() < host.options.enough
+        || links.any(|link| paths.iter().all(|path| path.links().any(|it| it == link)))
 }
 
 /// Whether it is unexpired, and keeps its trust.

@@ -149,6 +149,31 @@ fn a_way_is_signed_if_the_only_kept_one_carries_nothing() {
 }
 
 #[test]
+fn a_way_is_signed_if_many_kept_ones_cross_one_link_that_carries_nothing() {
+    let mut script = Script::line(60, None);
+    let want = |script: &mut Script, [a, b]: [IfId; 2]| {
+        let route = script.want_only(&[(D, &[11, a, b]), (C, &[a, b, 31])]);
+        script.run_ms(1_000);
+        route
+    };
+    let avoids = |path: &Path| path.hops().iter().all(|hop| hop.egress != 21);
+    let mut routes = (22..=28).filter_map(|spare| {
+        let route = want(&mut script, [21, spare]);
+        (!script.usable(route).iter().any(avoids)).then_some(route)
+    });
+    let route = routes.next_back().unwrap();
+    assert!(script.usable(route).len() >= 20);
+    for _ in 0..6 {
+        let (directory, now) = script.world.directory(script.host(E));
+        directory.more(route, Vec::new(), now);
+        script.run_ms(250);
+    }
+    assert!(script.usable(route).iter().any(avoids));
+    script.run_ms(120_000);
+    assert!(script.usable(route).iter().any(avoids), "and it is renewed");
+}
+
+#[test]
 fn a_way_over_a_peering_link_is_signed_wherever_that_lies() {
     for peers @ [near, _] in [[C, Y], [C, Z], [A, Y], [A, Z]] {
         let mut script = Script::line(21_600, Some(peers));
