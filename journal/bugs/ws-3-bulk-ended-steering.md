@@ -5,7 +5,7 @@
 - **Cause.** The sender took the queue, the losses and the late answers that its own bulk had caused for a failure of the shared path.
 - **Fix.** A path's record says until when its own bulk may fill it: as long as that takes at 100 kB/s, and a second at most. Delay and loss in that time do not end the steering, and a silence counts from the latest answer.
 - **A regression (XE-2),** found by a model tester. At first bulk excused every loss, so payments of 200 kB never left a path that lost a third: their resends renewed the excuse. Now it excuses
-  only its first burst, and losses behind a queue that is reported or adds 30 ms. Those stay out of the path's debt. `bulk_holds_no_peer_on_a_lossy_path_that_has_no_queue` tests that.
+  only its first burst, and losses behind a queue that is reported or adds 30 ms. Those stay out of the path's debt. `bulk_holds_no_peer_on_a_lossy_path_that_has_no_queue` fails if every loss is excused.
 - **Cost.** A shared path that has both such a queue and a hostile loss is not left while the bulk lasts.
 - **What failed.** Keeping losses at reported queues out of the debt changed nothing, since there were three triggers. A flag for the whole host would have let bulk to one peer hold all others on bad paths.
   Counting every silence from the latest answer made a message on a slow hostile line take 1,093 ms.
