@@ -27,3 +27,14 @@
   Two older tests take the new steps, and judge as before: WG-6's gives `--new-log`, and that of a late request gives `Tessa-Log`.
 - **Left.** If the notes are lost too, the start is byte for byte a first one, and a repeat with a timeout or a deadline still to come is a new payment. Only denying `not_sent` to every client that names no log would be safe then, and the manual's first `curl` is one.
   `test_nor_one_whose_repeat_has_no_deadline` is expected to fail.
+
+## Why the rest stays open
+
+A gateway with no log and no note, a repeat with no past deadline and no `Tessa-Log`, and a receiver that is down: each input equals that of a new member's first payment to a receiver that is down. The manual promises `not_sent` there. These were judged by argument only:
+
+| Way | Why not |
+| --- | --- |
+| A note outside `data/` | It is lost with the machine, and a new one gets the same grant |
+| A note at the replicas | They would have to tell a lost log from a further gateway by its addresses, which is the guess that LG-2 began with |
+| Asking the receiver before `not_sent` | It is down, and no payment to one that is down would ever end |
+| `--new-log` at every first start | Each installation script would then give it always, also after a loss |

@@ -19,3 +19,13 @@
 - **Cost.** Messages to a receiver with no ledger must be named one by one, also after a mere move.
 - **Left (WG-1).** A site with books of its own that the original paid, and that nothing lists now. The backup and every instance in reach are then byte for byte as if it had never existed, so no rule of the copy can tell.
   The original could leave a trace only by asking the first site before it goes to another, and it goes there because the first is down. Never sending at all would leave only `resend KEY`, which asks nobody. `known_issue_nor_if_that_instance_has_a_ledger_of_its_own` shows it.
+
+## Why the rest stays open
+
+Take two histories with one backup. In the first nothing follows it. In the second a repeat adds a site with other books, which books the message while the first site is down. The copy, the name and the first site are the same in both, so any rule sends in both or in neither. That leaves three ways, judged by argument only:
+
+| Way | What it breaks |
+| --- | --- |
+| Send in neither | `gateway resend` would send nothing, and leave only `resend KEY`, which asks nobody |
+| Let no repeat add a site with other books | 4f7809c1's manual promises that, as the way past a lost site |
+| Leave a trace first | Only the lost log and the unlisted site were in reach. It needs a third place that keeps payments, which Tessa does not have |

@@ -9,3 +9,4 @@
 - **Why that is safe.** The objection was that a restored log would ask only the former owner. But such a log calls no try `not_sent` on a void, and sends only stored ones again. A client whose log is lost may ask the member that a reply has named.
   So a try keeps its member once it is stored, or any request has been answered from it. Until then the move is the same as a POST that came a moment later.
 - **Left.** One that waits for its turn as bulk, or for the key that it follows, still ends with the move, as a stored one does.
+- **Taken back.** It was not safe: a client that has had no reply cannot know of the move ([LK-2](lk-2-try-followed-its-bic.md)). So the rest is open again, and that test is expected to fail now and then.

@@ -9,7 +9,7 @@ use tessa_endpoint::{Address, IsdAs, courier};
 use super::slots::Holder;
 use crate::log::Stage;
 use crate::settle::wire::{Why, Word};
-use crate::settle::{Arbiter, Content, Fingerprint, Key, Marks, Record, Route, State};
+use crate::settle::{Arbiter, Content, EVERY_TRY, Fingerprint, Key, Marks, Record, Route, State};
 
 /// An offer or a void that has arrived.
 #[derive(Clone, Debug)]
@@ -77,7 +77,8 @@ impl Request {
 
     /// Whether the application may have the key, and no ledger would know a repeat.
     pub(super) fn is_held_by(&self, last: &Record) -> bool {
-        last.state == State::Handed && !(self.is_for_ledger() && is_of_ledger(last))
+        let is_unclear = last.state == State::Handed || hides_its_message(last);
+        is_unclear && !(self.is_for_ledger() && is_of_ledger(last))
     }
 
     /// The answer that the key's `last` record gives for good, if any.
@@ -92,16 +93,18 @@ impl Request {
             true if self.fingerprint.is_none() && last.state != State::Conflict => Some(last.state),
             // A ledger's verdicts are only copied here, and it knows which message it decided.
             true if self.is_for_ledger() && !is_of_log(last) => None,
+            true if hides_its_message(last) => None,
             true => Some(State::Conflict),
             false => (self.deadline <= self.voided_in(last)).then_some(State::Void),
         }
     }
 
     /// How far that record voids the key at the arbiter which this call names. A try that one has voided may have
-    /// gone on to another, so only the operator's word bars an offer whoever decides.
+    /// gone on to another, so only the operator's word bars an offer whoever decides. But no try is to
+    /// follow a void of every try, so the log takes that over.
     fn voided_in(&self, last: &Record) -> Wall {
         let is_same = last.bound.is_some_and(|(_, its)| its == self.arbiter)
-            || !self.is_for_ledger() && !is_of_ledger(last);
+            || !self.is_for_ledger() && (!is_of_ledger(last) || last.voided == EVERY_TRY);
         let own = if is_same { last.voided } else { Wall(0) };
         let asks_ledger = self.message.is_none() && self.is_for_ledger();
         if asks_ledger { own } else { own.max(last.marks.settled) }
@@ -185,6 +188,12 @@ pub(super) fn is_of_log(record: &Record) -> bool {
 
 pub(super) fn is_of_ledger(record: &Record) -> bool {
     matches!(record.bound, Some((_, Arbiter::Ledger(_))))
+}
+
+/// Whether only the ledger knows which message it has decided: its verdict came by a void, or was a conflict.
+fn hides_its_message(record: &Record) -> bool {
+    let is_unnamed = record.content.is_none() || record.state == State::Conflict;
+    record.state.is_verdict() && is_of_ledger(record) && is_unnamed
 }
 
 /// The stage of a record that is written once the application is no longer being asked. Only where the log

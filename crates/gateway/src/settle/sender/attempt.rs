@@ -38,8 +38,6 @@ pub(super) struct Attempt {
     is_in_doubt: bool,
     /// Whether an application has answered an offer by putting it off. Before a ledger, that leaves doubt.
     is_deferred: bool,
-    /// Whether it may follow its BIC to another member.
-    may_move: bool,
     /// A describe or an offer that is under way.
     offering: Option<UnderWay>,
     /// When to look whether that offer's instance is out.
@@ -87,8 +85,6 @@ pub(super) enum Step {
     Wait(Option<Mono>),
     /// A record that names this arbiter.
     Bind(Address, Arbiter),
-    /// A record with these instances of another member.
-    Move(Vec<Address>),
     /// A record of where its offers went, so that a crash does not lose that.
     KeepRoute,
     /// Its stored body.
@@ -107,7 +103,7 @@ impl Attempt {
         let mut attempt =
             Attempt::of(Message { kind, body, protected, is_bulk, offers }, &to, ends, roll);
         attempt.instances.rank(roll, now);
-        Attempt { may_move: true, ..attempt }
+        attempt
     }
 
     /// The next round of a stored message.
@@ -147,7 +143,6 @@ impl Attempt {
             hindered_at: Mono::default(),
             is_in_doubt: false,
             is_deferred: false,
-            may_move: false,
             offering: None,
             check_at: Mono::default(),
             voiding: None,
@@ -177,19 +172,14 @@ impl Attempt {
         self.instances.addresses()
     }
 
-    /// A client has been told of the try, or has had it stored.
-    pub fn keep_member(&mut self) {
-        self.may_move = false;
-    }
-
-    /// Takes up what the try's name leads to now. Returns a new owner's instances, if it is to go on there.
-    fn follow_name(&mut self, record: &Record, roll: &Roll, now: Mono) -> Option<Vec<Address>> {
+    /// Takes up what the try's name leads to now.
+    fn follow_name(&mut self, record: &Record, roll: &Roll, now: Mono) {
         let known = self.addresses().len();
         if self.is_in_doubt {
             self.instances.add(&roll.successors(record), roll);
         }
         let (why, may_pass) = match roll.destination(record) {
-            Destination::Addresses => return None,
+            Destination::Addresses => return,
             Destination::Listed(service) => {
                 let listed =
                     service.instances().map(|(to, _)| to).chain(record.added().iter().copied());
@@ -202,21 +192,14 @@ impl Attempt {
                         self.instances.reorder(&roll.in_turn(name, &service, now));
                     }
                 }
-                return None;
+                return;
             }
             Destination::Nowhere { .. } if !record.added().is_empty() => {
                 self.instances.relist(record.added().iter().copied(), &self.in_use(record), roll);
                 self.hindrance.take_if(|_| self.message.is_some());
-                return None;
+                return;
             }
             Destination::Nowhere { why, may_pass } => (why, may_pass),
-            Destination::Elsewhere(_)
-                if self.may_move
-                    && record.added().is_empty()
-                    && let Some(to) = roll.at_new_owner(record, now) =>
-            {
-                return Some(to);
-            }
             Destination::Elsewhere(why) => (why, false),
         };
         if self.message.is_some() {
@@ -226,7 +209,6 @@ impl Attempt {
             let is_to_settle = self.is_in_doubt && self.hindered_at + LAPSE_PATIENCE <= now;
             self.message.take_if(|_| !may_pass || is_to_settle);
         }
-        None
     }
 
     /// The id and the instance of the offer or describe that is under way.
@@ -334,7 +316,7 @@ impl Attempt {
         roll: &Roll,
         now: Mono,
     ) -> Step {
-        let moved = self.follow_name(record, roll, now);
+        self.follow_name(record, roll, now);
         let is_spent = self.message.as_ref().is_some_and(|it| it.offers == 0);
         if now >= self.ends || record.voided == EVERY_TRY || is_spent {
             self.message = None;
@@ -352,11 +334,7 @@ impl Attempt {
                     Some(until) => Step::Wait(Some(until.min(self.ends))),
                     None => self.step(record, is_durable, id, roll, now),
                 };
-            } else if let Some(to) = moved.as_ref().filter(|_| !self.is_in_doubt) {
-                (self.instances, self.is_deferred) = (Instances::default(), false);
-                self.instances.add(to, roll);
-                return Step::Move(to.clone());
-            } else if self.hindrance.is_some() && moved.is_none() {
+            } else if self.hindrance.is_some() {
                 return Step::Wait(Some(self.ends.min(now + PROBE_AFTER)));
             }
             self.instances.rank(roll, now);
@@ -367,7 +345,6 @@ impl Attempt {
             } else if now < self.void_at {
                 return Step::Wait(Some(self.void_at.min(self.ends)));
             } else if has_voided
-                || moved.is_some()
                 || self.is_deferred && self.is_in_doubt && self.has_other_site(record, roll, now)
             {
                 return Step::Void(self.instances.for_void(record.bound).address);

@@ -1,7 +1,7 @@
 //! Where a try's name leads now.
 //!
 //! A try is offered to one member, that of the first of its record's instances, so that a restored log, or a client
-//! whose log is lost, knows whom to ask. Once a try is stored or has been told of, only a later deadline changes that.
+//! whose log is lost, knows whom to ask. Only a later deadline changes that.
 
 use tessa_clock::Mono;
 use tessa_endpoint::{Address, IsdAs, Name, Service, Unresolved};
@@ -55,13 +55,6 @@ impl Roll {
             (Ok(_), None) => Destination::Elsewhere(format!("{name} led nowhere as it was posted")),
             (Err(why), None) => Destination::Elsewhere(why.to_string()),
         }
-    }
-
-    /// The instances that the try's name has at another member, in order.
-    pub(super) fn at_new_owner(&self, record: &Record, now: Mono) -> Option<Vec<Address>> {
-        let name = record.name.as_ref()?;
-        let service = self.names()?.resolve(name).ok()?;
-        (record.payee()? != service.member()).then(|| self.in_turn(name, &service, now))
     }
 
     /// The instances of a stored message's next round, in order. A name's are drawn as for a new payment.

@@ -186,9 +186,6 @@ impl<W> Payment<W> {
         let is_unknown = |it: &Waiter<W>| it.needs <= durable && (is_open || !it.is_late);
         let due = |it: &Waiter<W>| if is_unknown(it) { it.until } else { it.gives_up };
         let ready: Vec<_> = self.waiters.extract_if(.., |it| is_final || due(it) <= now).collect();
-        if !ready.is_empty() {
-            self.attempt.iter_mut().chain(&mut self.unsent).for_each(|it| it.keep_member());
-        }
         for waiter in ready {
             let is_short = self.record.state == State::Void && self.record.voided < waiter.deadline;
             let told = match is_final {

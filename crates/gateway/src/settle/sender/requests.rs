@@ -82,7 +82,7 @@ impl<W> Sender<W> {
         Ok(())
     }
 
-    fn take_order(&mut self, order: Order, ends: Mono, now: Now) -> Result<(), NoOutcome> {
+    fn take_order(&mut self, mut order: Order, ends: Mono, now: Now) -> Result<(), NoOutcome> {
         self.find(&order.key, now)?;
         let (shared, key) = (&mut self.shared, order.key.clone());
         let payment = self.payments.get_mut(&key);
@@ -105,6 +105,9 @@ impl<W> Sender<W> {
         if order.deadline <= latest || record.state.is_verdict() {
             return Ok(());
         }
+        // A try that waits has no record yet, from which this one could take what it follows.
+        order.wishes.after =
+            order.wishes.after.or_else(|| payment.next.as_ref()?.0.wishes.after.clone());
         // One whose name did not resolve has no member to be stored for.
         let may_be_stored =
             payment.is_open() && !record.to.is_empty() && !record.marks.is_inherited;

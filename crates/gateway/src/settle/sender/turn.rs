@@ -153,12 +153,6 @@ impl<W> Shared<W> {
                         }
                     });
                 }
-                Step::Move(to) => {
-                    self.put(payment, Stage::Open, |record| (record.to, record.bound) = (to, None));
-                    self.open_tries.remove(payment.mark);
-                    payment.mark.member = Mark::of(&payment.record).member;
-                    self.open_tries.add(payment.mark);
-                }
                 Step::Load => self.actions.push(Action::Load(Arc::clone(&payment.record))),
                 Step::KeepRoute => {
                     let route = attempt.route_to_record(None);

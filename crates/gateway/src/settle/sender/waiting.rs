@@ -207,7 +207,6 @@ impl<W> Shared<W> {
     pub fn prolong(&mut self, payment: &mut Payment<W>, order: &Order, now: Now) {
         payment.record.awaited().inspect(|first| self.outbox.unfollow(first, &order.key));
         payment.next = None;
-        payment.attempt.iter_mut().for_each(|attempt| attempt.keep_member());
         if payment.attempt.is_none() {
             self.leave_line(payment, Fate::Withdrawn, now);
         }
