@@ -48,12 +48,19 @@ fn a_silent_instance_is_tried_again_after_the_others_have_refused() {
     assert_eq!(alice.outcome("key", 20), "acknowledged");
 }
 
+/// A first payment waits for a lookup and a handshake, which on a busy machine outlast an instance's turn.
+fn warm(payer: &Gateway, to: &str) {
+    let (status, reply) = payer.post(&format!("{to}&timeout=30"), &[], b"warm");
+    assert_eq!(status, 200, "{reply}");
+}
+
 #[test]
 fn a_crashed_first_instance_costs_only_the_messages_that_were_sent_to_it() {
     let (lab, application) = (Lab::up(SMALL), Application::willing());
     let [(first, first_to), (second, second_to)] = [(); 2].map(|()| bob(&lab, &application, &[]));
     let alice = Gateway::start(&lab, ALICE, &[]);
     let query = format!("{first_to}&{second_to}&timeout=3");
+    warm(&alice, &first_to);
     assert_eq!(alice.post(&query, &[], b"before").1["to"], first.address);
     drop(first);
     alice.post(&query, &[], b"in doubt");
@@ -67,12 +74,13 @@ fn a_planned_stop_of_the_first_instance_costs_no_message() {
     let [(mut first, first_to), (second, second_to)] =
         [(); 2].map(|()| bob(&lab, &application, &[]));
     let (alice, query) = (Gateway::start(&lab, ALICE, &[]), format!("{first_to}&{second_to}"));
+    warm(&alice, &first_to);
     assert_eq!(alice.post(&query, &[], b"before").1["to"], first.address);
     first.process.signal(Signal::SIGTERM);
     assert_eq!(alice.post(&query, &[], b"during").0, 200);
     assert!(first.process.finish().0.success());
     assert_eq!(alice.post(&query, &[], b"after").1["to"], second.address);
-    assert_eq!(application.texts(), ["before", "during", "after"]);
+    assert_eq!(application.texts(), ["warm", "before", "during", "after"]);
 }
 
 #[test]
