@@ -10,13 +10,12 @@ from urllib.parse import urlencode
 import pytest
 
 from harness.applications import Application
-from harness.commands import tessa
-from harness.gateways import MEMBERS, Gateway, start_network
+from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL, WORK
 from harness.timing import wait_for
 from harness.verdict import Fault, judge, need
 from names.ledgers import Door, Ledger, move, republish
-from names.named import NAME
+from names.named import NAME, publish
 
 
 def set_up():
@@ -24,8 +23,7 @@ def set_up():
     start_network()
     site = Gateway("bob", Door(Ledger()), ledger=True, state=WORK / "site", start=False)
     payer, spare = (Gateway("alice", state=WORK / it) for it in ("payer", "spare"))
-    tessa(f"name give BANKDEFF {MEMBERS['bob']} --net core1")
-    republish(payer, [site])
+    publish([site], payer)
     return payer, spare, site, payer.log_id()
 
 
