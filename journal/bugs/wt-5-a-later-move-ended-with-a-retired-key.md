@@ -9,7 +9,11 @@
 - **Second fix.** Where an ended list differs from the one that the replicas fall back on, neither counts. What is left is marked as a remnant and dated 1 ns later than its source,
   so a replica that missed the move cannot override it with the whole. Replicas that know different moves each take theirs out.
 - **Not chosen.** To do so only for lists of an earlier build. An operator at a replica's folder is just as indistinguishable from that folder's thief.
-- **Left.** A replica that was down from before the move until after the revocation signs the exported list, until a sibling's remnant reaches it. Replicas of an earlier build do so too.
+- **Third fix.** A replica that was down from before the move until after the revocation signed the list that it knew. Reading its siblings did not help, since nobody passes on an ended list.
+  Siblings now tell each other the date of the last list that they have seen. A replica signs no list from before a revocation until it has read one replica of every majority, and none knows a later list.
+  The one that does signs the remnant. `test_replica_that_missed_a_move_lists_no_former_address.py` failed before.
+  This costs a replica that starts alone, of three, all its member's services after a revocation, until a sibling is back.
+- **Left.** Replicas of an earlier build tell no date, and sign as before.
 - **Cost.** A service that a thief has moved no longer comes back by itself: it leads nowhere, with an alarm, until it is published again.
 - **Test.** `test_ending_a_retired_key_undoes_no_move_under_the_next.py` and `test_revocation_brings_back_no_address_from_the_last_export.py`, which failed before.
   `test_thiefs_services_end_although_its_key_was_retired_first.py` and `names_outlast_the_runbooks_and_a_thiefs_do_not` asked for the old rule. They now ask that the service leads nowhere, and is back once published.

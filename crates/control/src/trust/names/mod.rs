@@ -316,7 +316,7 @@ impl Names {
 
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
         self.saving.wake_if_due(cx, &mut self.table);
-        let mut due = self.own.poll(cx, &mut self.table);
+        let mut due = self.own.poll(cx, &mut self.table, self.siblings.listed_at(cx));
         if self.table.generation() > 0 {
             self.begin(cx);
         }
@@ -469,7 +469,8 @@ impl Names {
         let told = words.tell(cx.now.mono);
         let ground = if matches!(asker, Peer::Sibling(_)) { self.ground(cx) } else { Ground::None };
         let footing = self.siblings.footing(cx, is_stored);
-        let footing = Footing { ground: ground.into(), ..footing };
+        let listed_at = if member == Some(cx.me) { self.own.last_seen().0 } else { 0 };
+        let footing = Footing { ground: ground.into(), listed_at, ..footing };
         Word { told, claimed: Some(self.saving.claimed().write()), footing: Some(footing), holders }
     }
 

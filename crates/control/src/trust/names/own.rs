@@ -29,6 +29,8 @@ pub struct Own {
     keys: Vec<PublicKey>,
     /// Whether it knows which keys were revoked while it was down.
     pub has_news: bool,
+    /// When the last list was decided that a sibling has seen. It is `NEVER` until enough of them are read.
+    seen_by_siblings: Wall,
     /// If the folder has a root's key.
     root: Option<Authority>,
     /// The generations of the table and the trust store, and the signer's key, at the last look.
@@ -46,6 +48,7 @@ impl Own {
             keys: folder.member.keys().iter().map(|key| key.public().clone()).collect(),
             root: folder.authority.clone().filter(|it| !it.root_keys.is_empty()),
             has_news: false,
+            seen_by_siblings: Wall::NEVER,
             seen: Default::default(),
             due: Mono(0),
         }
@@ -54,7 +57,8 @@ impl Own {
     /// Takes up a folder that was read again.
     pub fn reload(&mut self, folder: &Credentials) {
         let (word, endorsed) = (self.word.take(), self.endorsed.take());
-        *self = Own { word, endorsed, has_news: self.has_news, ..Own::new(folder) };
+        let Own { has_news, seen_by_siblings, .. } = *self;
+        *self = Own { word, endorsed, has_news, seen_by_siblings, ..Own::new(folder) };
     }
 
     pub fn restore(&mut self, cx: &Cx, saved: &SavedNames) {
@@ -66,11 +70,17 @@ impl Own {
         (self.has_news, self.due) = (true, Mono(0));
     }
 
-    pub fn poll(&mut self, cx: &Cx, table: &mut Table) -> Mono {
+    /// When the last list was decided that this replica has seen, whether or not it counts.
+    pub fn last_seen(&self) -> Wall {
+        self.word.as_ref().map(Entry::decided_at).unwrap_or_default()
+    }
+
+    pub fn poll(&mut self, cx: &Cx, table: &mut Table, seen_by_siblings: Wall) -> Mono {
         if table.generation() == 0 && self.folder.is_empty() && self.word.is_none() {
             return Mono::NEVER;
         }
-        if self.seen.0 != [table.generation(), cx.trust.generation()]
+        if std::mem::replace(&mut self.seen_by_siblings, seen_by_siblings) != seen_by_siblings
+            || self.seen.0 != [table.generation(), cx.trust.generation()]
             || self.seen.1 != cx.signer.key_id()
         {
             self.note_word(cx, table);
@@ -81,7 +91,9 @@ impl Own {
             // One that fails may be waiting for its TRC or its chain.
             self.folder
                 .iter()
-                .filter(|it| it.slot().is_of_bic() || !self.may_have_missed_one(cx, it))
+                .filter(|it| {
+                    it.slot().is_of_bic() || self.word.is_some() || !self.may_be_outdated(cx, it)
+                })
                 .for_each(|it| drop(table.add(it, Source::OwnMember, &cx.trust, cx.now.wall)));
             self.root.iter().for_each(|root| drop(table.carry_over(root, &cx.trust, cx.now.wall)));
             self.sign_again(cx, table);
@@ -114,16 +126,13 @@ impl Own {
         }
     }
 
-    /// Whether a later list than this may have ended before the replica could hear of it.
-    fn may_have_missed_one(&self, cx: &Cx, list: &Entry) -> bool {
+    /// Whether a later list than this may have ended, so that nobody passes it on.
+    fn may_be_outdated(&self, cx: &Cx, list: &Entry) -> bool {
         let is_later = |it: &Decision| {
             matches!(it.subject, Subject::Key(member, _) if member == cx.me)
                 && it.decided_at > list.decided_at()
         };
-        self.word.is_none()
-            && (!self.has_news
-                || is_revoked(cx, list)
-                || cx.trust.decisions(cx.me.isd()).any(is_later))
+        !self.has_news || is_revoked(cx, list) || cx.trust.decisions(cx.me.isd()).any(is_later)
     }
 
     /// A list under a key that is not the member's own was made with a stolen CA, and is never signed again.
@@ -159,7 +168,9 @@ impl Own {
         let endorsed = self.endorsed.iter().filter(|it| is_sound(cx, it));
         let lists = endorsed.chain(remnants).chain(sound).chain(&self.said);
         let Some(list) = lists.max_by_key(|it| it.decided_at()) else { return };
-        if self.may_have_missed_one(cx, list) {
+        let known = ended.iter().map(|it| it.decided_at()).fold(list.decided_at(), Wall::max);
+        let may_have_missed_one = self.word.is_none() || known < self.seen_by_siblings;
+        if may_have_missed_one && self.may_be_outdated(cx, list) {
             return;
         }
         let is_said = self.said.as_ref() == Some(list);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tessa_clock::Mono;
+use tessa_clock::{Mono, Wall};
 use tessa_proto::tessa::names::{Footing, Ground};
 use tessa_rpc::Peer;
 use tessa_trust::names::{Answer, WORD_LIFE, Witnesses, Words, by_majority};
@@ -43,6 +43,17 @@ impl Siblings {
     pub fn speaks_for_member(&self, cx: &Cx) -> bool {
         let whole = self.read.values().filter(|it| it.footing.is_whole).count();
         self.is_whole(cx) && 2 * (whole + 1) > cx.member.topology.replicas.len()
+    }
+
+    /// When the member's last list was decided that any has seen, or `NEVER` if the unread may have confirmed a later one.
+    pub fn listed_at(&self, cx: &Cx) -> Wall {
+        let footings = self.read.values().map(|it| it.footing);
+        let whole = footings.clone().filter(|it| it.is_whole).count() + usize::from(self.is_whole);
+        let replicas = cx.member.topology.replicas.len();
+        if 2 * whole < replicas && self.read.len() + 1 < replicas {
+            return Wall::NEVER;
+        }
+        Wall(footings.map(|it| it.listed_at).max().unwrap_or_default())
     }
 
     /// Other members are needed only if a majority has lost its disks.
