@@ -5,7 +5,7 @@ mod commands;
 use std::process::ExitCode;
 
 use clap::Parser;
-use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signal::{SigHandler, SigSet, Signal, signal};
 
 /// A SCION-compatible, path-aware network for settlement messages.
 #[derive(Parser)]
@@ -18,11 +18,22 @@ struct Cli {
 #[global_allocator]
 static HEAP: tessa_ops::Heap = tessa_ops::Heap;
 
+#[expect(unsafe_code)]
 fn main() -> ExitCode {
+    // Held back until the command is known.
+    let hangup = SigSet::from(Signal::SIGHUP);
+    _ = hangup.thread_block();
     // Every thread inherits this, so a file at the limit on its size fails like a full disk.
     _ = SigSet::from(Signal::SIGXFSZ).thread_block();
     tessa_ops::Build { version: env!("CARGO_PKG_VERSION"), commit: env!("TESSA_COMMIT") }.declare();
-    let code = Cli::parse().command.run().unwrap_or_else(|error| {
+    let command = Cli::parse().command;
+    if command.reloads() {
+        // Each catches it before it reads a file, so until then there is nothing to reload.
+        // SAFETY: no handler is installed or replaced.
+        _ = unsafe { signal(Signal::SIGHUP, SigHandler::SigIgn) };
+    }
+    _ = hangup.thread_unblock();
+    let code = command.run().unwrap_or_else(|error| {
         tessa_ops::note!("tessa: {error:#}");
         ExitCode::from(2)
     });

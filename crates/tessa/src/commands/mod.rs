@@ -63,6 +63,17 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether SIGHUP has it read its files again.
+    pub fn reloads(&self) -> bool {
+        matches!(
+            self,
+            Self::Router(_)
+                | Self::Control(_)
+                | Self::Gateway(gateway::Args::Serve(_))
+                | Self::Tunnel(_)
+        )
+    }
+
     /// An error means bad input or no start, and becomes exit code 2.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {

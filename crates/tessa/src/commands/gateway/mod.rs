@@ -108,10 +108,7 @@ impl Serve {
             listen.ip().is_loopback() || self.token_file.is_some() || self.tls.checks_clients(),
             "{listen} is not loopback, and whoever reaches it could pay; give a token with --token-file, or --tls-client-ca"
         );
-        let application = self.deliver_to.as_ref().map(|url| self.tls.application(url));
-        let application = application.transpose().context("--deliver-to")?;
         let token = self.token_file.as_deref().map(read_token).transpose()?;
-        let tls = self.tls.server()?;
         let mut limits = Limits::default();
         limits.keep = self.keep.unwrap_or(limits.keep);
         ensure!(limits.keep >= limits.keep_at_least, "--keep must be 10m or more");
@@ -120,6 +117,9 @@ impl Serve {
         let descriptors = tessa_ops::raise_file_limit()?;
         block_on(async {
             let mut signals = Signals::catch()?;
+            let application = self.deliver_to.as_ref().map(|url| self.tls.application(url));
+            let application = application.transpose().context("--deliver-to")?;
+            let tls = self.tls.server()?;
             let place = Place {
                 host: &service.host.net,
                 state: self.state.as_deref(),
