@@ -12,5 +12,8 @@
 - **Last.** A host with a read-only folder kept no note, nor did one that was down between the two grants. Each grant now leaves its note under a name of its own, which no later copy overwrites, and the host writes none.
   `test_host_with_a_read_only_folder_refuses_it_too` failed before.
 - **Left.** If the host's folder is made anew for each grant, and the edit was never exported, nothing remains that knows of it. A host that reads its folder in the midst of the copy can take the files before their note, and then has only the alarm.
+  `test_host_with_a_new_folder_refuses_it_too` expects the first.
+- **Why no check can find that.** The edit was in two folders. One is restored and the other deleted, so every disk is as if it had never been made, and then the grant is right.
+  Only a third copy would help: to refuse a grant until its edits are exported. That would end grants off line, and edits that are meant for hosts alone.
 - **Cost.** A grant waits 1 s for a replica that hangs. A folder that stays behind renews no grant, and one with an edit that is not yet recorded must be writable.
 - **Test.** `no_grant_undoes_an_edit_whether_or_not_that_was_exported` and `no_grant_is_written_that_cannot_count`.

@@ -5,4 +5,4 @@
 - **Cause.** Each late answer gives those behind it another minute, so a stop has no fixed bound.
 - **Fix.** The unit sets none. The stop itself gives up a minute after the application's last answer.
 - **Left.** A successor that is started by hand gives up after 2 minutes, with an error.
-- **Test.** The tester's script, which reads the unit. The suite has none.
+- **Test.** `test_unit_does_not_cut_a_stop_short.py` reads the unit, as the tester's script does. It runs no systemd.

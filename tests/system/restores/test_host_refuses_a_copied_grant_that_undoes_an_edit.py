@@ -6,11 +6,13 @@ The grant goes into an empty folder, where nothing knows better. Control: the ba
 import shutil
 from pathlib import Path
 
+import pytest
+
 from harness.clearing import house_and_bank
-from harness.commands import pki, shell
-from harness.setting import CONTROL
+from harness.commands import pki, shell, tessa
+from harness.setting import BIN, CONTROL, TESSA
 from harness.timing import comes_true
-from harness.verdict import held, judge, need
+from harness.verdict import Fault, held, judge, need
 
 
 def test_host_refuses_a_copied_grant_that_undoes_an_edit() -> None:
@@ -51,3 +53,44 @@ def restore_and_grant(access: str) -> None:
     grant()
     teller.must_pay(till)
     judge(starts or not has_alarm, "the host runs without its pin", "it refuses the files until the edit is repeated")
+
+
+@pytest.mark.xfail(raises=Fault, reason="AD-3: no file and no process knows of the pin any more")
+def test_host_with_a_new_folder_refuses_it_too() -> None:
+    grant_without_a_note(TESSA, is_emptied=True)
+
+
+@pytest.mark.needs_release("4f7809c1")
+@pytest.mark.xfail(raises=Fault, reason="XT-3: that build's grant leaves no note of its edits")
+def test_host_keeps_a_pin_that_the_last_build_granted() -> None:
+    grant_without_a_note(str(BIN / "tessa-4f7809c1"), is_emptied=False)
+
+
+@pytest.mark.needs_release("4f7809c1")
+def test_host_keeps_that_pin_once_this_build_has_granted_it() -> None:
+    grant_without_a_note(str(BIN / "tessa-4f7809c1"), TESSA, is_emptied=False)
+
+
+def grant_without_a_note(*programs: str, is_emptied: bool) -> None:
+    house, bank, _ = house_and_bank()
+    teller, till = bank.host("teller"), house.host("till").recv()
+
+    def grant(program: str = TESSA) -> None:
+        shutil.rmtree("parcel", ignore_errors=True)
+        tessa(f"pki host grant teller.pub --ip {teller.ip} --net bank --out parcel", program=program)
+        shutil.copytree("parcel", "teller", dirs_exist_ok=True)
+
+    shell("cp -a bank before && cp -a teller blank")
+    bank.settings["pinned_bics"] = {"SHOPDEFF": 7}
+    bank.describe()
+    for program in programs:
+        grant(program)
+    teller.must_pay(till)
+    if not CONTROL:
+        shell("rm -r bank && mv before bank")
+    if is_emptied:
+        shell("rm -r teller && mv blank teller")
+    grant()
+    has_pin, starts = "SHOPDEFF" in Path("teller/tessa.json").read_text(), teller.pay(till) != "refused"
+    need(starts or "the last grant lacks" in teller.said, f"it names no cause: {teller.said}")
+    judge(starts and not has_pin, "the host runs without its pin", "it does not run without its pin")
