@@ -25,3 +25,18 @@ A model tester then found three faults in that fix.
   Any other page still has this fault: `test_nor_does_one_of_two_servers_at_one_address` is expected to fail.
 - **XG-3.** The page was remembered for good, so an application that learnt to answer a GET with 405 never got its rejections back. It now counts only for messages that set off before a GET fared otherwise.
 - **XG-4.** "Cannot POST" is a byte longer than "Cannot GET". Lengths now count only for a 400.
+
+## No rule decides every case
+
+A server that refuses a POST with 403 and hangs up, beside one that answers a GET with 405, sends the very bytes of one application that rejects a payment so, which is promised to be `rejected`.
+So does a proxy that refuses only POSTs. Further requests do not help: any number of them may reach the other server.
+
+| Rule, by argument only | Why not |
+| --- | --- |
+| Only 409 and 422 reject | It is the only one that needs no GET. But what an application rejects with 400 or 402 would be POSTed until its deadline, for days if stored, and its answer lost |
+| Only a GET on the payment's own connection counts | That is where the GET goes, if it is kept. But HTTP/1.0 servers close every one, and Tomcat does after a 400 |
+| A GET before the first payment on each connection | The same, and every application would get them |
+
+- **What was done.** nginx's titles are one case of a rule: a reply that names a cause which all messages share is no verdict, and needs no GET. Looking for others gave 405, 407, 421 and 426.
+  405 matters most: a `--deliver-to` that names a page, such as `/`, gets 405 for a POST and 200 for a GET, and so had every payment `rejected`.
+- **Test.** `test_nor_does_a_refusal_that_names_its_cause_whatever_a_get_gets`, in the same file. Those four failed before. It is also the first test of XG-2.

@@ -1,9 +1,9 @@
-# OR-3: After a restore, the audit file has two lines for one verdict (a remainder is open)
+# OR-3: After a restore, the audit file has two lines for one verdict (open; its fix was taken back)
 
 - **Found by** a model tester.
-- **Showed as** two `acknowledged` lines with two ids, for a key that was open in the backup and had ended since.
+- **Shows as** two `acknowledged` lines with two ids, for a key that was open in the backup and had ended since.
 - **Cause.** The restored log fetches the verdict, and its record needs the line. The file already has the original's.
-- **Fix.** A restored log reads what its file has past the mark, which the original wrote. It does not copy a verdict that is there.
-- **Test.** `gateway_log/test_restore_gives_no_payment_a_second_audit_line.py`, which was an expected failure, and `a_verdict_that_the_original_has_copied_is_not_copied_again`.
-- **Left.** The line comes twice if the file with the original's has been rotated away, or if the verdict is fetched only after a further start. As with [GW-100](gw-100-a-second-verdict.md), a line that cannot be seen may be lost, and one too many is the lesser harm.
+- **Tried, and taken back.** In c87ea655 a restored log read its file, and left out any verdict that was there. That [lost lines](or-3b-lines-taken-for-repeats.md). It also still repeated one after a rotation or a further start, so readers had to count by key all the same.
+- **Why it stays.** The restored log's record has a new id, and the file is only appended to. So it has either every line of the log, or each verdict once. A narrower filter would still leave out an id that `gateway audit` prints. And once the file is rotated away, nothing tells whether the original lived to write its line.
 - **Not chosen.** An id that follows from the key and the try would let readers drop it. But the original may have paid in a later try, and a key that was forgotten may be used again.
+- **Test.** `gateway_log/test_restore_gives_no_payment_a_second_audit_line.py`, expected to fail.

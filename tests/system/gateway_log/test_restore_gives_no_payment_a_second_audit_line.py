@@ -5,13 +5,16 @@ Control: the gateway is only restarted.
 
 import time
 
+import pytest
+
 from harness.applications import Application
 from harness.commands import shell
 from harness.gateways import Gateway, audit_lines, start_network
 from harness.setting import CONTROL, WORK
-from harness.verdict import judge, need
+from harness.verdict import Fault, judge, need
 
 
+@pytest.mark.xfail(raises=Fault, reason="OR-3: a log and its restored backup each have a line for one verdict")
 def test_restore_gives_no_payment_a_second_audit_line() -> None:
     start_network()
     audit, books = WORK / "audit", Application()
@@ -32,4 +35,5 @@ def test_restore_gives_no_payment_a_second_audit_line() -> None:
     alice.stop()
     ids = {it["id"] for it in audit_lines(audit) if it["outcome"] == "acknowledged"}
     need(len(books.deliveries) == 1, "it was paid twice")
+    need(len(ids) in (1, 2), f"it has {len(ids)} lines")
     judge(len(ids) != 1, f"one payment has acknowledged lines with the ids {sorted(ids)}")

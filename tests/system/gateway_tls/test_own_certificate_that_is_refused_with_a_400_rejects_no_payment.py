@@ -63,6 +63,20 @@ def test_own_certificate_that_is_refused_with_a_400_rejects_no_payment() -> None
     judge_faults(faults, "none was rejected")
 
 
+def test_nor_does_a_refusal_that_names_its_cause_whatever_a_get_gets() -> None:
+    alice, bob, server = start()
+    faults = []
+    for status, page in (400, PAGE), (405, b""), (407, b""), (421, b""), (426, b""):
+        refuse, key = refusing(status, page), str(status)
+        server.answer = lambda it, refuse=refuse: refuse(it) if it.key else 200
+        alice.post(bob, key, timeout=2)
+        outcome = alice.outcome(key, 20)
+        server.answer = lambda _: 204
+        again = alice.post(bob, key, deadline=time.time() + 20).outcome
+        faults += [f"{key} is {outcome}, and then {again}"] * ((outcome, again) != ("not_sent", "acknowledged"))
+    judge_faults(faults, "none was rejected")
+
+
 @pytest.mark.xfail(raises=Fault, reason="DR-3c: the GET may reach another server than the payment did")
 def test_nor_does_one_of_two_servers_at_one_address() -> None:
     alice, bob, server = start()

@@ -12,7 +12,6 @@ use std::ops::{Range, RangeInclusive};
 
 use super::mark::{Mark, MarkFile, boot_id};
 use super::target::{Lines, Target};
-use super::verdicts::Verdicts;
 use super::{AuditError, line};
 use crate::log::disk::{DiskFile, Stamp};
 use crate::log::{History, Item, Log, Overdue, Seq, Stage};
@@ -35,7 +34,6 @@ pub(super) struct Copy<T: Target> {
     own: Range<u64>,
     /// Records that were moved away before they were copied.
     skipped: Option<RangeInclusive<Seq>>,
-    verdicts: Verdicts,
 }
 
 impl<T: Target> Copy<T> {
@@ -53,20 +51,9 @@ impl<T: Target> Copy<T> {
         (mark.synced, mark.boot, mark.log) = (mark.written, boot, Some(log.id()));
         let is_found = marked.is_some();
         let file = marked.map_or_else(|| target.take(), Ok)?;
-        let (end, own, mut verdicts) = (mark.len, 0..0, Verdicts::default());
-        verdicts.read(&log, &file, if is_found { end } else { 0 })?;
-        let mut copy = Copy {
-            log,
-            target,
-            file,
-            end,
-            mark,
-            marks,
-            is_marked: false,
-            own,
-            skipped: None,
-            verdicts,
-        };
+        let (end, own) = (mark.len, 0..0);
+        let mut copy =
+            Copy { log, target, file, end, mark, marks, is_marked: false, own, skipped: None };
         if !is_found {
             let (written, len) = copy.last_line()?.unwrap_or((copy.written(), copy.file.size()?));
             copy.mark.written = written;
@@ -152,9 +139,8 @@ impl<T: Target> Copy<T> {
         Ok(())
     }
 
-    fn begin(&mut self) -> Result<(), AuditError> {
+    fn begin(&mut self) -> io::Result<()> {
         let file = self.target.take()?;
-        self.verdicts.read(&self.log, &file, 0)?;
         self.count_from(file.stamp()?, file.size()?);
         self.file = file;
         Ok(())
@@ -172,7 +158,7 @@ impl<T: Target> Copy<T> {
         }
         self.follow_restore()?;
         let (mut history, mut lines) = (History::after(&self.log, self.written())?, Vec::new());
-        let (mut last, mut has_passed) = (self.written(), false);
+        let mut last = self.written();
         // A first file begins with what the folder has.
         if last > 0 && history.start() > last + 1 {
             let first = self.skipped.as_ref().map_or(last + 1, |it| *it.start());
@@ -182,23 +168,18 @@ impl<T: Target> Copy<T> {
         while lines.len() < BATCH_BYTES
             && let Some((log, stored)) = history.read()?
         {
+            last = stored.seq;
             if let Item::Entry(entry, overdue) = stored.item
                 && (entry.stage == Stage::Ended || overdue == Overdue::Now)
             {
-                match self.verdicts.has(stored.seq, &entry)? {
-                    true => has_passed = true,
-                    // The next start may make the line that was passed over, so none follows until the mark is past it.
-                    false if has_passed => break,
-                    false => line::write(log, stored.seq, &entry, &mut lines)?,
-                }
+                line::write(log, stored.seq, &entry, &mut lines)?;
             }
-            last = stored.seq;
         }
         if !lines.is_empty() {
             self.put(&lines)?;
         }
         self.mark.written = last;
-        if has_passed { self.sync() } else { Ok(self.marks.write(&self.mark)?) }
+        Ok(self.marks.write(&self.mark)?)
     }
 
     fn put(&mut self, lines: &[u8]) -> io::Result<()> {

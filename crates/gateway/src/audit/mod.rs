@@ -8,7 +8,6 @@ mod target;
 #[cfg(test)]
 mod tests;
 mod thread;
-mod verdicts;
 
 use std::collections::HashMap;
 use std::io::{self, Write};

@@ -1,8 +1,9 @@
 //! Tells an application's rejection from a refusal at its door.
 //!
-//! A server before the application answers 4xx if it does not admit the gateway, or knows no such path. No status or
-//! page shows whose reply that is. But a verdict depends on the message, so a 4xx is one only if a GET, which has no
-//! message, is answered otherwise. Either way nothing was done, so in doubt the message is "not taken".
+//! A server before the application answers 4xx if it does not admit the gateway, or knows no such path. Nothing
+//! shows whose reply that is. But a verdict depends on the message. So a 4xx that names its cause is taken at its word,
+//! and any other is a verdict only if a GET, which has no message, is answered otherwise. Either way nothing was done,
+//! so in doubt the message is "not taken".
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -44,13 +45,26 @@ pub(super) fn may_give(status: StatusCode) -> bool {
         && !matches!(status, StatusCode::CONFLICT | StatusCode::UNPROCESSABLE_ENTITY)
 }
 
-/// nginx hangs up after it has refused a connection (its errors 495 to 497), so the GET may reach another server.
-fn is_from_nginx(said: Option<&courier::Answer>) -> bool {
-    let Some(courier::Answer::Given { body, .. }) = said else { return false };
-    let title = body.strip_prefix(b"<html>\r\n<head><title>400 ").unwrap_or_default();
-    ["The SSL certificate error", "No required SSL certificate", "The plain HTTP request"]
-        .iter()
-        .any(|it| title.starts_with(it.as_bytes()))
+/// What a reply says that it refuses, if all messages have that in common. A GET proves nothing against it: that has
+/// another method, and may reach another server once this one has hung up.
+fn named_cause(status: StatusCode, said: Option<&courier::Answer>) -> Option<&'static str> {
+    // nginx sends its statuses 495 to 497 as a 400 with these titles.
+    const TITLES: [&[u8]; 3] =
+        [b"The SSL certificate error", b"No required SSL certificate", b"The plain HTTP request"];
+    match (status, said) {
+        (StatusCode::METHOD_NOT_ALLOWED, _) => Some("any POST to that URL"),
+        (
+            StatusCode::PROXY_AUTHENTICATION_REQUIRED
+            | StatusCode::MISDIRECTED_REQUEST
+            | StatusCode::UPGRADE_REQUIRED,
+            _,
+        ) => Some("the connection"),
+        (_, Some(courier::Answer::Given { body, .. })) => {
+            let title = body.strip_prefix(b"<html>\r\n<head><title>400 ")?;
+            TITLES.iter().any(|it| title.starts_with(it)).then_some("the connection")
+        }
+        _ => None,
+    }
 }
 
 impl Known {
@@ -104,20 +118,19 @@ impl Application {
         let (page, status) = (Page::of(&reply, said), reply.status);
         // First, since the application may serve one connection at a time.
         let _ = timeout(KEEP_IDLE, self.finish(thread, reply)).await;
-        let other = self.get(thread, permit).await;
-        let mut known = self.door.known();
-        let doubt = match other {
-            _ if is_from_nginx(said) => {
-                Some("with nginx's page for a refused connection".to_owned())
-            }
-            Ok(other) => (known.is_refusal(page, &other, began))
-                .then(|| "just as it did a GET with no message".to_owned()),
-            Err(Failure::Unseen(why) | Failure::Unanswered(why)) => {
-                Some(format!("and then a GET with no message failed: {why}"))
-            }
+        let doubt = match named_cause(status, said) {
+            Some(cause) => Some(format!("which refuses {cause}")),
+            None => match self.get(thread, permit).await {
+                Ok(other) => (self.door.known().is_refusal(page, &other, began))
+                    .then(|| "just as it did a GET with no message".to_owned()),
+                Err(Failure::Unseen(why) | Failure::Unanswered(why)) => {
+                    Some(format!("and then a GET with no message failed: {why}"))
+                }
+            },
         };
-        known.trouble = doubt.map(|it| format!("the application's server answered {status}, {it}"));
-        known.trouble.clone().map_or(Ok(()), Err)
+        let trouble = doubt.map(|it| format!("the application's server answered {status}, {it}"));
+        self.door.known().trouble.clone_from(&trouble);
+        trouble.map_or(Ok(()), Err)
     }
 
     async fn get(&self, thread: usize, mut permit: Permit) -> Result<Page, Failure> {

@@ -53,11 +53,13 @@ impl Rig {
         marks.read().map(|mark| (marks, mark)).unwrap()
     }
 
-    fn check(&self, story: &str) {
+    fn text(&self) -> String {
         let files = self.folders.iter().flat_map(|it| fs::read_dir(it).unwrap());
-        let text: String =
-            files.map(|it| fs::read_to_string(it.unwrap().path()).unwrap()).collect();
-        self.payer.check(&text, story);
+        files.map(|it| fs::read_to_string(it.unwrap().path()).unwrap()).collect()
+    }
+
+    fn check(&self, story: &str) {
+        self.payer.check(&self.text(), story);
     }
 }
 
@@ -192,7 +194,7 @@ fn rotations_and_crashes_neither_repeat_nor_lose_a_line() {
     (0..60).for_each(history);
 }
 
-/// A kill between the write and its mark. Nothing says whether a file that has gone took those lines.
+/// GW-9: a kill between the write and its mark. Nothing says whether a file that has gone took those lines.
 #[test]
 #[should_panic(expected = "the last batch is repeated")]
 fn known_issue_a_file_that_leaves_the_folder_after_a_crash_has_no_line_repeated() {

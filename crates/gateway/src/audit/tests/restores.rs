@@ -70,64 +70,33 @@ fn records_that_were_moved_away_are_not_skipped_in_silence() {
 }
 
 #[test]
-fn a_verdict_that_the_original_has_copied_is_not_copied_again() {
-    let disk = SimDisk::new(1);
-    let mut rig = Rig::on(disk.clone());
-    let mut copy = rig.open().unwrap();
-    (0..4).for_each(|key| rig.payer.put(&key.to_string(), State::Bound, Stage::Open));
-    rig.payer.commit(Duration::ZERO);
-    copy.add_batch().unwrap();
-    let backup = disk.backup();
-    ["0", "2"].iter().for_each(|key| rig.payer.put(key, State::Acknowledged, Stage::Ended));
-    rig.payer.commit(Duration::ZERO);
-    copy.add_batch().unwrap();
-    drop(copy);
-    rig.payer = Payer::restored(backup, 0);
-    let mut copy = rig.open().unwrap();
-    rig.payer.pay(5);
-    while copy.written() < rig.payer.log.durable() {
+fn a_restored_log_leaves_out_no_line_for_one_that_the_original_has_copied() {
+    for rotations in 0..3 {
+        let disk = SimDisk::new(1);
+        let mut rig = Rig::on(disk.clone());
+        let mut copy = rig.open().unwrap();
+        (0..3).for_each(|key| rig.payer.put(&key.to_string(), State::Bound, Stage::Open));
+        rig.payer.commit(Duration::ZERO);
         copy.add_batch().unwrap();
+        let backup = disk.backup();
+        rig.payer.pay(2);
+        for number in 0..rotations {
+            fs::rename(rig.path(), rig.folders[1].path().join(number.to_string())).unwrap();
+            copy.reopen().and_then(|()| copy.add_batch()).unwrap();
+        }
+        copy.add_batch().unwrap();
+        drop(copy);
+
+        let original = std::mem::replace(&mut rig.payer, Payer::restored(backup, 0));
+        let mut copy = rig.open().unwrap();
+        rig.payer.pay(4);
+        copy.add_batch().unwrap();
+        drop(copy);
+        rig.open().unwrap().add_batch().unwrap();
+        for payer in [&original, &rig.payer] {
+            let (text, id) = (rig.text(), payer.log.id().to_string());
+            let own: String = text.split_inclusive('\n').filter(|it| it.contains(&id)).collect();
+            payer.check(&own, &format!("{rotations} rotations"));
+        }
     }
-    drop(copy);
-    rig.open().unwrap().add_batch().unwrap();
-    rig.check("after a kill");
-}
-
-#[test]
-fn nor_is_one_that_it_has_copied_after_a_rotation() {
-    let (rig, keys) = restore_after_rotations(1);
-    assert_eq!(keys, ["0", "1"]);
-    rig.check("one rotation");
-}
-
-/// OR-3.
-#[test]
-#[should_panic(expected = "the verdict is repeated")]
-fn known_issue_nor_one_whose_file_has_been_moved_away() {
-    let (rig, keys) = restore_after_rotations(2);
-    assert_ne!(keys, ["0", "1"], "the verdict is repeated");
-    rig.check("another line is lost or doubled");
-}
-
-/// The original has the verdict after the first. Returns the keys in the present file.
-fn restore_after_rotations(count: usize) -> (Rig, Vec<String>) {
-    let disk = SimDisk::new(1);
-    let mut rig = Rig::on(disk.clone());
-    let mut copy = rig.open().unwrap();
-    rig.payer.put("0", State::Bound, Stage::Open);
-    rig.payer.commit(Duration::ZERO);
-    copy.add_batch().unwrap();
-    let backup = disk.backup();
-    rig.payer.pay(1);
-    for number in 0..count {
-        fs::rename(rig.path(), rig.folders[1].path().join(number.to_string())).unwrap();
-        copy.reopen().and_then(|()| copy.add_batch()).unwrap();
-    }
-    drop(copy);
-    rig.payer = Payer::restored(backup, 0);
-    let mut copy = rig.open().unwrap();
-    rig.payer.pay(2);
-    (0..2).for_each(|_| copy.add_batch().unwrap());
-    let keys = column(&fs::read_to_string(rig.path()).unwrap(), "key");
-    (rig, keys)
 }
