@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use super::reply::{Refusal, Reply, Told, json};
 use super::server::Call;
 use crate::audit::record_of;
-use crate::log::{History, Item, Log, LogId, Seq, Stage};
+use crate::log::{History, Item, Log, LogError, LogId, Seq, Stage};
 use crate::settle::Record;
 
 /// The most outcomes in a reply, which then has about half a megabyte.
@@ -65,16 +65,18 @@ fn read(log: &Log, after: Seq) -> Result<(Vec<(Seq, Record)>, Seq), Refusal> {
     let mut history = History::after(log, after).map_err(unreadable)?;
     let (start, mut found, mut last) = (history.start(), Vec::new(), after);
     if after > 0 && start > after + 1 {
-        let why =
-            format!("the records before number {start} have been moved out of the log's folder");
-        return Err(Refusal::new(StatusCode::NOT_FOUND, why));
+        return Err(moved(format_args!("before number {start}")));
     }
     let mut bytes = 0;
-    while found.len() < MAX_OUTCOMES
-        && bytes < MAX_BYTES
-        && last < start + MAX_RECORDS
-        && let Some((_, stored)) = history.read().map_err(unreadable)?
-    {
+    while found.len() < MAX_OUTCOMES && bytes < MAX_BYTES && last < start + MAX_RECORDS {
+        let stored = match history.read() {
+            Ok(Some((_, stored))) => stored,
+            Err(LogError::Missing { from, .. }) if last == after => {
+                return Err(moved(format_args!("from number {from} on")));
+            }
+            Ok(None) | Err(LogError::Missing { .. }) => break,
+            Err(error) => return Err(unreadable(error)),
+        };
         last = stored.seq;
         if let Item::Entry(entry, _) = stored.item
             && entry.stage == Stage::Ended
@@ -85,6 +87,11 @@ fn read(log: &Log, after: Seq) -> Result<(Vec<(Seq, Record)>, Seq), Refusal> {
         }
     }
     Ok((found, last))
+}
+
+fn moved(which: std::fmt::Arguments) -> Refusal {
+    let why = format!("the records {which} have been moved out of the log's folder");
+    Refusal::new(StatusCode::NOT_FOUND, why)
 }
 
 fn unreadable(error: impl ToString) -> Refusal {

@@ -147,8 +147,7 @@ impl<W> Sender<W> {
         match &payment.attempt {
             _ if self.shared.book.is_void_only_here(&payment.record) => {
                 payment.record.is_meant_by(ruling)?;
-                let stage = if ruling.state.is_verdict() { Stage::Ended } else { Stage::Noted };
-                self.shared.put(payment, stage, |record| {
+                self.shared.put(payment, Stage::Ended, |record| {
                     (record.state, record.reason) = (ruling.state, Some(BY_OPERATOR.to_owned()));
                     if !ruling.state.is_verdict() {
                         record.marks.settled = record.deadline;

@@ -293,7 +293,9 @@ impl<W> Shared<W> {
             }
             None => None,
         };
-        if let Some(mut all) = all {
+        let mut revived = self.watch.roll.dropped_by_name(&payment.record);
+        revived.retain(|it| is_open && is_given && to.contains(it));
+        if let Some(mut all) = all.or_else(|| revived.first().map(|_| payment.record.to.clone())) {
             let payee = payment.record.payee().filter(|_| payment.record.name.is_some());
             all.sort_by_key(|it| Some(it.isd_as) != payee);
             self.put(payment, Stage::Open, |record| {
@@ -301,7 +303,8 @@ impl<W> Shared<W> {
                     let is_new =
                         |it: &Address| is_given && to.contains(it) && !record.to.contains(it);
                     let is_added = |it: &Address| {
-                        record.added().contains(it) || is_new(it) && Some(it.isd_as) == payee
+                        record.added().contains(it)
+                            || (is_new(it) || revived.contains(it)) && Some(it.isd_as) == payee
                     };
                     record.plan_mut().added = all.iter().copied().filter(is_added).collect();
                 }
