@@ -6,4 +6,4 @@
 - **Fix.** Each POST has `Tessa-Act-By`, which is always by the machine's own clock. The examples go by that.
 - **Not chosen.** Dropping the check. A sender with no keys relies on it.
 - **Test.** `tests/system/examples/test_ledger_with_a_clock_ahead_books.py`.
-- **The tester's script** holds once it runs `init`. It wants one payment of 5 booked, and ours one of 20, for a busy machine. Ours also fails if any is refused in the first half of its time, as the fault has them all.
+- **The tester's script** holds once it runs `init`. It wants one payment of 5 booked, and ours 4 of 20, for a busy machine. The fault books none.

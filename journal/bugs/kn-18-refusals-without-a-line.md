@@ -25,3 +25,4 @@
 - **Not chosen.** Only memory that outlives the process and never waits for a disk is exact after a kill, which is the file in `/dev/shm` again: a second store, which a cleaner or a container's restart removes.
   A mapped file beside the log waits for the disk whenever its page has been written back, and would stop a failover.
 - **Left.** A path that is new for its receiver, and is taken within one commit of a crash, can be missing from an `estimated` line.
+- **Not built.** The receiver could record the path that brought a message, and return it as it does the networks. That changes the wire and every received record, and still misses a path on which the message was lost.
