@@ -7,7 +7,7 @@ from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL, WORK
 from harness.verdict import judge, need
-from names.ledgers import republish
+from names.ledgers import republish, wait_until_known
 from names.named import NAME
 
 
@@ -20,8 +20,9 @@ def test_former_instance_given_by_address_gets_a_stored_message() -> None:
     start_network()
     alice = Gateway("alice")
     old, dead, fresh = (Gateway("bob", Application(), state=WORK / it, start=False) for it in "abc")
+    tessa(f"name publish {NAME.address} {old.address} --ahead --net bob")
     tessa(f"name give BANKDEFF {MEMBERS['bob']} --net core1")
-    republish(alice, [old])
+    wait_until_known(alice, [old])
     post(alice, NAME, "k", 3600, wait="0")
     republish(alice, [dead])
     time.sleep(5)
