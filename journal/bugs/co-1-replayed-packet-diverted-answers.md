@@ -12,3 +12,4 @@
 - **Left.** A carrier that holds back the packets which it has when it is forbidden can draw replies with each, once, within those 1 to 3 s. It then looks like that slow sound path. `test_held_packets_divert_no_answer` is expected to fail.
 - **Failover.** `small/heavy-flow` broke its 1 s in 2 of 4 runs on a machine with a load of about 80 on 32 cores, where an earlier build held 3 of 3. The one that was read was overloaded before its cut. At loads under 30, both held 6 of 6, alternately and with like delays. Whether this change makes an overloaded host worse is not known.
 - **Test.** `a_packet_may_be_overtaken_but_not_repeated_for_long`, and both in `tests/system/failover/test_replayed_packet_diverts_no_answer.py`.
+- **XE-3's test as first committed did not show the bug.** With its 190 ms it passed 3 runs of 3 on the commit before the fix. The tester's failing case had a round trip of about 130 ms.

@@ -10,4 +10,5 @@
 - **What failed.** Keeping losses at reported queues out of the debt changed nothing, since there were three triggers. A flag for the whole host would have let bulk to one peer hold all others on bad paths.
   Counting every silence from the latest answer made a message on a slow hostile line take 1,093 ms.
 - **Tests.** `a_line_that_the_senders_own_bulk_fills_is_no_reason_to_leave_it` had 135 to 337 strays on five kinds of line.
-- **Left.** On real processes 5 of 600 payments strayed in one run of four, which is not traced. `test_large_payment_sends_none_astray` is expected to fail now and then.
+- **Left.** On real processes 5 or 6 of 600 payments strayed in 4 runs of 24, each time 2.5 to 3 s after the first large one began. In the one trace, about 20 packets went overdue
+  within 21 ms, after 1.4 s with none, and the shared path was left 155 ms later. Which rule left it is not known. `test_large_payment_sends_none_astray` is expected to fail now and then.
