@@ -11,8 +11,8 @@ use bytes::Bytes;
 use prost::Message;
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
+use tessa_proto::tessa::trust::SavedDeposits;
 use tessa_proto::tessa::trust::trust_message::Kind;
-use tessa_proto::tessa::trust::{GivenUp, SavedDeposits};
 use tessa_rpc::Peer;
 use tessa_trust::{Deposit, Past, PublicKey, Revived};
 use tessa_wire::IsdAs;
@@ -172,13 +172,6 @@ impl Deposits {
         let all = self.counting().chain(self.returned.values().flatten());
         let distinct = all.map(|it| it.deposit.encode()).filter(|it| seen.insert(it.clone()));
         distinct.take(MAX_TOLD).collect()
-    }
-
-    /// What a router is to hold its folder against. It can verify nothing.
-    pub fn heeded(&self) -> Vec<GivenUp> {
-        let words = self.counting().map(|it| &it.deposit.given_up);
-        let by_age = BTreeMap::from_iter(words.map(|it| ((it.base, it.as_of), it)));
-        by_age.into_values().rev().take(KEPT).cloned().collect()
     }
 
     /// Whether the member has given up the roots that this replica trusts.

@@ -234,8 +234,7 @@ impl Trust {
             Some(Kind::Save(ids)) if from_host => self.saving.on_save(cx, from.peer, ids),
             Some(Kind::WantLastAct(_)) if from_host => {
                 let (own, lost) = (Some(self.own.past.given_up()), self.deposits.lost());
-                let heeded = self.deposits.heeded();
-                send(cx, from.peer, Kind::LastAct(LastAct { own, lost, heeded }))
+                send(cx, from.peer, Kind::LastAct(LastAct { own, lost }))
             }
             Some(Kind::WantWaysOut(tag)) if from_host => self.ways.on_host_asks(cx, from.peer, tag),
             Some(Kind::Have(ids)) if !from_host => self.flood.on_have(cx, from, &ids),

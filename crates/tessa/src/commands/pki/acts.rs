@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tessa_clock::Wall;
@@ -9,6 +10,9 @@ use tessa_trust::folder::{CaughtUp, Folder};
 use tessa_trust::{ActId, Acts, Credentials, Deposit, Material, Revived, TrustStore};
 
 use super::{Net, member, replicas};
+
+/// How long a replica that hangs holds up a router's start. They share a network, so it is many round trips.
+const ROUTERS_PATIENCE: Duration = Duration::from_millis(200);
 
 /// Runs a command, and records what it has changed, even if it then failed.
 pub fn record(net: &Net, now: Wall, command: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -50,7 +54,7 @@ pub fn begin_hand_out(
 pub fn check_not_behind(net: &Net, own: &Acts) -> Result<Vec<Deposit>> {
     let (folder, dir) = (net.folder(), net.dir.display());
     folder.machines().iter().try_for_each(|machine| folder.check_not_behind(own, machine))?;
-    let answers = replicas::last_acts(net)?;
+    let answers = replicas::last_acts(net, replicas::TIMEOUT)?;
     if let Some((replica, _)) =
         answers.iter().find(|(_, it)| it.own.iter().any(|it| own.lacks_last_of(it)))
     {
@@ -66,7 +70,7 @@ pub fn check_not_behind(net: &Net, own: &Acts) -> Result<Vec<Deposit>> {
 pub fn handed_out(net: &Net) -> Result<Vec<ActId>> {
     let Some(mut ids) = net.folder().handed_out() else { return Ok(Vec::new()) };
     // A backup, or another administrator's copy, knows nothing of later exports.
-    let answers = replicas::last_acts(net)?.into_iter();
+    let answers = replicas::last_acts(net, replicas::TIMEOUT)?.into_iter();
     ids.extend(answers.filter_map(|(_, it)| Some(ActId::from(it.own?.last_act))));
     Ok(ids)
 }
@@ -92,43 +96,27 @@ pub fn check_repeated(net: &Net, lost: &[Deposit], now: Wall) -> Result<()> {
 pub enum Standing {
     Unanswered,
     Current,
-    /// It has a secret that a replica's folder has replaced.
+    /// It has a secret that is replaced.
     Behind(String),
-    /// It has one that was replaced by acts which no replica has any more.
-    Restored(String),
 }
 
-/// A neighbour's word counts only if every replica says that it lacks those acts, since one that is silent may have been
-/// reloaded first, and only for acts from before the router's `start`, since no restore leaves it running.
-pub fn check_router(dir: &Path, start: Wall) -> Result<Standing> {
+pub fn check_router(dir: &Path) -> Result<Standing> {
     let net = Net { dir: dir.to_owned() };
-    let (answers, dir) = (replicas::last_acts_briefly(&net)?, dir.display());
-    let have_all_answered = answers.iter().all(Option::is_some);
-    let answers = Vec::from_iter(answers.into_iter().flatten());
-    let heeded = answers.iter().flat_map(|(_, it)| &it.heeded);
-    let heeded = heeded.filter(|it| have_all_answered && Wall(it.as_of) < start);
-    let mut words = answers.iter().flat_map(|(_, it)| &it.own).chain(heeded.clone());
-    if answers.is_empty() {
-        return Ok(Standing::Unanswered);
-    } else if words.all(|it| it.marks.is_empty()) {
-        return Ok(Standing::Current);
-    }
-    let past = net.folder().past()?;
-    for (replica, answer) in &answers {
-        for revived in past.revives(&answer.own) {
+    let mut standing = Standing::Unanswered;
+    for (replica, answer) in replicas::last_acts(&net, ROUTERS_PATIENCE)? {
+        standing = Standing::Current;
+        let Some(given_up) = answer.own.filter(|it| !it.marks.is_empty()) else { continue };
+        for revived in net.folder().past()?.revives([&given_up]) {
             if let Revived::Secret(kind) = revived {
                 return Ok(Standing::Behind(format!(
-                    "{dir} is behind the replica at {replica}, where {kind} is given up; export it \
-                     again, and copy all of it"
+                    "{} is behind the replica at {replica}, where {kind} is given up; export it \
+                     again, and copy all of it",
+                    dir.display()
                 )));
             }
         }
     }
-    let secret = past.revives(heeded).into_iter().find(|it| matches!(it, Revived::Secret(_)));
-    Ok(secret.map_or(Standing::Current, |it| {
-        let step = "do that in the member's own folder, and export again";
-        Standing::Restored(format!("{dir} is from a backup, and since then {it}; {step}"))
-    }))
+    Ok(standing)
 }
 
 #[derive(clap::Args)]

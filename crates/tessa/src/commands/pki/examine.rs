@@ -31,7 +31,7 @@ fn check_acts(net: &Net, now: Wall) -> Result<()> {
     let own = folder.acts_in_force()?;
     folder.machines().iter().try_for_each(|data| folder.check_not_behind(&own, data))?;
     if NetDir::new(&net.dir).internal_key_path().exists()
-        && let Standing::Behind(why) | Standing::Restored(why) = check_router(&net.dir, now)?
+        && let Standing::Behind(why) = check_router(&net.dir)?
     {
         bail!(why);
     }

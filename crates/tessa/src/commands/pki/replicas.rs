@@ -22,9 +22,6 @@ use super::Net;
 /// Short, so that a hung replica does not hold up a ban.
 pub const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How long a replica that hangs holds up a router's start. They share a network, so it is many round trips.
-const ROUTERS_PATIENCE: Duration = Duration::from_millis(200);
-
 /// A replica gives up on a majority after 5 s.
 pub const SAVE_TIMEOUT: Duration = Duration::from_secs(6);
 
@@ -75,26 +72,12 @@ pub fn learn(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<(usize, boo
 }
 
 /// What each replica knows of the administrative acts. Any of them may be the only one that has been
-/// reloaded, so all are waited for.
-pub fn last_acts(net: &Net) -> Result<Vec<(SocketAddr, LastAct)>> {
-    // A replica of release 0.3 answers only this.
-    let answers = ask_last_acts(net, Some(feed::subscribe(&TrustStore::new())), TIMEOUT)?;
-    Ok(answers.into_iter().flatten().collect())
-}
-
-/// The same for a router, which asks often and must not be held up. A silent replica gives `None`.
-pub fn last_acts_briefly(net: &Net) -> Result<Vec<Option<(SocketAddr, LastAct)>>> {
-    ask_last_acts(net, None, ROUTERS_PATIENCE)
-}
-
-fn ask_last_acts(
-    net: &Net,
-    then: Option<TrustMessage>,
-    patience: Duration,
-) -> Result<Vec<Option<(SocketAddr, LastAct)>>> {
+/// reloaded, so all are waited for, as long as `patience` lasts.
+pub fn last_acts(net: &Net, patience: Duration) -> Result<Vec<(SocketAddr, LastAct)>> {
+    // A replica of release 0.3 answers only the second.
     let want = TrustMessage { kind: Some(Kind::WantLastAct(true)) };
-    let questions = Vec::from_iter([want].into_iter().chain(then));
-    ask_all(net, |replica, _| {
+    let questions = [want, feed::subscribe(&TrustStore::new())];
+    let answers = ask_all(net, |replica, _| {
         let (mut link, until) = (open(replica, &questions).ok()?, Instant::now() + patience);
         while Instant::now() < until {
             match next(&mut link).ok()?.map(|message| message.kind) {
@@ -104,7 +87,8 @@ fn ask_last_acts(
             }
         }
         None
-    })
+    })?;
+    Ok(answers.into_iter().flatten().collect())
 }
 
 /// Sends `pieces` to the replicas, and has them saved.
