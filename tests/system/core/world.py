@@ -81,18 +81,18 @@ class Member:
             "border_routers": {
                 r.name: {
                     "internal_addr": at(r.ip, 30042),
-                    "interfaces": {l.ids[s]: l.end(s) for l, s in ends if l.routers[s] is r},
+                    "interfaces": {link.ids[s]: link.end(s) for link, s in ends if link.routers[s] is r},
                 }
                 for r in self.routers
             },
             "control_service": {r.name: {"addr": at(r.ip, 30252)} for r in self.replicas},
         }
         nodes = {it.name: {"metrics": it.pages} | ({"threads": 2} if it in self.routers else {}) for it in self.nodes}
-        own = [(l, s) for l, s in ends if l.members[s] is self]
+        own = [(link, s) for link, s in ends if link.members[s] is self]
         settings = {
             "nodes": nodes,
-            "latency_ms": {l.ids[s]: l.latency for l, s in own},
-            "drained": [l.ids[s] for l, s in own if l.drained[s]],
+            "latency_ms": {link.ids[s]: link.latency for link, s in own},
+            "drained": [link.ids[s] for link, s in own if link.drained[s]],
         }
         Path(self.name).mkdir(exist_ok=True)
         for name, content in ("topology", topology), ("tessa", settings | self.settings):
@@ -275,9 +275,9 @@ class World:
 
     def true_paths(self, src, dst):
         steps = [
-            (l.members[s], l.members[1 - s], FAR[l.kind] if s else l.kind, l.ids[s])
-            for l in self.links
-            if l.is_up
+            (link.members[s], link.members[1 - s], FAR[link.kind] if s else link.kind, link.ids[s])
+            for link in self.links
+            if link.is_up
             for s in (0, 1)
         ]
         after = {
