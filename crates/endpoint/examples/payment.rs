@@ -8,7 +8,7 @@
 
 use std::error::Error;
 
-use tessa_endpoint::{Endpoint, EndpointOptions, Host, SendError};
+use tessa_endpoint::{Endpoint, EndpointOptions, Host, Message, SendError};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
@@ -34,12 +34,14 @@ async fn pay(payer: &Endpoint, payee: &Endpoint) -> Result<(), Box<dyn Error>> {
         }
     }
     let reply = payer.recv().await?;
-    println!("payer: {} says {:?}", reply.from, String::from_utf8_lossy(&reply.body));
+    let Message { from, body, .. } = &reply.message;
+    println!("payer: {from} says {:?}", String::from_utf8_lossy(body));
+    reply.acknowledge();
     Ok(())
 }
 
 async fn settle(payee: &Endpoint) -> Result<(), Box<dyn Error>> {
-    let pending = payee.recv_pending().await?;
+    let pending = payee.recv().await?;
     // A real payee saves the payment here, and only then acknowledges it.
     println!("payee: booked {:?}", String::from_utf8_lossy(&pending.message.body));
     let payment = pending.acknowledge();

@@ -39,8 +39,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let runtime = tokio::runtime::Builder::new_current_thread().build()?;
     std::thread::spawn(move || {
         runtime.block_on(async move {
-            while let Ok(message) = receiver.recv().await {
-                assert!(expected.starts_with(&message.body), "a message was damaged");
+            while let Ok(pending) = receiver.recv().await {
+                assert!(expected.starts_with(&pending.message.body), "a message was damaged");
+                pending.acknowledge();
             }
         })
     });

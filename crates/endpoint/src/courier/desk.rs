@@ -35,7 +35,7 @@ impl Desk {
         let (mut own, mut news) = (shared.policies.own(), JoinSet::new());
         loop {
             tokio::select! {
-                pending = shared.carrier.recv_pending() => match pending {
+                pending = shared.carrier.recv() => match pending {
                     Ok(pending) => self.take(pending),
                     Err(_) => return,
                 },

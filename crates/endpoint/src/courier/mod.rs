@@ -51,7 +51,7 @@ const MAX_HOLD: Duration = Duration::from_secs(3);
 /// ```no_run
 /// # use tessa_endpoint::{Courier, Reply, Terms, courier::Answer};
 /// # async fn both(alice: Courier, bob: Courier, terms: Terms) -> Result<(), Box<dyn std::error::Error>> {
-/// let pending = bob.recv_pending().await?;
+/// let pending = bob.recv().await?;
 /// bob.answer(pending, Reply::default(), &Answer::new("application/xml", "<Document/>")).await;
 ///
 /// match alice.call(bob.endpoint().address(), "pay 100", terms).await?.answer {
@@ -176,9 +176,9 @@ impl Courier {
         }
     }
 
-    /// Like [`Endpoint::recv_pending`]. What needs no answer is acknowledged or declined as usual.
-    pub async fn recv_pending(&self) -> Result<Pending, HostError> {
-        let mut pending = self.shared.endpoint.recv_pending().await?;
+    /// Like [`Endpoint::recv`]. What needs no answer is acknowledged or declined as usual.
+    pub async fn recv(&self) -> Result<Pending, HostError> {
+        let mut pending = self.shared.endpoint.recv().await?;
         if pending.is_call() {
             pending.ticket = Ticket::take(&mut pending.message.label);
             pending.is_outdated = pending.ticket.map(|Ticket { marks: [mark, _], .. }| {

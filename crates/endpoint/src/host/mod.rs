@@ -399,14 +399,9 @@ impl Endpoint {
         answer.await.unwrap_or(Err(NotSent::Closed))
     }
 
-    /// Waits for a message and acknowledges it. Safe to cancel.
-    pub async fn recv(&self) -> Result<Message, HostError> {
-        Ok(self.recv_pending().await?.acknowledge())
-    }
-
-    /// Waits for a message, and leaves the acknowledgement until the application has, say, saved
-    /// it. Safe to cancel.
-    pub async fn recv_pending(&self) -> Result<Pending, HostError> {
+    /// Waits for a message. Its sender waits until the application has saved it and calls
+    /// [`Pending::acknowledge`]. Safe to cancel.
+    pub async fn recv(&self) -> Result<Pending, HostError> {
         while let Some((delivery, lane)) = self.deliveries.next().await {
             if let Some(pending) = Pending::new(delivery, lane, &self.crew) {
                 return Ok(pending);

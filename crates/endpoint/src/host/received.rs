@@ -32,6 +32,7 @@ pub struct Message {
 
 /// A received message whose sender is still waiting. If it is dropped unanswered, the sender
 /// learns "outcome unknown".
+#[must_use = "save the message and `acknowledge` it, or `decline` it"]
 pub struct Pending {
     /// The message.
     pub message: Message,

@@ -86,7 +86,7 @@ pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
     tidying.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let end = loop {
         let pending = tokio::select! {
-            pending = gateway.courier.recv_pending() => pending,
+            pending = gateway.courier.recv() => pending,
             _ = tidying.tick() => {
                 gateway.options.application.iter().for_each(Application::tidy);
                 continue;

@@ -70,7 +70,7 @@ impl Switch {
     /// Handles one frame or one finished connection. Safe to cancel.
     pub async fn step(&mut self) -> Result<(), HostError> {
         tokio::select! {
-            pending = self.tunnel.station.endpoint.recv_pending() => self.dispatch(pending?),
+            pending = self.tunnel.station.endpoint.recv() => self.dispatch(pending?),
             Some(Ok((name, stream, end))) = self.carriers.join_next() => {
                 if let Some(socket) = self.ended(name, &stream, end) {
                     self.dial(name.0, socket, stream.since);

@@ -131,7 +131,11 @@ async fn singly_without_gateways(network: &Network) -> Result<Vec<Duration>> {
     let payer = Host::open(network.folder(PAYER))?.endpoint(Default::default()).await?;
     let payee = Host::open(network.folder(PAYEE))?.endpoint(Default::default()).await?;
     let to = payee.address();
-    let receiving = tokio::spawn(async move { while payee.recv().await.is_ok() {} });
+    let receiving = tokio::spawn(async move {
+        while let Ok(pending) = payee.recv().await {
+            pending.acknowledge();
+        }
+    });
     let delays =
         singly(async |number| Ok(payer.send(to, ends::body(number)).await.map(drop)?)).await;
     receiving.abort();

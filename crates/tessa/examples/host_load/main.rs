@@ -131,7 +131,7 @@ fn main() -> Result<()> {
     let began = *run.began.get_or_init(Instant::now);
     for worker in &workers {
         worker.spawn(async move {
-            while let Ok(message) = hub.recv_pending().await {
+            while let Ok(message) = hub.recv().await {
                 run.book.check(&message.message.body);
                 message.acknowledge();
             }

@@ -61,7 +61,7 @@ async fn receive(
 ) -> Result<ExitCode> {
     let mut received = 0;
     while Some(received) != count {
-        let pending = match interrupt.unless_caught(endpoint.recv_pending()).await {
+        let pending = match interrupt.unless_caught(endpoint.recv()).await {
             Ok(pending) => pending?,
             Err(code) => return Ok(code.into()),
         };

@@ -20,7 +20,7 @@ async fn an_answer_takes_what_both_allow_and_an_end_without_a_courier_gets_the_r
     let (to, reply) = (bob.endpoint().address(), Reply::new(b"booked").unwrap());
     let terms = || Terms { label: "label".into(), ..Terms::by(Deadline::after(DEFAULT_TIMEOUT)) };
     let answer = async || {
-        let pending = bob.recv_pending().await.unwrap();
+        let pending = bob.recv().await.unwrap();
         assert_eq!(pending.message.label, "label");
         let echo = Answer::new("text/x", pending.message.body.clone());
         bob.answer(pending, reply.clone(), &echo).await;
@@ -56,7 +56,7 @@ async fn a_call_that_is_dropped_is_sent_no_more() {
         _ = call(vec![7; 16_000_000]) => unreachable!(),
         () = async {} => {}
     }
-    let receive = async { bob.recv_pending().await.unwrap().acknowledge().body.len() };
+    let receive = async { bob.recv().await.unwrap().acknowledge().body.len() };
     let (kept, len) = tokio::join!(call(vec![7; 16_000_001]), receive);
     assert_eq!((kept.map(drop), len), (Ok(()), 16_000_001));
 }

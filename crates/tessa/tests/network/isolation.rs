@@ -78,8 +78,12 @@ async fn neither_abandoned_messages_nor_an_unanswered_one_hold_up_payments() {
         let alice = Arc::clone(&alice);
         async move { alice.send_within(to, "kept", 120 * SECOND).await }
     });
-    let _kept = bob.recv_pending().await.unwrap();
-    tokio::spawn(async move { while bob.recv().await.is_ok() {} });
+    let _kept = bob.recv().await.unwrap();
+    tokio::spawn(async move {
+        while let Ok(pending) = bob.recv().await {
+            pending.acknowledge();
+        }
+    });
 
     // Another member's senders are killed, each amid its message.
     let (long, mut senders) = (lab.file("long", vec![7; MAX_MESSAGE]), Vec::new());

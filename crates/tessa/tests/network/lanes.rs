@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tessa_endpoint::{
     Address, Endpoint, EndpointOptions, Host, HostError, HostOptions, MAX_THREADS, NotSent,
-    NumberTaken, Policy, SendError, Status,
+    NumberTaken, Pending, Policy, SendError, Status,
 };
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -48,7 +48,8 @@ impl Party {
     fn booking(self, books: &Books) -> Party {
         let (endpoint, books) = (Arc::clone(&self.endpoint), Arc::clone(books));
         tokio::spawn(async move {
-            while let Ok(message) = endpoint.recv().await {
+            while let Ok(pending) = endpoint.recv().await {
+                let message = pending.acknowledge();
                 let text = String::from_utf8(message.body.into()).unwrap();
                 books.lock().unwrap().push((message.from, endpoint.address(), text));
             }
@@ -131,10 +132,12 @@ async fn a_message_that_is_held_while_its_sender_moves_is_answered_in_its_old_se
     let alice = Party::open(&lab.net("1-1"), 1, None).await;
     let bob = Party::open(&lab.net("1-2"), MAX_THREADS, None).await;
     let hold = async {
-        let held = bob.endpoint.recv_pending().await.unwrap();
+        let held = bob.endpoint.recv().await.unwrap();
         bob.host.spread().await.unwrap();
         while bob.host.status().await.unwrap().sessions_in < 2 {
-            let (_, message) = tokio::join!(alice.pays(&bob), bob.endpoint.recv());
+            let (_, message) = tokio::join!(alice.pays(&bob), async {
+                bob.endpoint.recv().await.map(Pending::acknowledge)
+            });
             assert_eq!(message.unwrap().body, "pay");
         }
         held.acknowledge();
@@ -169,7 +172,7 @@ async fn a_number_is_free_only_once_every_thread_has_closed_its_endpoint() {
     bob.host.spread().await.unwrap();
     let reopen = || bob.host.endpoint(EndpointOptions { number: Some(0), ..Default::default() });
     let stop = async {
-        let held = bob.endpoint.recv_pending().await.unwrap();
+        let held = bob.endpoint.recv().await.unwrap();
         assert!(timeout(Duration::from_millis(300), bob.endpoint.close()).await.is_err());
         assert_eq!(reopen().await.err(), Some(HostError::NumberTaken(NumberTaken(0))));
         held.acknowledge();
@@ -201,7 +204,7 @@ async fn a_member_with_many_hosts_gets_one_share_of_the_inbox() {
     let mut held = Vec::new();
     let answer_modest = async {
         loop {
-            match bob.endpoint.recv_pending().await.unwrap() {
+            match bob.endpoint.recv().await.unwrap() {
                 pending if pending.message.from == modest.address() => break pending.acknowledge(),
                 pending => held.push(pending),
             }

@@ -54,7 +54,9 @@ fn paying(lab: &Lab, meanwhile: impl FnOnce()) {
         let (alice, bob) = (open(alice).await, open(bob).await);
         for number in (0u32..).take_while(|_| !over.load(Relaxed)) {
             let (body, began) = (number.to_be_bytes().to_vec(), Instant::now());
-            let received = async { bob.recv().await.map_err(|error| error.to_string()) };
+            let received = async {
+                bob.recv().await.map(|it| it.acknowledge()).map_err(|error| error.to_string())
+            };
             let sent =
                 async { alice.send(bob.address(), body.clone()).await.map_err(|e| e.to_string()) };
             assert_eq!(tokio::try_join!(received, sent).unwrap().0.body, body);

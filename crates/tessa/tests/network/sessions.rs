@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use tessa_endpoint::{
-    Address, Deadline, Endpoint, EndpointOptions, Host, HostError, HostOptions, NotSent, Refusal,
-    Reply, SendError, SendOptions, Terms, Unknown,
+    Address, Deadline, Endpoint, EndpointOptions, Host, HostError, HostOptions, Message, NotSent,
+    Pending, Refusal, Reply, SendError, SendOptions, Terms, Unknown,
 };
 use tokio::time::{sleep, timeout};
 
@@ -26,6 +26,20 @@ async fn pair(lab: &Lab) -> (Arc<Endpoint>, Arc<Endpoint>) {
     (alice, bob)
 }
 
+async fn take(endpoint: &Endpoint) -> Result<Message, HostError> {
+    endpoint.recv().await.map(Pending::acknowledge)
+}
+
+/// DS-4.
+#[tokio::test]
+async fn a_message_that_is_received_and_then_lost_is_not_acknowledged() {
+    let lab = Lab::up(PAIR);
+    let (alice, bob) = pair(&lab).await;
+    let lose = async { drop(bob.recv().await.unwrap()) };
+    let (outcome, ()) = tokio::join!(alice.send(bob.address(), "pay"), lose);
+    assert!(matches!(outcome, Err(SendError::Unknown(_))), "{outcome:?}");
+}
+
 #[tokio::test]
 async fn a_stalled_receiver_is_not_handed_what_its_sender_gave_up_on() {
     let lab = Lab::up(PAIR);
@@ -35,7 +49,7 @@ async fn a_stalled_receiver_is_not_handed_what_its_sender_gave_up_on() {
 
     let began = SystemTime::now();
     let (outcome, pending) =
-        tokio::join!(alice.send_within(bob.address(), "late", SECOND), bob.recv_pending());
+        tokio::join!(alice.send_within(bob.address(), "late", SECOND), bob.recv());
     let pending = pending.unwrap();
     assert_eq!(pending.message.body, "late");
     let Err(SendError::Unknown(unsettled)) = outcome else { panic!("{outcome:?}") };
@@ -45,13 +59,13 @@ async fn a_stalled_receiver_is_not_handed_what_its_sender_gave_up_on() {
     assert!(!pending.still_holds());
 
     let options = SendOptions { label: "text/plain".into(), ..Default::default() };
-    let (sent, message) = tokio::join!(alice.send_with(bob.address(), "next", options), bob.recv());
+    let (sent, message) = tokio::join!(alice.send_with(bob.address(), "next", options), take(&bob));
     let (_, message) = (sent.unwrap(), message.unwrap());
     assert_eq!((&message.label[..], &message.body[..]), (&b"text/plain"[..], &b"next"[..]));
     assert_eq!(message.networks[..], [alice.address().isd_as, bob.address().isd_as]);
     assert!(message.limit <= Instant::now() + 7 * SECOND);
 
-    let decline = async { bob.recv_pending().await.unwrap().decline() };
+    let decline = async { bob.recv().await.unwrap().decline() };
     let (sent, ()) = tokio::join!(alice.send(bob.address(), "unwanted"), decline);
     assert_eq!(sent.unwrap_err(), SendError::NotSent(NotSent::Declined(Refusal::ByApplication)));
 }
@@ -73,13 +87,13 @@ async fn a_receiver_that_is_replaced_under_load_leaves_none_unknown_and_none_twi
     });
     let mut received: Vec<u32> = Vec::new();
     while received.len() < 1500 {
-        let message = timeout(20 * SECOND, bob.recv()).await.unwrap().unwrap();
+        let message = timeout(20 * SECOND, take(&bob)).await.unwrap().unwrap();
         received.push(str::from_utf8(&message.body).unwrap().parse().unwrap());
         if [200, 1000].contains(&received.len()) {
             // Some wait in its queue by now.
             sleep(Duration::from_millis(20)).await;
             bob.close().await;
-            assert_eq!(bob.recv().await, Err(HostError::Closed));
+            assert_eq!(take(&bob).await, Err(HostError::Closed));
             drop(bob);
             bob = open(&lab, "1-2", Some(to)).await;
         }
@@ -101,7 +115,7 @@ async fn a_deadline_that_passed_before_the_call_is_not_moved_and_a_refusal_names
 
     let deadline = Deadline::after(20 * SECOND);
     let decline = async {
-        let pending = bob.recv_pending().await.unwrap();
+        let pending = bob.recv().await.unwrap();
         let permit = pending.permit();
         assert!(pending.still_holds() && pending.message.body == "unwanted");
         assert!(permit.answer_by < deadline && permit.hand_over_by < deadline + SECOND);
@@ -117,9 +131,9 @@ async fn a_deadline_that_passed_before_the_call_is_not_moved_and_a_refusal_names
 async fn a_recv_that_nobody_polls_holds_up_neither_another_nor_close() {
     let lab = Lab::up(PAIR);
     let (alice, bob) = pair(&lab).await;
-    let mut idle = std::pin::pin!(bob.recv());
+    let mut idle = std::pin::pin!(take(&bob));
     assert!(timeout(SECOND / 100, &mut idle).await.is_err());
-    let exchange = async { tokio::join!(alice.send(bob.address(), "next"), bob.recv()) };
+    let exchange = async { tokio::join!(alice.send(bob.address(), "next"), take(&bob)) };
     let (sent, received) = timeout(20 * SECOND, exchange).await.unwrap();
     assert!(sent.is_ok() && received.is_ok());
     timeout(20 * SECOND, bob.close()).await.unwrap();
@@ -131,7 +145,7 @@ async fn a_second_close_waits_for_the_first() {
     let lab = Lab::up(PAIR);
     let (alice, bob) = pair(&lab).await;
     let stop = async {
-        let pending = bob.recv_pending().await.unwrap();
+        let pending = bob.recv().await.unwrap();
         for _ in 0..2 {
             assert!(timeout(SECOND / 10, bob.close()).await.is_err(), "an answer is still owed");
         }
@@ -174,7 +188,7 @@ async fn a_call_gets_its_reply_and_never_reaches_an_endpoint_that_answers_none()
     let bob = Host::open(lab.net("1-2")).unwrap().endpoint(options).await.unwrap();
     let call = |to| alice.call(to, "ask", Terms::by(Deadline::after(20 * SECOND)));
     let answer = async {
-        let pending = bob.recv_pending().await.unwrap();
+        let pending = bob.recv().await.unwrap();
         assert!(pending.is_call());
         pending.reply(Reply::new(b"booked").unwrap())
     };
@@ -183,6 +197,6 @@ async fn a_call_gets_its_reply_and_never_reaches_an_endpoint_that_answers_none()
 
     let report = call(plain.address()).await;
     assert_eq!((report.result, report.paths), (Err(SendError::NotSent(NotSent::NoCalls)), vec![]));
-    let (sent, message) = tokio::join!(alice.send(plain.address(), "pay"), plain.recv());
+    let (sent, message) = tokio::join!(alice.send(plain.address(), "pay"), take(&plain));
     assert!(sent.is_ok() && message.unwrap().body == "pay");
 }

@@ -229,7 +229,7 @@ fn send_tells_unknown_from_not_sent() {
     let (address, file) = (never_answers.address().to_string(), lab.file("payment", "pay 100"));
     std::thread::spawn(move || {
         // The first is kept past its timeout, and the second is dropped.
-        drop([(); 2].map(|()| runtime.block_on(never_answers.recv_pending())))
+        drop([(); 2].map(|()| runtime.block_on(never_answers.recv())))
     });
     let send = |to: &str, more: &[&str]| {
         let mut command = lab.at(ALICE, &["send", to, "--timeout", "2"]);
