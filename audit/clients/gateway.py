@@ -24,6 +24,10 @@ def digest(body: bytes) -> str:
     return f"sha256:{hashlib.sha256(body).hexdigest()}"
 
 
+def log_header(listen: str) -> dict[str, str]:
+    return {"Tessa-Log": ask(listen, "GET", "/v1/log", {})[1].get("log", "")}
+
+
 def post(
     listen: str, body: bytes, headers: dict[str, str], query: list[tuple[str, str]]
 ) -> tuple[int, dict[str, Any]]:

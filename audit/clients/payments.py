@@ -33,7 +33,7 @@ class _Gateway:
         self._file = bench.folder / f"gateway-{number}.audit"
         self._state = bench.folder / f"gateway-{number}.state"
         self._start()
-        self.log = {"Tessa-Log": gateway.ask(self.listen, "GET", "/v1/log", {})[1]["log"]}
+        self.log = gateway.log_header(self.listen)
         self.keys: list[str] = []
 
     def harm(self, kinds: list[str], rng: random.Random) -> None:

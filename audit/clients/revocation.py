@@ -83,11 +83,14 @@ def _try(
         ):
             addresses = [next_line(other), next_line(host)]
             ports = [next_line(other), next_line(host)]
+            logs = [gateway.log_header(it) for it in ports]
 
             def passes(outward: bool, timeout: str) -> bool:
                 key = str(time.time())
                 query = [("to", addresses[not outward]), ("timeout", timeout)]
-                gateway.post(ports[outward], b"pay", {"Idempotency-Key": key}, query)
+                gateway.post(
+                    ports[outward], b"pay", {"Idempotency-Key": key} | logs[outward], query
+                )
                 return key in booked
 
             if not (passes(True, "5") and passes(False, "5")) or (ended := end()) is None:

@@ -16,7 +16,7 @@ paths:
       summary: Sends the body. A repeat of the key joins the first request, or gets its outcome.
       parameters:
         - {name: Idempotency-Key, in: header, required: true, schema: {$ref: "#/components/schemas/Key"}}
-        - $ref: "#/components/parameters/Log"
+        - $ref: "#/components/parameters/RequiredLog"
         - name: to
           in: query
           required: true
@@ -47,6 +47,7 @@ paths:
         "504": {$ref: "#/components/responses/Outcome", description: "`unknown`. The gateway goes on settling it."}
         "421": {$ref: "#/components/responses/Refusal", description: "`Tessa-Log` names another log."}
         "422": {$ref: "#/components/responses/Refusal", description: "The key has another receiver, type or body."}
+        "428": {$ref: "#/components/responses/Refusal", description: "`Tessa-Log` is missing."}
         "4XX": {$ref: "#/components/responses/Refusal"}
         "500": {$ref: "#/components/responses/Refusal", description: "The log has the key, and the request is too broken to compare."}
         "507": {$ref: "#/components/responses/NoRoom"}
@@ -199,8 +200,8 @@ components:
     certificate: {type: mutualTLS}
 
   parameters:
-    Log: {name: Tessa-Log, in: header, description: The id of the log that the request is for., schema: {type: string}}
-    RequiredLog: {name: Tessa-Log, in: header, required: true, description: The id of the payment's log., schema: {type: string}}
+    Log: {name: Tessa-Log, in: header, description: "The id of the log that the request is for. A log that has replaced another requires it.", schema: {type: string}}
+    RequiredLog: {name: Tessa-Log, in: header, required: true, description: "The id from /v1/log that was stored with the payment before its first POST. Never fetch a new one for a repeat.", schema: {type: string}}
     Wait: {name: wait, in: query, description: The most seconds to wait for a final outcome., schema: {type: number, minimum: 0, maximum: 60}}
 
   responses:

@@ -28,7 +28,11 @@
 - **Left.** If the notes are lost too, the start is byte for byte a first one, and a repeat with a timeout or a deadline still to come is a new payment. Only denying `not_sent` to every client that names no log would be safe then, and the manual's first `curl` is one.
   `test_nor_one_whose_repeat_has_no_deadline` is expected to fail.
 
-## Why the rest stays open
+## The end
+
+The third fix is gone again. [Every request names its log](../naming-the-log.md), so the case below no longer arises, and its test holds.
+
+## Why the rest stayed open until then
 
 A gateway with no log and no note, a repeat with no past deadline and no `Tessa-Log`, and a receiver that is down: each input equals that of a new member's first payment to a receiver that is down. The manual promises `not_sent` there. These were judged by argument only:
 

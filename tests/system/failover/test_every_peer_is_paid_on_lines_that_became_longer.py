@@ -11,7 +11,7 @@ from collections import Counter
 import pytest
 
 from harness.lab import ALICE, Network
-from harness.pages import new_key
+from harness.pages import new_payment
 from harness.process import Program
 from harness.setting import CONTROL
 from harness.timing import Later
@@ -29,7 +29,7 @@ def test_every_peer_is_paid_on_lines_that_became_longer() -> None:
 
     def pay(to):
         began, connection = time.monotonic(), http.client.HTTPConnection("127.0.0.1", 8001)
-        connection.request("POST", f"/v1/messages?to={to}", b"pay 100", new_key())
+        connection.request("POST", f"/v1/messages?to={to}", b"pay 100", new_payment("127.0.0.1:8001"))
         replies.append((began, to, json.load(connection.getresponse())["outcome"]))
 
     def pay_for(seconds):

@@ -12,7 +12,7 @@ from collections import Counter
 import pytest
 
 from harness.lab import ALICE, SOUTH, Network, avoiding
-from harness.pages import new_key
+from harness.pages import new_payment
 from harness.process import Program
 from harness.setting import CONTROL, write
 from harness.timing import Later
@@ -30,7 +30,7 @@ def test_line_that_comes_back_longer_is_used() -> None:
 
     def pay():
         began, connection = time.monotonic(), http.client.HTTPConnection("127.0.0.1", 8001)
-        connection.request("POST", f"/v1/messages?to={receiver.address}", b"pay 100", new_key())
+        connection.request("POST", f"/v1/messages?to={receiver.address}", b"pay 100", new_payment("127.0.0.1:8001"))
         reply = json.load(connection.getresponse())
         replies.append((began, reply["outcome"], reply["reason"]))
 

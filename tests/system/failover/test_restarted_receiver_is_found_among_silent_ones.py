@@ -15,7 +15,7 @@ import pytest
 
 from harness.commands import run
 from harness.lab import ALICE, BOB, Network
-from harness.pages import new_key
+from harness.pages import new_payment
 from harness.process import Program
 from harness.setting import CONTROL
 from harness.timing import Later, wait_for
@@ -39,7 +39,9 @@ def test_restarted_receiver_is_found_among_silent_ones() -> None:
 
     def pay(port):
         began, connection = time.monotonic(), http.client.HTTPConnection("127.0.0.1", 8001)
-        connection.request("POST", f"/v1/messages?to={BOB},{network.ip(BOB)}:{port}/0", b"pay 100", new_key())
+        connection.request(
+            "POST", f"/v1/messages?to={BOB},{network.ip(BOB)}:{port}/0", b"pay 100", new_payment("127.0.0.1:8001")
+        )
         replies.append((began, port, json.load(connection.getresponse())["outcome"], time.monotonic()))
 
     def keep_paying():

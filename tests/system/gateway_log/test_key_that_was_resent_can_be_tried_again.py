@@ -15,7 +15,6 @@ from harness.verdict import judge, need, say
 def post(payer, to, key, deadline, wait=0):
     with payer.connect() as connection:
         request = payer.request(to, key, deadline=deadline)
-        request = request.replace(b"\r\n", f"\r\nTessa-Log: {payer.log_id()}\r\n".encode(), 1)
         connection.sendall(request.replace(b" HTTP", b"&wait=%d HTTP" % wait, 1))
         return read_reply(connection, time.monotonic())
 

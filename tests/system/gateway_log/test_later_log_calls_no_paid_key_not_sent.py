@@ -1,19 +1,18 @@
-"""A log that does not know a paid key does not call it not sent, to a client that gives no Tessa-Log (LG-2).
+"""A log that does not know a paid key does not call it not sent (LG-2).
 
 The key is paid, and its receiver stops. The payer's log is then restored, begun anew on request, or lost with no trace.
-The client repeats its POST, and asks in the other two ways. Control: the log stays.
+The client repeats its POST and asks in the other three ways, with the id that it stored and with none.
+Control: the log stays.
 """
 
 import time
-
-import pytest
 
 from harness.applications import Application
 from harness.commands import shell
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL, WORK
 from harness.timing import sleep_until_wall
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 
 
 def check(change, *options, has_deadline=False):
@@ -24,7 +23,8 @@ def check(change, *options, has_deadline=False):
     alice.start()
     alice.warm(bob)
     deadline = time.time() + 10 if has_deadline else None
-    alice.pay(bob, "paid", timeout=20, deadline=deadline)
+    stored = alice.log_header()
+    alice.pay(bob, "paid", body=b"", timeout=20, deadline=deadline)
     for gateway in alice, bob:
         gateway.stop()
     if not CONTROL:
@@ -35,13 +35,16 @@ def check(change, *options, has_deadline=False):
         alice.stop()
         alice.command = usual
     alice.start()
-    told = [alice.post(bob, "paid", timeout=1, deadline=deadline).outcome, alice.outcome("paid", 20)]
-    told += [it["outcome"] for it in alice.ask("GET", "/v1/outcomes").body["outcomes"] if it["key"] == "paid"]
-    headers = {"Idempotency-Key": "new", "Tessa-Log": alice.log_id()}
-    new = alice.ask("POST", alice.target(bob, 1, wait="20"), headers)
+    requests = [("POST", alice.target(bob, 1, deadline)), ("DELETE", "/v1/messages/paid"), ("GET", "/v1/messages/paid")]
+    key = {"Idempotency-Key": "paid", "Content-Length": "0"}
+    bare, named = ([alice.ask(*it, key | log, names_log=False) for it in requests] for log in ({}, stored))
+    listed = alice.ask("GET", "/v1/outcomes", names_log=False).body.get("outcomes", [])
+    new = alice.ask("POST", alice.target(bob, 1, wait="20"), {"Idempotency-Key": "new"})
     need(new.status == 503, f"a client that names this log is told {new}")
-    need(len(told) == 3 and "rejected" not in told, f"the paid key is {told}")
-    judge(told != ["acknowledged" if CONTROL else "unknown"] * 3, f"the paid key is {told}")
+    told = {it.outcome for it in bare + named} | {it["outcome"] for it in listed if it["key"] == "paid"}
+    statuses = [it.status for it in bare[:2] + named]
+    is_right = told <= {None, "acknowledged"} and statuses == [428] * 2 + [200 if CONTROL else 421] * 3
+    judge(not is_right, f"the paid key is {told}, with the statuses {statuses}")
 
 
 def test_restored_log_calls_no_paid_key_not_sent() -> None:
@@ -56,6 +59,5 @@ def test_log_that_is_new_by_mistake_calls_no_earlier_key_not_sent() -> None:
     check("rm -r log alice/data/payments", has_deadline=True)
 
 
-@pytest.mark.xfail(raises=Fault, reason="LG-2: a log that was lost with no trace looks like none")
-def test_nor_one_whose_repeat_has_no_deadline() -> None:
+def test_log_that_is_new_by_mistake_calls_no_key_without_a_deadline_not_sent() -> None:
     check("rm -r log alice/data/payments")

@@ -15,10 +15,14 @@ def post(payer, to, key, seconds, **more):
 
 
 def test_outcomes_list_the_operators_not_sent() -> None:
-    """A follower with no Tessa-Log has been told `unknown`. Control: the operator says `rejected`."""
+    """The application fails on the key, which is then in doubt. Control: the operator says `rejected`."""
     start_network()
-    alice, bob, word = Gateway("alice"), Gateway("bob", Application()), "rejected" if CONTROL else "not_sent"
-    need(post(alice, bob, "k", -600).outcome == "unknown", "it should be in doubt")
+    alice, bob, word = (
+        Gateway("alice"),
+        Gateway("bob", Application(lambda _: 500)),
+        "rejected" if CONTROL else "not_sent",
+    )
+    need(post(alice, bob, "k", 5).outcome == "unknown", "it should be in doubt")
     page = alice.ask("GET", "/v1/outcomes?after=0").body
     tessa(f"gateway settle --at 127.0.0.1:{alice.port} k {word}")
     need(alice.outcome("k") == word, "it was not settled")

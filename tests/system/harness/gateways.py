@@ -9,7 +9,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Mapping
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
@@ -20,7 +20,7 @@ from uuid import uuid4
 from .applications import Application
 from .commands import run
 from .domains import Member, Network
-from .pages import fetch
+from .pages import fetch, log_header
 from .process import Process
 from .setting import PORTS, TESSA, WORK
 from .timing import wait
@@ -74,7 +74,12 @@ class Reply:
 
 
 class Gateway(Process):
-    """It keeps both its addresses and its log when it is started again."""
+    """It keeps both its addresses and its log when it is started again.
+
+    Requests about payments name the log that it has now, unless they are given another `Tessa-Log`.
+    """
+
+    _named: tuple[object, dict[str, str]] = None, {}
 
     def __init__(
         self,
@@ -111,6 +116,16 @@ class Gateway(Process):
         self.launch(*self.command, stdout=subprocess.PIPE, stderr=self.log, env=env)
         printed = self.process.stdout
         need(printed and printed.readline().strip() == self.address, "a gateway did not start")
+        if not {"--tls-cert", "--token-file"} & set(self.command):
+            # Asked now, since it may be paused when the first request is made.
+            self.log_header()
+
+    def log_header(self) -> dict[str, str]:
+        """Asked once for each process. While that cannot be done, it is the last one's."""
+        if self._named[0] is not self.process:
+            with suppress(ConnectionError):
+                self._named = self.process, log_header(("127.0.0.1", self.port))
+        return self._named[1]
 
     def target(self, to: "Receivers", timeout: float | None = None, deadline: float | None = None, **more: str) -> str:
         query = [("to", it.address) for it in (to if isinstance(to, list) else [to])] + list(more.items())
@@ -128,6 +143,8 @@ class Gateway(Process):
     ) -> bytes:
         """The bytes of a POST. `headers` stand in place of Content-Length."""
         headers = headers or [f"Content-Length: {len(body)}"]
+        if not any(it.startswith("Tessa-Log:") for it in headers):
+            headers = [f"{name}: {value}" for name, value in self.log_header().items()] + headers
         head = [f"POST {self.target(to, timeout, deadline)} HTTP/1.1", "Host: 127.0.0.1", f"Idempotency-Key: {key}"]
         return "\r\n".join(head + headers + ["", ""]).encode() + body
 
@@ -166,7 +183,9 @@ class Gateway(Process):
         """A payment under a new key that starts with "warm", which leaves a session and paths."""
         self.pay(to, f"warm-{uuid4().hex}", timeout=20)
 
-    def ask(self, method: str, path: str, headers: Mapping[str, str] = {}) -> Reply:
+    def ask(self, method: str, path: str, headers: Mapping[str, str] = {}, *, names_log: bool = True) -> Reply:
+        if names_log and path.startswith(("/v1/messages", "/v1/outcomes")):
+            headers = self.log_header() | dict(headers)
         began = time.monotonic()
         with closing(http.client.HTTPConnection("127.0.0.1", self.port, timeout=90)) as connection:
             connection.request(method, path, headers=headers)
@@ -181,7 +200,7 @@ class Gateway(Process):
 
     def void(self, key: str, wait: float = 5) -> str | None:
         """What a client does before it pays another way. Returns the outcome."""
-        return self.ask("DELETE", f"/v1/messages/{quote(key)}?wait={wait}", {"Tessa-Log": self.log_id()}).outcome
+        return self.ask("DELETE", f"/v1/messages/{quote(key)}?wait={wait}").outcome
 
     def health(self) -> tuple[int, str]:
         return fetch(("127.0.0.1", self.port), "/health", timeout=10)

@@ -11,16 +11,22 @@ from uuid import uuid4
 Address = str | tuple[str, int]
 
 
-def new_key() -> dict[str, str]:
-    """The header that makes a POST to a gateway a payment of its own."""
-    return {"Idempotency-Key": uuid4().hex}
+def log_header(address: Address, timeout: float = 10) -> dict[str, str]:
+    """The header that names a gateway's log. Release 0.3 has no log."""
+    status, text = fetch(address, "/v1/log", timeout=timeout)
+    return {"Tessa-Log": json.loads(text)["log"]} if status == 200 else {}
+
+
+def new_payment(address: Address, timeout: float = 10) -> dict[str, str]:
+    """The headers that make a POST to that gateway a payment of its own."""
+    return {"Idempotency-Key": uuid4().hex} | log_header(address, timeout)
 
 
 def fetch(address: Address, path: str, body: str | None = None, timeout: float = 2) -> tuple[int, str]:
     """The status and text of a GET, or with a body of a POST."""
     host = address if isinstance(address, str) else "%s:%d" % address
     with closing(http.client.HTTPConnection(host, timeout=timeout)) as connection:
-        method, headers = ("GET", {}) if body is None else ("POST", new_key())
+        method, headers = ("GET", {}) if body is None else ("POST", new_payment(address, timeout))
         connection.request(method, "/" + path.removeprefix("/"), body, headers)
         response = connection.getresponse()
         return response.status, response.read().decode().strip()

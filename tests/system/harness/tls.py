@@ -1,6 +1,7 @@
 """A bank's own certificate authorities, and a client and an application that speak TLS."""
 
 import http.client
+import json
 import socket
 import ssl
 from collections.abc import Sequence
@@ -107,7 +108,9 @@ class Door:
         connection = http.client.HTTPSConnection("127.0.0.1", self.alice.port, timeout=30, context=self.context(client))
         with closing(connection):
             try:
-                connection.request("POST", self.alice.target(self.bob, 20), b"pay 100", {"Idempotency-Key": key})
+                connection.request("GET", "/v1/log")
+                headers = {"Idempotency-Key": key, "Tessa-Log": json.load(connection.getresponse()).get("log", "")}
+                connection.request("POST", self.alice.target(self.bob, 20), b"pay 100", headers)
                 connection.getresponse().read()
             except (OSError, http.client.HTTPException):
                 pass

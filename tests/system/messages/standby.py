@@ -4,7 +4,7 @@ import http.client
 import time
 
 from harness.lab import ALICE, Network
-from harness.pages import new_key
+from harness.pages import new_payment
 from harness.process import Program
 from harness.setting import CONTROL, WORK
 from harness.timing import Later, wait_for
@@ -25,7 +25,7 @@ def pay_across_a_takeover(machines, device, move_address):
 
     def pay(body):
         connection = http.client.HTTPConnection("127.0.0.1", 8001)
-        connection.request("POST", f"/v1/messages?to={active.address}&timeout=10", body, new_key())
+        connection.request("POST", f"/v1/messages?to={active.address}&timeout=10", body, new_payment("127.0.0.1:8001"))
         statuses.append(connection.getresponse().status)
 
     def copies(name):

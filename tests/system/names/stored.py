@@ -11,7 +11,7 @@ from harness.verdict import need
 def submit(gateway, to, key, deadline, body=b"pay 100", **more):
     with closing(http.client.HTTPConnection("127.0.0.1", gateway.port, timeout=90)) as connection:
         target = gateway.target(to, deadline=deadline, **{"wait": "0"} | more)
-        connection.request("POST", target, body, {"Idempotency-Key": key})
+        connection.request("POST", target, body, {"Idempotency-Key": key} | gateway.log_header())
         response = connection.getresponse()
         return Reply(response.status, json.load(response), 0)
 

@@ -19,6 +19,7 @@ public class Pay {
     var c = (java.net.HttpURLConnection) java.net.URI.create(a[0]).toURL().openConnection(java.net.Proxy.NO_PROXY);
     c.setDoOutput(true);
     c.setRequestProperty("Idempotency-Key", "payment");
+    c.setRequestProperty("Tessa-Log", a[1]);
     c.getOutputStream().write("pay 100".getBytes());
     System.out.println(c.getResponseCode());
   }
@@ -41,6 +42,6 @@ def test_silent_repeat_is_not_told_not_sent() -> None:
     relay(port, alice.connect, loses)
     Path("Pay.java").write_text(CLIENT)
     url = f"http://127.0.0.1:{port}{alice.target(bob)}"
-    status = subprocess.run(["java", "Pay.java", url], capture_output=True, text=True).stdout.strip()
+    status = subprocess.run(["java", "Pay.java", url, alice.log_id()], capture_output=True, text=True).stdout.strip()
     need(application.got("payment") and status, "the payment was not made")
     judge(status not in ("200", "504"), f"the application has the payment, and the payer's one call returned {status}")

@@ -27,6 +27,7 @@ def test_silent_repeat_pays_once() -> None:
     relay(port, alice.connect, loses)
     options = [] if CONTROL else ["--user-agent", "treasury/1.0"]
     post = [*options, "-s", "--noproxy", "*", "-m", "20", "-o", "/dev/null", "-w", "%{http_code} ", "-d", "pay 100"]
+    post += ["-H", f"Tessa-Log: {alice.log_id()}"]
     post.append(f"http://127.0.0.1:{port}{alice.target(bob)}")
     command = ["curl", "-H", "Idempotency-Key: first", *post, "--next", "-H", "Idempotency-Key: second", *post]
     statuses = subprocess.run(command, capture_output=True, text=True).stdout.split()

@@ -18,6 +18,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 from harness.lab import ALICE, ALLOW_ALL, BOB, NORTH, SOUTH, Network, avoiding
+from harness.pages import log_header
 from harness.segments import isd_as_number
 from harness.setting import CONTROL, TESSA, WORK, write
 from harness.verdict import fault, held, on_exception, unsure
@@ -122,9 +123,15 @@ class Gateway(Host):
     def __init__(self, name, member, policy=ALLOW_ALL):
         self.listen, self.inbox, self.policy = next(PORTS), next(PORTS), write(f"{name}.yaml", policy)
         self.audit, self.pool, self.talks = RECORD / f"{name}.audit", [], set()
+        self.log = None
         options = ["--listen", f"127.0.0.1:{self.listen}", "--deliver-to", f"http://127.0.0.1:{self.inbox}/"]
         options += ["--state", RECORD / f"{name}.state"]
         super().__init__(name, member, "gateway", *options, "--audit", self.audit, "--policy", self.policy)
+
+    async def start(self):
+        await super().start()
+        if self.log is None:
+            self.log = (await asyncio.to_thread(log_header, ("127.0.0.1", self.listen)))["Tessa-Log"]
 
     async def open_application(self):
         self.application = await asyncio.start_server(self.converse, "127.0.0.1", self.inbox, backlog=2048)
@@ -163,7 +170,7 @@ class Gateway(Host):
         query = [("to", it) for it in to] + [("timeout", timeout), ("protected", pick.random() < 0.2)]
         head = (
             f"POST /v1/messages?{urlencode(query)} HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: x/{number}\r\n"
-            f"Idempotency-Key: {number}-{manner}\r\nContent-Length: {len(body)}\r\n\r\n"
+            f"Tessa-Log: {self.log}\r\nIdempotency-Key: {number}-{manner}\r\nContent-Length: {len(body)}\r\n\r\n"
         )
         while self.pool and (self.pool[-1][0].at_eof() or self.pool[-1][1].is_closing()):
             self.pool.pop()[1].close()

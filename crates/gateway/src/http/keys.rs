@@ -11,7 +11,7 @@ use tessa_endpoint::Address;
 use super::label::Label;
 use super::reply::{Refusal, Reply, Told, json};
 use super::seats::Doing;
-use super::server::{Call, TESSA_LOG};
+use super::server::Call;
 use crate::settle::{Key, NoOutcome, Record, Ruling};
 
 /// How long a DELETE waits unless it says otherwise: as long as a POST is offered.
@@ -41,7 +41,6 @@ pub(super) async fn with_answer(
 }
 
 pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
-    require_log(call)?;
     let (key, query) = (key_in(key)?, call.query(&["to", "deadline", "wait"])?);
     let (gateway, wait) = (call.gateway, query.wait.unwrap_or(DELETE_WAIT));
     call.seat.set(Doing::Busy(query.to.first().map(|to| to.isd_as)), call.began);
@@ -65,7 +64,6 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
 
 /// The operator's word on a key that is unknown.
 pub(super) async fn put(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
-    require_log(call)?;
     let (key, query) = (key_in(key)?, call.query(&["outcome", "from", "deadline"])?);
     let why = "outcome is missing; give acknowledged, rejected or not_sent";
     let state = query.outcome.ok_or_else(|| Refusal::bad(why))?;
@@ -100,13 +98,6 @@ async fn check_no_quoted_twin(call: &Call<'_>, key: &Key) -> Result<(), Refusal>
     }
 }
 
-/// Another log would record a void of a key that it has never seen, and say "not sent".
-pub(super) fn require_log(call: &Call) -> Result<(), Refusal> {
-    let why =
-        "the header Tessa-Log is missing; give the id of the log that the payment was sent to";
-    call.head.headers.contains_key(TESSA_LOG).then_some(()).ok_or_else(|| Refusal::bad(why))
-}
-
 /// The key in a path, which must be one that a header could have given.
 pub(super) fn key_in(escaped: &str) -> Result<Key, Refusal> {
     let value = HeaderValue::from_bytes(&percent_decode_str(escaped).collect::<Vec<_>>());
@@ -118,5 +109,5 @@ pub(super) fn key_in(escaped: &str) -> Result<Key, Refusal> {
 }
 
 pub(super) fn tell(call: &Call, record: &Record) -> Reply {
-    json(StatusCode::OK, &Told::of(&call.vouched(record), call.gateway.options.log.id()))
+    json(StatusCode::OK, &Told::of(record, call.gateway.options.log.id()))
 }

@@ -44,7 +44,6 @@ pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
         (found, next) = spawn_blocking(move || read(&its, next)).await.map_err(unreadable)??;
         let is_over = next >= end && until.has_passed();
         if !found.is_empty() || is_over || call.seat.must_leave() {
-            let found = Vec::from_iter(found.iter().map(|(n, record)| (*n, call.vouched(record))));
             let outcomes = found.iter().map(|(n, record)| Told::of(record, log.id()).numbered(*n));
             let page = Page { log: log.id(), outcomes: outcomes.collect(), next };
             return Ok(json(StatusCode::OK, &page));

@@ -98,7 +98,6 @@ async fn read_head(call: &Call<'_>) -> Result<(Query, Label, Key, Wishes), Refus
 }
 
 fn tell(call: &Call, record: &Record, wait: Option<Duration>) -> Result<Reply, Refusal> {
-    let record = &*call.vouched(record);
     let status = match record.state.outcome() {
         _ if record.state == State::Conflict => return Err(NoOutcome::Conflict.into()),
         Outcome::Acknowledged => StatusCode::OK,

@@ -4,7 +4,7 @@ use hyper::StatusCode;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::keys::{key_in, require_log, tell};
+use super::keys::{key_in, tell};
 use super::reply::{Refusal, Reply, json};
 use super::server::Call;
 use crate::settle::{NoOutcome, SETTLE_WAIT};
@@ -13,7 +13,6 @@ use crate::settle::{NoOutcome, SETTLE_WAIT};
 const BATCH: usize = 1024;
 
 pub(super) async fn all(call: &Call<'_>) -> Result<Reply, Refusal> {
-    require_log(call)?;
     call.query(&[])?;
     let (book, log) = (call.gateway.book.clone(), &call.gateway.options.log);
     let held = spawn_blocking(move || book.held()).await.unwrap_or_else(|it| Err(it.to_string()));
@@ -27,7 +26,6 @@ pub(super) async fn all(call: &Call<'_>) -> Result<Reply, Refusal> {
 }
 
 pub(super) async fn one(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
-    require_log(call)?;
     call.query(&[])?;
     Ok(tell(call, &*call.gateway.resend(key_in(key)?).await?))
 }

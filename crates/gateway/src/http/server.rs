@@ -1,6 +1,5 @@
 //! The way of each request.
 
-use std::borrow::Cow;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,7 +21,6 @@ use super::request::{BODY_TIMEOUT, Room};
 use super::seats::{Doing, Seat};
 use super::tls::Caller;
 use super::{Gateway, guard, keys, outcomes, post, resend};
-use crate::settle::Record;
 
 pub(super) const TESSA_LOG: HeaderName = HeaderName::from_static("tessa-log");
 
@@ -109,6 +107,13 @@ async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
         return Ok(typed(status, kind, text.into()));
     }
     let key = path.strip_prefix("/v1/messages/");
+    // A GET changes nothing, so it may leave its log unnamed for as long as there has been only one.
+    let tells_outcomes = key.is_some() || path == "/v1/outcomes";
+    if [Method::POST, Method::DELETE, Method::PUT].contains(method)
+        || tells_outcomes && call.gateway.options.log.has_predecessor()
+    {
+        call.require_log()?;
+    }
     if let (Some(key), &Method::DELETE) = (key, method) {
         return Box::pin(keys::delete(call, key)).await;
     }
@@ -158,7 +163,18 @@ impl Call<'_> {
         Query::parse(self.query_text(), names).map_err(Refusal::bad)
     }
 
-    /// Refuses a request that is meant for another log.
+    /// Only the client knows which log its payment began at. Any other would take a repeat for a new payment.
+    fn require_log(&self) -> Result<(), Refusal> {
+        if self.head.headers.contains_key(TESSA_LOG) {
+            return Ok(());
+        }
+        let why = "the header Tessa-Log is missing; get the id from GET /v1/log, and store it with the payment \
+             before its first POST. Give that id in every request for the payment, and never fetch a new one \
+             for a repeat. This refusal says nothing of earlier requests with this key";
+        Err(Refusal::new(StatusCode::PRECONDITION_REQUIRED, why))
+    }
+
+    /// Refuses a request that is meant for another log. Nothing else compares ids.
     pub fn check_log(&self) -> Result<(), Refusal> {
         let log = self.gateway.options.log.id();
         let mut named = self.head.headers.get_all(TESSA_LOG).iter();
@@ -168,14 +184,6 @@ impl Call<'_> {
         let why =
             "Tessa-Log names another log than this gateway's, which knows nothing of its keys";
         Err(Refusal::new(StatusCode::MISDIRECTED_REQUEST, why))
-    }
-
-    /// As much of a `record` as is sure to be true for this client.
-    pub fn vouched<'r>(&self, record: &'r Record) -> Cow<'r, Record> {
-        match self.head.headers.contains_key(TESSA_LOG) {
-            true => Cow::Borrowed(record),
-            false => self.gateway.book.for_any_log(record),
-        }
     }
 
     /// Asks with `wait`, and again with none if the connection has to end meanwhile.

@@ -198,7 +198,6 @@ pub enum LogError {
 struct Shared {
     disk: Arc<dyn Disk>,
     id: LogId,
-    since: SystemTime,
     has_predecessor: bool,
     secret: [u8; 16],
     inherited: Seq,
@@ -260,7 +259,6 @@ impl Log {
         let shared = Arc::new(Shared {
             disk: Arc::new(disk),
             id: head.id,
-            since: entry::time(head.since),
             has_predecessor: head.has_predecessor(),
             secret: head.secret,
             inherited: head.inherited,
@@ -281,11 +279,6 @@ impl Log {
 
     pub fn id(&self) -> LogId {
         self.0.id
-    }
-
-    /// Since when it has had that id.
-    pub fn since(&self) -> SystemTime {
-        self.0.since
     }
 
     /// Whether it is known to have taken another log's place, whose clients may go on to ask here.

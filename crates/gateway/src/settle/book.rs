@@ -1,6 +1,5 @@
 //! The log, in the terms of records.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -10,7 +9,7 @@ use tessa_endpoint::IsdAs;
 use tessa_endpoint::courier::{Answer, Missing};
 
 use super::{
-    Arbiter, EVERY_TRY, Id, Key, MAX_OFFERING, NoOutcome, Record, State, deadline_at, system_time,
+    Arbiter, EVERY_TRY, Id, Key, MAX_OFFERING, NoOutcome, Record, deadline_at, system_time,
 };
 use crate::log::{self, Entry, Log, Seq, Stage};
 
@@ -151,24 +150,6 @@ impl Book {
         };
         let horizon = self.horizon(key).min(last.map_or(Wall::NEVER, |it| it.marks.horizon));
         if deadline.max(Wall(1)) <= horizon { Err(NoOutcome::Forgotten) } else { Ok(()) }
-    }
-
-    /// Whether a sent key is "not sent" for this log alone, since an earlier one may have had it. The operator's
-    /// word is for all.
-    pub(super) fn is_void_only_here(&self, record: &Record) -> bool {
-        let was_over = system_time(record.deadline) < self.0.since().min(system_time(record.time));
-        let is_own_void = record.state == State::Void && record.marks.settled < record.deadline;
-        is_own_void && (self.0.has_predecessor() || was_over)
-    }
-
-    /// A sent key's `record`, for a client that has not said which log it began the payment with.
-    pub fn for_any_log<'a>(&self, record: &'a Record) -> Cow<'a, Record> {
-        if !self.is_void_only_here(record) {
-            return Cow::Borrowed(record);
-        }
-        let reason = "this log has not sent it, but an earlier one may have; ask with Tessa-Log, and \
-             give the id that the log had when the payment was first made";
-        Cow::Owned(Record { state: State::Bound, reason: Some(reason.into()), ..record.clone() })
     }
 
     /// The keys of the stored messages that wait for the operator, oldest first.

@@ -17,7 +17,7 @@ use hyper::{Request, Response, Uri};
 use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::setup::PAYER;
 
@@ -38,10 +38,19 @@ fn answer(number: u64, len: usize) -> String {
     text
 }
 
+async fn log_id(connection: &mut SendRequest<Full<Bytes>>) -> Result<String> {
+    let request = Request::get("/v1/log").header("host", "localhost").body(Full::default())?;
+    connection.ready().await?;
+    let reply = connection.send_request(request).await?.collect().await?.to_bytes();
+    let mut reply: serde_json::Value = serde_json::from_slice(&reply)?;
+    Ok(serde_json::from_value(reply["log"].take())?)
+}
+
 pub struct Client {
     answer_bytes: usize,
     gateway: SocketAddr,
     target: Uri,
+    log: OnceCell<String>,
     idle: Mutex<Vec<SendRequest<Full<Bytes>>>>,
     turns: Semaphore,
 }
@@ -53,6 +62,7 @@ impl Client {
             answer_bytes,
             gateway,
             target,
+            log: OnceCell::new(),
             idle: Mutex::default(),
             turns: Semaphore::new(connections),
         }
@@ -81,7 +91,9 @@ impl Client {
                 connection
             }
         };
+        let log = self.log.get_or_try_init(|| log_id(&mut connection)).await?;
         let request = Request::post(target)
+            .header("tessa-log", log)
             .header("host", "localhost")
             .header("content-type", "application/xml")
             .header("idempotency-key", number)

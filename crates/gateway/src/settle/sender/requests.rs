@@ -145,16 +145,6 @@ impl<W> Sender<W> {
         self.find(key, now)?;
         let payment = self.payments.get_mut(key).ok_or(NoOutcome::NoRecord)?;
         match &payment.attempt {
-            _ if self.shared.book.is_void_only_here(&payment.record) => {
-                payment.record.is_meant_by(ruling)?;
-                self.shared.put(payment, Stage::Ended, |record| {
-                    (record.state, record.reason) = (ruling.state, Some(BY_OPERATOR.to_owned()));
-                    if !ruling.state.is_verdict() {
-                        record.marks.settled = record.deadline;
-                    }
-                });
-                Ok(())
-            }
             _ if !payment.is_open() => payment.record.repeats(ruling.state),
             Some(attempt) if !attempt.is_offering() => {
                 payment.record.is_meant_by(ruling)?;

@@ -248,23 +248,6 @@ fn a_resent_message_passes_far_rounds_but_no_delete() {
     }
 }
 
-#[test]
-fn the_operator_settles_a_key_that_only_an_earlier_log_may_have_sent() {
-    for state in [State::Void, State::Acknowledged] {
-        let (mut world, key) = (World::calm_with_ledger(false), Key::sent("0"));
-        let backup = world.back_up_stored(0);
-        world.restore_sender(backup);
-        world.store(0..1, SECOND, false);
-        world.run_for(10 * SECOND);
-        let book = Book(world.senders[0].process.as_ref().unwrap().log.clone());
-        let told = |world: &World| book.for_any_log(&world.record((0, 0)).unwrap()).state;
-        assert_eq!((world.count(0..1, State::Void), told(&world)), (1, State::Bound));
-        let (who, ruling) = (((0, 0), Asked::Get), Ruling { state, deadline: None });
-        world.send(0, |sender, now| sender.settle(who, &key, ruling, now));
-        assert_eq!(told(&world), state);
-    }
-}
-
 /// The original runs on amid faults after its backup, and so does the copy. Returns how many the copy has sent.
 fn trial(seed: u64) -> Result<usize, String> {
     let mut world = World::new(seed, seed.is_multiple_of(2), 100 * QUIET);

@@ -55,10 +55,11 @@ fn a_2xx_counts_only_once_the_application_has_the_whole_body() {
 fn nothing_that_a_client_sends_later_moves_its_deadline_in_a_stalled_gateway() {
     let (lab, application) = (Lab::up(SMALL), Application::willing());
     let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
+    let log = alice.log_header();
     let connect = || TcpStream::connect(alice.listen).unwrap();
     let kept = [(); 3].map(|()| connect());
     for socket in &kept {
-        begin_post(socket, &to, 0);
+        begin_post(socket, &log, &to, 0);
         assert_eq!(status_from(socket), 200);
     }
     alice.process.signal(Signal::SIGSTOP);
@@ -66,7 +67,7 @@ fn nothing_that_a_client_sends_later_moves_its_deadline_in_a_stalled_gateway() {
     let (query, new) = (format!("{to}&deadline={}", after(3.0)), [(); 2].map(|()| connect()));
     let (hanging_up, slow) = ([&kept[0], &new[0]], [&kept[1], &new[1]]);
     for mut socket in hanging_up.into_iter().chain(slow) {
-        begin_post(socket, &query, 4);
+        begin_post(socket, &log, &query, 4);
         socket.write_all(b"la").unwrap();
     }
     hanging_up.into_iter().for_each(|mut socket| socket.write_all(b"te").unwrap());
@@ -74,7 +75,7 @@ fn nothing_that_a_client_sends_later_moves_its_deadline_in_a_stalled_gateway() {
     hanging_up.iter().for_each(|socket| socket.shutdown(Shutdown::Write).unwrap());
     slow.into_iter().for_each(|mut socket| socket.write_all(b"te").unwrap());
     let timely = [&kept[2], &connect()];
-    timely.iter().for_each(|socket| begin_post(socket, &format!("{to}&timeout=3"), 0));
+    timely.iter().for_each(|socket| begin_post(socket, &log, &format!("{to}&timeout=3"), 0));
     alice.process.signal(Signal::SIGCONT);
     assert_eq!(
         [hanging_up, slow, timely].map(|it| it.map(status_from)),
@@ -87,17 +88,18 @@ fn nothing_that_a_client_sends_later_moves_its_deadline_in_a_stalled_gateway() {
 fn a_request_on_a_kept_connection_has_its_whole_timeout() {
     let (lab, (application, hold)) = (Lab::up(SMALL), holding());
     let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
+    let log = alice.log_header();
     let mut socket = &TcpStream::connect(alice.listen).unwrap();
     // After a slow reply, and after an idle time, and each in two segments.
     let held = hold.write();
-    begin_post(socket, &format!("{to}&timeout=20"), 4);
+    begin_post(socket, &log, &format!("{to}&timeout=20"), 4);
     socket.write_all(b"hold").unwrap();
     thread::sleep(Duration::from_secs(3));
     drop(held);
     for idle in [0, 3] {
         assert_eq!(status_from(socket), 200);
         thread::sleep(Duration::from_secs(idle));
-        begin_post(socket, &format!("{to}&timeout=2"), 4);
+        begin_post(socket, &log, &format!("{to}&timeout=2"), 4);
         socket.write_all(b"next").unwrap();
     }
     assert_eq!(status_from(socket), 200);
@@ -107,10 +109,17 @@ fn a_request_on_a_kept_connection_has_its_whole_timeout() {
 fn a_request_that_waits_behind_a_slow_one_is_not_sent_once_it_is_voided_or_past_its_deadline() {
     let (lab, (application, hold)) = (Lab::up(SMALL), holding());
     let ((_bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
+    let log = alice.log_header();
     let (mut socket, held) = (&TcpStream::connect(alice.listen).unwrap(), hold.write());
     let soon = format!("&deadline={}", after(1.0));
     for (key, more) in [("hold", "&timeout=20"), ("late", &soon), ("void", ""), ("next", "")] {
-        begin_post_with(socket, &format!("{to}{more}"), &format!("Idempotency-Key: {key}"), 4);
+        begin_post_with(
+            socket,
+            &log,
+            &format!("{to}{more}"),
+            &format!("Idempotency-Key: {key}"),
+            4,
+        );
         socket.write_all(key.as_bytes()).unwrap();
     }
     socket.shutdown(Shutdown::Write).unwrap();
@@ -159,9 +168,10 @@ fn a_message_that_is_offered_again_is_not_posted_once_its_sender_is_revoked() {
     revoked_while_it_waits(|host, bob| {
         let mut stolen = tessa(&["gateway", "--listen", "127.0.0.1:0", "--net"]);
         let stolen = Gateway::of(stolen.arg(host).background());
+        let log = stolen.log_header();
         let sockets = [(); WAITING].map(|()| TcpStream::connect(stolen.listen).unwrap());
         for mut socket in &sockets {
-            begin_post(socket, &format!("to={}&timeout=60", bob.address), 4);
+            begin_post(socket, &log, &format!("to={}&timeout=60", bob.address), 4);
             socket.write_all(b"hold").unwrap();
         }
         (stolen, sockets)

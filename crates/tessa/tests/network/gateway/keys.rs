@@ -11,7 +11,7 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use super::{EVERY_TRY, after, bob, fixed_socket, holding};
-use crate::harness::http::{Application, Gateway};
+use crate::harness::http::{Application, Gateway, exchange};
 use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, own_address, skipped, tessa};
 
 /// An application that does not take a message until the flag is set.
@@ -30,19 +30,22 @@ fn the_documented_curl_command_pays_once_however_often_it_is_run() {
     let (lab, application) = (Lab::up(SMALL), Application::willing());
     let ((bob, _), listen) = (bob(&lab, &application, &[]), format!("{}:8001", own_address(68)));
     let command = r#"curl --data-binary @examples/payment-0001.xml -H 'Content-Type: application/xml' \
-     -H 'Idempotency-Key: payment-0001' "http://127.0.0.1:8001/v1/messages?to=$ADDRESS""#;
+     -H 'Idempotency-Key: payment-0001' -H "Tessa-Log: $LOG" "http://127.0.0.1:8001/v1/messages?to=$ADDRESS""#;
     let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
     assert!(
         std::fs::read_to_string(format!("{root}/docs/reference/gateway.md"))
             .unwrap()
             .contains(command)
     );
+    let mut log = None;
     for _crash in 0..2 {
-        let _alice = Gateway::start(&lab, ALICE, &["--listen", &listen]);
+        let alice = Gateway::start(&lab, ALICE, &["--listen", &listen]);
+        let log = log.get_or_insert_with(|| alice.log_header().replace("Tessa-Log: ", ""));
         for _repeat in 0..2 {
             let mut shell = Command::new("sh");
             shell.args(["-c", &command.replace("127.0.0.1:8001", &listen)]).current_dir(root);
-            let said = shell.env("ADDRESS", &bob.address).env("no_proxy", "*").succeeds();
+            let said =
+                shell.env("LOG", &log).env("ADDRESS", &bob.address).env("no_proxy", "*").succeeds();
             let reply: Value = serde_json::from_str(&said).unwrap();
             assert_eq!([&reply["outcome"], &reply["to"]], ["acknowledged", &bob.address]);
         }
@@ -82,6 +85,13 @@ fn a_repeat_joins_the_first_request_and_no_refusal_hides_its_outcome() {
         assert_eq!((status, reply.get("outcome")), (expected, None), "{reply}");
         assert_eq!(format!("Tessa-Log: {}", reply["log"].as_str().unwrap()), alice.log_header());
     }
+    for request in [&*format!("POST /v1/messages?{to}"), "DELETE /v1/messages/never"] {
+        let headers = ["Idempotency-Key: never", "Content-Length: 0"];
+        let reply = exchange(alice.listen, request, &headers, b"").unwrap();
+        assert_eq!(reply.status(), 428, "{request}");
+        assert!(String::from_utf8(reply.body).unwrap().contains("never fetch a new one"));
+    }
+    assert_eq!(exchange(alice.listen, "GET /v1/messages/hold", &[], b"").unwrap().status(), 200);
     assert_eq!(alice.json("GET /v1/messages/hold", &[&other_log]).0, 421);
     assert_eq!(alice.json("GET /v1/messages/never", &[]).0, 404);
     assert_eq!(application.texts(), ["hold"]);

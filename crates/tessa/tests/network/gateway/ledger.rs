@@ -119,7 +119,7 @@ fn a_delete_for_a_lost_log_asks_the_ledger() {
     assert_eq!(delete("paid", &to, &log), (200, json!("acknowledged")));
     assert_eq!(delete("unpaid", &to, &log), (200, json!("not_sent")));
     assert_eq!(application.requests().pop().unwrap().headers["tessa-deadline"], EVERY_TRY);
-    for (query, header, status) in [("", &*log, 421), (&plain_to, &log, 421), (&to, "A: b", 400)] {
+    for (query, header, status) in [("", &*log, 421), (&plain_to, &log, 421), (&to, "A: b", 428)] {
         assert_eq!(delete("paid", query, header), (status, json!(null)), "{query} {header}");
     }
     assert_eq!(alice.json("GET /v1/messages/paid", &[]).0, 404);

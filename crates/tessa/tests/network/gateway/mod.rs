@@ -59,14 +59,15 @@ fn after(seconds: f64) -> String {
     humantime::format_rfc3339_millis(time).to_string()
 }
 
-/// Writes the head of a POST, under a new key.
-fn begin_post(socket: &TcpStream, query: &str, len: usize) {
-    begin_post_with(socket, query, &new_key(), len);
+/// Writes the head of a POST, under a new key. `log` is the header that names it.
+fn begin_post(socket: &TcpStream, log: &str, query: &str, len: usize) {
+    begin_post_with(socket, log, query, &new_key(), len);
 }
 
-fn begin_post_with(mut socket: &TcpStream, query: &str, header: &str, len: usize) {
-    let head =
-        format!("POST /v1/messages?{query} HTTP/1.1\r\n{header}\r\nContent-Length: {len}\r\n\r\n");
+fn begin_post_with(mut socket: &TcpStream, log: &str, query: &str, key: &str, len: usize) {
+    let head = format!(
+        "POST /v1/messages?{query} HTTP/1.1\r\n{log}\r\n{key}\r\nContent-Length: {len}\r\n\r\n"
+    );
     socket.set_nodelay(true).and_then(|()| socket.write_all(head.as_bytes())).unwrap();
 }
 

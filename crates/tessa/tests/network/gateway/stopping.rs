@@ -37,10 +37,11 @@ fn a_connection_that_was_made_gets_its_outcome_however_slow_its_request() {
     let lab = Lab::up(SMALL);
     let mut alice = Gateway::start(&lab, ALICE, &[]);
     let to = format!("to={}", Gateway::start(&lab, BOB, &[]).address);
+    let log = alice.log_header();
     let mut socket = &TcpStream::connect(alice.listen).unwrap();
     alice.process.signal(Signal::SIGTERM);
     thread::sleep(Duration::from_secs(1));
-    begin_post(socket, &to, 40 << 16);
+    begin_post(socket, &log, &to, 40 << 16);
     for _ in 0..40 {
         socket.write_all(&[b'x'; 1 << 16]).unwrap();
         thread::sleep(Duration::from_millis(100));
@@ -54,6 +55,7 @@ fn a_client_that_connects_during_a_stop_is_answered_or_refused() {
     let (lab, listen) = (Lab::up(SMALL), format!("{}:8001", own_address(65)));
     for _restart in 0..5 {
         let alice = Gateway::start(&lab, ALICE, &["--listen", &listen]);
+        alice.log_header();
         let client = || {
             std::iter::repeat_with(|| alice.try_post("to=nobody", &[], b"pay"))
                 .find_map(Result::err)
@@ -72,6 +74,7 @@ fn a_client_that_connects_during_a_stop_is_answered_or_refused() {
 fn a_stop_waits_for_a_handshake_that_has_lost_a_packet() {
     let lab = Lab::up(SMALL);
     let alice = Gateway::start(&lab, ALICE, &[]);
+    let log = alice.log_header();
     let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None).unwrap();
     // The gateway's answer is dropped, and its kernel repeats that after a second.
     socket.attach_filter(&[SockFilter::new((BPF_RET | BPF_K) as u16, 0, 0, 0)]).unwrap();
@@ -80,6 +83,6 @@ fn a_stop_waits_for_a_handshake_that_has_lost_a_packet() {
     alice.process.signal(Signal::SIGTERM);
     socket.set_nonblocking(false).unwrap();
     let socket = TcpStream::from(socket);
-    begin_post(&socket, "to=1-1,127.0.0.1:1/0", 0);
+    begin_post(&socket, &log, "to=1-1,127.0.0.1:1/0", 0);
     assert_eq!(status_from(&socket), 507);
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
@@ -19,6 +19,7 @@ pub struct Gateway {
     pub address: String,
     pub listen: SocketAddr,
     pub process: Background,
+    log_header: OnceLock<String>,
 }
 
 /// A request or a reply.
@@ -56,7 +57,8 @@ impl Gateway {
 
     /// Waits until a gateway that has just been started says where it is.
     pub fn of(mut process: Background) -> Gateway {
-        Gateway { address: process.line(), listen: process.line().parse().unwrap(), process }
+        let (address, listen) = (process.line(), process.line().parse().unwrap());
+        Gateway { address, listen, process, log_header: OnceLock::new() }
     }
 
     /// Sends a message, under a new key unless `headers` give one. Returns the reply's status and JSON.
@@ -90,7 +92,19 @@ impl Gateway {
 
     /// The header that names its log.
     pub fn log_header(&self) -> String {
-        format!("Tessa-Log: {}", self.json("GET /v1/log", &[]).1["log"].as_str().unwrap())
+        self.ask_for_log(&[]).unwrap().expect("the gateway names its log").to_owned()
+    }
+
+    /// Asks only once. None if a client with these `headers` is not admitted.
+    fn ask_for_log(&self, headers: &[&str]) -> io::Result<Option<&str>> {
+        if self.log_header.get().is_none() {
+            let tokens = headers.iter().copied().filter(|it| it.starts_with("Authorization:"));
+            let reply = exchange(self.listen, "GET /v1/log", &Vec::from_iter(tokens), b"")?;
+            if let Some(header) = reply.log_header() {
+                self.log_header.get_or_init(|| header);
+            }
+        }
+        Ok(self.log_header.get().map(String::as_str))
     }
 
     /// The outcome of `key`, once it is final or after `wait` seconds.
@@ -105,8 +119,17 @@ impl Gateway {
         outcome_in(self.json(&format!("DELETE /v1/messages/{key}"), &[&self.log_header()]))
     }
 
+    /// A request about payments names this gateway's log, unless `headers` name one.
     pub fn ask(&self, request: &str, headers: &[&str], body: &[u8]) -> io::Result<(u16, String)> {
-        let reply = exchange(self.listen, request, headers, body)?;
+        let mut headers = headers.to_vec();
+        if ["POST ", "GET /v1/messages/", "GET /v1/outcomes"]
+            .iter()
+            .any(|it| request.starts_with(it))
+            && !headers.iter().any(|it| it.starts_with("Tessa-Log:"))
+        {
+            headers.extend(self.ask_for_log(&headers)?);
+        }
+        let reply = exchange(self.listen, request, &headers, body)?;
         Ok((reply.status(), String::from_utf8(reply.body).unwrap()))
     }
 
@@ -153,6 +176,12 @@ impl Http {
     /// Of a reply.
     pub fn status(&self) -> u16 {
         self.first_line[9..12].parse().unwrap()
+    }
+
+    /// The header that names the log in a gateway's reply.
+    pub fn log_header(&self) -> Option<String> {
+        let reply: Value = serde_json::from_slice(&self.body).ok()?;
+        Some(format!("Tessa-Log: {}", reply["log"].as_str()?))
     }
 
     pub fn read(socket: &mut impl BufRead) -> io::Result<Http> {

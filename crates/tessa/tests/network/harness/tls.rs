@@ -24,7 +24,7 @@ use super::http::{Http, new_key};
 pub struct Authority(CertifiedIssuer<'static, KeyPair>);
 
 /// One connection to a gateway.
-pub struct Client(BufReader<StreamOwned<ClientConnection, TcpStream>>);
+pub struct Client(BufReader<StreamOwned<ClientConnection, TcpStream>>, Option<String>);
 
 /// An application that wants a certificate, and acknowledges everything.
 pub struct Application {
@@ -111,14 +111,19 @@ impl Client {
             None => builder.with_no_client_auth(),
         };
         let tls = ClientConnection::new(Arc::new(config), gateway.ip().into()).unwrap();
-        Client(BufReader::new(StreamOwned::new(tls, TcpStream::connect(gateway).unwrap())))
+        Client(BufReader::new(StreamOwned::new(tls, TcpStream::connect(gateway).unwrap())), None)
     }
 
-    /// The status of a payment's reply.
+    /// The status of a payment's reply, or of the refusal to name the log.
     pub fn pay(&mut self, host: &str, query: &str, body: &[u8]) -> io::Result<u16> {
-        let (key, len) = (new_key(), body.len());
+        if self.1.is_none() {
+            let reply = self.ask(&format!("GET /v1/log HTTP/1.1\r\nHost: {host}"), b"")?;
+            let Some(log) = reply.log_header() else { return Ok(reply.status()) };
+            self.1 = Some(log);
+        }
+        let (log, key, len) = (self.1.as_ref().unwrap(), new_key(), body.len());
         let head = format!(
-            "POST /v1/messages?{query} HTTP/1.1\r\nHost: {host}\r\n{key}\r\nContent-Length: {len}"
+            "POST /v1/messages?{query} HTTP/1.1\r\nHost: {host}\r\n{log}\r\n{key}\r\nContent-Length: {len}"
         );
         Ok(self.ask(&head, body)?.status())
     }
