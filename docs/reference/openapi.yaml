@@ -95,36 +95,17 @@ paths:
         "4XX": {$ref: "#/components/responses/Refusal"}
         "507": {$ref: "#/components/responses/NoRoom"}
 
-  /v1/resend:
-    put:
-      operationId: releaseHeld
-      summary: The operator lets a copied log send each stored message that its receiver's ledger lacks.
-      parameters:
-        - $ref: "#/components/parameters/RequiredLog"
-      responses:
-        "200":
-          description: So many are released.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [log, released]
-                properties:
-                  log: {type: string}
-                  released: {type: integer}
-        "4XX": {$ref: "#/components/responses/Refusal"}
-        "507": {$ref: "#/components/responses/NoRoom"}
-
   /v1/resend/{key}:
     put:
       operationId: resendHeld
-      summary: The operator has it send one, without asking its receiver first.
+      summary: The operator has a copied log send a stored message, once its receiver's ledger has said that it lacks the key.
       parameters:
         - {name: key, in: path, required: true, schema: {type: string}}
         - $ref: "#/components/parameters/RequiredLog"
+        - {name: force, in: query, description: Sends it without asking., schema: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
-        "409": {$ref: "#/components/responses/Refusal", description: The key is no stored message that is held.}
+        "409": {$ref: "#/components/responses/Refusal", description: "It stays held, or is no stored message that is held."}
         "4XX": {$ref: "#/components/responses/Refusal"}
         "507": {$ref: "#/components/responses/NoRoom"}
 

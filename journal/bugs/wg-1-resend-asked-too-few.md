@@ -29,3 +29,13 @@ Take two histories with one backup. In the first nothing follows it. In the seco
 | Send in neither | `gateway resend` would send nothing, and leave only `resend KEY`, which asks nobody |
 | Let no repeat add a site with other books | 4f7809c1's manual promises that, as the way past a lost site |
 | Leave a trace first | Only the lost log and the unlisted site were in reach. It needs a third place that keeps payments, which Tessa does not have |
+
+## The third fix: no blanket form
+
+The first way above was taken. `resend` takes keys, so nothing is sent that the operator has not named, and it asks the ledger before it answers. `--force` skips the asking.
+
+- **Deleted.** The released state: its mark in the record, the list of who had voided, the timer that watched the name, and three of five reasons. The asking is the `Inquiry` that a DELETE for a lost log already had.
+- **Cost.** The operator waits for the receiver, where the gateway used to. Keys are asked one after another.
+- **What stays the operator's.** A named key that an unlisted site has booked is booked again. The argument above holds for it, and the manual's second step says so.
+- **Tests that changed.** The expected failure, which ran the blanket form, became `a_site_that_the_copy_does_not_know_is_not_paid_twice_unless_the_key_is_named`. The others name their keys, and those that named one now force it.
+  The seeded trial's operator forces a key only after a look into the books, since a gateway's log is no longer asked on its behalf.

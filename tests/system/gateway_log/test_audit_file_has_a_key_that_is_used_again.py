@@ -34,7 +34,7 @@ def test_audit_file_has_a_key_that_is_used_again() -> None:
     alice.command.append("--new-id")
     carol.start()
     alice.start()
-    shell(f"{alice.command[0]} gateway resend --at 127.0.0.1:{alice.port} {key}")
+    shell(f"{alice.command[0]} gateway resend --force --at 127.0.0.1:{alice.port} {key}")
     need(alice.outcome(key, wait=30) == "acknowledged", "it was not paid")
     alice.stop()
     copied, kept = (

@@ -33,7 +33,7 @@ def test_payment_that_a_restored_log_made_again_has_a_line() -> None:
     shell("rm -r payee")
     bob.command.append("--new-log")
     bob.start()
-    tessa("gateway", "resend", "--at", f"127.0.0.1:{alice.port}", "stored")
+    tessa("gateway", "resend", "--force", "--at", f"127.0.0.1:{alice.port}", "stored")
     need(alice.outcome("stored", wait=30) == "acknowledged", "it was not sent again")
     alice.stop()
     need(len(books.deliveries) == 2, "the operator's word did not have it paid again")

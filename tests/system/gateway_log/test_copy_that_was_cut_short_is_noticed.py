@@ -36,7 +36,7 @@ def play(damage: str) -> None:
         alice.start()
         held("it starts only on the operator's further word")
     bob.start()
-    tessa(f"gateway resend --at 127.0.0.1:{alice.port}")
+    tessa(f"gateway resend --at 127.0.0.1:{alice.port} stored", check=False)
     has_come, void = comes_true(15, lambda: books.has("stored")), alice.void("paid-49")
     health, bodies = alice.health(), len(list(Path("disk").glob("*.outbox")))
     words = f"/health {health}; the stored message came: {has_come}; outbox files: {bodies}; a booked key: {void}"

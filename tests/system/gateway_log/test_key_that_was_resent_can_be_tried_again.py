@@ -37,7 +37,7 @@ def test_key_that_was_resent_can_be_tried_again() -> None:
         alice.command.append("--new-id")
     alice.start()
     if not CONTROL:
-        say(tessa(f"gateway resend --at 127.0.0.1:{alice.port} k"))
+        say(tessa(f"gateway resend --force --at 127.0.0.1:{alice.port} k"))
     time.sleep(deadline + 2 - time.time())
     reply = post(alice, bob, "k", deadline, 3)
     need(reply.outcome == "not_sent", str(reply))

@@ -1,6 +1,6 @@
 """A log with stored messages is copied to another folder, and sends them once its operator says so.
 
-Their receiver is down until then. If it has no ledger, they stay held until they are named, as the manual says.
+Their receiver is down until then. If it has no ledger, they stay held until they are forced, as the manual says.
 Control: the log stays where it is.
 """
 
@@ -8,9 +8,9 @@ import json
 import time
 
 from harness.bank import Bank
-from harness.commands import run
+from harness.commands import run, tessa
 from harness.gateways import Gateway, logged, start_network
-from harness.setting import CONTROL, TESSA, WORK
+from harness.setting import CONTROL, WORK
 from harness.timing import wait_for
 from harness.verdict import judge, need
 
@@ -26,24 +26,28 @@ def check(has_ledger):
         headers = {"Idempotency-Key": key}
         wait_for(lambda: alice.ask("POST", target, headers).body.get("stored"), 30, "storing")
     alice.kill()
+
+    def resend(*words, check=True):
+        return tessa("gateway", "resend", "--at", f"127.0.0.1:{alice.port}", *words, check=check)
+
     if not CONTROL:
         run("cp", "-a", old, new)
         alice.command[alice.command.index(str(old)) :] = [str(new), "--new-id"]
     alice.start()
     if not CONTROL:
         need(alice.health()[0] == 503, "the held messages raise no alarm")
-        resend = TESSA, "gateway", "resend", "--at", f"127.0.0.1:{alice.port}"
-        need(json.loads(run(*resend, KEYS[0]))["stored"], "the one that was named is not stored")
-        need(json.loads(run(*resend))["released"] == len(KEYS) - 1, "the others were not released")
+        need(resend(check=False).returncode != 0, "it takes no keys")
+        need("has not answered" in resend(KEYS[1], check=False).stdout, "its receiver was not asked")
+        need(json.loads(resend("--force", KEYS[0]).stdout)["stored"], "the one that was forced is not stored")
     bob.start()
-    if not (CONTROL or has_ledger):
-
-        def listed():
-            return [it["key"] for it in logged(new) if "share no ledger" in str(it["reason"])]
-
-        wait_for(lambda: sorted(listed()) == sorted(KEYS[1:]), 30, "the list of those that stay held")
-        for key in listed():
-            run(*resend, key)
+    if not CONTROL:
+        listed = [it["key"] for it in logged(new) if "is held" in str(it["reason"])]
+        need(sorted(listed) == sorted(KEYS[1:]), f"the held ones are listed as {listed}")
+        need(alice.outcome(KEYS[0], 30) == "acknowledged", "the one that was forced did not arrive")
+        refused = resend(*listed, check=False).stdout.count("share no ledger")
+        need(refused == (0 if has_ledger else len(listed)), f"{refused} were refused")
+        if not has_ledger:
+            resend("--force", *listed)
     outcomes = {alice.outcome(key, 30) for key in KEYS}
     booked = sorted(key for key, bookings in books.booked().items() for _ in bookings)
     has_alarm = "copied" in alice.health()[1]

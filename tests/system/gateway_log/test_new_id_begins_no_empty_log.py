@@ -35,7 +35,8 @@ def test_new_id_begins_no_empty_log() -> None:
         need("holds no log" in alice.log.read_text(), "it did not start, for another reason")
         held("it does not start")
     bob.start()
-    health, resent = alice.health(), tessa(f"gateway resend --at 127.0.0.1:{alice.port}").stdout.strip()
+    health = alice.health()
+    resent = tessa(f"gateway resend --at 127.0.0.1:{alice.port} stored", check=False).stdout.strip()
     has_come, void = comes_true(20, lambda: books.has("stored")), alice.void("paid")
     words = f"/health {health}; resend: {resent}; the stored message came: {has_come}; DELETE of the booked key: {void}"
     judge(not has_come or void == "not_sent", words)

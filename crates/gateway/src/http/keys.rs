@@ -12,6 +12,7 @@ use super::label::Label;
 use super::reply::{Refusal, Reply, Told, json};
 use super::seats::Doing;
 use super::server::Call;
+use crate::settle::foreign::Inquiry;
 use crate::settle::{Key, NoOutcome, Record, Ruling};
 
 /// How long a DELETE waits unless it says otherwise: as long as a POST is offered.
@@ -57,7 +58,11 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
             return Err(refusal);
         }
         Err(refusal) if query.to.is_empty() => return Err(refusal),
-        Err(_) => call.waiting(wait, |it| gateway.void_at_ledger(key.clone(), &query.to, it)).await,
+        Err(_) => {
+            let (here, now) = (gateway.station.address(), gateway.senders.clock.now().wall);
+            let inquiry = || Inquiry::new(key.clone(), here, &query.to, now);
+            call.waiting(wait, |wait| gateway.inquire(inquiry(), wait)).await
+        }
     };
     Ok(tell(call, &*told?))
 }

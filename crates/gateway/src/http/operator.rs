@@ -1,4 +1,4 @@
-//! The operator's side of `PUT /v1/messages/KEY` and `PUT /v1/resend`.
+//! The operator's side of `PUT /v1/messages/KEY` and `PUT /v1/resend/KEY`.
 
 use std::io;
 use std::time::Duration;
@@ -41,11 +41,16 @@ pub async fn settle_key(
     put(at, token, format!("/v1/messages/{key}?outcome={outcome}{from}{deadline}")).await
 }
 
-/// Has it send the stored messages that it holds since its log was copied, each if its receiver's ledger lacks it, or else
-/// one `key` without asking. Returns its reply.
-pub async fn resend_held(at: &Site, token: Option<&str>, key: Option<&str>) -> io::Result<Value> {
-    let key = key.map(|it| format!("/{}", utf8_percent_encode(it, NON_ALPHANUMERIC)));
-    put(at, token, format!("/v1/resend{}", key.unwrap_or_default())).await
+/// Has it send a stored message that it holds since its log was copied, once the receiver's ledger has said that it
+/// lacks the key, or without asking if that `is_forced`. Returns its reply.
+pub async fn resend_held(
+    at: &Site,
+    token: Option<&str>,
+    key: &str,
+    is_forced: bool,
+) -> io::Result<Value> {
+    let key = utf8_percent_encode(key, NON_ALPHANUMERIC);
+    put(at, token, format!("/v1/resend/{key}?force={is_forced}")).await
 }
 
 async fn put(at: &Site, token: Option<&str>, target: String) -> io::Result<Value> {

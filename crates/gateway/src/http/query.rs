@@ -30,6 +30,7 @@ pub(super) struct Query {
     /// A key in a POST, and otherwise a record's number.
     after: Option<String>,
     pub is_bulk: Option<bool>,
+    pub is_forced: Option<bool>,
     pub from: Option<IsdAs>,
     pub outcome: Option<State>,
 }
@@ -75,7 +76,8 @@ impl Query {
             "timeout" => self.timeout.replace(duration(name, value, false)?).is_some(),
             "wait" => self.wait.replace(duration(name, value, true)?).is_some(),
             "deadline" => self.deadline.replace(deadline(value)?).is_some(),
-            "protected" => self.protected.replace(switch(value)?).is_some(),
+            "protected" => self.protected.replace(switch(name, value)?).is_some(),
+            "force" => self.is_forced.replace(switch(name, value)?).is_some(),
             "after" => self.after.replace(value.to_owned()).is_some(),
             "priority" => self.is_bulk.replace(is_bulk(value)?).is_some(),
             "from" => self.from.replace(value.parse().map_err(|it| named(&it))?).is_some(),
@@ -180,11 +182,11 @@ fn is_bulk(text: &str) -> Result<bool, String> {
     }
 }
 
-fn switch(text: &str) -> Result<bool, String> {
+fn switch(name: &str, text: &str) -> Result<bool, String> {
     match &*text.to_ascii_lowercase() {
         "" | "1" | "true" => Ok(true),
         "0" | "false" => Ok(false),
-        _ => Err(format!("protected is {text:?}; give true or false")),
+        _ => Err(format!("{name} is {text:?}; give true or false")),
     }
 }
 

@@ -1,31 +1,33 @@
-//! `/v1/resend`: the operator lets a copied log send the stored messages that it holds.
+//! `/v1/resend/KEY`: the operator lets a copied log send a stored message that it holds.
 
-use hyper::StatusCode;
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use std::time::Duration;
 
 use super::keys::{key_in, tell};
-use super::reply::{Refusal, Reply, json};
+use super::reply::{Refusal, Reply};
 use super::server::Call;
-use crate::settle::{NoOutcome, SETTLE_WAIT};
+use crate::settle::{NoOutcome, SETTLE_WAIT, State};
 
-/// So many are released for each sync, which holds payments up for some 10 ms.
-const BATCH: usize = 1024;
-
-pub(super) async fn all(call: &Call<'_>) -> Result<Reply, Refusal> {
-    call.query(&[])?;
-    let (book, log) = (call.gateway.book.clone(), &call.gateway.options.log);
-    let held = spawn_blocking(move || book.held()).await.unwrap_or_else(|it| Err(it.to_string()));
-    let mut released = 0;
-    for keys in held.map_err(NoOutcome::NoRoom)?.chunks(BATCH) {
-        released += keys.iter().filter(|key| call.gateway.release(key)).count();
-        let late = |_| NoOutcome::NoRoom("the log has not reached the disk in time".to_owned());
-        timeout(SETTLE_WAIT, log.synced(log.last())).await.map_err(late)?;
+pub(super) async fn put(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
+    let (gateway, key) = (call.gateway, key_in(key)?);
+    let is_forced = call.query(&["force"])?.is_forced == Some(true);
+    let mut record = gateway.read(&key, Duration::ZERO).await?;
+    if !is_forced && !record.state.is_verdict() {
+        let found = gateway.inquire(gateway.inquiry_for(&key)?, SETTLE_WAIT).await;
+        let found = found.map_err(|why| still_held(&why.to_string()))?;
+        match found.state {
+            State::Void => {}
+            State::Bound => return Err(still_held(found.reason.as_deref().unwrap_or_default())),
+            _ => return Ok(tell(call, &*gateway.read(&key, SETTLE_WAIT).await?)),
+        }
     }
-    Ok(json(StatusCode::OK, &serde_json::json!({ "log": log.id(), "released": released })))
+    if !record.state.is_verdict() {
+        record = gateway.resend(key).await?;
+    }
+    Ok(tell(call, &record))
 }
 
-pub(super) async fn one(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
-    call.query(&[])?;
-    Ok(tell(call, &*call.gateway.resend(key_in(key)?).await?))
+fn still_held(why: &str) -> Refusal {
+    let why =
+        format!("it stays held: {why}; ask its receiver, and then settle the key, or give --force");
+    NoOutcome::NotOpen(why).into()
 }

@@ -174,27 +174,20 @@ impl Gateway {
         }
     }
 
-    /// Releases a stored message of a copied log. Returns whether the key is one.
-    pub(super) fn release(self: &Arc<Self>, key: &Key) -> bool {
-        let (claim, mut is_held) = (self.senders.claims[0].claim_for_any(key), false);
-        feed(self, claim.side, |sender, now| is_held = sender.release(key, now));
-        is_held
+    /// How to ask after a stored message that a copied log holds.
+    pub(super) fn inquiry_for(self: &Arc<Self>, key: &Key) -> Result<Inquiry, NoOutcome> {
+        let (claim, mut inquiry) = (self.senders.claims[0].claim_for_any(key), None);
+        feed(self, claim.side, |sender, now| inquiry = Some(sender.inquire(key, now)));
+        inquiry.expect("the event is run at once")
     }
 
-    /// Sends one without asking its receiver first.
+    /// Sends such a message.
     pub(super) async fn resend(self: &Arc<Self>, key: Key) -> Told {
         self.request(&key, |sender, who, now| sender.resend(who, &key, now)).await
     }
 
-    /// A DELETE for another log's key, which only the ledger behind `to` can answer.
-    pub(super) async fn void_at_ledger(
-        self: &Arc<Self>,
-        key: Key,
-        to: &[Address],
-        wait: Duration,
-    ) -> Told {
-        let (here, clock) = (self.station.address(), &self.senders.clock);
-        let mut inquiry = Inquiry::new(key, here, to, clock.now().wall);
+    /// Asks a ledger about a key that another log may have paid.
+    pub(super) async fn inquire(self: &Arc<Self>, mut inquiry: Inquiry, wait: Duration) -> Told {
         let ends = Deadline::after(wait.max(foreign::PATIENCE));
         let ask = |to: Address, question: Question| {
             let (gateway, by) =

@@ -126,11 +126,10 @@ async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
         (_, Some(key)) if is_get => return Box::pin(keys::get(call, key)).await,
         (_, Some(key)) if method == Method::PUT => return Box::pin(keys::put(call, key)).await,
         (_, Some(_)) => Refusal::of_method("GET, DELETE, PUT"),
-        ("/v1/resend", _) if method == Method::PUT => return Box::pin(resend::all(call)).await,
         _ if let Some(key) = held.filter(|_| method == Method::PUT) => {
-            return Box::pin(resend::one(call, key)).await;
+            return Box::pin(resend::put(call, key)).await;
         }
-        _ if path == "/v1/resend" || held.is_some() => Refusal::of_method("PUT"),
+        _ if held.is_some() => Refusal::of_method("PUT"),
         ("/v1/outcomes", _) if is_get => return Box::pin(outcomes::get(call)).await,
         ("/v1/log", _) if is_get => {
             call.query(&[])?;
@@ -145,7 +144,7 @@ async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
         _ => Refusal::new(
             StatusCode::NOT_FOUND,
             "no such path; there are /v1/messages, /v1/messages/KEY, /v1/outcomes, /v1/log, \
-             /v1/names/NAME, /v1/resend, /v1/resend/KEY, /health, /metrics and /status",
+             /v1/names/NAME, /v1/resend/KEY, /health, /metrics and /status",
         ),
     };
     match *method {

@@ -152,14 +152,6 @@ impl Book {
         if deadline.max(Wall(1)) <= horizon { Err(NoOutcome::Forgotten) } else { Ok(()) }
     }
 
-    /// The keys of the stored messages that wait for the operator, oldest first.
-    pub fn held(&self) -> Result<Vec<Key>, String> {
-        let mut open = self.open(false)?;
-        open.retain(|(record, _)| record.is_held());
-        open.sort_by_key(|(record, _)| record.time);
-        Ok(open.into_iter().map(|(record, _)| record.key).collect())
-    }
-
     /// The open keys that were received, or those that were sent.
     pub(super) fn open(&self, is_received: bool) -> Result<Vec<Last>, String> {
         let entries = self.0.open_entries().into_iter();

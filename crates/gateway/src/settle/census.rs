@@ -70,7 +70,7 @@ impl Census {
         if inherited > 0.0 {
             snapshot.alarm(format!(
                 "{inherited} sent keys that were open when this log was copied are unknown, and are not being offered; \
-                 `tessa gateway audit` lists them last, `tessa gateway resend` sends those that are stored, and \
+                 `tessa gateway audit` lists them last, `tessa gateway resend KEY` sends one that is stored, and \
                  `tessa gateway settle` ends any"
             ));
         }

@@ -1,7 +1,7 @@
-//! A DELETE for a key of another log, which may be lost or down.
+//! Asks after a key that another log may have paid: one that is lost, or the original of this copy.
 //!
-//! That log may have offered the key to any instance, and any number of times. So only a ledger that all
-//! instances share can decide it, by voiding every try. Nothing is recorded here, since the key is not ours.
+//! That log may have offered the key to any instance, and any number of times. A gateway's log knows only what went
+//! through itself, so only a ledger that all instances share can decide it. Nothing is recorded here.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,45 +11,40 @@ use tessa_endpoint::Address;
 use tessa_endpoint::courier::Answer;
 
 use super::sender::Heard;
-use super::wire::{About, Question, Word};
-use super::{Arbiter, EVERY_TRY, Key, NoOutcome, Record, State, Told};
+use super::wire::{Question, Word};
+use super::{Arbiter, Key, NoOutcome, Record, State, Told};
 
 /// How long an instance has to describe itself: the bound on a failover.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
 /// From one round of calls that has failed to the next.
 pub(crate) const PAUSE: Duration = Duration::from_millis(250);
 
-/// The one ledger of all these instances, which alone can say that another log has not had a key booked.
-pub(super) fn shared_ledger(instances: &[(Address, Arbiter)]) -> Option<Arbiter> {
-    let &(first, ledger) = instances.first()?;
-    let shares = |&(to, its): &(Address, Arbiter)| (to.isd_as, its) == (first.isd_as, ledger);
-    (matches!(ledger, Arbiter::Ledger(_)) && instances.iter().all(shares)).then_some(ledger)
-}
-
 /// It goes in rounds: all instances are described, and then all get the void, since each may have
 /// decided the key in its own log before there was a ledger.
 pub(crate) struct Inquiry {
     /// The answer, but for its state.
     record: Record,
+    /// The arbiter that the other log is known to have offered it to.
+    former: Option<Arbiter>,
     answer: Option<Arc<Answer>>,
 }
 
 impl Inquiry {
+    /// One that voids every try, for a DELETE.
     pub fn new(key: Key, here: Address, to: &[Address], now: Wall) -> Inquiry {
-        Inquiry {
-            record: Record { to: to.to_vec(), ..Record::deleted(key, here, now) },
-            answer: None,
-        }
+        Inquiry::about(Record { to: to.to_vec(), ..Record::deleted(key, here, now) })
+    }
+
+    /// One that voids the try of this record.
+    pub(super) fn about(mut record: Record) -> Inquiry {
+        let former = record.bound.take().map(|(_, arbiter)| arbiter);
+        Inquiry { record: Record { state: State::Void, ..record }, former, answer: None }
     }
 
     /// Those of the next round.
     pub fn calls(&self) -> Vec<(Address, Question)> {
-        let question = self.record.bound.map_or(Question::Describe, |(_, arbiter)| {
-            let key = self.record.key.name.to_string();
-            let (opened, deadline, until) = (self.record.opened, EVERY_TRY, EVERY_TRY);
-            let about = About { arbiter, opened, deadline, until, key };
-            Question::Void { about, fingerprint: None }
-        });
+        let void = |(_, ledger)| self.record.void_for(ledger, self.record.round());
+        let question = self.record.bound.map_or(Question::Describe, void);
         self.record.to.iter().map(|&to| (to, question.clone())).collect()
     }
 
@@ -70,6 +65,10 @@ impl Inquiry {
                     (record.bound, record.answer) = (Some((to, ledger)), self.answer.take());
                 }
                 None if decided.count() == heard.len() => {}
+                None if heard.iter().any(|(_, it)| matches!(it, Heard::Word(Word::Overtaken))) => {
+                    let why = "another copy of the log has gone on with the key".to_owned();
+                    return Some(Err(NoOutcome::NoLedger(why)));
+                }
                 None => return None,
             }
             return Some(Ok(Arc::new(record)));
@@ -80,10 +79,11 @@ impl Inquiry {
         });
         let described: Vec<_> = described.collect();
         let &(first, ledger) = described.first()?;
-        let is_shared = shared_ledger(&described).is_some()
+        let is_shared = matches!(ledger, Arbiter::Ledger(_))
+            && described.iter().map(|(_, its)| *its).chain(self.former).all(|it| it == ledger)
             && self.record.to.iter().all(|to| to.isd_as == first.isd_as);
         if !is_shared {
-            let why = "the key is another log's, and the instances in `to` share no ledger to ask";
+            let why = "another log may have paid the key, and its instances share no ledger to ask";
             return Some(Err(NoOutcome::NoLedger(why.to_owned())));
         }
         // One that is silent may have had no ledger, and have booked the key.
@@ -104,7 +104,7 @@ impl Inquiry {
     }
 
     pub fn unknown(self) -> Arc<Record> {
-        let reason = Some("an instance in `to`, or its ledger, has not answered".to_owned());
+        let reason = Some("an instance, or its ledger, has not answered".to_owned());
         Arc::new(Record { state: State::Bound, reason, ..self.record })
     }
 }

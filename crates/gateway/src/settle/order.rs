@@ -60,7 +60,7 @@ pub(crate) enum NoOutcome {
     /// The log is full or failing, or has not synced in time.
     #[error("{0}")]
     NoRoom(String),
-    /// A DELETE for another log, whose receiver has no ledger that could be asked.
+    /// Another log may have paid the key, and no ledger can say that it has not.
     #[error("{0}")]
     NoLedger(String),
     /// The operator cannot settle the key.

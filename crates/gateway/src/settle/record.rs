@@ -202,8 +202,6 @@ pub(crate) struct Marks {
     pub is_operators: bool,
     /// Sender: the try was open in a backup, so nothing tells where the original log went on to offer it.
     pub is_inherited: bool,
-    /// Sender: the operator lets such a try's stored message be sent, if none of its instances has it.
-    pub is_released: bool,
 }
 
 impl Record {

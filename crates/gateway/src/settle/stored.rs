@@ -59,12 +59,11 @@ impl Record {
         }
         put_option(&mut out, &self.plan, |out, plan| Plan::put(out, plan));
         put_option(&mut out, &self.answer, |out, answer| answer.write(out));
-        let Marks { latest, horizon, settled, is_operators, is_inherited, is_released } =
-            self.marks;
+        let Marks { latest, horizon, settled, is_operators, is_inherited } = self.marks;
         for time in [latest, horizon, settled] {
             out.put_u64(time.0);
         }
-        out.extend([u8::from(is_inherited) + u8::from(is_released), is_operators.into()]);
+        out.extend([u8::from(is_inherited), is_operators.into()]);
         if !self.added().is_empty() {
             put_list(&mut out, self.added(), put_address);
         }
@@ -132,8 +131,7 @@ impl Record {
 fn marks(bytes: &mut &[u8]) -> Option<Marks> {
     let (latest, horizon, settled) = (wall(bytes)?, wall(bytes)?, wall(bytes)?);
     let origin = bytes.try_get_u8().ok().filter(|&it| it <= 3)?;
-    let (is_inherited, is_released) = (origin > 0, origin == 2);
-    Some(Marks { latest, horizon, settled, is_operators: false, is_inherited, is_released })
+    Some(Marks { latest, horizon, settled, is_operators: false, is_inherited: origin > 0 })
 }
 
 pub(super) fn flag(bytes: &mut &[u8]) -> Option<bool> {

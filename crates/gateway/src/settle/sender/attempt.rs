@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessa_clock::Mono;
+use tessa_clock::{Mono, Wall};
 use tessa_endpoint::Address;
 use tessa_endpoint::pacing::Fate;
 
@@ -380,11 +380,6 @@ impl Attempt {
         self.instances.strangers(record.bound.filter(|_| self.void_pause == VOID_PAUSES.1))
     }
 
-    /// Whether no instance is left to ask about an inherited try.
-    pub fn has_asked_all(&self) -> bool {
-        self.instances.unspent().is_none()
-    }
-
     /// An inherited try is voided at each instance in turn, until none is left.
     fn to_void(&self, record: &Record) -> Option<&Instance> {
         match record.marks.is_inherited {
@@ -514,9 +509,7 @@ impl Attempt {
             Some(UnderWay { id, to, began: now, leave_by: deadline, is_describe: false });
         self.void_at = now + self.void_pause;
         self.void_pause = (2 * self.void_pause).min(VOID_PAUSES.1);
-        let fingerprint = record.content.map(|content| content.fingerprint);
-        let about = About { deadline: record.reach_of_void(), ..about(record, arbiter) };
-        let question = Question::Void { about, fingerprint };
+        let question = record.void_for(arbiter, record.reach_of_void());
         Call::asking(question, record.key.clone(), id, to, deadline)
     }
 
@@ -599,7 +592,16 @@ impl Attempt {
     }
 }
 
-pub(super) fn about(record: &Record, arbiter: Arbiter) -> About {
+impl Record {
+    /// The call that voids its key at `arbiter`, up to the deadline `reach`.
+    pub(in crate::settle) fn void_for(&self, arbiter: Arbiter, reach: Wall) -> Question {
+        let about = about(self, arbiter);
+        let about = About { deadline: reach, until: about.until.max(reach), ..about };
+        Question::Void { about, fingerprint: self.content.map(|it| it.fingerprint) }
+    }
+}
+
+fn about(record: &Record, arbiter: Arbiter) -> About {
     let (opened, deadline) = (record.opened, record.round());
     let until = record.deadline.max(deadline);
     About { arbiter, opened, deadline, until, key: record.key.name.to_string() }

@@ -8,7 +8,6 @@ use tessa_clock::{Now, Wall};
 use tessa_endpoint::Address;
 use tessa_endpoint::courier::Answer;
 
-use super::attempt::about;
 use super::{Heard, Sender};
 use crate::log::Stage;
 use crate::settle::wire::{Enclosed, Question, Word};
@@ -26,8 +25,7 @@ impl Record {
                 to.push(it);
             }
         }
-        let about = about(self, arbiter);
-        Some((Question::Void { about, fingerprint: self.content.map(|it| it.fingerprint) }, to))
+        Some((self.void_for(arbiter, self.round()), to))
     }
 
     /// Whether its answer is missing, and may still come.

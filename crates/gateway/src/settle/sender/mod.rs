@@ -199,7 +199,6 @@ impl<W> Sender<W> {
         }
         self.shared.watch.hear(call.id, call.to, &heard, now.mono);
         if let Some(payment) = self.payments.get_mut(&call.key) {
-            payment.note_void(call, &heard);
             let is_unanswered = call.trail.is_some() && !matches!(heard, Heard::Word(_));
             payment.short_rounds +=
                 u32::from(is_unanswered && call.deadline <= now.mono + MAX_LATENESS);

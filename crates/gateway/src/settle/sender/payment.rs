@@ -12,7 +12,7 @@ use super::attempt::Attempt;
 use super::{Claim, Claims, Told};
 use crate::log::{Seq, Stage};
 use crate::settle::census::Mark;
-use crate::settle::{Arbiter, Key, NoOutcome, Order, Record, State};
+use crate::settle::{Key, NoOutcome, Order, Record, State};
 
 /// How long a request waits for the log at least. The log counts a disk as hung after as long.
 const SYNC_PATIENCE: Duration = Duration::from_secs(2);
@@ -36,8 +36,6 @@ pub(super) struct Payment<W> {
     pub was_deferred: bool,
     /// What is wrong with the key that it waits for.
     pub lead_trouble: Option<&'static str>,
-    /// The instances that have voided it since the operator released it, and their arbiters.
-    pub voided_at: Vec<(Address, Arbiter)>,
     /// When the try began, and when it counts as unknown if it has not by now.
     pub began: Mono,
     pub overdue: Option<Mono>,
@@ -88,7 +86,6 @@ impl<W> Payment<W> {
             short_rounds: 0,
             was_deferred: false,
             lead_trouble: None,
-            voided_at: Vec::new(),
             began: now.mono,
             overdue: None,
             next: None,

@@ -100,17 +100,10 @@ impl<W> Shared<W> {
         }
         let tell = |who, told| self.actions.push(Action::Tell(who, told));
         let tell_at = payment.tell(durable, now.mono, tell);
-        let wake = [
-            call_at,
-            mind_at,
-            payment.review_at(now.mono),
-            tell_at,
-            payment.overdue,
-            payment.expire_next(now.mono),
-        ]
-        .into_iter()
-        .flatten()
-        .min();
+        let wake = [call_at, mind_at, tell_at, payment.overdue, payment.expire_next(now.mono)]
+            .into_iter()
+            .flatten()
+            .min();
         self.agenda.move_time(&key, &mut payment.wake, wake);
         let is_in_use = payment.is_open() || payment.is_awaited();
         if is_in_use && payment.seq > durable {
@@ -124,7 +117,6 @@ impl<W> Shared<W> {
         loop {
             // Those who wait for a try that finds no room are told so.
             let _ = self.open_next(payment, now);
-            self.review_release(payment);
             if payment.is_open() && payment.attempt.is_none() {
                 match self.set_off(payment, now) {
                     Break(until) => return Some(until),
@@ -256,12 +248,7 @@ impl<W> Shared<W> {
             route: None,
             plan: None,
             answer: None,
-            marks: Marks {
-                latest: marks.latest.max(deadline),
-                is_inherited: false,
-                is_released: false,
-                ..marks
-            },
+            marks: Marks { latest: marks.latest.max(deadline), is_inherited: false, ..marks },
         };
         if let Some(after) = last.and_then(Record::after) {
             record.plan_mut().after = Some(after.clone());

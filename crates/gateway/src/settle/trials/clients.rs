@@ -103,7 +103,10 @@ impl World {
             Asked::Get => self.send(at, |sender, now| sender.read(who, &key, None, until, now)),
             _ if *client.log.get_or_insert(log) != log && asked == Asked::Delete => {
                 let (here, now) = (self.senders[at].address, self.senders[at].now(self.now));
-                self.inquire(payment, Inquiry::new(key, here, &to, now.wall), 10);
+                let inquiry = Inquiry::new(key, here, &to, now.wall);
+                self.inquire(payment, inquiry, 10, |world, payment, told| {
+                    world.tell(payment, Asked::Foreign, told)
+                });
             }
             _ if client.log != Some(log) => {}
             Asked::Post(deadline) => {
@@ -147,7 +150,13 @@ impl World {
         Some(order)
     }
 
-    fn inquire(&mut self, payment: Payment, inquiry: Inquiry, rounds: u32) {
+    pub fn inquire(
+        &mut self,
+        payment: Payment,
+        inquiry: Inquiry,
+        rounds: u32,
+        end: fn(&mut World, Payment, Told),
+    ) {
         let calls = inquiry.calls();
         let (count, round) = (calls.len(), Rc::new(RefCell::new((Some(inquiry), Vec::new()))));
         for (to, question) in calls {
@@ -157,9 +166,9 @@ impl World {
                 all.push((to, heard));
                 let Some(mut inquiry) = inquiry.take_if(|_| all.len() == count) else { return };
                 match inquiry.hear(std::mem::take(all)) {
-                    Some(told) => world.tell(payment, Asked::Foreign, told),
-                    None if rounds > 0 => world.inquire(payment, inquiry, rounds - 1),
-                    None => world.tell(payment, Asked::Foreign, Ok(inquiry.unknown())),
+                    Some(told) => end(world, payment, told),
+                    None if rounds > 0 => world.inquire(payment, inquiry, rounds - 1, end),
+                    None => end(world, payment, Ok(inquiry.unknown())),
                 }
             };
             let (from, sent) =

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use super::books::Asked;
+use super::books::{Asked, Payment};
 use super::world::{NODES, World, at_node};
 use super::{KEYS, QUIET, SPAN, keep_house, seeds, strike};
 use crate::log::sim::SimDisk;
-use crate::settle::{Book, EVERY_TRY, Key, Ruling, State};
+use crate::settle::{Book, EVERY_TRY, Key, NoOutcome, Ruling, State, Told};
 
 const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(86_400);
@@ -18,31 +18,58 @@ impl World {
         self.start(0).unwrap();
     }
 
+    fn held_at(&self, at: usize) -> Vec<Key> {
+        let process = self.senders[at].process.iter();
+        let open = process.flat_map(|it| Book(it.log.clone()).open(false).unwrap());
+        open.filter(|(record, _)| record.is_held()).map(|(record, _)| record.key).collect()
+    }
+
     fn held(&self) -> Vec<Key> {
-        let process = self.senders[0].process.as_ref();
-        process.map_or_else(Vec::new, |it| Book(it.log.clone()).held().unwrap())
+        self.held_at(0)
     }
 
-    fn release_all(&mut self) {
-        self.held().iter().for_each(|key| self.send(0, |it, now| assert!(it.release(key, now))));
+    fn force(&mut self, payment: Payment) {
+        let key = Key::sent(&payment.0.to_string());
+        self.send(0, |sender, now| sender.resend((payment, Asked::Get), &key, now));
     }
 
-    /// The operator knows that no instance was added or replaced.
-    fn name_those_without_a_ledger(&mut self) {
+    /// What `gateway resend` does with each held message. `end` takes what the asking finds.
+    fn resend_each(&mut self, end: fn(&mut World, Payment, Told)) {
         for key in self.held() {
-            let payment = (key.name.parse().unwrap(), 0);
-            if self.record(payment).unwrap().reason.unwrap().contains("share no ledger") {
-                assert!(!self.has_ledger || self.has_two_ledgers);
-                self.send(0, |sender, now| sender.resend((payment, Asked::Get), &key, now));
-            }
+            let mut inquiry = None;
+            self.send(0, |sender, now| inquiry = sender.inquire(&key, now).ok());
+            self.inquire((key.name.parse().unwrap(), 0), inquiry.unwrap(), 4, end);
         }
+    }
+
+    fn resend_if_lacked(&mut self, payment: Payment, told: Told) {
+        if told.is_ok_and(|it| it.state == State::Void) {
+            self.force(payment);
+        }
+    }
+
+    fn resend_all(&mut self) {
+        self.resend_each(World::resend_if_lacked);
+    }
+
+    /// Where no ledger can be asked, the operator looks into the receiver's books.
+    fn resend_or_force_all(&mut self) {
+        self.resend_each(|world, payment, told| {
+            let is_busy = world.books.busy_until.get(&payment).is_some_and(|&it| world.now <= it);
+            let is_lacked = world.books.look_up(payment) == State::Void && !is_busy;
+            match told {
+                Err(NoOutcome::NoLedger(_)) if is_lacked && world.faults == 0 => {
+                    world.force(payment)
+                }
+                told => world.resend_if_lacked(payment, told),
+            }
+        });
     }
 
     /// Their clients' DELETEs name the original log, and so do not reach this one.
     pub fn void_held(&mut self) {
         for at in 0..2 {
-            let book = Book(self.senders[at].process.as_ref().unwrap().log.clone());
-            for key in book.held().unwrap() {
+            for key in self.held_at(at) {
                 let who = ((key.name.parse().unwrap(), at), Asked::Get);
                 self.send(at, |sender, now| sender.void(who, &key, None, now.mono, now));
             }
@@ -59,7 +86,7 @@ impl World {
     }
 
     /// A repeat adds the second instance after the backup, and that books the message.
-    fn release_what_an_added_instance_has_booked(&mut self) {
+    fn restore_what_an_added_instance_has_booked(&mut self) {
         let backup = self.back_up_stored(1);
         self.clients.get_mut(&(0, 0)).unwrap().to.push(self.receivers[1].address);
         self.request((0, 0), Asked::Post(None), SECOND);
@@ -67,8 +94,6 @@ impl World {
         assert_eq!(self.count(0..1, State::Acknowledged), 1);
         self.unreachable = None;
         self.restore_sender(backup);
-        self.release_all();
-        self.run_for(20 * SECOND);
     }
 
     /// Returns a backup that has the `keys` stored for a receiver which is out of reach.
@@ -81,15 +106,17 @@ impl World {
 }
 
 #[test]
-fn a_moved_log_holds_its_stored_messages_and_sends_them_once_they_are_released() {
+fn a_moved_log_holds_its_stored_messages_and_sends_them_once_they_are_named() {
     let mut world = World::calm_with_ledger(true);
     world.books.leads.insert((0, 0), (1, 0));
     let copy = world.back_up_stored(3);
     world.restore_sender(copy);
-    world.release_all();
+    world.resend_all();
     world.run_for(60 * SECOND);
+    assert_eq!(world.held().len(), 3, "their receiver has not been asked");
     world.restart_sender();
     world.unreachable = None;
+    world.resend_all();
     world.run_for(20 * SECOND);
     assert_eq!(world.count(0..3, State::Acknowledged), 3);
     assert_eq!(super::outbox::left_over(&world), None);
@@ -109,7 +136,7 @@ fn a_restored_log_does_not_by_itself_send_what_the_original_has_withdrawn() {
 }
 
 #[test]
-fn one_that_its_receiver_may_have_forgotten_is_sent_only_if_it_is_named() {
+fn one_that_its_receiver_may_have_forgotten_is_sent_only_by_force() {
     let mut world = World::calm(1, |_, _| 0.01).crowded();
     let backup = world.back_up_stored(2);
     (world.unreachable, world.defers) = (None, |_, key| key == 1);
@@ -118,11 +145,10 @@ fn one_that_its_receiver_may_have_forgotten_is_sent_only_if_it_is_named() {
     world.run_for(DAY + 3600 * SECOND);
     world.senders[0].epoch = world.senders[0].epoch - DAY;
     world.restore_sender(backup);
-    world.release_all();
+    world.resend_all();
     world.run_for(20 * SECOND);
     assert_eq!(world.count(0..2, State::Bound), 2);
-    assert!(world.record((0, 0)).unwrap().reason.unwrap().contains("cannot say"));
-    world.send(0, |sender, now| sender.resend(((1, 0), Asked::Get), &Key::sent("1"), now));
+    world.force((1, 0));
     world.run_for(20 * SECOND);
     assert_eq!((world.count(0..1, State::Bound), world.count(1..2, State::Acknowledged)), (1, 1));
 }
@@ -136,36 +162,37 @@ fn a_second_copy_does_not_take_the_void_of_the_first_for_the_last_word() {
     world.unreachable = None;
     for held in [0, 1] {
         world.restore_sender(backup.backup());
-        world.release_all();
+        world.resend_all();
         world.run_for(20 * SECOND);
         assert_eq!((world.count(0..1, State::Bound), world.held().len()), (1, held));
     }
 }
 
 #[test]
-fn a_released_message_is_not_booked_again_beside_an_instance_that_was_added_later() {
+fn a_resent_message_is_not_booked_again_beside_an_instance_that_was_added_later() {
     for (has_ledger, state) in [(false, State::Bound), (true, State::Acknowledged)] {
         let mut world = World::calm_with_ledger(has_ledger);
-        world.release_what_an_added_instance_has_booked();
+        world.restore_what_an_added_instance_has_booked();
+        world.resend_all();
+        world.run_for(20 * SECOND);
         assert_eq!((world.count(0..1, state), world.held().is_empty()), (1, has_ledger));
     }
 }
 
-/// WG-1. The manual has the operator settle such keys first.
+/// No rule can tell this from a backup that nothing followed, so the operator must know whom to name.
 #[test]
-#[should_panic(expected = "decided twice")]
-fn known_issue_nor_if_that_instance_has_a_ledger_of_its_own() {
+fn a_site_that_the_copy_does_not_know_is_not_paid_twice_unless_the_key_is_named() {
     let mut world = World::calm_with_ledger(true);
     (world.has_two_ledgers, world.receivers[1].process) = (true, None);
     world.start(3).unwrap();
-    world.release_what_an_added_instance_has_booked();
-    assert_eq!(world.record((0, 0)).unwrap().state, State::Acknowledged);
-    world.books.judge().unwrap();
+    world.restore_what_an_added_instance_has_booked();
+    world.run_for(600 * SECOND);
+    assert_eq!((world.count(0..1, State::Bound), world.held().len()), (1, 1));
 }
 
 /// That one says just what a restored log of an earlier release does.
 #[test]
-fn nor_where_another_log_has_its_turn_at_the_address() {
+fn a_resent_message_is_not_booked_again_where_another_log_has_its_turn_at_the_address() {
     let mut world = World::calm_with_ledger(false);
     let backup = world.back_up_stored(1);
     world.unreachable = None;
@@ -175,10 +202,9 @@ fn nor_where_another_log_has_its_turn_at_the_address() {
     (first.process, standby.process, first.disk) = (None, None, standby.disk.clone());
     world.start(2).unwrap();
     world.restore_sender(backup);
-    world.release_all();
+    world.resend_all();
     world.run_for(20 * SECOND);
     assert_eq!((world.count(0..1, State::Bound), world.held().len()), (1, 1));
-    assert!(world.record((0, 0)).unwrap().reason.unwrap().contains("share no ledger"));
 }
 
 #[test]
@@ -199,13 +225,13 @@ fn a_copy_that_is_only_tried_out_ends_no_message_of_the_original() {
 }
 
 #[test]
-fn a_message_that_is_named_passes_the_rounds_of_every_earlier_copy() {
+fn a_forced_message_passes_the_rounds_of_every_earlier_copy() {
     let mut world = World::calm_with_ledger(true);
     let backup = world.back_up_stored(1);
     (world.unreachable, world.defers) = (None, |_, _| true);
     for _ in 0..3 {
         world.restore_sender(backup.backup());
-        world.send(0, |sender, now| sender.resend(((0, 0), Asked::Get), &Key::sent("0"), now));
+        world.force((0, 0));
         world.run_for(60 * SECOND);
     }
     world.defers = |_, _| false;
@@ -220,7 +246,7 @@ fn a_resent_message_that_ends_unsent_can_be_tried_again_at_once() {
     world.store(0..1, 600 * SECOND, false);
     world.run_for(500 * SECOND);
     world.restore_sender(world.senders[0].disk.backup());
-    world.send(0, |sender, now| sender.resend(((0, 0), Asked::Get), &Key::sent("0"), now));
+    world.force((0, 0));
     world.run_for(101 * SECOND);
     assert_eq!(world.count(0..1, State::Void), 1);
     (world.unreachable, world.clients.get_mut(&(0, 0)).unwrap().log) = (None, None);
@@ -240,7 +266,7 @@ fn a_resent_message_passes_far_rounds_but_no_delete() {
         world.books.transact([1; 16], (0, 0), voided, None, None);
         (world.unreachable, world.most_excess) = (None, if is_deleted { 2 * DAY } else { DAY / 4 });
         world.restore_sender(backup);
-        world.send(0, |sender, now| sender.resend(((0, 0), Asked::Get), &Key::sent("0"), now));
+        world.force((0, 0));
         world.run_for(SECOND / 2);
         world.restart_sender();
         world.run_for(30 * SECOND);
@@ -272,16 +298,18 @@ fn trial(seed: u64) -> Result<usize, String> {
     let (ended, held): (Vec<_>, Vec<_>) = world.held().into_iter().partition(|key| {
         world.books.has_told_not_sent(payment(key), world.record(payment(key)).unwrap().deadline)
     });
-    for key in ended {
+    for key in &ended {
         let (who, ruling) =
-            ((payment(&key), Asked::Get), Ruling { state: State::Void, deadline: None });
-        world.send(0, |sender, now| sender.settle(who, &key, ruling, now));
+            ((payment(key), Asked::Get), Ruling { state: State::Void, deadline: None });
+        world.send(0, |sender, now| sender.settle(who, key, ruling, now));
     }
+    // The command gives no answer before that is durable.
+    world.senders[0].mend();
+    world.sync(0);
     let unsent = held.iter().filter(|key| world.books.look_up(payment(key)) == State::Void).count();
-    world.release_all();
-    for _ in 0..2 * SPAN.as_secs() {
-        world.run_for(SECOND);
-        world.name_those_without_a_ledger();
+    for _ in 0..SPAN.as_secs() / 2 {
+        world.resend_all();
+        world.run_for(4 * SECOND);
     }
     world.faults = 0;
     for at in 0..NODES {
@@ -289,9 +317,8 @@ fn trial(seed: u64) -> Result<usize, String> {
         world.start(at)?;
     }
     for _ in 0..3 {
-        world.release_all();
         world.run_for(QUIET / 2);
-        world.name_those_without_a_ledger();
+        world.resend_or_force_all();
         world.run_for(QUIET / 2);
         super::operate(&mut world);
     }
@@ -310,7 +337,7 @@ fn trial(seed: u64) -> Result<usize, String> {
 }
 
 #[test]
-fn a_restored_log_delivers_what_is_released_and_nothing_twice() {
+fn a_restored_log_delivers_what_is_resent_and_nothing_twice() {
     let ends =
         Vec::from_iter(seeds(200).map(|it| trial(it).map_err(|why| format!("seed {it}: {why}"))));
     let failures = Vec::from_iter(ends.iter().filter_map(|it| it.clone().err()));

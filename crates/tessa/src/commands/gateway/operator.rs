@@ -19,11 +19,10 @@ pub enum Command {
     Audit(Audit),
     /// Record the outcome of a key that is unknown, once you have found it out.
     Settle(Settle),
-    /// Send the stored messages that a log has held since --new-id.
+    /// Send stored messages that a log has held since --new-id, each once its receiver's ledger has said that it lacks it.
     ///
-    /// First stop the original log for good. If it ran on after the copy was made, settle each key that a client
-    /// has since been told is not_sent, or it will be paid after all. Those for a receiver with no ledger stay held, and
-    /// `tessa gateway audit` lists them.
+    /// First stop the original log for good. Name no key that a client has since been told is not_sent, and none that
+    /// may have gone to a site which the copy does not know. `tessa gateway audit` lists the held ones last.
     Resend(Resend),
 }
 
@@ -63,8 +62,12 @@ pub struct Access {
 pub struct Resend {
     #[command(flatten)]
     access: Access,
-    /// Send only this one, without asking its receiver [default: all that their receivers' ledgers lack].
-    key: Option<String>,
+    /// Do not ask their receivers, since you have.
+    #[arg(long)]
+    force: bool,
+    /// Their Idempotency-Keys.
+    #[arg(required = true, value_name = "KEY")]
+    keys: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -92,8 +95,17 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 settle_key(site, token, from, &key, &outcome, deadline.as_deref()).await
             })?
         }
-        Command::Resend(Resend { access, key }) => {
-            access.ask(async |site, token| resend_held(site, token, key.as_deref()).await)?
+        Command::Resend(Resend { access, force, keys }) => {
+            let mut left = 0;
+            for key in &keys {
+                let ask =
+                    access.ask(async |site, token| resend_held(site, token, key, force).await);
+                if let Err(error) = ask {
+                    left += 1;
+                    writeln!(io::stderr(), "tessa: {key}: {error:#}")?;
+                }
+            }
+            ensure!(left == 0, "{left} of {} messages were not resent", keys.len());
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -135,12 +147,12 @@ fn logs_of(host: &Path) -> Result<Vec<History>> {
 impl Access {
     /// Prints the gateway's reply to a `request`.
     fn ask(
-        self,
+        &self,
         request: impl AsyncFnOnce(&Site, Option<&str>) -> io::Result<serde_json::Value>,
     ) -> Result<()> {
         let Access { at, tls_ca, tls_cert, tls_key, token_file } = self;
         let url = if at.contains("://") { at.clone() } else { format!("http://{at}") };
-        let site = Site::new(&url, tls_ca, identity(&tls_cert, &tls_key)).context("--at")?;
+        let site = Site::new(&url, tls_ca.clone(), identity(tls_cert, tls_key)).context("--at")?;
         let token = token_file.as_deref().map(tessa_config::read_text).transpose()?;
         let asking = request(&site, token.as_deref());
         let reply =
