@@ -34,7 +34,7 @@ paths:
           schema: {type: string, format: date-time}
         - {name: protected, in: query, description: Sends on two paths at once., schema: {type: boolean}}
         - $ref: "#/components/parameters/Wait"
-        - {name: after, in: query, description: A key that must be acknowledged first., schema: {type: string}}
+        - {name: after, in: query, description: A key that must be acknowledged first. Changing it takes a later `deadline`., schema: {type: string}}
         - {name: priority, in: query, description: Bulk yields to other payments., schema: {enum: [normal, bulk]}}
       requestBody:
         description: Up to 16 MiB, of any type.
@@ -49,7 +49,7 @@ paths:
         "422": {$ref: "#/components/responses/Refusal", description: "The key has another receiver, type or body."}
         "428": {$ref: "#/components/responses/Refusal", description: "`Tessa-Log` is missing."}
         "4XX": {$ref: "#/components/responses/Refusal"}
-        "500": {$ref: "#/components/responses/Refusal", description: "The log has the key, and the request is too broken to compare."}
+        "500": {$ref: "#/components/responses/Refusal", description: "The log has the key, and the request is too broken to compare, or its `after` cannot be obeyed."}
         "507": {$ref: "#/components/responses/NoRoom"}
 
   /v1/messages/{key}:

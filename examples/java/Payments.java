@@ -74,7 +74,13 @@ public final class Payments {
 
   /** The digest is the fingerprint. A void has no body. */
   private record Message(
-      String from, String key, String deadline, String actBy, String digest, byte[] body) {}
+      String from,
+      String to,
+      String key,
+      String deadline,
+      String actBy,
+      String digest,
+      byte[] body) {}
 
   /** A line of KEY.sent. The terms are the payment's digest and its receiver. */
   private record Sent(String log, String deadline, String terms) {}
@@ -312,6 +318,7 @@ public final class Payments {
               locks,
               new Message(
                   headers.getFirst("Tessa-From"),
+                  Objects.toString(headers.getFirst("Tessa-To"), ""),
                   Objects.toString(headers.getFirst("Idempotency-Key"), ""),
                   headers.getFirst("Tessa-Deadline"),
                   headers.getFirst("Tessa-Act-By"),
@@ -342,10 +349,13 @@ public final class Payments {
    * Books, rejects or voids, unless the key is decided. Nothing else gives an outcome.
    *
    * <p>The entry is the payment. Its row has its highest void or "rejected", and its fingerprint.
+   * A further file has the name that was paid, unless an address was.
    */
   private static String decide(Path entry, Message message) throws IOException {
     Path folder = entry.getParent();
     Path row = folder.resolve("." + entry.getFileName());
+    Path nameFile = folder.resolve(".to " + entry.getFileName());
+    String paidTo = new String(Objects.requireNonNullElse(read(nameFile), new byte[0]), UTF_8);
     byte[] found = read(row);
     String[] fields = (found == null ? " " : new String(found, UTF_8)).split(" ", 2);
     String state = fields[0];
@@ -353,6 +363,10 @@ public final class Payments {
     byte[] booked = read(entry);
     if (booked == null && !state.equals("rejected") && state.compareTo(message.deadline) < 0) {
       decidedAs = message.digest;
+      if (!paidTo.equals(message.to)) {
+        paidTo = message.to;
+        Files.move(draft(entry, paidTo.getBytes(UTF_8)), nameFile, ATOMIC_MOVE);
+      }
       if (message.body == null) {
         state = message.deadline;
       } else if (!transactions(message.body).isEmpty()) { // A bank's own checks belong here.
@@ -378,6 +392,9 @@ public final class Payments {
       return "not_sent";
     }
     if (!decidedAs.isEmpty() && !List.of("", decidedAs).contains(message.digest)) {
+      return "conflict";
+    }
+    if (!paidTo.isEmpty() && !List.of("", paidTo).contains(message.to)) {
       return "conflict";
     }
     if (booked == null) {

@@ -184,13 +184,17 @@ def decide(entry: Path, headers: Headers, body: bytes | None) -> str:
     """Books, rejects or voids, unless the key is decided. Nothing else gives an outcome.
 
     `entry` is the payment. `row` has its highest void or "rejected", and its fingerprint.
+    `paid_to` has the name that was paid, unless an address was.
     """
     folder, row = entry.parent, entry.with_name(f".{entry.name}")
     deadline, fingerprint = headers["Tessa-Deadline"], headers["Tessa-Fingerprint"] or ""
+    paid_to, name = entry.with_name(f".to {entry.name}"), (headers["Tessa-To"] or "").encode()
     state, _, decided_as = (read(row) or b"").decode().partition(" ")
     booked = read(entry)
     if booked is None and state != "rejected" and state < deadline:
         decided_as = fingerprint
+        if name != (read(paid_to) or b""):
+            draft(entry, name).replace(paid_to)
         if body is None:
             state = deadline
         elif transactions(document(body, *KINDS)):  # A bank's own checks belong here.
@@ -210,6 +214,8 @@ def decide(entry: Path, headers: Headers, body: bytes | None) -> str:
     if booked is None and state != "rejected":
         return "not_sent"
     if fingerprint and decided_as and fingerprint != decided_as:
+        return "conflict"
+    if name and (read(paid_to) or name) != name:
         return "conflict"
     if booked is None:
         return "rejected"

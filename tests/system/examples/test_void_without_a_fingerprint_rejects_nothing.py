@@ -26,6 +26,7 @@ class Ledger(BaseHTTPRequestHandler):
             "key": self.headers["Idempotency-Key"],
             "deadline": self.headers["Tessa-Deadline"],
             "fingerprint": self.headers["Tessa-Fingerprint"] or (None if CONTROL else ""),
+            "name": self.headers["Tessa-To"],
             "outcome": "acknowledged",
         }
         with books:

@@ -67,6 +67,7 @@ class Bank:
         values: dict[str, str | None] = {
             "member": headers["tessa-from"].partition(",")[0],
             "key": key,
+            "name": headers.get("tessa-to"),
             "outcome": "acknowledged",
         }
         values |= {"deadline": headers["tessa-deadline"], "fingerprint": headers.get("tessa-fingerprint")}

@@ -70,7 +70,7 @@ pub(super) fn write(
         direction: if record.key.member.is_some() { "received" } else { "sent" },
         from: record.from.to_string(),
         to,
-        name: record.name.as_ref().map(ToString::to_string),
+        name: record.key_name().map(ToString::to_string),
         key: record.key.given(),
         digest: record.content.map(|it| format!("sha256:{}", hex::encode(it.digest))),
         bytes: record.content.map(|it| it.bytes),

@@ -34,6 +34,7 @@ const LEAST_WAIT: Duration = Duration::from_millis(100);
 const BODY_WAIT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
 
 const FROM: HeaderName = HeaderName::from_static("tessa-from");
+const TO: HeaderName = HeaderName::from_static("tessa-to");
 const DEADLINE: HeaderName = HeaderName::from_static("tessa-deadline");
 const ACT_BY: HeaderName = HeaderName::from_static("tessa-act-by");
 const FINGERPRINT: HeaderName = HeaderName::from_static("tessa-fingerprint");
@@ -159,7 +160,7 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
         }
     };
     let request =
-        |key, (arbiter, opened, deadline, until), fingerprint, message: Option<Offered>| {
+        |key, (arbiter, opened, deadline, until, name), fingerprint, message: Option<Offered>| {
             let fingerprint = message.as_ref().map(|it| it.content.fingerprint).or(fingerprint);
             let answer_by = clock.mono_at(permit.answer_by);
             Some(Request {
@@ -171,6 +172,7 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
                 until,
                 answer_by,
                 fingerprint,
+                name,
                 message,
             })
         };
@@ -178,14 +180,15 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
         let (label, unique) = (Label::parse(label)?, format!("{:032x}", fastrand::u128(..)));
         let key = Key::plain(from.isd_as, &unique, label.key().unwrap_or_default());
         let deadline = deadline_at(permit.hand_over_by.wall_at_most()).unwrap_or_default();
-        let terms = (Arbiter::Nobody, clock.now().wall, deadline, deadline);
+        let terms = (Arbiter::Nobody, clock.now().wall, deadline, deadline, None);
         return Ok(request(key, terms, None, Some(offered(label.kind().to_owned(), false))));
     }
     let (about, fingerprint, message) = match Question::parse(label) {
         None => return Err("its label is not a gateway's".to_owned()),
         Some(Question::Describe) => return Ok(None),
-        Some(Question::Offer { about, kind, is_bulk, named }) => {
-            let stray = named.and_then(|(name, to)| super::names::check(gateway, &name, to).err());
+        Some(Question::Offer { about, kind, is_bulk, listed_as }) => {
+            let named = about.name.as_ref().zip(listed_as);
+            let stray = named.and_then(|(name, to)| super::names::check(gateway, name, to).err());
             (about, None, Some(Offered { stray, ..offered(kind, is_bulk) }))
         }
         Some(Question::Void { about, fingerprint }) => (about, fingerprint, None),
@@ -193,7 +196,7 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
     let key = Key::received(from.isd_as, &about.key);
     Ok(request(
         key,
-        (about.arbiter, about.opened, about.deadline, about.until),
+        (about.arbiter, about.opened, about.deadline, about.until, about.name),
         fingerprint,
         message,
     ))
@@ -327,6 +330,7 @@ fn headers(request: &Request, has_ledger: bool, limit: Deadline) -> HeaderMap {
     let kind = request.message.as_ref().map(|it| &it.kind).filter(|kind| !kind.is_empty());
     let values = [
         (FROM, Some(request.from.to_string())),
+        (TO, request.name.as_ref().map(ToString::to_string)),
         (DEADLINE, Some(deadline_text(deadline))),
         (ACT_BY, request.message.as_ref().map(|_| deadline_text(limit))),
         (CONTENT_TYPE, kind.cloned()),

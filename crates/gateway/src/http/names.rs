@@ -45,7 +45,7 @@ pub(super) async fn instances(
         // A repeat is the payment that the log has.
         if let Ok(record) = gateway.read(key, Duration::ZERO).await
             && record.state != State::Void
-            && record.name.is_some()
+            && record.key_name().is_some()
         {
             return Ok(record.to.clone());
         }

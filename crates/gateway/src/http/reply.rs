@@ -95,6 +95,7 @@ impl From<NoOutcome> for Refusal {
         let status = match why {
             NoOutcome::NoRecord | NoOutcome::Forgotten => StatusCode::NOT_FOUND,
             NoOutcome::Conflict => StatusCode::UNPROCESSABLE_ENTITY,
+            NoOutcome::Unmet(_) => StatusCode::INTERNAL_SERVER_ERROR,
             NoOutcome::NoRoom(_) => StatusCode::INSUFFICIENT_STORAGE,
             NoOutcome::NoLedger(_) => StatusCode::MISDIRECTED_REQUEST,
             NoOutcome::NotOpen(_) => StatusCode::CONFLICT,
@@ -119,7 +120,7 @@ impl<'a> Told<'a> {
             deadline: deadline_text(record.covers()),
             log,
             to: record.bound.filter(|_| outcome != Outcome::NotSent).map(|(to, _)| to.to_string()),
-            name: record.name.as_ref().map(ToString::to_string),
+            name: record.key_name().map(ToString::to_string),
             paths: route.map_or(&[], |route| route.paths()),
             networks: route.map_or(&[], |route| route.networks()),
             estimated: route.is_some_and(|route| route.is_estimate),

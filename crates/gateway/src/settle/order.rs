@@ -57,6 +57,9 @@ pub(crate) enum NoOutcome {
     Forgotten,
     #[error("the key was used for another receiving member or name, type or body")]
     Conflict,
+    /// The key's try goes on as it was, without what the request asks.
+    #[error("the key is open, and {0}; ask for its outcome with GET")]
+    Unmet(&'static str),
     /// The log is full or failing, or has not synced in time.
     #[error("{0}")]
     NoRoom(String),

@@ -1,4 +1,4 @@
-//! What a sender's record has besides, if its message is stored or follows another.
+//! What a sender's record has besides, if its message is stored, follows another, or goes by both name and address.
 //!
 //! A stored message is offered in **rounds**. To its arbiter each is a try like any other, with a deadline of
 //! its own, and the next begins only once it is known that the last did nothing. So no offer leaves over a
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use tessa_clock::Wall;
-use tessa_endpoint::Address;
+use tessa_endpoint::{Address, Name};
 
 use super::stored::{flag, option, put_option, put_text, text, wall};
 use super::{Key, Record, deadline_at, system_time};
@@ -33,8 +33,10 @@ pub(crate) struct Plan {
     pub round: Option<Wall>,
     /// There is one while further rounds may follow.
     pub kept: Option<Kept>,
-    /// The instances that repeats have given by address, beside those of its name.
+    /// The instances that requests have given by address, beside those of its name.
     pub added: Vec<Address>,
+    /// The name that the key is bound to, although this try goes by address.
+    pub key_name: Option<Name>,
 }
 
 /// The key that a message follows.
@@ -65,6 +67,11 @@ impl Record {
 
     pub fn added(&self) -> &[Address] {
         self.plan.as_ref().map_or(&[], |plan| &plan.added)
+    }
+
+    /// The name that the key is bound to. No later request changes it.
+    pub fn key_name(&self) -> Option<&Name> {
+        self.name.as_ref().or_else(|| self.plan.as_ref()?.key_name.as_ref())
     }
 
     /// The key that it still waits for.
@@ -150,6 +157,6 @@ impl Plan {
             Some(Kept { place, kind, protected: flag(bytes)?, is_bulk: flag(bytes)? })
         };
         let (after, round) = (option(bytes, after)?, option(bytes, wall)?);
-        Some(Box::new(Plan { after, round, kept: option(bytes, kept)?, added: Vec::new() }))
+        Some(Box::new(Plan { after, round, kept: option(bytes, kept)?, ..Plan::default() }))
     }
 }

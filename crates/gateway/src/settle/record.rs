@@ -173,7 +173,7 @@ pub(crate) struct Record {
     pub from: Address,
     /// The instances that the client named, or this gateway. Empty if only a DELETE has named the key.
     pub to: Vec<Address>,
-    /// What the client called the receiver. `to` is then where that led as the try opened, which may be nowhere.
+    /// What the client called this try's receiver. At the sender, `to` is then where that led as the try opened, which may be nowhere.
     pub name: Option<Name>,
     /// The instance that has it or may have it, and whose record decides.
     pub bound: Option<(Address, Arbiter)>,
@@ -253,7 +253,7 @@ impl Record {
         let within = |these: &[Address], those: &[Address]| {
             these.iter().all(|this| those.iter().any(|that| that.isd_as == this.isd_as))
         };
-        let is_same_receiver = match self.name.as_ref().zip(name) {
+        let is_same_receiver = match self.key_name().zip(name) {
             Some((own, named)) => own == named,
             None => within(to, &self.to) && within(&self.to, to),
         };

@@ -1,13 +1,14 @@
 //! A record's bytes in the log, which stores the key beside them. Every later release must read these.
 //!
-//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to name bound content reason route plan answer marks added`,
+//! `version:1 state:1 status:2 time:8 opened:8 deadline:8 voided:8 from to name bound content reason route plan answer marks extra`,
 //! big-endian. A list starts with its length in two bytes, and so does text. An optional part starts
-//! with 0 or 1, and a route that is an estimate with 2.
+//! with 0 or 1, and a route that is an estimate with 2. New fields go into [`Extra`].
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
+use prost::Message;
 use tessa_clock::Wall;
 use tessa_endpoint::courier::Answer;
 use tessa_endpoint::{Address, IsdAs};
@@ -15,12 +16,46 @@ use tessa_endpoint::{Address, IsdAs};
 use super::plan::Plan;
 use super::{Arbiter, Content, EVERY_TRY, Key, Marks, Record, Route, State};
 
-/// Version 1 has no marks, and version 2 lacks the last.
-const VERSION: u8 = 3;
+/// Version 1 has no marks, and version 2 lacks the last. Before version 4 only the added addresses follow them.
+const VERSION: u8 = 4;
 /// A record may have 60 KiB. Reasons can quote what a peer says, and a message that is resent for a
 /// minute can take very many paths; its networks are all kept even then.
 const MAX_REASON_BYTES: usize = 2 << 10;
 const MAX_PATHS_BYTES: usize = 32 << 10;
+
+/// The end of a record. A field that an earlier release must not skip needs a new [`VERSION`].
+#[derive(Message)]
+struct Extra {
+    #[prost(bytes = "vec", repeated, tag = "1")]
+    added: Vec<Vec<u8>>,
+    #[prost(string, optional, tag = "2")]
+    key_name: Option<String>,
+}
+
+impl Extra {
+    fn of(record: &Record) -> Extra {
+        let key_name = record.key_name().filter(|_| record.name.is_none());
+        let written = |address| {
+            let mut out = Vec::new();
+            put_address(&mut out, address);
+            out
+        };
+        Extra {
+            added: record.added().iter().map(written).collect(),
+            key_name: key_name.map(ToString::to_string),
+        }
+    }
+
+    fn fill(self, record: &mut Record) -> Option<()> {
+        for bytes in self.added {
+            record.plan.as_mut()?.added.push(address(&mut &*bytes)?);
+        }
+        if let Some(name) = self.key_name {
+            record.plan.as_mut()?.key_name = Some(name.parse().ok()?);
+        }
+        Some(())
+    }
+}
 
 impl Record {
     pub fn encode(&self) -> Bytes {
@@ -64,9 +99,7 @@ impl Record {
             out.put_u64(time.0);
         }
         out.extend([u8::from(is_inherited), is_operators.into()]);
-        if !self.added().is_empty() {
-            put_list(&mut out, self.added(), put_address);
-        }
+        out.extend(Extra::of(self).encode_to_vec());
         out.into()
     }
 
@@ -105,7 +138,9 @@ impl Record {
         if version == 1 {
             record.marks = record.marks_of_version_1();
         }
-        if version > 1 && !bytes.is_empty() {
+        if version > 3 {
+            Extra::decode(&mut *bytes).ok()?.fill(&mut record)?;
+        } else if version > 1 && !bytes.is_empty() {
             record.plan.as_mut()?.added = list(bytes, address).filter(|it| !it.is_empty())?;
         }
         bytes.is_empty().then_some(record)

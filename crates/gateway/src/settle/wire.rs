@@ -24,9 +24,9 @@ const MAX_NETWORKS: usize = (MAX_ANSWERED_REPLY - 7) / 8;
 pub(crate) enum Question {
     /// Who decides the keys that come here?
     Describe,
-    /// Take this try. The call's body is the message, and `kind` its type. If it is `named`, that has the name, and the
-    /// instance as the name lists it.
-    Offer { about: About, kind: String, is_bulk: bool, named: Option<(Name, Address)> },
+    /// Take this try. The call's body is the message, and `kind` its type. If the key's name has led here,
+    /// `listed_as` is the instance as that lists it.
+    Offer { about: About, kind: String, is_bulk: bool, listed_as: Option<Address> },
     /// Take no try up to this one. The fingerprint is missing if the caller's log never had the key.
     Void { about: About, fingerprint: Option<Fingerprint> },
 }
@@ -41,6 +41,8 @@ pub(crate) struct About {
     /// The client's, which is later if this is a round of a stored message.
     pub until: Wall,
     pub key: String,
+    /// The one that the key is bound to.
+    pub name: Option<Name>,
 }
 
 /// A call's reply.
@@ -113,22 +115,28 @@ impl Question {
             out.put_u64(about.deadline.0);
             put_text(&mut out, &about.key);
         };
+        let put_name = |out: &mut Vec<u8>, name: &Name| put_text(out, &name.to_string());
         match self {
             Question::Describe => out.extend([VERSION, 0]),
-            Question::Offer { about, kind, is_bulk, named } => {
+            Question::Offer { about, kind, is_bulk, listed_as } => {
                 begin(1, about);
                 put_text(&mut out, kind);
                 out.put_u8((*is_bulk).into());
                 out.put_u64(about.until.0);
-                put_option(&mut out, named, |out, (name, instance)| {
-                    put_text(out, &name.to_string());
+                let listed = about.name.as_ref().zip(listed_as.as_ref());
+                put_option(&mut out, &listed, |out, (name, instance)| {
+                    put_name(out, name);
                     put_address(out, instance);
                 });
+                if listed.is_none() {
+                    put_option(&mut out, &about.name, put_name);
+                }
             }
             Question::Void { about, fingerprint } => {
                 begin(2, about);
                 put_option(&mut out, fingerprint, |out, it| out.put_slice(it));
                 out.put_u64(about.until.0);
+                put_option(&mut out, &about.name, put_name);
             }
         }
         out.into()
@@ -140,32 +148,39 @@ impl Question {
         let about = |bytes: &mut &[u8]| {
             let (arbiter, opened, deadline) = (arbiter(bytes)?, wall(bytes)?, wall(bytes)?);
             let key = text(bytes).filter(|key| is_header_value(key))?.to_owned();
-            Some(About { arbiter, opened, deadline, until: deadline, key })
+            Some(About { arbiter, opened, deadline, until: deadline, key, name: None })
         };
         // An earlier release does not say whether rounds will follow.
         let with_until = |about: About, bytes: &mut &[u8]| About {
             until: wall(bytes).unwrap_or(EVERY_TRY).max(about.deadline),
             ..about
         };
+        let name = |bytes: &mut &[u8]| text(bytes)?.parse::<Name>().ok();
         match array(bytes)? {
             [VERSION, 0] => Some(Question::Describe),
             [VERSION, 1] => {
                 let about = about(bytes)?;
-                let named = |it: &mut &[u8]| Some((text(it)?.parse().ok()?, address(it)?));
-                Some(Question::Offer {
-                    kind: text(bytes).filter(|it| it.is_empty() || is_header_value(it))?.to_owned(),
-                    is_bulk: bytes.try_get_u8().ok()? != 0,
-                    about: with_until(about, bytes),
-                    named: if bytes.is_empty() { None } else { option(bytes, named)? },
-                })
+                let kind = text(bytes).filter(|it| it.is_empty() || is_header_value(it))?.into();
+                let (is_bulk, about) = (bytes.try_get_u8().ok()? != 0, with_until(about, bytes));
+                let (name, listed_as) = match later(bytes, |it| name(it).zip(address(it)))? {
+                    Some((name, instance)) => (Some(name), Some(instance)),
+                    None => (later(bytes, name)?, None),
+                };
+                Some(Question::Offer { about: About { name, ..about }, kind, is_bulk, listed_as })
             }
             [VERSION, 2] => {
                 let (about, fingerprint) = (about(bytes)?, option(bytes, array)?);
-                Some(Question::Void { about: with_until(about, bytes), fingerprint })
+                let (about, name) = (with_until(about, bytes), later(bytes, name)?);
+                Some(Question::Void { about: About { name, ..about }, fingerprint })
             }
             _ => None,
         }
     }
+}
+
+/// An optional part before which an earlier release's label ends.
+fn later<T>(bytes: &mut &[u8], get: impl Fn(&mut &[u8]) -> Option<T>) -> Option<Option<T>> {
+    if bytes.is_empty() { Some(None) } else { option(bytes, get) }
 }
 
 impl Word {
@@ -244,45 +259,49 @@ mod tests {
 
     fn about(key: &str) -> About {
         let (opened, deadline, until) = (Wall(1), Wall(2), Wall(3));
-        About { arbiter: Arbiter::Ledger([7; 16]), opened, deadline, until, key: key.to_owned() }
+        let arbiter = Arbiter::Ledger([7; 16]);
+        About { arbiter, opened, deadline, until, key: key.to_owned(), name: None }
     }
 
     #[test]
     fn the_bytes_are_those_of_the_protocol_and_what_follows_them_is_skipped() {
         let about_k = "020707070707070707070707070707070700000000000000010000000000000002 0001 6b";
         let bytes = |text: &str| hex::decode(text.replace(' ', "")).unwrap();
-        let named = "000a 6140 42414e4b44454646 0001000000000002 04 0a000007 0003 0004";
-        let offer = |until, named| Question::Offer {
-            about: About { until: Wall(until), ..about("k") },
+        let (name, instance) =
+            ("000a 6140 42414e4b44454646", "0001000000000002 04 0a000007 0003 0004");
+        let named = About { name: "a@BANKDEFF".parse().ok(), ..about("k") };
+        let offer = |about, listed_as| Question::Offer {
+            about,
             kind: "t".into(),
             is_bulk: true,
-            named,
+            listed_as,
         };
+        let void = |about, fingerprint| Question::Void { about, fingerprint };
+        let (offered, until) = (format!("0201{about_k}000174 01"), "0000000000000003");
         for (question, text) in [
             (Question::Describe, "0200".to_owned()),
-            (offer(3, None), format!("0201{about_k}000174 01 0000000000000003 00")),
+            (offer(about("k"), None), format!("{offered} {until} 00 00")),
+            (offer(named.clone(), None), format!("{offered} {until} 00 01 {name}")),
             (
-                offer(
-                    3,
-                    Some(("a@BANKDEFF".parse().unwrap(), "1-2,10.0.0.7:3/4".parse().unwrap())),
-                ),
-                format!("0201{about_k}000174 01 0000000000000003 01 {named}"),
+                offer(named.clone(), "1-2,10.0.0.7:3/4".parse().ok()),
+                format!("{offered} {until} 01 {name} {instance}"),
             ),
+            (void(about("k"), None), format!("0202{about_k}00 {until} 00")),
             (
-                Question::Void { about: about("k"), fingerprint: None },
-                format!("0202{about_k}00 0000000000000003"),
-            ),
-            (
-                Question::Void { about: about("k"), fingerprint: Some([0x11; 32]) },
-                format!("0202{about_k}01{} 0000000000000003", "11".repeat(32)),
+                void(named, Some([0x11; 32])),
+                format!("0202{about_k}01{} {until} 01 {name}", "11".repeat(32)),
             ),
         ] {
             assert_eq!(question.to_bytes(), bytes(&text));
             assert_eq!(Question::parse(&bytes(&format!("{text}ff"))), Some(question));
         }
-        for (earlier_form, until) in [("", EVERY_TRY.0), ("0000000000000003", 3)] {
-            let label = bytes(&format!("0201{about_k}000174 01 {earlier_form}"));
-            assert_eq!(Question::parse(&label), Some(offer(until, None)));
+        for (question, earlier_form) in [
+            (offer(About { until: EVERY_TRY, ..about("k") }, None), offered.clone()),
+            (offer(about("k"), None), format!("{offered} {until}")),
+            (offer(about("k"), None), format!("{offered} {until} 00")),
+            (void(about("k"), None), format!("0202{about_k}00 {until}")),
+        ] {
+            assert_eq!(Question::parse(&bytes(&earlier_form)), Some(question));
         }
         for (word, text) in [
             (Word::Decided(State::Void), "01 04 0000 0000"),
@@ -314,7 +333,7 @@ mod tests {
                 about: about(key),
                 kind: String::new(),
                 is_bulk: false,
-                named: None,
+                listed_as: None,
             }
             .to_bytes();
             assert_eq!(Question::parse(&label), None, "{key:?}");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tessa_clock::{Mono, Wall};
-use tessa_endpoint::{Address, IsdAs, courier};
+use tessa_endpoint::{Address, IsdAs, Name, courier};
 
 use super::slots::Holder;
 use crate::log::Stage;
@@ -25,6 +25,8 @@ pub(crate) struct Request {
     /// An answer that is given by then reaches the caller.
     pub answer_by: Mono,
     pub fingerprint: Option<Fingerprint>,
+    /// The one that its sender has bound the key to.
+    pub name: Option<Name>,
     /// `None` for a void.
     pub message: Option<Offered>,
 }
@@ -75,6 +77,11 @@ impl Request {
         (record.from, record.opened, record.deadline) == (self.from, self.opened, self.deadline)
     }
 
+    /// A call by address may be for any name, and so may a key that came by address.
+    fn has_other_name(&self, record: &Record) -> bool {
+        self.name.as_ref().zip(record.name.as_ref()).is_some_and(|(own, its)| own != its)
+    }
+
     /// Whether the application may have the key, and no ledger would know a repeat.
     pub(super) fn is_held_by(&self, last: &Record) -> bool {
         let is_unclear = last.state == State::Handed || hides_its_message(last);
@@ -84,16 +91,25 @@ impl Request {
     /// The answer that the key's `last` record gives for good, if any.
     pub(super) fn decided_by(&self, last: &Record) -> Option<State> {
         let recorded = last.content.map(|content| content.fingerprint);
+        let is_same_content = recorded.is_some() && recorded == self.fingerprint;
+        // A ledger's verdicts are only copied here, and it knows which message it decided.
+        let is_copy = self.is_for_ledger() && !is_of_log(last);
+        let lacks_name = self.name.is_some() && last.name.is_none() && !self.is_of_try(last);
         match last.state.is_verdict() {
-            true if recorded.is_some() && recorded == self.fingerprint => Some(last.state),
+            true if is_copy && lacks_name => None,
+            true if is_same_content && last.state != State::Conflict => {
+                Some(if self.has_other_name(last) { State::Conflict } else { last.state })
+            }
+            // The name may have been the conflict, and an earlier release's void does not repeat it.
+            true if is_same_content && (self.name == last.name || self.is_of_try(last)) => {
+                Some(State::Conflict)
+            }
             // A void's verdict has no content. The ledger may take longer to repeat it than any void waits.
             true if self.message.is_none() && recorded.is_none() && self.is_of_try(last) => {
                 Some(last.state)
             }
             true if self.fingerprint.is_none() && last.state != State::Conflict => Some(last.state),
-            // A ledger's verdicts are only copied here, and it knows which message it decided.
-            true if self.is_for_ledger() && !is_of_log(last) => None,
-            true if hides_its_message(last) => None,
+            true if is_copy || hides_its_message(last) => None,
             true => Some(State::Conflict),
             false => (self.deadline <= self.voided_in(last)).then_some(State::Void),
         }
@@ -122,7 +138,7 @@ impl Request {
         let is_same = |last: &&Record| {
             let recorded = last.content.map(|content| content.fingerprint);
             let is_same_message = self.fingerprint.is_none() || recorded == self.fingerprint;
-            last.deadline == self.deadline && is_same_message
+            last.deadline == self.deadline && is_same_message && !self.has_other_name(last)
         };
         let (voided, same) =
             (last.map(|it| self.voided_in(it)).unwrap_or_default(), last.filter(is_same));
@@ -136,7 +152,10 @@ impl Request {
             voided: if state == State::Void { voided.max(self.deadline) } else { voided },
             from: self.from,
             to: vec![here],
-            name: None,
+            name: self
+                .name
+                .clone()
+                .or(same.filter(|_| self.message.is_none()).and_then(|it| it.name.clone())),
             bound: Some((here, self.arbiter)),
             content: self.message.as_ref().map(|it| it.content).or(same.and_then(|it| it.content)),
             reason: state.reason(),

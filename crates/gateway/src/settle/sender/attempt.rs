@@ -439,7 +439,7 @@ impl Attempt {
                 };
                 message.offers -= 1;
                 let about = about(record, arbiter);
-                let named = name.clone().map(|name| (name, to));
+                let listed_as = name.is_some().then_some(to);
                 match arbiter {
                     // A stop waits for this one, since nobody could be asked afterwards.
                     Arbiter::Nobody => (
@@ -448,7 +448,7 @@ impl Attempt {
                     ),
                     _ => (
                         self.ends,
-                        Sent::Call(Question::Offer { about, kind, is_bulk, named }, body),
+                        Sent::Call(Question::Offer { about, kind, is_bulk, listed_as }, body),
                     ),
                 }
             }
@@ -604,5 +604,6 @@ impl Record {
 fn about(record: &Record, arbiter: Arbiter) -> About {
     let (opened, deadline) = (record.opened, record.round());
     let until = record.deadline.max(deadline);
-    About { arbiter, opened, deadline, until, key: record.key.name.to_string() }
+    let (key, name) = (record.key.name.to_string(), record.key_name().cloned());
+    About { arbiter, opened, deadline, until, key, name }
 }

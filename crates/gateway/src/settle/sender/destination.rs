@@ -65,17 +65,6 @@ impl Roll {
         }
     }
 
-    /// Its payee's instances that the try is no longer offered to, since its name has ceased to list them.
-    pub(super) fn dropped_by_name(&self, record: &Record) -> Vec<Address> {
-        let listed = match self.destination(record) {
-            Destination::Listed(service) => service.instances().map(|(to, _)| to).collect(),
-            Destination::Nowhere { .. } => Vec::new(),
-            Destination::Addresses | Destination::Elsewhere(_) => return Vec::new(),
-        };
-        let own = record.to.iter().copied().filter(|it| Some(it.isd_as) == record.payee());
-        own.filter(|it| !listed.contains(it) && !record.added().contains(it)).collect()
-    }
-
     /// Further instances that may know what became of an offer. Asking them needs no word on the name, since each
     /// call names its arbiter.
     pub fn successors(&self, record: &Record) -> Vec<Address> {

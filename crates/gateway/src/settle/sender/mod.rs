@@ -17,6 +17,7 @@ mod outbox;
 mod payment;
 mod requests;
 mod roll;
+mod terms;
 mod turn;
 mod waiting;
 

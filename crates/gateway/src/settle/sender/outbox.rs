@@ -39,14 +39,17 @@ pub(crate) enum Unread {
 /// Whom a line leads to. What waits for a name holds up nothing that goes by address.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Payee {
-    Named(Name, Option<IsdAs>),
+    /// With the addresses that were added, which may work while the name's do not.
+    Named(Name, Option<IsdAs>, BTreeSet<Address>),
     At(BTreeSet<Address>),
 }
 
 impl Payee {
     pub fn of(record: &Record) -> Payee {
         match &record.name {
-            Some(name) => Payee::Named(name.clone(), record.payee()),
+            Some(name) => {
+                Payee::Named(name.clone(), record.payee(), record.added().iter().copied().collect())
+            }
             None => Payee::At(record.to.iter().copied().collect()),
         }
     }

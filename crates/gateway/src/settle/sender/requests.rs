@@ -82,7 +82,7 @@ impl<W> Sender<W> {
         Ok(())
     }
 
-    fn take_order(&mut self, mut order: Order, ends: Mono, now: Now) -> Result<(), NoOutcome> {
+    fn take_order(&mut self, order: Order, ends: Mono, now: Now) -> Result<(), NoOutcome> {
         self.find(&order.key, now)?;
         let (shared, key) = (&mut self.shared, order.key.clone());
         let payment = self.payments.get_mut(&key);
@@ -97,26 +97,7 @@ impl<W> Sender<W> {
         if !payment.record.matches(&order.to, order.name.as_ref(), &order.content) {
             return Err(NoOutcome::Conflict);
         }
-        shared.widen(payment, &order.to, order.name.is_none(), now);
-        let (record, waiting) = (&payment.record, payment.next_deadline());
-        // The voids of an open try's own rounds bar no request.
-        let is_barred = !payment.is_open() || record.voided == EVERY_TRY;
-        let latest = waiting.max(Some(record.deadline)).max(is_barred.then_some(record.voided));
-        if order.deadline <= latest || record.state.is_verdict() {
-            return Ok(());
-        }
-        // A try that waits has no record yet, from which this one could take what it follows.
-        order.wishes.after =
-            order.wishes.after.or_else(|| payment.next.as_ref()?.0.wishes.after.clone());
-        // One whose name did not resolve has no member to be stored for.
-        let may_be_stored =
-            payment.is_open() && !record.to.is_empty() && !record.marks.is_inherited;
-        if record.kept().is_some() || may_be_stored && order.wishes.stored.is_some() {
-            shared.prolong(payment, &order, now);
-            return Ok(());
-        }
-        payment.next = Some(Box::new((order, ends)));
-        shared.open_next(payment, now)
+        shared.take_repeat(payment, order, ends, now)
     }
 
     fn take_void(&mut self, key: &Key, deadline: Option<Wall>, now: Now) -> Result<(), NoOutcome> {

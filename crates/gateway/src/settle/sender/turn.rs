@@ -12,7 +12,6 @@ use tessa_endpoint::pacing::Fate;
 use super::attempt::{Attempt, Step};
 use super::payment::Payment;
 use super::roll::{PROBE_PATIENCE, Watch};
-use super::waiting::follow_order;
 use super::{Action, Call, Outbox};
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
@@ -250,10 +249,9 @@ impl<W> Shared<W> {
             answer: None,
             marks: Marks { latest: marks.latest.max(deadline), is_inherited: false, ..marks },
         };
-        if let Some(after) = last.and_then(Record::after) {
-            record.plan_mut().after = Some(after.clone());
-        }
-        follow_order(&mut record, &order);
+        last.inspect(|last| record.keep_terms_of(last));
+        record.take_terms(&order);
+        record.take_body(&order);
         let may_wait = order.wishes.is_bulk || record.awaited().is_some();
         let attempt = || Box::new(Attempt::new(order, ends, &self.watch.roll, now.mono));
         let attempt = record.kept().is_none().then(attempt);
@@ -265,42 +263,6 @@ impl<W> Shared<W> {
         let seq = self.book.put(&record, Stage::Open);
         self.open_tries.add(Mark::of(&record));
         Ok((record, seq, attempt))
-    }
-
-    /// Adds those of `to` to an open try that are of its receiving members. `is_given` says that the client
-    /// gave them, and no name.
-    pub fn widen(&mut self, payment: &mut Payment<W>, to: &[Address], is_given: bool, now: Now) {
-        let is_member = |new: &Address| payment.record.to.iter().any(|it| it.isd_as == new.isd_as);
-        let to: Vec<_> = to.iter().copied().filter(is_member).collect();
-        let is_open = payment.is_open();
-        let all = match payment.attempt.as_mut().or(payment.unsent.as_mut()) {
-            Some(attempt) => attempt.widen(&payment.record, &to, &self.watch.roll),
-            None if is_open => {
-                Attempt::resume(&payment.record).widen(&payment.record, &to, &self.watch.roll)
-            }
-            None => None,
-        };
-        let mut revived = self.watch.roll.dropped_by_name(&payment.record);
-        revived.retain(|it| is_open && is_given && to.contains(it));
-        if let Some(mut all) = all.or_else(|| revived.first().map(|_| payment.record.to.clone())) {
-            let payee = payment.record.payee().filter(|_| payment.record.name.is_some());
-            all.sort_by_key(|it| Some(it.isd_as) != payee);
-            self.put(payment, Stage::Open, |record| {
-                if payee.is_some() {
-                    let is_new =
-                        |it: &Address| is_given && to.contains(it) && !record.to.contains(it);
-                    let is_added = |it: &Address| {
-                        record.added().contains(it)
-                            || (is_new(it) || revived.contains(it)) && Some(it.isd_as) == payee
-                    };
-                    record.plan_mut().added = all.iter().copied().filter(is_added).collect();
-                }
-                record.to = all;
-            });
-            if payment.attempt.is_none() {
-                self.leave_line(payment, Fate::Withdrawn, now);
-            }
-        }
     }
 
     /// Opens the try that waits, if the one before it has been voided.

@@ -17,7 +17,7 @@ use super::roll::Roll;
 use super::turn::{Proof, Shared};
 use crate::log::Stage;
 use crate::settle::plan::{After, Kept};
-use crate::settle::{Arbiter, BY_DELETE, EVERY_TRY, Key, Order, Record, State};
+use crate::settle::{Arbiter, BY_DELETE, EVERY_TRY, Key, Record, State};
 
 /// Stored messages that share a deadline end so far apart, unless somebody asks. The threads then write
 /// 20,000 records a second, which holds no other payment up.
@@ -203,31 +203,6 @@ impl<W> Shared<W> {
         self.wake(keys.into_iter().flatten());
     }
 
-    /// Gives an open try the later deadline of an `order`, if either is stored. What is under way becomes a round of it.
-    pub fn prolong(&mut self, payment: &mut Payment<W>, order: &Order, now: Now) {
-        payment.record.awaited().inspect(|first| self.outbox.unfollow(first, &order.key));
-        payment.next = None;
-        if payment.attempt.is_none() {
-            self.leave_line(payment, Fate::Withdrawn, now);
-        }
-        let old =
-            payment.record.kept().filter(|_| order.wishes.stored.is_some()).map(|kept| kept.place);
-        self.put(payment, Stage::Open, |record| {
-            if record.kept().is_none() {
-                record.plan_mut().round = Some(record.round());
-            }
-            record.deadline = order.deadline.expect("only a deadline stores a message");
-            record.marks.latest = record.marks.latest.max(record.deadline);
-            follow_order(record, order);
-            follow_move(record, order);
-            record.name = order.name.clone().or(record.name.take());
-        });
-        old.into_iter().for_each(|place| self.outbox.bodies.free(place, payment.seq));
-        self.open_tries.remove(payment.mark);
-        payment.begin(None, now);
-        self.open_tries.add(payment.mark);
-    }
-
     pub fn wake(&mut self, keys: impl IntoIterator<Item = Key>) {
         self.actions.extend(keys.into_iter().map(Action::Wake));
     }
@@ -235,33 +210,4 @@ impl<W> Shared<W> {
 
 fn too_late<W>(payment: &Payment<W>) -> String {
     format!("its time ran out while {}", payment.hold_up())
-}
-
-/// A later deadline is for the BIC's new owner. A round that is in doubt first settles with the former one.
-fn follow_move(record: &mut Record, order: &Order) {
-    // The original of a restored log may have paid the former owner.
-    let may_move = record.name.is_some() && order.name.is_some() && !record.marks.is_inherited;
-    if may_move && order.to.first().is_some_and(|to| Some(to.isd_as) != record.payee()) {
-        let in_doubt = record.bound.map(|(to, _)| to.isd_as);
-        record.to.retain(|it| Some(it.isd_as) == in_doubt && !order.to.contains(it));
-        record.plan_mut().added.clear();
-        record.to.splice(..0, order.to.iter().copied());
-    }
-}
-
-/// Notes what the `order` follows, unless it leaves that as it was, and takes its stored body.
-pub(super) fn follow_order(record: &mut Record, order: &Order) {
-    if let Some(first) = &order.wishes.after
-        && first.as_ref() != record.after().map(|after| &after.key)
-    {
-        record.plan_mut().after = first.clone().map(|key| After { key, is_met: false });
-    }
-    if let Some(body) = &order.wishes.stored {
-        record.plan_mut().kept = Some(Kept {
-            place: body.take(),
-            kind: order.kind.as_str().into(),
-            protected: order.protected,
-            is_bulk: order.wishes.is_bulk,
-        });
-    }
 }

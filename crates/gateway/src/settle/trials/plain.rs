@@ -39,6 +39,7 @@ fn all_are_acknowledged(workers: usize, service: Duration, timeout: Duration) {
             deadline: start.wall,
             answer_by: start.mono + timeout,
             fingerprint: None,
+            name: None,
             until: start.wall,
             message: Some(Offered {
                 stray: None,

@@ -29,6 +29,7 @@ fn set_up() -> (Node<Receiver<CallId>>, [Request; 2]) {
         deadline: start.wall + second,
         answer_by: start.mono + second,
         fingerprint: Some(content.fingerprint),
+        name: None,
         until: start.wall + second,
         message: Some(Offered { stray: None, kind, body, content, route, is_bulk: false }),
     };
@@ -117,6 +118,46 @@ fn set_up_without_ledger() -> (Node<Receiver<CallId>>, [Request; 2]) {
     node.start(0, Mono::START, |book, here, _| Receiver::new(book, here, true, None)).unwrap();
     let arbiter = Arbiter::Log(node.log_id().unwrap());
     (node, requests.map(|request| Request { arbiter, ..request }))
+}
+
+fn by_name(request: &Request, name: &str) -> Request {
+    Request { name: Some(name.parse().unwrap()), ..request.clone() }
+}
+
+#[test]
+fn a_verdict_is_repeated_by_address_and_for_its_own_name_alone() {
+    for (mut node, [offer, _]) in [set_up(), set_up_without_ledger()] {
+        ask(&mut node, &by_name(&offer, "a@BANKDEFF"), PAID);
+        for call in [Request { message: None, ..offer.clone() }, offer] {
+            let calls = [by_name(&call, "a@SUBSDEFF"), by_name(&call, "a@BANKDEFF"), call];
+            let words = [Word::Decided(State::Conflict), ACKNOWLEDGED, ACKNOWLEDGED];
+            assert_eq!(calls.map(|it| ask(&mut node, &it, PAID)), words.map(|it| (it, false)));
+        }
+    }
+}
+
+#[test]
+fn a_ledgers_conflict_for_one_name_is_not_repeated_for_the_name_that_was_paid() {
+    for name in ["a@BANKDEFF".parse().ok(), None] {
+        let (mut node, [offer, _]) = set_up();
+        ask(&mut node, &by_name(&offer, "a@SUBSDEFF"), Answer::Decided(State::Conflict, None));
+        // Release 0.4 gives no name in a void.
+        let void = Request { message: None, ..offer.clone() };
+        assert_eq!(ask(&mut node, &void, PAID), (Word::Decided(State::Conflict), false));
+        let paid = Request { name, opened: offer.opened + Duration::from_millis(1), ..offer };
+        assert_eq!(ask(&mut node, &paid, PAID), (ACKNOWLEDGED, true));
+    }
+}
+
+#[test]
+fn a_ledger_is_asked_for_a_name_that_its_copied_verdict_lacks() {
+    let (mut node, [offer, _]) = set_up();
+    ask(&mut node, &offer, PAID);
+    let opened = offer.opened + Duration::from_millis(1);
+    let named = Request { opened, ..by_name(&offer, "a@SUBSDEFF") };
+    let conflict = Answer::Decided(State::Conflict, None);
+    assert_eq!(ask(&mut node, &named, conflict), (Word::Decided(State::Conflict), true));
+    assert_eq!(ask(&mut node, &offer, PAID), (ACKNOWLEDGED, false));
 }
 
 #[test]

@@ -413,6 +413,7 @@ impl World {
             until,
             answer_by,
             fingerprint,
+            name: about.name,
             message,
         };
         self.receive(at, |receiver, now| receiver.call(request, id, now));

@@ -1,0 +1,81 @@
+"""A key that was used with another name gets 422, and is not `acknowledged` for a name that never had the message (US-1).
+
+bob serves two BICs. alice sends one key and body to each, through her two gateways. Control: through one.
+"""
+
+import time
+from types import SimpleNamespace
+
+from harness.applications import Application, example
+from harness.bank import Bank
+from harness.commands import tessa
+from harness.gateways import MEMBERS, Gateway, start_network
+from harness.setting import BIN, CONTROL, PORTS, WORK
+from harness.timing import wait
+from harness.verdict import judge, need
+from names.stored import submit
+
+NAMES = [SimpleNamespace(address=f"notices@{bic}") for bic in ("BANKDEFF", "SUBSDEFF")]
+
+
+def payers(*payees):
+    """alice's two gateways, once they know that each name leads to its payee."""
+    east, west = Gateway("alice", state=WORK / "east"), Gateway("alice", state=WORK / "west")
+    for name, payee in zip(NAMES, payees, strict=True):
+        tessa(f"name give {name.address[-8:]} {MEMBERS['bob']} --net core1")
+        tessa("name", "publish", name.address, payee.address, "--ahead", "--net", "bob")
+        for gateway in east, west:
+            wait("the name", lambda: gateway.ask("GET", f"/v1/names/{name.address}").status == 200, 20)
+    return east, east if CONTROL else west
+
+
+def test_one_key_is_not_acknowledged_for_two_names() -> None:
+    start_network()
+    application = Application()
+    payee = Gateway("bob", application)
+    east, west = payers(payee, payee)
+    east.pay(NAMES[0], "notice-1")
+    payee.kill()
+    payee.start()
+    reply = west.post(NAMES[1], "notice-1", timeout=20)
+    paid = [it.headers.get("tessa-to") for it in application.deliveries]
+    judge(reply.status != 422 or paid != [NAMES[0].address], f"{NAMES[1].address}: {reply}; delivered to {paid}")
+
+
+def test_try_by_address_pays_the_name_of_its_key() -> None:
+    start_network()
+    payee = Gateway("bob", Application())
+    east, west = payers(payee, payee)
+    need(east.post(NAMES[0], "k", deadline=time.time() - 1).outcome == "not_sent", "the first try was not late")
+    need(submit(east, payee, "k", time.time() + 20, wait="20").status == 200, "the second try failed")
+    reply = west.post(NAMES[1], "k", timeout=20)
+    judge(reply.status != 422, f"{NAMES[1].address}: {reply}")
+
+
+def judge_ledger(ledger):
+    """Each name leads to an instance of its own. The name that was paid is still acknowledged, and so is an address."""
+    start_network()
+    port = Bank(ledger=True).port if ledger == "sql" else next(PORTS)
+    if ledger != "sql":
+        example(ledger, "init", WORK / "books")
+        example(ledger, "receive", f"127.0.0.1:{port}", WORK / "books")
+    first, second = (Gateway("bob", port, state=WORK / it, ledger=True) for it in "ab")
+    east, west = payers(first, second)
+    terms = {"body": (BIN / "checkout/examples/payment-0001.xml").read_bytes(), "timeout": 20}
+    east.pay(NAMES[0], "k", **terms)
+    other = west.post(NAMES[1], "k", **terms)
+    again = [Gateway("alice", state=WORK / f"c{n}").post(to, "k", **terms) for n, to in enumerate([second, NAMES[0]])]
+    statuses = [it.status for it in [other, *again]]
+    judge(statuses != [422, 200, 200], f"the other name, an address and the first name get {statuses}")
+
+
+def test_ledger_of_the_manual_tells_the_names_apart() -> None:
+    judge_ledger("sql")
+
+
+def test_ledger_in_python_tells_the_names_apart() -> None:
+    judge_ledger("python")
+
+
+def test_ledger_in_java_tells_the_names_apart() -> None:
+    judge_ledger("java")
