@@ -87,6 +87,8 @@ pub struct Stats {
     pub timeouts: u64,
     /// Timeouts whose receipt came after all.
     pub false_alarms: u64,
+    /// Entries that it has looked through in its logs of unanswered packets.
+    pub scanned: u64,
     /// Parts of messages sent again early, because a link under them had failed.
     pub rescued: u64,
     /// SCMP notices that were taken as hints.
@@ -119,6 +121,7 @@ impl Stats {
             probes: self.probes + other.probes,
             timeouts: self.timeouts + other.timeouts,
             false_alarms: self.false_alarms + other.false_alarms,
+            scanned: self.scanned + other.scanned,
             rescued: self.rescued + other.rescued,
             hints: self.hints + other.hints,
             busy_notices: self.busy_notices + other.busy_notices,

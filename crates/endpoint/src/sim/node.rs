@@ -82,6 +82,16 @@ pub(super) struct Round {
     pub extra_wait: Duration,
 }
 
+/// What a node has done in a round.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Work {
+    /// The packets that it has read, and those that it has made.
+    pub read: usize,
+    pub made: usize,
+    /// The entries of its logs that it has looked through.
+    pub scanned: u64,
+}
+
 impl Node {
     /// One that first runs when it is `due`.
     pub fn new(is_router: bool, due: Mono) -> Node {
@@ -178,9 +188,9 @@ impl Nodes {
         Round { packets, is_drained: node.socket.is_empty(), late, wait, extra_wait }
     }
 
-    /// Ends a round that has `read` and `made` so many packets, after which the node is next `due`
-    /// then. Returns when its packets leave.
-    pub fn end(&mut self, id: NodeId, [read, made]: [usize; 2], due: Mono, now: Mono) -> Mono {
+    /// Ends a round, after which the node is next `due` then. Returns when its packets leave.
+    pub fn end(&mut self, id: NodeId, work: Work, due: Mono, now: Mono) -> Mono {
+        let Work { read, made, scanned } = work;
         let (pace, node) = (self.pace(id), &mut self.all[id]);
         node.spins = if due <= now && read + made == 0 { node.spins + 1 } else { 0 };
         assert!(node.spins < 10, "node {id} keeps doing nothing, and was due {:?} ago", now - due);
@@ -197,7 +207,8 @@ impl Nodes {
             return now;
         };
         let work = pace.each_packet * (read + made) as u32;
-        let cost = processor.machine.each_round + work + chore;
+        let scans = processor.machine.each_entry.mul_f64(scanned as f64);
+        let cost = processor.machine.each_round + work + scans + chore;
         processor.packet_work += work;
         node.had += cost;
         let gathers = read + made > 0 && node.socket.is_empty();

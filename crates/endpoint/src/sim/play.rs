@@ -10,7 +10,7 @@ use tessa_wire::IsdAs;
 
 use super::host::Host;
 use super::network::Door;
-use super::node::{Datagram, NodeId, Round};
+use super::node::{Datagram, NodeId, Round, Work};
 use super::router::{self, Router};
 use super::{HOST, Program, ROUTER, World, fingerprint};
 use crate::directory::NoPaths;
@@ -83,7 +83,7 @@ impl World {
         match &mut program {
             Program::Host(host) => self.play_host(id, network, host, round),
             Program::Router(router) => self.play_router(id, network, router, round),
-            Program::Nothing => _ = self.nodes.end(id, [0; 2], Mono::NEVER, self.now.mono),
+            Program::Nothing => _ = self.nodes.end(id, Work::default(), Mono::NEVER, self.now.mono),
         }
         self.programs[id].1 = program;
     }
@@ -92,7 +92,7 @@ impl World {
         let read = round.packets.len();
         let (sent, due) = router.play(round, self.now);
         assert!(due > self.now.mono, "a router's next deadline has passed already");
-        let leaves = self.nodes.end(id, [read, 0], due, self.now.mono);
+        let leaves = self.nodes.end(id, Work { read, ..Work::default() }, due, self.now.mono);
         router.note_sent(&sent, leaves);
         for (route, packet) in sent {
             match route.socket.checked_sub(1) {
@@ -114,7 +114,7 @@ impl World {
 
     /// Plays directory, application and socket to one host.
     fn play_host(&mut self, id: NodeId, network: IsdAs, host: &mut Host, round: Round) {
-        let now = self.now;
+        let (now, scanned) = (self.now, host.engine.stats().scanned);
         host.begin(&round, &self.trust, now);
         let engine = &mut host.engine;
         while let Some(request) = engine.next_request() {
@@ -136,8 +136,9 @@ impl World {
         let mut sent = Vec::new();
         engine.flush(now, |next_hop, packet| sent.push((next_hop, packet.to_vec())));
         self.take_events(network, engine);
-        let leaves =
-            self.nodes.end(id, [round.packets.len(), sent.len()], engine.deadline(), now.mono);
+        let scanned = engine.stats().scanned - scanned;
+        let work = Work { read: round.packets.len(), made: sent.len(), scanned };
+        let leaves = self.nodes.end(id, work, engine.deadline(), now.mono);
         if let Some((_, last)) = sent.last() {
             last.clone_into(self.last_packets.entry(network).or_default());
         }

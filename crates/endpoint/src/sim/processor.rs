@@ -25,6 +25,8 @@ pub(super) struct Machine {
     pub each_round: Duration,
     /// What a router spends on a packet that it reads. A host spends twice that, also on one that it sends.
     pub each_packet: Duration,
+    /// What a host spends on each entry that it [scans](crate::Stats::scanned).
+    pub each_entry: Duration,
     /// How long nodes let packets gather while the machine has time to spare, and once it is full.
     pub waits: [Duration; 2],
 }

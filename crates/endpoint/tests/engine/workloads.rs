@@ -55,6 +55,12 @@ fn a_liar_holds_no_flow_on_its_links_and_has_nothing_refused() {
     assert_reaches_its_targets(Workload::Liar);
 }
 
+/// HF-1.
+#[test]
+fn a_heavy_flow_has_nothing_refused_while_a_dead_path_holds_thousands_of_its_packets() {
+    assert_reaches_its_targets(Workload::HeavyFlow);
+}
+
 #[test]
 fn large_messages_fill_a_long_line_and_payments_pass_them() {
     assert_reaches_its_targets(Workload::LongLine);

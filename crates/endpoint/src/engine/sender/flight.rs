@@ -68,12 +68,16 @@ pub(super) struct Flight {
     pub bytes: usize,
     /// No packet is overdue before this time.
     pub due: Mono,
+    /// For some paths, a number below which none of their packets is awaited.
+    floors: Vec<(PathKey, u64)>,
+    /// The entries that it has looked through, until its owner takes the count.
+    pub scanned: u64,
 }
 
 impl Flight {
     pub fn new() -> Flight {
-        let (awaited, overdue) = Default::default();
-        Flight { awaited, floor: 0, overdue, bytes: 0, due: Mono::NEVER }
+        let (awaited, overdue, floors) = Default::default();
+        Flight { awaited, floor: 0, overdue, bytes: 0, due: Mono::NEVER, floors, scanned: 0 }
     }
 
     pub fn next_number(&self) -> u64 {
@@ -109,9 +113,26 @@ impl Flight {
     }
 
     /// Whether a packet that took the same path before `sent` is still awaited.
-    pub fn awaits_before(&self, sent: &Sent) -> bool {
-        let earlier = self.awaited.iter().flatten().take_while(|it| it.at < sent.at);
-        earlier.into_iter().any(|it| it.path == sent.path)
+    ///
+    /// Every answer asks this, while thousands of a dead path's packets may head the log. So each path's
+    /// search goes on where its last one stopped.
+    #[inline]
+    pub fn awaits_before(&mut self, sent: &Sent) -> bool {
+        let Some(oldest) = self.awaited.front().and_then(Option::as_ref) else { return false };
+        oldest.at < sent.at && (oldest.path == sent.path || self.search_before(sent))
+    }
+
+    fn search_before(&mut self, sent: &Sent) -> bool {
+        let known = self.floors.iter().find(|it| it.0 == sent.path);
+        let from = known.map_or(0, |it| it.1.saturating_sub(self.floor)) as usize;
+        let is_end = |it: &Sent| it.path == sent.path || it.at >= sent.at;
+        let mut rest = self.awaited.range(from..);
+        let passed = rest.position(|it| it.as_ref().is_some_and(is_end));
+        let end = passed.map_or(self.awaited.len(), |it| from + it);
+        self.scanned += (end - from) as u64;
+        self.floors.retain(|&(path, number)| path != sent.path && number > self.floor);
+        self.floors.push((sent.path, self.floor + end as u64));
+        self.awaited.get(end).and_then(Option::as_ref).is_some_and(|it| it.at < sent.at)
     }
 
     /// Takes out a packet that `session` has had answered. Also says whether it was overdue.
@@ -145,6 +166,7 @@ impl Flight {
             first.remove();
         }
         let (mut numbers, mut next) = (Vec::new(), Mono::NEVER);
+        self.scanned += self.awaited.len() as u64;
         for (number, sent) in (self.floor..).zip(&self.awaited) {
             match sent.as_ref().map_or(Mono::NEVER, &mut due) {
                 at if at <= now => numbers.push(number),
@@ -162,11 +184,42 @@ impl Flight {
 
     /// Gives up waiting for the leading packets that `is_lost` picks, and returns their pieces.
     pub fn recall(&mut self, is_lost: impl Fn(&Sent) -> bool) -> Vec<Piece> {
+        self.scanned += self.awaited.len() as u64;
         let lost = self.awaited.iter_mut().flatten().filter(|sent| is_lost(sent));
         let recall = |sent: &mut Sent| {
             self.bytes -= sent.charge();
             sent.demote()
         };
         lost.filter_map(recall).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use slotmap::KeyData;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn an_answer_finds_earlier_packets_of_its_path_and_no_path_scans_an_entry_twice(
+            steps in prop::collection::vec((0..3u64, 0..3u64, any::<Option<u8>>()), 0..400),
+        ) {
+            let (mut flight, mut now) = (Flight::new(), Mono::START);
+            let (session, size, cargo) = (SessionKey::default(), 100, Cargo::Probe);
+            for (path, gap, answered) in steps {
+                now = Mono(now.0 + gap);
+                let path = KeyData::from_ffi(path).into();
+                flight.push(Sent { session, path, at: now, size, cargo }, Mono::NEVER);
+                let number = answered.map(|it| u64::from(it) % flight.next_number());
+                if let Some((sent, _)) = number.and_then(|it| flight.answer(it, session)) {
+                    let mut all = flight.awaited.iter().flatten();
+                    let expected = all.any(|it| it.path == sent.path && it.at < sent.at);
+                    prop_assert_eq!(flight.awaits_before(&sent), expected);
+                }
+            }
+            prop_assert!(flight.scanned <= 3 * flight.next_number());
+        }
     }
 }

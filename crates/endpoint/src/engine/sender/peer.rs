@@ -180,6 +180,7 @@ impl Peer {
 
     #[inline]
     pub fn arm(&mut self, cx: &mut Context) {
+        cx.out.stats.scanned += std::mem::take(&mut self.flight.scanned);
         let due = self.flight.due.min(self.steer_at()).min(self.resume_at);
         cx.timers.set(&mut self.timer, self.key, due);
     }

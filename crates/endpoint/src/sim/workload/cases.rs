@@ -23,6 +23,7 @@ const MACHINE: Machine = Machine {
     cores: 6,
     each_round: Duration::from_micros(330),
     each_packet: Duration::from_micros(14),
+    each_entry: Duration::ZERO,
     waits: [Duration::from_millis(4), Duration::from_millis(32)],
 };
 /// It carries so many times the peak, if nothing goes twice.
@@ -138,7 +139,8 @@ pub(super) fn twice_capacity(setting: Setting, seed: u64) -> Run {
 pub(super) fn slow_routers(setting: Setting, seed: u64) -> Run {
     let mut run = mesh(SPAN, setting, seed);
     let (each_round, each_packet) = (Duration::ZERO, Duration::from_micros(1));
-    let machine = Machine { cores: 1, each_round, each_packet, waits: [MACHINE.waits[0]; 2] };
+    let waits = [MACHINE.waits[0]; 2];
+    let machine = Machine { cores: 1, each_round, each_packet, waits, ..MACHINE };
     run.core_routers().into_iter().for_each(|id| run.world.add_machine(machine, [id]));
     run.load(2.0, 1.0);
     // Each gets a processor that the usual load half fills, or a quarter of the average if that is more.
@@ -244,5 +246,20 @@ pub(super) fn spare_returns(setting: Setting, seed: u64) -> Run {
     run.repair();
     run.repaired = Some(run.world.now.mono);
     run.load(30.0, 1.0);
+    run
+}
+
+pub(super) fn heavy_flow(setting: Setting, seed: u64) -> Run {
+    let mut random = Rng::with_seed(seed);
+    let mut topology = Topology::mesh(1, SPAN, &mut random);
+    let far = random.usize(9..topology.members.len());
+    topology.members.swap(1, far);
+    let mut run = pair(topology, &[(80_000.0, &[(256, 0.9), (2425, 0.1)], false)], setting, seed);
+    let (each_round, each_packet) = (Duration::from_micros(50), Duration::from_nanos(700));
+    let (each_entry, waits) = (Duration::from_nanos(2), [MACHINE.waits[0]; 2]);
+    run.share(Machine { cores: 4, each_round, each_packet, each_entry, waits }, Duration::ZERO);
+    run.warm_up(2.0);
+    run.cut(run.busiest_trunks()[0]);
+    run.load(4.0, 1.0);
     run
 }

@@ -39,6 +39,8 @@ pub enum Workload {
     LongLine,
     /// The spare of a protected flow is cut, and repaired.
     SpareReturns,
+    /// One pair of endpoints sends 80,000 messages a second, and its trunk is cut.
+    HeavyFlow,
 }
 
 /// How a workload is run.
@@ -58,7 +60,7 @@ impl Default for Setting {
 
 impl Workload {
     /// Every one.
-    pub const ALL: [Workload; 13] = [
+    pub const ALL: [Workload; 14] = [
         Self::PeakCut,
         Self::Continents,
         Self::Stalls,
@@ -72,6 +74,7 @@ impl Workload {
         Self::Liar,
         Self::LongLine,
         Self::SpareReturns,
+        Self::HeavyFlow,
     ];
 
     /// Plays the run of `seed`. An error says which message's outcome was untrue.
@@ -90,6 +93,7 @@ impl Workload {
             Self::Liar => cases::liar,
             Self::LongLine => cases::long_line,
             Self::SpareReturns => cases::spare_returns,
+            Self::HeavyFlow => cases::heavy_flow,
         };
         case(setting, seed).judge().map_err(|untrue| format!("seed {seed}: {untrue}"))
     }
@@ -100,7 +104,7 @@ impl Workload {
         let none_refused = |worst| vec![(WorstMs, worst), (Refused, 0.0)];
         let mut targets = match self {
             Self::PeakCut => none_refused(300.0),
-            Self::Spares => none_refused(400.0),
+            Self::Spares | Self::HeavyFlow => none_refused(400.0),
             Self::Stampede => none_refused(600.0),
             Self::CarrierOutage => none_refused(700.0),
             Self::Stalls => none_refused(800.0),
