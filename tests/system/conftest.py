@@ -45,6 +45,7 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
     ending = play(pyfuncitem.function.__module__, pyfuncitem.name, flags)
     print(ending.output)
     pyfuncitem.user_properties.append(("verdict", f"{ending.verdict}: {ending.words}"))
+    pyfuncitem.user_properties.append(("cpu_seconds", ending.cpu_seconds))
     if ending.verdict != "HELD":
         raise (Fault if ending.verdict == "FAULT" else Unsure)(ending.words)
     return True
@@ -55,5 +56,6 @@ def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
     terminalreporter.section("verdicts")
     for outcome in "passed", "xpassed", "xfailed", "failed":
         for report in sorted(terminalreporter.getreports(outcome), key=lambda it: it.nodeid):
-            if verdict := dict(report.user_properties).get("verdict"):
-                terminalreporter.line(f"{outcome:7} {report.fspath} ({report.duration:.0f} s) {verdict}")
+            if told := dict(report.user_properties):
+                cost = f"{report.duration:.0f} s, {told['cpu_seconds']:.0f} s of CPU"
+                terminalreporter.line(f"{outcome:7} {report.fspath} ({cost}) {told['verdict']}")

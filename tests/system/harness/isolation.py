@@ -18,7 +18,7 @@ NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", 
 # In the caller's session, the kernel would wake every paused process once the shell that started pytest has exited.
 INSIDE = (
     "ip link set lo up; for it in /run/netns /dev/shm; do mkdir -p $it; mount -t tmpfs none $it; done; "
-    'setsid --wait "$@"; exit $?'
+    'stats=$1; shift; setsid --wait "$@"; code=$?; cat /proc/[0-9]*/stat >"$stats" 2>/dev/null; exit $code'
 )
 
 
@@ -26,6 +26,7 @@ class Ending(NamedTuple):
     verdict: str
     words: str
     output: str
+    cpu_seconds: float
 
 
 @cache
@@ -33,10 +34,21 @@ def may_make_namespaces() -> bool:
     return subprocess.run([*NAMESPACES, "true"], stderr=subprocess.DEVNULL).returncode == 0
 
 
+def cpu_seconds(stats: str) -> float:
+    """What the processes with these lines of /proc/PID/stat have used, with the children that they waited for."""
+    ticks = (int(it) for line in stats.splitlines() for it in line.rpartition(")")[2].split()[11:15])
+    return sum(ticks) / os.sysconf("SC_CLK_TCK")
+
+
 def play(module: str, function: str, flags: list[str]) -> Ending:
-    command = [*NAMESPACES, "sh", "-c", INSIDE, "sh", sys.executable, "-m", "harness", module, function, *flags]
+    test = [sys.executable, "-m", "harness", module, function, *flags]
     limit = FULL_LIMIT_SECONDS if "--full" in flags else LIMIT_SECONDS
-    with tempfile.TemporaryDirectory(prefix="tessa-") as folder, tempfile.TemporaryFile() as out:
+    with (
+        tempfile.TemporaryDirectory(prefix="tessa-") as folder,
+        tempfile.TemporaryFile() as out,
+        tempfile.NamedTemporaryFile("r", errors="replace") as stats,
+    ):
+        command = [*NAMESPACES, "sh", "-c", INSIDE, "sh", stats.name, *test]
         env = os.environ | {
             "TESSA_BIN": str(BIN),
             "TMPDIR": folder,
@@ -52,8 +64,9 @@ def play(module: str, function: str, flags: list[str]) -> Ending:
             code = None
         out.seek(0)
         output = out.read().decode(errors="replace").strip()
+        used = cpu_seconds(stats.read())
     verdict, _, words = output.rpartition("\n")[2].partition(":")
     # Python has exit codes of its own, so a verdict needs its word as well.
     if (verdict, code) in EXIT_CODES.items():
-        return Ending(verdict, words.strip(), output)
-    return Ending("UNSURE", f"it ran for over {limit} s" if code is None else f"it exited with {code}", output)
+        return Ending(verdict, words.strip(), output, used)
+    return Ending("UNSURE", f"it ran for over {limit} s" if code is None else f"it exited with {code}", output, used)
