@@ -15,6 +15,7 @@ from .world import Host, Load, World
 
 
 @pytest.mark.xfail(raises=Fault, reason="LC-3: the peering link is lost when its segments expire")
+@pytest.mark.long
 def test_core_without_core_links_keeps_its_peering_link() -> None:
     world = World()
     near = world.member("near", core=True, segment_lifetime_s=20)

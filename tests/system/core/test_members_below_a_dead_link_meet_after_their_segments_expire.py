@@ -14,6 +14,7 @@ from .world import Host, Load, World
 
 
 @pytest.mark.xfail(raises=Fault, reason="LC-2: the flows stop when their segments expire")
+@pytest.mark.long
 def test_members_below_a_dead_link_meet_after_their_segments_expire() -> None:
     world, life = World(), 21600 if CONTROL else 20
     core, carrier, bank, shop = (

@@ -8,6 +8,8 @@ that takes no answers.
 
 import time
 
+import pytest
+
 from harness.applications import example
 from harness.gateways import Gateway, audit_lines, start_network
 from harness.setting import BIN, CONTROL, PORTS, WORK
@@ -53,6 +55,7 @@ def faults_of(language):
     return [f"{language}: {', '.join(faults)}"] if faults else []
 
 
+@pytest.mark.long
 def test_answer_is_not_booked_as_a_payment() -> None:
     start_network()
     faults = faults_of("python") + faults_of("java")

@@ -5,6 +5,8 @@ Control: it has 50.
 
 import re
 
+import pytest
+
 from examples.banks import LANGUAGES, PAYMENT, Bank, xml
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL
@@ -19,6 +21,7 @@ def outcome_of(language, body):
     return outcome
 
 
+@pytest.mark.long
 def test_bulk_file_is_answered() -> None:
     start_network()
     count = 50 if CONTROL else 10_000

@@ -7,6 +7,8 @@ Control: the copy is paused between two payments.
 import signal
 import time
 
+import pytest
+
 from examples.banks import LANGUAGES, Bank, xml
 from harness.disks import slow_down
 from harness.gateways import Gateway, start_network
@@ -36,6 +38,7 @@ def fault_of(language):
     return set(outcomes) != {"acknowledged"} and f"{language}: the sound instance gives {outcomes}; /health is {health}"
 
 
+@pytest.mark.long
 def test_paused_receiver_holds_up_no_other_key() -> None:
     start_network()
     judge_faults([fault_of(it) for it in LANGUAGES], "the sound instances booked")

@@ -7,6 +7,8 @@ refused, and under a new one it must be settled. Control: the first run waits fo
 
 import time
 
+import pytest
+
 from harness.applications import Application, example
 from harness.gateways import Gateway, start_network
 from harness.setting import BIN, CONTROL, WORK
@@ -45,6 +47,7 @@ def fault_of(language):
     return None
 
 
+@pytest.mark.long
 def test_payer_reports_its_own_answer() -> None:
     start_network()
     faults = [said for language in ("python", "java") if (said := fault_of(language))]

@@ -6,6 +6,8 @@ With a ledger, it gets the same answer. With none, it may say that it cannot tel
 
 import shutil
 
+import pytest
+
 from examples.banks import LANGUAGES, Bank, payment_file, run_payer, settle
 from harness.applications import Application
 from harness.gateways import Gateway, start_network
@@ -13,6 +15,7 @@ from harness.setting import CONTROL, WORK
 from harness.verdict import judge_faults, need
 
 
+@pytest.mark.long
 def test_payer_run_again_on_a_new_log_pays_once() -> None:
     start_network()
     application = Application(settle)

@@ -5,6 +5,8 @@ Control: the pipe blocks.
 
 import os
 
+import pytest
+
 from harness.lab import Network
 from harness.setting import CONTROL, WORK, write
 from harness.verdict import fault, held, unsure
@@ -12,6 +14,7 @@ from harness.verdict import fault, held, unsure
 FILES = 1500
 
 
+@pytest.mark.long
 def test_recv_waits_for_a_non_blocking_pipe() -> None:
     net = Network()
     reader, writer = os.pipe()

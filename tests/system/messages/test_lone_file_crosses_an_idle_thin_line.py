@@ -6,6 +6,8 @@ In the control the lines have 10 Mbit/s, and the files are ten times as large.
 
 import os
 
+import pytest
+
 from harness.lab import Network
 from harness.setting import CONTROL, WORK
 from harness.verdict import fault, held, need
@@ -13,6 +15,7 @@ from harness.verdict import fault, held, need
 COMMANDS, FILES, SCALE = 8, 4, 10 if CONTROL else 1
 
 
+@pytest.mark.long
 def test_lone_file_crosses_an_idle_thin_line() -> None:
     network, file, lines = Network(alice_mbit=SCALE), WORK / "file", []
     file.write_bytes(os.urandom(150_000 * SCALE))

@@ -7,6 +7,8 @@ None may reach the former owner. Control: the link is cut in place of that.
 import json
 import time
 
+import pytest
+
 from harness.commands import tessa
 from harness.pages import fetch
 from harness.process import Program
@@ -18,6 +20,7 @@ from harness.verdict import fault, held, say
 NAME = "payments@BANKDEFF"
 
 
+@pytest.mark.long
 def test_former_owner_is_not_paid_after_a_router_hung() -> None:
     net = Network()
     house = net.member("house", core=True)

@@ -8,6 +8,8 @@ Control: that one payment is not protected.
 import asyncio
 import time
 
+import pytest
+
 from harness.gateways import Gateway
 from harness.payer import Payer, numbered
 from harness.setting import CONTROL, PORTS, WORK
@@ -17,6 +19,7 @@ from policy.taps import CARRIERS, Tap, answering, describe, four_carriers, with_
 GAP = 0.2
 
 
+@pytest.mark.long
 def test_protected_payment_ends_no_steering() -> None:
     async def check():
         (links, _), port = four_carriers(), next(PORTS)

@@ -60,6 +60,7 @@ def test_large_payment_sends_none_astray() -> None:
 
 
 @pytest.mark.xfail(raises=Fault, strict=False, reason="WS-4: on a long path, a few losses by chance end the steering")
+@pytest.mark.long
 def test_slight_loss_on_a_long_path_sends_no_payment_astray() -> None:
     """The shared path has a round trip of 220 ms, and loses 1% of its packets. Control: it loses none."""
     start_far_lab()

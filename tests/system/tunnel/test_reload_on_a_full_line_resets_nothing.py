@@ -7,6 +7,8 @@ import time
 from contextlib import suppress
 from threading import Thread
 
+import pytest
+
 from harness.lab import ALLOW_ALL, Network, avoiding, reload
 from harness.setting import CONTROL, write
 from harness.tcp import dial, echo, echoes, server
@@ -29,6 +31,7 @@ def download(connection, ends):
     ends.append(connection)
 
 
+@pytest.mark.long
 def test_reload_on_a_full_line_resets_nothing() -> None:
     network, reloads = Network(alice_mbit=MBIT), 0
     for turn in range(3):
