@@ -5,14 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use foldhash::HashSet;
-use tessa_endpoint::IsdAs;
-
-use super::ahead::Ahead;
 use super::disk::if_found;
 use super::entry::{Entry, Horizons, Item, LONGEST_TRY, Stage, millis, raise};
 use super::head::Head;
-use super::index::{KeyId, MAX_SEGMENTS, Place};
+use super::index::{KeyId, Place};
 use super::segment::{self, Header, Scan};
 use super::summary::{self, Summary};
 use super::{LogError, Now, Seq, Shared};
@@ -23,9 +19,6 @@ const HEAD_PERIOD: Duration = Duration::from_secs(5);
 const REFUSALS_PERIOD: Duration = Duration::from_secs(60);
 /// A request waits 2 s past its deadline, and is then told `unknown`.
 const OVERDUE_AFTER: Duration = Duration::from_secs(2);
-/// Forgetting pauses so long for each key that it writes again since it is open or its deadline is to come,
-/// so that a crowded log of keys which must all stay grows by under half a megabyte a second.
-const CARRY_PAUSE: Duration = Duration::from_millis(1);
 /// Keys that are forgotten at one go, which holds payments up for about 0.1 ms.
 const CHUNK: usize = 1024;
 
@@ -38,29 +31,16 @@ pub(super) struct Keeper {
     head_at: Duration,
     refusals_at: Duration,
     count_at: Duration,
-    forget_at: Duration,
     /// Segments before this one have a summary.
     summarised_before: u64,
-    /// The members whose keys outlast the oldest segment, once forgetting that has begun.
-    spared: Option<HashSet<IsdAs>>,
     forgotten: Forgotten,
 }
 
 impl Keeper {
     pub fn new(shared: Arc<Shared>, head: Head, forgotten: Forgotten) -> Keeper {
         let summarised_before = shared.table().segments.back().map_or(0, |last| last.number);
-        let (head_at, refusals_at, count_at, forget_at) = Default::default();
-        Keeper {
-            shared,
-            head,
-            head_at,
-            refusals_at,
-            count_at,
-            forget_at,
-            summarised_before,
-            spared: None,
-            forgotten,
-        }
+        let (head_at, refusals_at, count_at) = Default::default();
+        Keeper { shared, head, head_at, refusals_at, count_at, summarised_before, forgotten }
     }
 
     pub fn step(&mut self, now: Now) -> Result<(), LogError> {
@@ -138,27 +118,16 @@ impl Keeper {
         Ok(())
     }
 
+    /// Only time lets a key go, never a lack of room.
     fn forget(&mut self, now: Now) -> Result<(), LogError> {
-        while let Some([oldest, next]) =
-            self.ended_from(0).filter(|_| now.running >= self.forget_at)
-        {
-            let (limits, table) = (&self.shared.limits, self.shared.table());
-            let is_crowded =
-                table.kept.total > limits.kept || table.segments.len() as u64 > MAX_SEGMENTS / 2;
-            let keep = limits.keep_if(is_crowded);
-            drop(table);
-            let floor = Duration::from_secs(if is_crowded { 0 } else { self.head.kept_since });
-            if self.shared.age + now.running < next.began.max(floor) + LONGEST_TRY + keep {
+        while let Some([oldest, next]) = self.ended_from(0) {
+            if self.is_kept(next.began.max(Duration::from_secs(self.head.kept_since)), now) {
                 break;
             }
             let summary = self.summary([oldest, next])?;
-            let mut ahead = self.head.ahead.clone();
-            let Some(mut raised) =
-                self.carry(&summary, [oldest, next], is_crowded, &mut ahead, now)?
-            else {
-                break;
-            };
+            let Some(mut raised) = self.carry(&summary, [oldest, next], now)? else { break };
             self.head.horizons.iter().for_each(|&(from, millis)| raise(&mut raised, from, millis));
+            let mut ahead = self.head.ahead.clone();
             ahead.trim(&raised);
             let horizons = raised.clone().into_iter().collect();
             let head = Head {
@@ -182,10 +151,14 @@ impl Keeper {
             }
             table.segments.pop_front();
             drop(table);
-            self.spared = None;
             self.forgotten.push_back((oldest.number, next.first - 1));
         }
         Ok(())
+    }
+
+    /// Whether a retention that began at this running time still lasts.
+    fn is_kept(&self, since: Duration, now: Now) -> bool {
+        self.shared.age + now.running < since + LONGEST_TRY + self.shared.limits.keep
     }
 
     /// Gives the segments that nothing needs any more the names that let their operator move them away.
@@ -204,60 +177,38 @@ impl Keeper {
     /// Writes again the keys that are to outlast a segment. Once none needs it, returns the others' horizons.
     ///
     /// A key goes only once both clocks allow it: running time, which no step of the wall clock shortens, and the
-    /// wall clock, so that no horizon comes to lie in the future. One that must go all the same is noted in `ahead`.
+    /// wall clock, so that no horizon comes to lie in the future.
     fn carry(
-        &mut self,
+        &self,
         summary: &Summary,
         [segment, next]: [Header; 2],
-        is_crowded: bool,
-        ahead: &mut Ahead,
         now: Now,
     ) -> Result<Option<Horizons>, LogError> {
-        let (shared, limits) = (&self.shared, &self.shared.limits);
-        let keep = limits.keep_if(is_crowded);
-        // With half of the room for these, a crowded log writes each record twice at most, on average.
-        let spared =
-            self.spared.get_or_insert_with(|| shared.table().kept.smallest(limits.kept / 2));
-        let is_within = |keep, since| shared.age + now.running < since + LONGEST_TRY + keep;
-        let is_young = |since| is_within(limits.keep, since);
+        let shared = &self.shared;
         let is_ahead = |time| time > millis(now.wall + LONGEST_TRY);
         let has_any = summary.has_early_finals
             || summary.horizons.values().copied().any(is_ahead)
-            || is_young(next.began) && summary.finals.keys().any(|it| spared.contains(it))
             || summary.places.iter().any(|(_, place)| place.is_open());
         if !has_any {
             return Ok(Some(summary.horizons.clone()));
         }
         let mut scan = Scan::of(&*shared.disk, segment.number)?;
         let (mut horizons, mut is_needed) = (Horizons::new(), false);
-        self.forget_at = now.running;
         while scan.next < next.first {
             let (at, stored) = scan.next_synced()?;
             let Item::Entry(entry, _) = &stored.item else { continue };
-            let (is_open, is_spared) = (entry.stage == Stage::Open, spared.contains(&entry.member));
+            let is_open = entry.stage == Stage::Open;
             let left =
                 stored.early_final().and_then(|it| it.deadline.duration_since(stored.written).ok());
             let since = entry.kept_since.unwrap_or(next.began + left.unwrap_or_default());
-            // Another member's wrong clock must not keep a log crowded.
-            let may_wait = entry.key.from.is_none() || is_spared || !is_crowded;
-            let must_stay =
-                is_open || is_within(keep, since) || may_wait && is_ahead(millis(entry.deadline));
-            if !(must_stay || is_spared && is_young(since)) {
-                match (entry.key.from, millis(entry.deadline)) {
-                    (Some(member), time) if is_ahead(time) => {
-                        ahead.add(member, time, &mut horizons);
-                        // A backup of its sender may have it under a time from before the clock went wrong.
-                        raise(&mut horizons, Some(member), millis(stored.written.min(now.wall)));
-                    }
-                    (from, time) => raise(&mut horizons, from, time),
-                }
+            if !(is_open || self.is_kept(since, now) || is_ahead(millis(entry.deadline))) {
+                raise(&mut horizons, entry.key.from, millis(entry.deadline));
                 continue;
             }
             let id = KeyId::of(&entry.key, &shared.secret);
             shared.change(|table| {
                 if table.index.get(id) == Some(Place::new(segment.number, at, is_open)) {
                     is_needed = true;
-                    self.forget_at += CARRY_PAUSE * u32::from(must_stay);
                     table.carry(
                         id,
                         Entry { kept_since: Some(since).filter(|_| !is_open), ..entry.clone() },

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use tessa_endpoint::IsdAs;
 
 /// A member may hold so many times the room that is left. Alone, it can have 16/17 of the whole; as
@@ -15,11 +15,7 @@ const SHARE: u64 = 16;
 pub struct Limits {
     /// How long a final key is remembered past its deadline.
     pub keep: Duration,
-    /// With more final records than this, the largest members' oldest are forgotten sooner.
-    pub kept: u64,
-    /// But none sooner than this.
-    pub keep_at_least: Duration,
-    /// With so many final records, new keys are refused.
+    /// With so many final records, new keys are refused. None is forgotten to make room.
     pub max_kept: u64,
     /// And with so many open keys.
     pub max_open: u64,
@@ -34,10 +30,7 @@ impl Default for Limits {
         Limits {
             // Outlasts a weekend between two holidays.
             keep: Duration::from_secs(5 * 24 * 3600),
-            // 1.1 GB of index.
-            kept: 40_000_000,
-            keep_at_least: Duration::from_secs(600),
-            // One member's share of it is 11 minutes at 100,000 a second. 2.3 GB of index.
+            // 2.3 GB of index: five days at 166 payments a second.
             max_kept: 72_000_000,
             // About 600 MB.
             max_open: 1_000_000,
@@ -50,9 +43,8 @@ impl Default for Limits {
 }
 
 impl Limits {
-    pub(super) fn keep_if(&self, is_crowded: bool) -> Duration {
-        if is_crowded { self.keep_at_least } else { self.keep }
-    }
+    /// The shortest `keep` that a gateway takes.
+    pub const LEAST_KEEP: Duration = Duration::from_secs(600);
 }
 
 #[cfg(any(test, feature = "testing"))]
@@ -68,8 +60,10 @@ impl Limits {
 pub enum NoRoom {
     #[error("the log has too many open keys with {0}")]
     Open(IsdAs),
-    #[error("the log has too many recent keys with {0}, and may not forget them yet")]
+    #[error("the log has too many keys with {0} that --keep does not let it forget yet")]
     Kept(IsdAs),
+    #[error("the log has too many files that --keep does not let it forget yet")]
+    Segments,
     #[error("the log's disk is nearly full, and the rest is kept for other members than {0}")]
     Disk(IsdAs),
     #[error("the log's disk is full")]
@@ -112,13 +106,10 @@ impl Shares {
             < SHARE.saturating_mul(limit.saturating_sub(self.total))
     }
 
-    /// The members that hold least, as many as fit into `limit` together.
-    pub fn smallest(&self, mut limit: u64) -> HashSet<IsdAs> {
-        let mut all: Vec<_> = self.held.iter().map(|(&member, &held)| (held, member)).collect();
-        all.sort_unstable();
-        let fitting =
-            |(held, member)| limit.checked_sub(held).map(|left| limit = left).and(Some(member));
-        all.into_iter().map_while(fitting).collect()
+    /// How near the largest holder is to being refused, which it is from 1 on.
+    pub fn fill(&self, limit: u64) -> f64 {
+        let most = self.held.values().copied().max().unwrap_or(0);
+        (self.total as f64 + most as f64 / SHARE as f64) / limit as f64
     }
 
     pub fn largest(&self) -> Option<IsdAs> {

@@ -421,6 +421,7 @@ impl Log {
         (refusal.map(|why| format!("new payments are refused, since {why}")))
             .or_else(|| noted(&self.0.unreadable))
             .or_else(|| noted(&self.0.keeper_trouble))
+            .or_else(|| table.nearly_full(limits))
     }
 
     /// Adds its metrics and its alarm.
@@ -432,6 +433,11 @@ impl Log {
         snapshot.status("horizon", horizon);
         snapshot.counter("tessa_gateway_log_records_total", &[], table.durable);
         snapshot.gauge("tessa_gateway_log_keys", &[], table.index.len() as f64);
+        snapshot.gauge(
+            "tessa_gateway_log_fill_ratio",
+            &[],
+            table.kept.fill(self.0.limits.max_kept),
+        );
         snapshot.gauge("tessa_gateway_log_waiting", &[], (table.last - table.durable) as f64);
         drop(table);
         self.trouble().into_iter().for_each(|text| snapshot.alarm(text));

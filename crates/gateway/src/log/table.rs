@@ -8,7 +8,7 @@ use tessa_endpoint::IsdAs;
 
 use super::ahead::Ahead;
 use super::entry::{Horizons, Item, Overdue};
-use super::index::{Index, KeyId, Place};
+use super::index::{Index, KeyId, MAX_SEGMENTS, Place};
 use super::limits::Shares;
 use super::segment::Header;
 use super::{Entry, Limits, NoRoom, Seq, Stage};
@@ -20,6 +20,8 @@ const MAX_ROOM: u64 = 32 << 20;
 /// With so many records waiting for the disk, new keys are refused: half a second's at 100,000
 /// payments a second.
 const MAX_WAITING: u64 = 100_000;
+/// The part of the room for keys from which an alarm stands. The rest lasts an hour at 4,700 payments a second.
+const ALARM_FILL: f64 = 0.75;
 
 /// A record that waits for the disk.
 pub(super) struct Queued {
@@ -154,10 +156,26 @@ impl Table {
         if !self.kept.has_room_for(member, limits.max_kept) {
             return Err(NoRoom::Kept(member));
         }
+        // The other half is for what has begun.
+        if self.segments.len() as u64 > MAX_SEGMENTS / 2 {
+            return Err(NoRoom::Segments);
+        }
         self.disk_trouble().map_or(Ok(()), Err)?;
         // The last room is for repeats, so that a full disk does not at once hide what was paid.
         self.has_room_besides(limits.slack_bytes / 8)?;
         self.share_disk(member, limits)
+    }
+
+    /// An alarm, while there is still time to act before keys are refused for lack of room in the index.
+    pub fn nearly_full(&self, limits: &Limits) -> Option<String> {
+        let (fill, largest) = (self.kept.fill(limits.max_kept), self.kept.largest()?);
+        (fill >= ALARM_FILL).then(|| {
+            format!(
+                "the log has used over {:.0}% of its room for keys, and will refuse payments with \
+                 {largest} first; give a shorter --keep, or share the payments with another gateway",
+                ALARM_FILL * 100.0
+            )
+        })
     }
 
     pub fn admit_again(&self, bytes: u64) -> Result<(), NoRoom> {

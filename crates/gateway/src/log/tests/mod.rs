@@ -282,39 +282,7 @@ fn a_sent_key_is_not_forgotten_before_its_deadline() {
 }
 
 #[test]
-fn a_crowded_log_refuses_its_largest_member_until_it_may_forget() {
-    let disk = SimDisk::new(1);
-    let mut rig = Rig::with(&disk, Limits { kept: 50, max_kept: 170, ..Limits::tiny() });
-    rig.pay(0..160);
-    rig.run_for(10 * MINUTE);
-    assert_eq!([BANK, OTHER_BANK].map(|it| rig.log.admit(it)), [Err(NoRoom::Kept(BANK)), Ok(())]);
-    assert_eq!(rig.stage(0), Some(Stage::Ended));
-    rig.run_for(2 * MINUTE);
-    assert_eq!([0, 125].map(|it| rig.stage(it)), [None, Some(Stage::Ended)]);
-    assert_eq!(rig.log.admit(BANK), Ok(()));
-}
-
-#[test]
-fn one_members_flood_shortens_only_its_own_retention() {
-    let (disk, limits) =
-        (SimDisk::new(1), Limits { kept: 50, keep: 100 * MINUTE, ..Limits::tiny() });
-    let mut rig = Rig::with(&disk, limits.clone());
-    let key = Key { from: Some(OTHER_BANK), ..key(0) };
-    rig.commit(Entry { key: key.clone(), member: OTHER_BANK, ..entry(0, Stage::Ended) });
-    for round in 1..=10 {
-        rig.pay(1000 * round..1000 * round + 160);
-        (0..3).for_each(|_| rig.run_for(4 * MINUTE));
-        if round == 2 {
-            rig = Rig::with(&disk, limits.clone());
-        }
-        let (is_due, is_known) = (12 * round > 102, rig.log.get(&key).unwrap().is_some());
-        assert!(rig.stage(1000 * round).is_none() && is_known != is_due, "in round {round}");
-        assert_eq!(rig.log.horizon(key.from) == UNIX_EPOCH, is_known);
-    }
-}
-
-#[test]
-fn nor_does_it_take_the_last_of_the_disk() {
+fn one_members_flood_does_not_take_the_last_of_the_disk() {
     let disk = SimDisk::new(1);
     disk.set_size(1 << 20);
     let (mut rig, mut numbers) = (Rig::on(&disk), 0..);

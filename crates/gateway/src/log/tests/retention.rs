@@ -38,16 +38,68 @@ fn a_time_from_a_wrong_clock_raises_no_horizon_before_it_has_come() {
     }
 }
 
+/// DS-3.
 #[test]
-fn nor_does_it_in_a_crowded_log_which_must_forget_it() {
-    let (disk, wrong) = (SimDisk::new(1), epoch() + 1000 * MINUTE);
-    let limits = Limits { kept: 0, ..Limits::tiny() };
+fn a_full_log_refuses_its_largest_member_and_forgets_no_key_before_keep() {
+    let disk = SimDisk::new(1);
+    let limits = Limits { keep: 100 * MINUTE, max_kept: 170, ..Limits::tiny() };
     let mut rig = Rig::with(&disk, limits.clone());
+    rig.pay(0..160);
+    rig.commit(Entry { member: OTHER_BANK, ..entry(160, Stage::Ended) });
+    for minute in 1..=100 {
+        pass(&mut rig, 1);
+        if minute == 50 {
+            let wall = rig.now.wall;
+            rig = Rig::with(&disk, limits.clone());
+            rig.now.wall = wall;
+        }
+        assert!((0..=160).all(|it| rig.stage(it).is_some()), "after {minute} minutes");
+        let admitted = [BANK, OTHER_BANK].map(|it| rig.log.admit(it));
+        assert_eq!(admitted, [Err(NoRoom::Kept(BANK)), Ok(())], "after {minute} minutes");
+    }
+    // The restart has set the running time back, to the start of the last segment.
+    pass(&mut rig, 70);
+    assert_eq!([0, 160].map(|it| rig.stage(it)), [None, None]);
+    assert_eq!((rig.log.admit(BANK), rig.log.trouble()), (Ok(()), None));
+}
+
+#[test]
+fn a_log_raises_an_alarm_while_a_quarter_of_its_room_for_keys_is_left() {
+    let mut rig = Rig::with(&SimDisk::new(1), Limits { max_kept: 170, ..Limits::tiny() });
+    rig.pay(0..119);
+    assert_eq!(rig.log.trouble(), None);
+    rig.pay([119]);
+    let alarm = rig.log.trouble().expect("there is no alarm");
+    assert!(["75%", "--keep", &BANK.to_string()].iter().all(|it| alarm.contains(it)), "{alarm}");
+    rig.pay(120..159);
+    assert_eq!(rig.log.admit(BANK), Ok(()));
+    rig.pay([159]);
+    assert!(rig.log.trouble().unwrap().starts_with("new payments are refused"));
+}
+
+#[test]
+fn a_full_log_keeps_a_key_whose_time_is_from_a_wrong_clock() {
+    let mut rig =
+        Rig::with(&SimDisk::new(1), Limits { keep: 10 * MINUTE, max_kept: 1, ..Limits::tiny() });
     let key = Key { from: Some(BANK), ..key(0) };
-    rig.commit(Entry { deadline: wrong, key: key.clone(), ..entry(0, Stage::Ended) });
+    let deadline = epoch() + 1000 * MINUTE;
+    rig.commit(Entry { deadline, key: key.clone(), ..entry(0, Stage::Ended) });
     pass(&mut rig, 90);
-    for log in [rig.log, Rig::with(&disk, limits).log] {
-        assert_eq!((log.get(&key).unwrap(), log.horizon(key.from)), (None, epoch()));
+    assert!(rig.log.get(&key).unwrap().is_some());
+    assert_eq!(rig.log.horizon(key.from), UNIX_EPOCH);
+}
+
+#[test]
+fn a_time_that_release_0_4_forgot_ahead_still_counts_as_forgotten() {
+    let (disk, wrong) = (SimDisk::new(1), epoch() + 1000 * MINUTE);
+    rig(&disk).pay([0]);
+    let ahead = format!(r#"[["{BANK}",{}]]"#, entry::millis(wrong) / 60_000);
+    let ahead = serde_json::from_str(&ahead).unwrap();
+    head::Head { ahead, ..head::Head::read(&disk).unwrap().unwrap() }.write(&disk).unwrap();
+    let mut running = rig(&disk);
+    pass(&mut running, 90);
+    assert_eq!(running.stage(0), None);
+    for log in [running.log, rig(&disk).log] {
         let times = [wrong - MINUTE, wrong, wrong + MINUTE];
         assert_eq!(times.map(|it| log.has_forgotten_ahead(BANK, it)), [false, true, false]);
     }

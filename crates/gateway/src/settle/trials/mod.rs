@@ -41,7 +41,6 @@ fn trial(seed: u64, uses_outbox: bool) -> Result<BTreeSet<String>, String> {
     let (has_ledger, forgets) = (seed.is_multiple_of(2), seed % 8 == 1);
     let mut world = World::new(seed, has_ledger, if forgets { SHORT_KEEP } else { 100 * QUIET });
     (world.has_old_peer, world.uses_outbox) = (seed % 8 == 3, uses_outbox);
-    world.receivers.iter_mut().for_each(|node| node.is_crowded = uses_outbox && seed % 16 == 1);
     world.faults = [0, 5, 15, 30][world.rng.usize(..4)];
     (0..NODES).try_for_each(|at| world.start(at))?;
     for key in 0..KEYS {

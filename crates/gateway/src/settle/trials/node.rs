@@ -19,8 +19,6 @@ pub struct Node<M> {
     pub is_restored: bool,
     /// How long its log keeps a final key.
     pub keep: Duration,
-    /// Whether it has more of them than it is meant to.
-    pub is_crowded: bool,
     /// What its wall clock shows at the start of the trial.
     pub epoch: Wall,
     /// Until then its disk does not answer.
@@ -48,7 +46,6 @@ impl<M> Node<M> {
             backup: None,
             is_restored: false,
             keep,
-            is_crowded: false,
             epoch: EPOCH,
             hangs_until: Mono::default(),
             run: 0,
@@ -71,8 +68,7 @@ impl<M> Node<M> {
         mono: Mono,
         machine: impl FnOnce(Book, Address, Now) -> Result<M, String>,
     ) -> Result<(), String> {
-        let kept = if self.is_crowded { 0 } else { Limits::tiny().kept };
-        let limits = Limits { keep: self.keep, keep_at_least: self.keep, kept, ..Limits::tiny() };
+        let limits = Limits { keep: self.keep, ..Limits::tiny() };
         let setup = Setup {
             limits,
             new_id: self.is_restored,

@@ -63,12 +63,6 @@ impl World {
         world
     }
 
-    pub fn crowded(mut self) -> World {
-        (self.receivers[0].is_crowded, self.receivers[0].process) = (true, None);
-        self.start(2).unwrap();
-        self
-    }
-
     pub fn store(&mut self, keys: Range<usize>, time: Duration, is_bulk: bool) {
         let (deadline, to) = (self.senders[0].now(self.now).wall + time, self.receivers[0].address);
         for key in keys {
@@ -135,7 +129,7 @@ fn an_outage_costs_a_few_calls_and_no_record_and_its_end_brings_no_storm() {
 /// The receiver forgets the first, which is in doubt. The sender forgets the second, which the third follows.
 #[test]
 fn what_either_log_forgets_in_a_long_outage_is_neither_booked_again_nor_waited_for() {
-    let mut world = World::calm(10, |_, _| 0.5).crowded();
+    let mut world = World::calm(10, |_, _| 0.5);
     world.store(1..2, 10 * SECOND, false);
     world.run_for(2 * SECOND);
     // The receiver hears only of the first deadline.
@@ -442,13 +436,11 @@ fn assert_booked_once(world: &mut World) {
 
 #[test]
 fn a_receiver_remembers_a_key_until_its_deadline_for_another_gateway_that_has_stored_it() {
-    let calm = || World::calm(10, |_, _| 0.01);
-    for mut world in [calm(), calm().crowded()] {
-        assert_booked_once(&mut world);
-        world.run_for(3 * HOUR);
-        let book = Book(world.receivers[0].process.as_ref().unwrap().log.clone());
-        assert_eq!(book.get(&Key::received(world.senders[0].address.isd_as, "0")), Ok(None));
-    }
+    let mut world = World::calm(10, |_, _| 0.01);
+    assert_booked_once(&mut world);
+    world.run_for(3 * HOUR);
+    let book = Book(world.receivers[0].process.as_ref().unwrap().log.clone());
+    assert_eq!(book.get(&Key::received(world.senders[0].address.isd_as, "0")), Ok(None));
 }
 
 #[test]

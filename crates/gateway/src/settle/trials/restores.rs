@@ -137,7 +137,7 @@ fn a_restored_log_does_not_by_itself_send_what_the_original_has_withdrawn() {
 
 #[test]
 fn one_that_its_receiver_may_have_forgotten_is_sent_only_by_force() {
-    let mut world = World::calm(1, |_, _| 0.01).crowded();
+    let mut world = World::calm(1, |_, _| 0.01);
     let backup = world.back_up_stored(2);
     (world.unreachable, world.defers) = (None, |_, key| key == 1);
     world.run_for(20 * SECOND);

@@ -111,7 +111,7 @@ impl Serve {
         let token = self.token_file.as_deref().map(read_token).transpose()?;
         let mut limits = Limits::default();
         limits.keep = self.keep.unwrap_or(limits.keep);
-        ensure!(limits.keep >= limits.keep_at_least, "--keep must be 10m or more");
+        ensure!(limits.keep >= Limits::LEAST_KEEP, "--keep must be 10m or more");
         tessa_ops::Heap::suit_messages();
         tessa_ops::init_logs();
         let descriptors = tessa_ops::raise_file_limit()?;
