@@ -1,5 +1,6 @@
 //! What a host tells its operator.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_path::Link;
@@ -59,8 +60,25 @@ pub struct RouteStatus {
     pub paths: usize,
     /// Those that cross no link which it avoids.
     pub usable: usize,
-    /// Those that it could move to at once, besides the one in use.
+    /// The usable ones that the worst cut of one link would leave.
     pub spares: usize,
+}
+
+impl RouteStatus {
+    /// Of so many `paths`, given the links of each usable one.
+    pub(crate) fn of<L: Ord>(
+        dst: IsdAs,
+        paths: usize,
+        usable_paths: impl Iterator<Item = impl IntoIterator<Item = L>>,
+    ) -> RouteStatus {
+        let (mut usable, mut crossings) = (0usize, BTreeMap::<L, usize>::new());
+        for links in usable_paths {
+            usable += 1;
+            links.into_iter().for_each(|link| *crossings.entry(link).or_default() += 1);
+        }
+        let worst_cut = crossings.into_values().max().unwrap_or(0);
+        RouteStatus { dst, paths, usable, spares: usable.saturating_sub(worst_cut) }
+    }
 }
 
 /// A link that a host's messages keep off.
@@ -134,5 +152,21 @@ impl Stats {
             no_room: self.no_room + other.no_room,
             other_version: self.other_version + other.other_version,
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spares_are_the_paths_that_the_worst_cut_leaves() {
+        let spares = |paths: &[&str]| {
+            RouteStatus::of(IsdAs(1), paths.len(), paths.iter().map(|it| it.chars())).spares
+        };
+        assert_eq!([spares(&[]), spares(&["ab"]), spares(&["ab", "cd"])], [0, 0, 1]);
+        assert_eq!(spares(&["az", "bz", "cz"]), 0);
+        assert_eq!(spares(&["ay", "by", "cy", "dz"]), 1);
+        assert_eq!(spares(&["ay", "az", "by", "bz"]), 2);
     }
 }

@@ -143,13 +143,10 @@ impl Sender {
         // A steered route speaks for its sources.
         let routes = self.cx.routes.all.values().filter(|it| it.steered.is_empty()).map(|route| {
             let is_sound = |&it: &usize| !route.links(it).iter().any(|&id| is_avoided(id));
-            let sound = (0..route.candidates.len()).filter(is_sound).count();
-            RouteStatus {
-                dst: route.dst,
-                paths: route.candidates.len(),
-                usable: sound,
-                spares: sound.saturating_sub(1),
-            }
+            let is_link = |&&id: &&PartId| matches!(links[id].name, Name::Link(_));
+            let sound = (0..route.candidates.len()).filter(is_sound);
+            let usable = sound.map(|it| route.links(it).iter().filter(is_link));
+            RouteStatus::of(route.dst, route.candidates.len(), usable)
         });
         let avoided =
             (0..).zip(links.iter()).filter(|&(id, _)| is_avoided(id)).filter_map(|(id, part)| {
