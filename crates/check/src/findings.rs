@@ -20,6 +20,8 @@ pub struct Findings {
     pub(crate) messages: Counts,
     pub(crate) remote: Option<Remote>,
     pub(crate) events: Vec<EventFindings>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) classes: Option<Classes>,
 }
 
 /// What the histories of a run show together.
@@ -31,6 +33,8 @@ pub struct Verdict {
     pub messages: Counts,
     /// In the scenario's order.
     pub events: Vec<EventFindings>,
+    /// If events harmed machines.
+    pub classes: Option<Classes>,
     /// The numbers of the machines whose findings were not given.
     pub missing: BTreeSet<u16>,
 }
@@ -58,6 +62,60 @@ pub struct Promises {
     /// A flow has 20 paths, where topology and policy allow so many.
     #[serde(default)]
     pub enough_paths: Tally,
+    /// A flow that can avoid a harmed machine has no message refused, unknown or over 1 s late.
+    #[serde(default)]
+    pub harm_contained: Tally,
+}
+
+/// The flows, by what they have to do with the harmed machines.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Classes {
+    /// They have an end there, or some fault leaves them no permitted path or no running end.
+    pub end: Class,
+    /// They were sending through a router there, and have a way round.
+    pub cross: Class,
+    /// All others.
+    pub bystander: Class,
+}
+
+/// What became of some flows' messages that were due from 1 s before the harm on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Class {
+    /// The flows that had any.
+    pub flows: u64,
+    /// Handed to a sender.
+    pub offered: u64,
+    /// Arrived.
+    pub delivered: u64,
+    /// Of those, after more than 1 s.
+    pub late: u64,
+    /// The sender was told that they were not sent.
+    pub refused: u64,
+    /// The sender was told that the outcome is unknown.
+    pub unknown: u64,
+    /// The longest delay of those that arrived.
+    pub worst_delay: Nanos,
+    /// Due while the harm is [measured](crate::measured_during), but for its first second.
+    pub due_during: u64,
+    /// Arrived in that time, whenever they were due.
+    pub arrived_during: u64,
+    /// From the harm's end until the last message was due that failed or was unusually slow.
+    pub calm_after: Nanos,
+}
+
+impl Class {
+    pub(crate) fn add(&mut self, other: &Class) {
+        self.flows += other.flows;
+        self.offered += other.offered;
+        self.delivered += other.delivered;
+        self.late += other.late;
+        self.refused += other.refused;
+        self.unknown += other.unknown;
+        self.worst_delay = self.worst_delay.max(other.worst_delay);
+        self.due_during += other.due_during;
+        self.arrived_during += other.arrived_during;
+        self.calm_after = self.calm_after.max(other.calm_after);
+    }
 }
 
 /// What was measured around one event. `None` does not apply to it.
@@ -99,7 +157,7 @@ macro_rules! for_each_promise {
     ($($name:ident),*) => {
         impl Promises {
             /// Each promise, with its name.
-            pub fn all(&self) -> [(&'static str, &Tally); 9] {
+            pub fn all(&self) -> [(&'static str, &Tally); 10] {
                 [$((stringify!($name), &self.$name)),*]
             }
 
@@ -123,7 +181,8 @@ for_each_promise!(
     busy_when_overloaded,
     delivered_once,
     policy_respected,
-    enough_paths
+    enough_paths,
+    harm_contained
 );
 
 impl Promises {
@@ -175,10 +234,12 @@ impl Verdict {
             if let Some(remote) = part.remote {
                 all.remote.get_or_insert_default().merge(remote);
             }
+            // Machines are harmed only in a lab that has one history.
+            all.classes = all.classes.or(part.classes);
             all.events.resize_with(part.events.len().max(all.events.len()), Default::default);
             all.events.iter_mut().zip(part.events).for_each(|(all, part)| all.merge(part));
         }
-        let Findings { mut promises, mut messages, remote, mut events, .. } = all;
+        let Findings { mut promises, mut messages, remote, mut events, classes, .. } = all;
         let (remote, tally) = (remote.unwrap_or_default(), &mut promises.delivered_once);
         let differences = match missing.is_empty() {
             true => remote.reconcile(&mut messages, tally),
@@ -199,7 +260,7 @@ impl Verdict {
             events.iter_mut().for_each(|event| event.worst_delay = event.worst_arrived);
         }
         promises.forget_peers();
-        Verdict { promises, messages, events, missing }
+        Verdict { promises, messages, events, classes, missing }
     }
 
     /// Whether every machine was heard, and no promise broken.

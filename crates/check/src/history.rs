@@ -3,6 +3,8 @@
 //! The first line is the [`Setup`]. Lines of one process are in order; those of different
 //! processes may be out of order by a moment.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::graph::{End, Link, Name};
@@ -180,6 +182,9 @@ pub struct Setup {
     /// Whose history this is, in a run on several machines.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub share: Option<Share>,
+    /// If events harm machines: from when the first is planned until the last ends, from time 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub machines_harmed: Option<Range<Nanos>>,
 }
 
 /// One machine among those of a run.
@@ -350,10 +355,12 @@ pub struct Event {
     pub links: Vec<usize>,
     /// What it does to them.
     pub harm: Harm,
-    /// The nodes that it kills or pauses.
+    /// The nodes that it kills, pauses or slows.
     pub stopped: Vec<String>,
     /// The nodes that run on but cannot do their job: isolated, lying or with a wrong clock.
     pub impaired: Vec<String>,
+    /// The nodes that it stops or impairs count as a harmed machine.
+    pub harms_machine: bool,
     /// It is over as soon as it has begun, or is background that excuses nothing.
     pub momentary: bool,
     /// The roots that it replaces.
@@ -380,6 +387,8 @@ pub enum Harm {
     Slight,
     /// They no longer count as paths: their router is gone, or large packets vanish.
     Unusable,
+    /// Their router is on a slow machine. A flow may stay while it is in time, but need not count on them.
+    Slowed,
     /// They lose 20% or more.
     Lossy,
     /// They drop everything, in one direction or both.

@@ -19,9 +19,9 @@ mod tally;
 
 pub use delivery::messages::{Counts, WithMissing};
 pub use delivery::remote::MAX_MACHINES_APART;
-pub use findings::{EventFindings, Findings, Promises, Verdict};
+pub use findings::{Class, Classes, EventFindings, Findings, Promises, Verdict};
 pub use graph::{End, Exit, Graph, Kind, Link, Name};
-pub use judge::{BadRecord, Judge, Reach, Traffic, World, window_of};
+pub use judge::{BadRecord, Judge, Reach, Traffic, World, measured_during, window_of};
 pub use paths::Towards;
 pub use policy::{BadPolicy, Policy};
 pub use read::{BadHistory, judge_history};

@@ -32,10 +32,21 @@ pub type Release<'a> = &'a mut dyn FnMut(&mut dyn Seam, SocketPair, Instant, Hel
 ///
 /// It sees datagrams, as a line does, and then the packets that they are joined into. Both are held
 /// at the *receiving* end, counting from when the kernel got them, and come out at the receiver's
-/// next batch, as they would from a long cable.
+/// next batch, as they would from a long cable. A queue that several senders share must be
+/// charged in the order of sending, so a seam can also hold datagrams before they leave.
 pub trait Seam: Send {
     /// Whether what `local` sends to `remote` leaves at all.
     fn passes(&mut self, local: SocketAddr, remote: SocketAddr) -> bool;
+
+    /// Whether what is sent to `remote` must be shown to [`depart`](Self::depart).
+    fn queues(&self, remote: SocketAddr) -> bool;
+
+    /// Sees one datagram, in two parts, that is about to be sent. Returns true to let it leave now,
+    /// or false having dropped it or kept a copy for [`take_departures`](Self::take_departures).
+    fn depart(&mut self, route: SocketPair, datagram: [&[u8]; 2], now: Instant) -> bool;
+
+    /// The datagrams that [`depart`](Self::depart) kept and that leave `now`, in their order.
+    fn take_departures(&mut self, now: Instant) -> Vec<(SocketPair, Box<[u8]>)>;
 
     /// Sees received datagrams. Returns true to let all through now, or false having dropped each
     /// or kept a copy for [`release`](Self::release). If they have spent their time on the line in
@@ -52,6 +63,6 @@ pub trait Seam: Send {
     /// Hands over what is due.
     fn release(&mut self, now: Instant, deliver: Release<'_>);
 
-    /// When the next thing that it holds is due.
+    /// When the next thing that it holds is due, to be handed over or to leave.
     fn next_due(&self) -> Option<Instant>;
 }

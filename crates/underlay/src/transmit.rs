@@ -71,6 +71,16 @@ impl<'a> Datagrams<'a> {
         self.each.push(Datagram { header: Some(header.to_bytes()), body, packets: 0 });
     }
 
+    /// Adds a datagram that is already made. Its packets are not counted.
+    pub fn add_whole(&mut self, body: &'a [u8]) {
+        self.each.push(Datagram { header: None, body, packets: 0 });
+    }
+
+    /// Keeps those for whose header and body `keep` is true.
+    pub fn retain(&mut self, mut keep: impl FnMut([&[u8]; 2]) -> bool) {
+        self.each.retain(|it| keep([it.header.as_ref().map_or(&[], |header| header), it.body]));
+    }
+
     /// Their bytes on a line to `remote`.
     pub fn ip_bytes(&self, remote: SocketAddr) -> u64 {
         self.each.iter().map(|it| it.len() as u64 + u64::from(overhead(remote))).sum()

@@ -250,6 +250,7 @@ impl Underlay {
 
     /// Sends what is queued. What the kernel has no room for is dropped and counted.
     pub fn flush(&mut self) {
+        self.send_departures();
         let PacketLayer {
             sockets,
             peers,
@@ -266,7 +267,7 @@ impl Underlay {
             return;
         }
         let now = Instant::now();
-        let mut send = |peers: &mut Peers, route, datagrams: &Datagrams<'_>, segment| {
+        let mut send = |peers: &mut Peers, route, datagrams: &mut Datagrams<'_>, segment| {
             let SocketPair { socket: at, remote } = route;
             let Some(socket) = sockets.get(at).filter(|it| leads_to(it, remote)) else { return };
             if let Some(offered) = offered {
@@ -276,6 +277,10 @@ impl Underlay {
                 || self.seam.as_mut().is_some_and(|seam| !seam.passes(socket.local_addr(), remote))
             {
                 return;
+            }
+            if let Some(seam) = self.seam.as_mut().filter(|seam| seam.queues(remote)) {
+                let now = Instant::now();
+                datagrams.retain(|datagram| seam.depart(route, datagram, now));
             }
             let unsent = traffic.packets_unsent;
             if let Some(fits) = datagrams.send(socket, remote, segment, traffic) {
@@ -292,7 +297,7 @@ impl Underlay {
                 Some((size, header)) => datagrams.add_bundles(&queue.body, size, header, number),
                 None => datagrams.add_plain(&queue.body),
             }
-            send(peers, queue.route, &datagrams, !terms.is_narrow);
+            send(peers, queue.route, &mut datagrams, !terms.is_narrow);
             if let Some(Questions { lengths, number }) = terms.questions {
                 let (kind, limit) = (Kind::Question, terms.ours);
                 let question = Header { kind, limit, longest: 0, length: 0, number };
@@ -303,9 +308,25 @@ impl Underlay {
         for alike in talk.chunk_by(|a, b| a == b) {
             let mut datagrams = Datagrams::default();
             alike.iter().for_each(|(_, header, len)| datagrams.add_empty(*header, *len));
-            send(peers, alike[0].0, &datagrams, true);
+            send(peers, alike[0].0, &mut datagrams, true);
         }
         talk.clear();
+    }
+
+    /// Sends what the seam has kept from leaving until now.
+    fn send_departures(&mut self) {
+        let Some(seam) = self.seam.as_mut().filter(|seam| seam.next_due().is_some()) else {
+            return;
+        };
+        let PacketLayer { sockets, traffic, .. } = &mut self.packets;
+        for run in seam.take_departures(Instant::now()).chunk_by(|a, b| a.0 == b.0) {
+            let SocketPair { socket, remote } = run[0].0;
+            if let Some(socket) = sockets.get(socket).filter(|it| leads_to(it, remote)) {
+                let mut datagrams = Datagrams::default();
+                run.iter().for_each(|(_, datagram)| datagrams.add_whole(datagram));
+                datagrams.send(socket, remote, true, traffic);
+            }
+        }
     }
 }
 

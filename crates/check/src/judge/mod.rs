@@ -1,5 +1,6 @@
 //! Reads a history line by line, in bounded memory, and holds it against each promise.
 
+mod containment;
 mod crossings;
 mod exclusions;
 mod excuses;
@@ -15,8 +16,11 @@ mod windows;
 mod world;
 
 pub use crate::delivery::traffic::Traffic;
+pub use containment::measured_during;
 pub use windows::window_of;
 pub use world::{Reach, World};
+
+use std::ops::Range;
 
 use crate::delivery::messages::{Book, Ledger, MAX_SPANS};
 use crate::delivery::remote::Side;
@@ -28,6 +32,7 @@ use crate::history::{
 };
 use crate::policy::BadPolicy;
 use crate::signed::Trust;
+use containment::Containment;
 use crossings::Crossings;
 use exclusions::Exclusions;
 use failover::{Losses, Window};
@@ -57,6 +62,8 @@ pub struct Judge {
     setbacks: Setbacks,
     unknowns: Unknowns,
     supply: Supply,
+    machines_harmed: Option<Range<Nanos>>,
+    containment: Option<Containment>,
     /// By link: whether one of `losses` has ever been about it.
     harmed: Vec<bool>,
     crossings: Crossings,
@@ -103,7 +110,8 @@ impl Judge {
         if setup.version != history::VERSION {
             return Err(BadRecord::Version(setup.version));
         }
-        if setup.events_at.iter().any(|at| *at > LATEST) {
+        let harm = setup.machines_harmed.iter().flat_map(|harm| [&harm.start, &harm.end]);
+        if setup.events_at.iter().chain(harm).any(|at| *at > LATEST) {
             return Err(BadRecord::Time);
         }
         Ok(Judge {
@@ -121,6 +129,8 @@ impl Judge {
             setbacks: Setbacks::default(),
             unknowns: Unknowns::default(),
             supply: Supply::default(),
+            machines_harmed: setup.machines_harmed.clone(),
+            containment: None,
             harmed: vec![false; setup.links.len()],
             crossings: Crossings::default(),
             exclusions: Exclusions::default(),
@@ -177,6 +187,7 @@ impl Judge {
                 let offered = &mut self.ledger(flow)?.offered;
                 *offered = seq.saturating_add(1).max(*offered);
                 self.windows.sent(flow, seq, due);
+                self.containment.iter_mut().for_each(|it| it.sent(flow, due));
             }
             Fact::Transmit { flow, path, lost, .. } => {
                 self.transmit(flow, Attempt { t, path }, lost)?
@@ -184,6 +195,7 @@ impl Judge {
             Fact::Deliver { flow, seq, due, asked } => {
                 if self.ledger(flow)?.delivered.insert(seq) {
                     self.windows.delivered(flow, due, t);
+                    self.containment.iter_mut().for_each(|it| it.delivered(flow, due, t));
                     if t.saturating_sub(due) > FAILOVER {
                         self.setbacks.note(t, flow, seq, due, Some(t - due));
                     }
@@ -212,6 +224,8 @@ impl Judge {
             Fact::Start => {
                 self.start = t;
                 self.windows = Windows::new(self.events_at.iter().map(|at| t + at));
+                let harm = self.machines_harmed.as_ref();
+                self.containment = harm.map(|it| Containment::new(t + it.start..t + it.end));
                 self.advance(t);
             }
             Fact::Path { path, exits } => self.add_path(*path, exits)?,
@@ -221,10 +235,12 @@ impl Judge {
             }
             Fact::Refuse { flow, seq, due } => {
                 self.ledger(*flow)?.failed().refused.insert(*seq);
+                self.containment.iter_mut().for_each(|it| it.failed(*flow, *due, true));
                 self.setbacks.note(t, *flow, *seq, *due, None);
             }
             Fact::Unknown { flow, seq, due } => {
                 self.ledger(*flow)?.failed().unknown.insert(*seq);
+                self.containment.iter_mut().for_each(|it| it.failed(*flow, *due, false));
                 self.setbacks.note(t, *flow, *seq, *due, None);
                 self.unknowns.note(t, *flow, &self.traffic.flows[*flow as usize]);
             }
@@ -321,10 +337,12 @@ impl Judge {
                 self.book.add(number, flow);
             }
         }
+        let tally = &mut self.promises.harm_contained;
+        let classes = self.containment.map(|it| it.close(&self.world, &self.traffic, tally));
         let Book { counts, tally, share, side, .. } = self.book;
         let promises = Promises { delivered_once: tally, ..self.promises };
         let remote = side.map(Side::close);
-        Findings { share, promises, messages: counts, remote, events: self.events }
+        Findings { share, promises, messages: counts, remote, events: self.events, classes }
     }
 
     /// Judges what no later line can change.
@@ -474,13 +492,16 @@ impl Judge {
         found.endpoints_hit =
             (!event.links.is_empty()).then(|| self.traffic.senders_over(t, &event.links));
         self.windows.played(event.index, t);
+        if let Some(containment) = self.containment.as_mut().filter(|_| event.harms_machine) {
+            containment.began(t, event, &self.traffic);
+        }
         self.add_fault(Fault::new(t, event, false));
         Ok(())
     }
 
     fn add_fault(&mut self, fault: Fault) {
         let event = &fault.event;
-        if event.harm != Harm::Slight && !event.links.is_empty() {
+        if !matches!(event.harm, Harm::Slight | Harm::Slowed) && !event.links.is_empty() {
             self.losses.push(Losses::new(self.world.faults.len()));
             event.links.iter().for_each(|link| self.harmed[*link] = true);
             self.traffic.mark_harmed(&self.harmed);

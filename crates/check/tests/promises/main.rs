@@ -1,6 +1,7 @@
 //! For each promise: a history that keeps it passes, and one that breaks it is caught.
 
 mod links;
+mod machines;
 mod messages;
 mod missing;
 mod paths;

@@ -24,7 +24,6 @@ const END_WORDS: usize = 17;
 const CUT: usize = 0;
 const DEGRADED: usize = 1;
 const DEGRADATION: usize = 2;
-/// When it began, or 0, and then what it is.
 const NOISE: usize = 13;
 
 const NODE_WORDS: usize = 3;
@@ -124,21 +123,13 @@ impl FaultTable {
 
     /// Drops what an end sends in bursts from a time on, or stops doing so.
     pub fn set_noise(&self, slot: usize, noise: Option<(Noise, Nanos)>) {
-        let words = &self.end(slot)[NOISE..];
-        if let Some((Noise { burst_ms, every_s, seed }, _)) = noise {
-            let values = [burst_ms.to_bits(), every_s.to_bits(), seed];
-            words[1..].iter().zip(values).for_each(|(word, value)| word.store(value, Release));
-        }
-        words[0].store(noise.map_or(0, |(_, since)| since), Release);
+        Noise::store(&self.end(slot)[NOISE..], noise);
         self.words[LINK_CHANGES].fetch_add(1, Release);
     }
 
     /// The noise on what an end sends, and when it began.
     pub fn noise(&self, slot: usize) -> Option<(Noise, Nanos)> {
-        let [since, burst, every, seed] =
-            [0, 1, 2, 3].map(|n| self.end(slot)[NOISE + n].load(Acquire));
-        let [burst_ms, every_s] = [burst, every].map(f64::from_bits);
-        (since > 0).then_some((Noise { burst_ms, every_s, seed }, since))
+        Noise::load(&self.end(slot)[NOISE..])
     }
 
     /// Cuts a node off from all routers and replicas, or joins it again.
@@ -197,5 +188,22 @@ impl FaultTable {
     #[inline]
     fn node(&self, node: usize) -> &[AtomicU64] {
         &self.words[self.nodes_at + node * NODE_WORDS..][..NODE_WORDS]
+    }
+}
+
+/// In a table it takes four words: when it began, or 0, and then what it is.
+impl Noise {
+    pub(super) fn store(words: &[AtomicU64], noise: Option<(Noise, Nanos)>) {
+        if let Some((Noise { burst_ms, every_s, seed }, _)) = noise {
+            let values = [burst_ms.to_bits(), every_s.to_bits(), seed];
+            words[1..].iter().zip(values).for_each(|(word, value)| word.store(value, Release));
+        }
+        words[0].store(noise.map_or(0, |(_, since)| since), Release);
+    }
+
+    pub(super) fn load(words: &[AtomicU64]) -> Option<(Noise, Nanos)> {
+        let [since, burst, every, seed] = [0, 1, 2, 3].map(|n| words[n].load(Acquire));
+        let [burst_ms, every_s] = [burst, every].map(f64::from_bits);
+        (since > 0).then_some((Noise { burst_ms, every_s, seed }, since))
     }
 }

@@ -70,6 +70,16 @@ pub(crate) fn choose(
             let nodes = (0..layout.nodes.len()).filter(hit).collect();
             Ok(Choice { label: patterns.join(", "), slots: Vec::new(), nodes })
         }
+        (_, Some(NodeChoice::Machines(named))) => {
+            let machines = || named.iter().map(|at| &layout.emulated[*at]);
+            let hit = |index: &usize| machines().any(|it| it.holds(&layout.nodes[*index]));
+            let label = match named.len() {
+                count @ 2.. if count == layout.emulated.len() => format!("all {count} machines"),
+                _ => Vec::from_iter(machines().map(|it| it.name.as_str())).join(", "),
+            };
+            let nodes = (0..layout.nodes.len()).filter(hit).collect();
+            Ok(Choice { label, slots: Vec::new(), nodes })
+        }
         (Action::Stampede { endpoints }, _) => label(format!("{endpoints} endpoints")),
         (Action::Flood { from, .. }, _) => label(from.to_string()),
         (Action::Rollover { isd, .. }, _) => label(format!("domain {isd}")),

@@ -19,7 +19,7 @@ use crate::keeper::harm;
 use crate::launch::Lab;
 use crate::layout::{Choice, Senders};
 use crate::load;
-use crate::scenario::{Action, Event};
+use crate::scenario::{Action, Event, NodeChoice};
 use crate::traffic::Flows;
 
 /// Plays one event on a lab that is up, and says what it did. A fault is in force on return, and
@@ -66,7 +66,11 @@ pub(crate) fn describe(event: &Event, choice: &Choice) -> String {
 /// What the keeper is to do, for the events that break something.
 pub(crate) fn fault(action: &Action, choice: &Choice, seed: u64) -> Option<Fault> {
     let harm = harm(action, seed)?;
-    let targets = if harm.is_to_links() { &choice.slots } else { &choice.nodes };
+    let targets = match action.nodes() {
+        Some(NodeChoice::Machines(machines)) if harm.is_to_lines() => machines,
+        _ if harm.is_to_links() => &choice.slots,
+        _ => &choice.nodes,
+    };
     Some(Fault { harm, targets: targets.clone() })
 }
 

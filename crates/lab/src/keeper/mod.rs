@@ -9,6 +9,7 @@
 mod faults;
 mod processes;
 mod server;
+mod throttle;
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};

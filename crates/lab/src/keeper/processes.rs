@@ -143,9 +143,14 @@ impl Processes {
     }
 
     pub fn signal(&self, nodes: &[usize], signal: Signal) {
-        for pid in nodes.iter().filter_map(|index| self.states.get(*index)?.pid()) {
+        for pid in self.pids(nodes) {
             let _ = kill(Pid::from_raw(pid), signal);
         }
+    }
+
+    /// The ids of those of `nodes` that have a process.
+    pub fn pids(&self, nodes: &[usize]) -> impl Iterator<Item = i32> {
+        nodes.iter().filter_map(|index| self.states.get(*index)?.pid())
     }
 
     /// Kills the nodes at once and leaves them in the state `then`. A thousand take seconds to go

@@ -111,7 +111,7 @@ impl Server {
     /// Returns the connection that asked for the stop, if one did.
     fn until_stopped(&mut self, inputs: &Receiver<Input>) -> Option<UnixStream> {
         loop {
-            let due = self.lab.as_ref().and_then(|(_, faults)| faults.next_undo());
+            let due = self.lab.as_ref().and_then(|(_, faults)| faults.next_due());
             let input = match due {
                 Some(due) => {
                     inputs.recv_timeout(due.saturating_duration_since(Instant::now())).ok()
@@ -121,6 +121,7 @@ impl Server {
             if let Some((processes, faults)) = &mut self.lab {
                 processes.reap();
                 log_failure(faults.undo_due(processes));
+                faults.throttle(processes);
             }
             match input {
                 Some(Input::Call(_, Request::Down, stream)) => return Some(stream),
@@ -139,7 +140,8 @@ impl Server {
         match request {
             Request::Open { machine } => {
                 let processes = Processes::new(&self.dir, machine)?;
-                self.lab = Some((processes, Faults::open(&self.dir)?));
+                let faults = Faults::open(&self.dir, processes.layout())?;
+                self.lab = Some((processes, faults));
             }
             Request::Status => {
                 let (run, (processes, faults)) = (self.run, self.lab()?);

@@ -8,6 +8,7 @@
 //! keeper.sock, keeper.log  the process that starts and stops the nodes
 //! networks/NETWORK/        each member's folder
 //! nodes/NETWORK/NAME/      spec.json, pid, log, data/
+//! nodes/machines           emulated machines' lines, and counts of traffic
 //! run/                     what the load and its hosts exchange
 //! ```
 //!
@@ -66,6 +67,11 @@ impl LabDir {
     /// The fault table.
     pub fn faults(&self) -> PathBuf {
         self.0.join("faults")
+    }
+
+    /// The table of emulated machines. It lies among the nodes' folders, and goes with them.
+    pub fn machines(&self) -> PathBuf {
+        self.0.join("nodes").join("machines")
     }
 
     /// A node's own folder.

@@ -12,7 +12,7 @@ pub(crate) use dir::remove;
 use serde::{Deserialize, Serialize};
 use tessa_wire::{IfId, IsdAs};
 
-use crate::scenario::Scenario;
+use crate::scenario::{MachineSpec, Scenario};
 use crate::topology::Capacity;
 use crate::topology::{End, Topology};
 pub use crate::topology::{Node, Role, nodes};
@@ -40,6 +40,9 @@ pub struct Layout {
     pub segment_lifetime_s: u32,
     /// In a plan, what each of the scenario's events hits. Otherwise empty.
     pub(crate) choices: Vec<Choice>,
+    /// The scenario's machines, which the one real machine emulates.
+    #[serde(default)]
+    pub emulated: Vec<MachineSpec>,
 }
 
 /// A machine that runs some of the nodes.
@@ -80,6 +83,29 @@ pub struct NodeSpec {
     pub is_in_throng: bool,
     /// A router's link ends.
     pub ends: Vec<EndSpec>,
+    /// In a lab with emulated machines.
+    #[serde(default)]
+    pub site: Option<Site>,
+}
+
+/// Where a node stands among the emulated machines.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Site {
+    /// The position of its own, if it is on one.
+    pub machine: Option<usize>,
+    /// Whom a router exchanges datagrams with.
+    pub neighbours: Vec<(SocketAddr, Neighbour)>,
+    /// How long it lets packets gather.
+    pub batch_wait_ms: f64,
+}
+
+/// A node that a router exchanges datagrams with.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Neighbour {
+    /// The position of its emulated machine, if it is on one.
+    pub machine: Option<usize>,
+    /// Whether it is a router too.
+    pub is_router: bool,
 }
 
 /// One end of an emulated link.
@@ -138,8 +164,9 @@ impl Layout {
             nodes,
             end_addrs: Vec::new(),
             end_routers,
-            underlay,
+            underlay: underlay.or_as_in(scenario),
             segment_lifetime_s,
+            emulated: scenario.machines.clone(),
             choices: Vec::new(),
         }
     }
@@ -187,6 +214,7 @@ impl Layout {
                 is_in_throng: crowds[node.machine] >= THRONG,
                 node,
                 ends: Vec::new(),
+                site: None,
             })
             .collect();
         for (slot, end) in self.topology.ends() {
@@ -201,7 +229,44 @@ impl Layout {
                 capacity: self.topology.links[slot / 2].capacity,
             });
         }
+        if !self.emulated.is_empty() {
+            specs.iter_mut().zip(self.sites()).for_each(|(spec, site)| spec.site = Some(site));
+        }
         specs
+    }
+
+    /// By node.
+    fn sites(&self) -> Vec<Site> {
+        let site = |node| Site {
+            machine: self.emulated.iter().position(|machine| machine.holds(node)),
+            neighbours: Vec::new(),
+            batch_wait_ms: self.batch_wait_ms(),
+        };
+        let mut sites: Vec<Site> = self.nodes.iter().map(site).collect();
+        let seen: Vec<_> = (self.nodes.iter().zip(&sites))
+            .map(|(node, it)| Neighbour {
+                machine: it.machine,
+                is_router: node.role == Role::Router,
+            })
+            .collect();
+        for (router, site) in
+            self.nodes.iter().zip(&mut sites).filter(|it| it.0.role == Role::Router)
+        {
+            let own = self.nodes.iter().zip(&seen).filter(|it| it.0.network == router.network);
+            site.neighbours.extend(own.map(|(node, neighbour)| (node.addr, *neighbour)));
+        }
+        for (slot, router) in self.end_routers.iter().enumerate() {
+            let far = (self.end_addrs[slot ^ 1], seen[self.end_routers[slot ^ 1]]);
+            sites[*router].neighbours.push(far);
+        }
+        sites
+    }
+}
+
+impl Underlay {
+    /// This, with what it leaves open taken from `scenario`.
+    pub(crate) fn or_as_in(self, scenario: &Scenario) -> Underlay {
+        Underlay { batch_wait_ms: self.batch_wait_ms.or(scenario.batch_wait_ms), ..self }
     }
 }
 

@@ -40,14 +40,21 @@ pub(super) fn event(
         }
         // It is background, and excuses nothing.
         Some(Noise(_)) => (event.links, event.momentary) = (Vec::new(), true),
-        Some(Kill(_) | Pause) => event.stopped = names,
+        Some(Kill(_) | Pause | Stall(_) | Starve { .. } | Line(_) | Drop(_)) => {
+            event.stopped = names
+        }
         Some(Rollover(rollover)) => (event.rollover, event.momentary) = (Some(rollover), true),
         Some(Isolate | Skew(_) | Lie) | None => event.impaired = names,
     }
-    if matches!(harm, Some(Kill(_) | Pause | Isolate)) {
+    let to_routers = match harm {
+        Some(Kill(_) | Pause | Isolate) => Some(Harm::Unusable),
+        Some(Stall(_) | Starve { .. } | Line(_) | Drop(_)) => Some(Harm::Slowed),
+        _ => None,
+    };
+    if let Some(harm) = to_routers {
         let ends = layout.end_routers.chunks(2).enumerate();
         let own = ends.filter(|(_, routers)| routers.iter().any(|r| target.nodes.contains(r)));
-        (event.links, event.harm) = (own.map(|(link, _)| link).collect(), Harm::Unusable);
+        (event.links, event.harm) = (own.map(|(link, _)| link).collect(), harm);
     }
     event
 }

@@ -31,7 +31,7 @@ use anyhow::{Context, Result, ensure};
 pub(crate) use clocks::PORT;
 pub(crate) use collector::Collector;
 pub use tap::Tap;
-use tessa_check::history::{Fact, Nanos};
+use tessa_check::history::{self, Fact, Nanos};
 use tessa_clock::Wall;
 
 use crate::emulate::FaultTable;
@@ -193,10 +193,15 @@ impl Load {
         let action = &self.scenario.events[index].action;
         let mut event =
             account::event(&self.layout, crate::keeper::harm(action, self.scenario.seed), target);
+        if action.is_roomy_line() {
+            event = history::Event { target: event.target, momentary: true, ..Default::default() };
+        }
+        event.harms_machine = self.scenario.harms_machine(action);
         (event.index, event.action) = (index, action.name().to_owned());
         event.momentary |= matches!(action, Action::Stampede { .. });
         self.with(|collector| {
-            if !event.stopped.is_empty() {
+            // A slow host must still settle all its messages.
+            if !event.stopped.is_empty() && !action.slows() {
                 collector.set_stopped(&target.nodes, true, matches!(action, Action::Kill { .. }));
                 lock(&self.stopped)[index].clone_from(&target.nodes);
             }

@@ -31,16 +31,32 @@ impl Cpu {
     /// The time used so far. A process that died is counted up to its last sample.
     pub fn sample(&mut self, processes: &[Process]) -> CpuSeconds {
         for (pid, role) in processes {
-            let Ok(now) = clock_getcpuclockid(Pid::from_raw(*pid)).and_then(clock_gettime) else {
-                continue;
-            };
-            let now = Duration::from(now);
+            let Some(now) = cpu_time(*pid) else { continue };
             let before = self.by_pid.insert(*pid, now).unwrap_or_default();
             *self.by_role.entry(role.clone()).or_default() +=
                 now.saturating_sub(before).as_secs_f64();
         }
         self.by_role.clone()
     }
+}
+
+/// The CPU time of some processes since it was first read. One that starts later counts whole.
+#[derive(Default)]
+pub(crate) struct Usage {
+    by_pid: BTreeMap<i32, Duration>,
+    at_first: Option<Duration>,
+}
+
+impl Usage {
+    pub fn read(&mut self, pids: impl Iterator<Item = i32>) -> Duration {
+        self.by_pid.extend(pids.filter_map(|pid| Some((pid, cpu_time(pid)?))));
+        let sum: Duration = self.by_pid.values().sum();
+        sum.saturating_sub(*self.at_first.get_or_insert(sum))
+    }
+}
+
+fn cpu_time(pid: i32) -> Option<Duration> {
+    clock_getcpuclockid(Pid::from_raw(pid)).and_then(clock_gettime).ok().map(Duration::from)
 }
 
 impl Memory {

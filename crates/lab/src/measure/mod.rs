@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 pub use cost::CpuSeconds;
+pub(crate) use cost::Usage;
 use cost::{Cpu, Memory, Process};
 pub use counters::ControlWork;
 use counters::Counters;

@@ -13,7 +13,7 @@ use tessa_config::Member;
 use self::replica::Watched;
 use self::stopwatch::Stopwatch;
 use crate::LabDir;
-use crate::emulate::{FaultTable, Links};
+use crate::emulate::{FaultTable, Links, MachineTable, Port};
 use crate::events::lie::Liar;
 use crate::huge_pages;
 use crate::layout::{NodeSpec, Role};
@@ -33,12 +33,17 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
     match spec.node.role {
         Role::Router => {
             let member = Member::load(netdir)?;
+            let port = spec.site.as_ref().map(|site| {
+                let table = MachineTable::open(&dir.machines());
+                table.map(|table| Port::new(table, spec.index, spec.node.network, site))
+            });
             let links = Links::new(
                 table,
                 &spec,
                 &member.topology,
                 Some(Box::new(Tap::open(dir, &spec.node)?)),
-            );
+            )
+            .behind(port.transpose()?);
             tessa_router::run(
                 member,
                 spec.node.local_name(),

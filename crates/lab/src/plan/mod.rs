@@ -37,6 +37,10 @@ pub fn write(scenario: &Scenario, fleet: &Fleet, underlay: Underlay, dir: &Path)
     let dir = LabDir::new(dir)?;
     ensure!(!Keeper::is_up(&dir), "a lab is up in {}", dir.path().display());
     fleet.check()?;
+    ensure!(
+        !scenario.emulates_machines(),
+        "`machines`, `stall` and `starve` are emulated on one machine; play this with `tessa lab run`"
+    );
     let names = &fleet.names;
     let ips = parallel::map(names, |name| resolve(name).unwrap_or(Ipv4Addr::UNSPECIFIED.into()));
     let machines: Vec<_> =

@@ -43,5 +43,12 @@ pub fn prepare_machine(dir: &LabDir, layout: &Layout, machine: usize) -> Result<
     parallel::map(&specs, prepare).into_iter().collect::<Result<()>>()?;
     fs::create_dir_all(dir.run())?;
     crate::emulate::FaultTable::create(&dir.faults(), layout.end_addrs.len(), layout.nodes.len())?;
+    if !layout.emulated.is_empty() {
+        crate::emulate::MachineTable::create(
+            &dir.machines(),
+            &layout.emulated,
+            layout.nodes.len(),
+        )?;
+    }
     manifest::write(dir, layout)
 }

@@ -44,6 +44,7 @@ impl Report {
 <b class="failed">refused or of unknown outcome</b>.</p>
 {rates}
 {events}
+{machines}
 <h2>Domains</h2>
 <p class="quiet">The cores and the links between them. <b class="failed">Red</b> links were cut or degraded.</p>
 {map}
@@ -58,6 +59,9 @@ impl Report {
             delays = chart::svg(line, &delays, &self.events),
             rates = chart::svg(line, &rates, &self.events),
             events = self.event_list(),
+            machines = String::from_iter(
+                self.machine_tables().map(|it| format!("<pre>{}</pre>", escaped(&it)))
+            ),
             map = self.map.svg(),
             stories = escaped(&stories.collect::<Vec<_>>().join("\n\n")),
         )

@@ -5,6 +5,7 @@ mod figures;
 mod flows;
 mod histogram;
 mod html;
+mod machines;
 mod map;
 mod missing;
 mod part;
@@ -19,6 +20,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 pub(crate) use figures::Figures;
 pub use flows::{FlowDelays, FlowReport};
+pub(crate) use machines::Sample;
+pub use machines::{ClassReport, HarmReport, Lines, Offered, Period, Rate, TrafficReport};
 pub use missing::Missing;
 pub use part::{Control, Cost, Measured, Part};
 use serde::{Deserialize, Serialize};
@@ -46,6 +49,10 @@ pub struct Report {
     pub control: Control,
     pub cost: Cost,
     pub events: Vec<EventReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub harm: Option<HarmReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub traffic: Option<TrafficReport>,
     pub remarks: Vec<String>,
     pub details: BTreeMap<String, u64>,
     pub slowest: Vec<Story>,
@@ -173,7 +180,11 @@ impl Report {
 
     fn new(part: Part, verdict: Verdict, missing: Option<Missing>) -> Report {
         let promises_held = verdict.held();
-        let Part { map, size, duration_s, events, measured, mut figures, .. } = part;
+        let Part { map, size, duration_s, events, machines_harmed, measured, mut figures, .. } =
+            part;
+        let traffic = TrafficReport::new(&measured.traffic);
+        let harm = machines_harmed.zip(verdict.classes);
+        let harm = harm.map(|(harm, classes)| HarmReport::new(harm, classes, traffic.as_ref()));
         measured.remarks.iter().for_each(|remark| figures.remark(remark.clone()));
         let stories = std::mem::take(&mut figures.stories);
         let planned = events.into_iter().zip(verdict.events).zip(&figures.events).enumerate();
@@ -242,6 +253,8 @@ impl Report {
             control: measured.control,
             cost,
             events: events.collect(),
+            harm,
+            traffic,
             timeline: Timeline {
                 step_ms: (figures.step / 1_000_000) as f64,
                 delivered_per_s: steps
@@ -258,6 +271,12 @@ impl Report {
             slowest: stories.slowest(None).collect(),
             failed: stories.failed,
         }
+    }
+
+    /// The tables of a run with emulated machines.
+    fn machine_tables(&self) -> impl Iterator<Item = String> {
+        let harm = self.harm.iter().map(|harm| harm.text(self.duration_s));
+        self.traffic.iter().map(TrafficReport::text).chain(harm)
     }
 
     /// Writes the report as JSON.

@@ -1,6 +1,7 @@
 //! What one machine measured, in a form that merges with the other machines'.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessa_check::{Findings, MAX_MACHINES_APART, mix};
 
 use super::map::Map;
-use super::{Figures, Size};
+use super::{Figures, Period, Size};
 use crate::{Layout, Scenario};
 
 /// The version of a part's file.
@@ -28,6 +29,9 @@ pub struct Part {
     pub(super) duration_s: f64,
     /// Each event's kind, time and length.
     pub(super) events: Vec<(String, f64, Option<f64>)>,
+    /// From when until when events harm emulated machines, in seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) machines_harmed: Option<Range<f64>>,
     pub(super) measured: Measured,
     pub(super) findings: Findings,
     pub(super) figures: Figures,
@@ -48,6 +52,9 @@ pub struct Measured {
     pub signatures_made: BTreeMap<usize, u64>,
     /// By event: what a flood really offered.
     pub achieved_per_s: BTreeMap<usize, f64>,
+    /// Among emulated machines: the traffic before their harm, and during it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub traffic: Vec<Period>,
     /// What a reader of the report should know, such as that a node crashed.
     pub remarks: Vec<String>,
 }
@@ -120,6 +127,7 @@ impl Part {
                 .iter()
                 .map(|e| (e.action.name().to_owned(), e.at_s, e.for_s))
                 .collect(),
+            machines_harmed: scenario.machines_harmed(),
             measured,
             findings,
             figures,

@@ -7,7 +7,7 @@ use tessa_check::{Counts, Promises, Tally};
 use super::{Clocks, EventReport, FlowDelays, Report, Story};
 
 /// What each promise says, in the order of [`Promises::all`].
-pub(super) const PROMISES: [&str; 9] = [
+pub(super) const PROMISES: [&str; 10] = [
     "Packets cross only the networks in their header",
     "Saved segments have a majority and stay",
     "Endpoints get only genuine, current segments",
@@ -17,6 +17,7 @@ pub(super) const PROMISES: [&str; 9] = [
     "Acknowledged messages arrived once and intact",
     "No packet goes where its sender forbids",
     "Flows have 20 paths where there are so many",
+    "A slow machine harms only its own flows",
 ];
 
 impl Display for Report {
@@ -32,6 +33,7 @@ impl Display for Report {
         for story in slow.chain(self.failed.iter().take(1)) {
             writeln!(f, "\n{story}")?;
         }
+        self.machine_tables().try_for_each(|table| write!(f, "\n{table}"))?;
         self.remarks.iter().try_for_each(|remark| writeln!(f, "\nNote: {remark}."))?;
         write!(f, "\n{}", promises_text(&self.promises, &self.messages.counts))
     }

@@ -2,6 +2,7 @@
 
 mod backing;
 mod census;
+mod machines;
 mod play;
 mod sampling;
 
@@ -41,6 +42,8 @@ pub struct Options {
     pub underlay: Option<Underlay>,
     /// Whether to start a lab that is not expected to fit the memory.
     pub ignore_memory: bool,
+    /// Whether to leave out the harm to machines, and measure as if it had been done.
+    pub control: bool,
     /// Where to write the history.
     pub history: Option<PathBuf>,
     /// In a plan for many machines: which this is, and time 0.
@@ -64,10 +67,21 @@ pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
         .then(|| Census::open((machines[0].ip, load::PORT).into(), lab.machine, machines.len()))
         .transpose()?;
     let census = census.as_ref();
-    let stage =
-        Stage { lab: &lab, scenario: &scenario, load: &load, meter: &meter, census, progress };
+    let is_control = options.control;
+    let stage = Stage {
+        lab: &lab,
+        scenario: &scenario,
+        load: &load,
+        meter: &meter,
+        census,
+        progress,
+        is_control,
+    };
 
     let mut remarks = Vec::new();
+    if is_control {
+        remarks.push("this is a control: no machine was really harmed".to_owned());
+    }
     if lab.is_own() {
         // The first half of the time is for beaconing, and the rest for the hosts' lookups.
         let deadline =
@@ -105,6 +119,10 @@ pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
 /// Finds or makes the lab, and settles which scenario it plays.
 fn open(options: &mut Options, progress: &Progress) -> Result<(Lab, Scenario)> {
     let given = options.scenario.take();
+    ensure!(
+        !options.control || given.as_ref().is_some_and(|it| it.machines_harmed().is_some()),
+        "--control leaves out the harm to machines; name a scenario that does some"
+    );
     let changed = |mut scenario: Scenario| {
         scenario.replace(options.messages_per_s, options.seed);
         scenario
@@ -148,8 +166,17 @@ fn open(options: &mut Options, progress: &Progress) -> Result<(Lab, Scenario)> {
     let differences = [
         (scenario.topology != lab.layout.topology, "topology"),
         (scenario.segment_lifetime_s != lab.layout.segment_lifetime_s, "segment_lifetime_s"),
+        (scenario.machines != lab.layout.emulated, "list of machines"),
         (
-            options.underlay.is_some_and(|asked| asked != lab.layout.underlay),
+            options.underlay.is_none()
+                && scenario
+                    .batch_wait_ms
+                    .is_some_and(|ms| lab.layout.underlay.batch_wait_ms != Some(ms))
+                && options.share.is_none(),
+            "batch_wait_ms",
+        ),
+        (
+            options.underlay.is_some_and(|it| it.or_as_in(&scenario) != lab.layout.underlay),
             "--plain, --underlay-mtu or --batch-wait-ms",
         ),
     ];
@@ -182,6 +209,7 @@ struct Stage<'a> {
     /// Among many machines.
     census: Option<&'a Census>,
     progress: &'a Progress,
+    is_control: bool,
 }
 
 impl Stage<'_> {

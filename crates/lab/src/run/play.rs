@@ -16,7 +16,7 @@ use crate::layout::{Choice, Senders};
 use crate::load::Target;
 use crate::measure;
 use crate::report::{Control, Cost, Measured};
-use crate::scenario::Event;
+use crate::scenario::{Event, SHARE_OF_S};
 
 /// How long after `duration_s` a run ends at the latest.
 const GRACE: Duration = Duration::from_secs(10);
@@ -55,27 +55,33 @@ impl Stage<'_> {
             scenario.duration_s
         ));
 
-        let (at_end, achieved_per_s, batch_wait_ms) = thread::scope(|scope| -> Result<_> {
-            // The samplers stop when these channels close.
-            let [(_usage, usage_over), (_control, control_over), (_outside, outside_over)] =
-                [(); 3].map(|()| mpsc::channel());
-            scope.spawn(move || sampling::outside(*self, &outside_over));
-            scope.spawn(move || sampling::usage(meter, &usage_over));
-            scope.spawn(move || sampling::control(*self, time_0, &control_over));
-            let (waits, waits_over) = mpsc::channel();
-            let batch_wait = scope.spawn(move || sampling::batch_wait(*self, &waits_over));
-            // Threads that live at the same time get a heap each, and those stay as large as they were.
-            let begin = |index: usize| {
-                sleep_until(self.choose_at(index, time_0).min(end));
-                (index, scope.spawn(move || self.play_event(index, time_0, wall_0, end)))
-            };
-            let events = events::in_order(scenario).into_iter().map(begin).collect();
-            sleep_until(end);
-            let at_end = meter.cpu()?;
-            drop(waits);
-            self.await_end(end)?;
-            Ok((at_end, achieved(events)?, batch_wait.join().expect("sampling does not panic")))
-        })?;
+        let (at_end, achieved_per_s, batch_wait_ms, traffic) =
+            thread::scope(|scope| -> Result<_> {
+                // The samplers stop when these channels close.
+                let [(_usage, usage_over), (_control, control_over), (_outside, outside_over)] =
+                    [(); 3].map(|()| mpsc::channel());
+                scope.spawn(move || sampling::outside(*self, &outside_over));
+                scope.spawn(move || sampling::usage(meter, &usage_over));
+                scope.spawn(move || sampling::control(*self, time_0, &control_over));
+                let (waits, waits_over) = mpsc::channel();
+                let batch_wait = scope.spawn(move || sampling::batch_wait(*self, &waits_over));
+                let traffic = scope.spawn(move || self.measure_traffic(time_0, end));
+                // Threads that live at the same time get a heap each, and those stay as large as they were.
+                let begin = |index: usize| {
+                    sleep_until(self.choose_at(index, time_0).min(end));
+                    (index, scope.spawn(move || self.play_event(index, time_0, wall_0, end)))
+                };
+                let mut order = events::in_order(scenario);
+                order.sort_by_key(|index| self.choose_at(*index, time_0));
+                let events = order.into_iter().map(begin).collect();
+                sleep_until(end);
+                let at_end = meter.cpu()?;
+                drop(waits);
+                self.await_end(end)?;
+                let batch_wait = batch_wait.join().expect("sampling does not panic");
+                let traffic = traffic.join().expect("sampling does not panic")?;
+                Ok((at_end, achieved(events)?, batch_wait, traffic))
+            })?;
 
         let work = meter.control()?;
         let cores_by_role = measure::cores(&at_start, &at_end, scenario.duration_s);
@@ -100,6 +106,7 @@ impl Stage<'_> {
             },
             signatures_made: signatures_made.collect(),
             achieved_per_s,
+            traffic,
             ..Measured::default()
         })
     }
@@ -121,7 +128,9 @@ impl Stage<'_> {
     /// When the targets of the event at `index` are chosen.
     fn choose_at(&self, index: usize, time_0: Instant) -> Instant {
         let endpoints = self.lab.layout.nodes.iter().map(|node| node.endpoints).sum();
-        let at = time_0 + Duration::from_secs_f64(self.scenario.events[index].at_s);
+        let Event { at_s, action, .. } = &self.scenario.events[index];
+        let measured_s = if action.has_share() { SHARE_OF_S } else { 0.0 };
+        let at = time_0 + Duration::from_secs_f64(at_s - measured_s);
         match self.census_for(index) {
             Some(_) => at - CENSUS_AHEAD,
             None => at - CHOOSE_AHEAD - CHOOSE_AHEAD_PER_ENDPOINT * endpoints,
@@ -147,6 +156,10 @@ impl Stage<'_> {
         let event = &self.scenario.events[index];
         let at = time_0 + Duration::from_secs_f64(event.at_s);
         let choice = self.choose(index, at)?;
+        let seed = events::rng(self.scenario, index).u64(..);
+        let is_left_out = self.is_control && self.scenario.harms_machine(&event.action);
+        let fault = events::fault(&event.action, &choice, seed).filter(|_| !is_left_out);
+        let faults = fault.map(|fault| self.apportion(&event.action, fault, at)).transpose()?;
         sleep_until(at);
         let target = Target {
             label: choice.label.clone(),
@@ -154,8 +167,7 @@ impl Stage<'_> {
             nodes: choice.nodes.clone(),
         };
         self.load.began(index, &target)?;
-        let seed = events::rng(self.scenario, index).u64(..);
-        if let Some(fault) = events::fault(&event.action, &choice, seed) {
+        for fault in faults.into_iter().flatten() {
             self.lab.keeper.apply(fault, event.for_s)?;
         }
         self.progress.say(format_args!(
@@ -218,6 +230,6 @@ fn achieved(
     Ok(rates)
 }
 
-fn sleep_until(at: Instant) {
+pub(super) fn sleep_until(at: Instant) {
     sleep(at.saturating_duration_since(Instant::now()));
 }

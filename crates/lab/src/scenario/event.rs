@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tessa_wire::{Isd, IsdAs};
 
 use super::parse_event::RawEvent;
+use super::{Direction, Line};
 use crate::input::{InputError, Source};
 use crate::topology::{Capacity, LinkEnd, Topology};
 
@@ -34,6 +35,14 @@ pub enum Action {
     Pause { nodes: NodeChoice },
     /// Cuts the nodes off from every other router and replica.
     Isolate { nodes: NodeChoice },
+    /// SIGSTOP and SIGCONT, again and again.
+    Stall { nodes: NodeChoice, stall_ms: f64, every_s: f64 },
+    /// The nodes together get this `share` of the processor time that they used before.
+    Starve { nodes: NodeChoice, share: f64 },
+    /// Changes machines' lines. With a `share`, each gets that much of the bytes that it carried before.
+    Line { nodes: NodeChoice, direction: Option<Direction>, line: Line, share: Option<f64> },
+    /// Machines lose all datagrams, both ways, in bursts.
+    Drop { nodes: NodeChoice, burst_ms: f64, every_s: f64 },
     /// Shifts the nodes' wall clocks.
     SkewClock { nodes: NodeChoice, offset_s: f64 },
     /// So many endpoints each look up every peer afresh, at once.
@@ -66,6 +75,8 @@ pub enum NodeChoice {
     BusiestRouter,
     /// Every node on that router's machine, in a lab on many machines.
     BusiestMachine,
+    /// Every node on the scenario's machines at these positions.
+    Machines(Vec<usize>),
 }
 
 /// What a degraded link does. The first five are shares of its packets.
@@ -106,6 +117,17 @@ pub struct Noise {
     pub seed: u64,
 }
 
+/// Times in which nodes stand still.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stalls {
+    /// How long each lasts.
+    pub stall_ms: f64,
+    /// The mean time from the start of one to that of the next.
+    pub every_s: f64,
+    /// Fixes their times.
+    pub seed: u64,
+}
+
 /// What a killed node finds on its disk when it starts again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -138,7 +160,7 @@ impl Event {
     /// Checks one event, such as `{do: cut, link: "1-ff00:0:110#1"}`, that is to be played now.
     pub fn parse(text: &str, topology: &Topology) -> Result<Event, InputError> {
         let source = Source("the event");
-        source.parse::<RawEvent>(text)?.check(source, topology, None)
+        source.parse::<RawEvent>(text)?.check(source, topology, &[], None)
     }
 }
 
@@ -152,12 +174,33 @@ impl Action {
             Action::Kill { .. } => "kill",
             Action::Pause { .. } => "pause",
             Action::Isolate { .. } => "isolate",
+            Action::Stall { .. } => "stall",
+            Action::Starve { .. } => "starve",
+            Action::Line { .. } => "line",
+            Action::Drop { .. } => "drop",
             Action::SkewClock { .. } => "skew_clock",
             Action::Stampede { .. } => "stampede",
             Action::Lie { .. } => "lie",
             Action::Flood { .. } => "flood",
             Action::Rollover { .. } => "rollover",
         }
+    }
+
+    /// Whether it makes a machine slow.
+    pub fn slows(&self) -> bool {
+        use Action::{Drop, Line, Stall, Starve};
+        matches!(self, Stall { .. } | Starve { .. } | Line { .. } | Drop { .. })
+    }
+
+    /// Whether it only fits lines to their load. That is background, and harms no machine.
+    pub fn is_roomy_line(&self) -> bool {
+        let Action::Line { line, share: Some(share), .. } = self else { return false };
+        *share >= 1.0 && line.datagrams_per_s.is_none()
+    }
+
+    /// Whether it goes by what was used before it.
+    pub fn has_share(&self) -> bool {
+        matches!(self, Action::Starve { .. } | Action::Line { share: Some(_), .. })
     }
 
     /// The link that it hits, if it hits one.
@@ -174,6 +217,10 @@ impl Action {
             Action::Kill { nodes, .. }
             | Action::Pause { nodes }
             | Action::Isolate { nodes }
+            | Action::Stall { nodes, .. }
+            | Action::Starve { nodes, .. }
+            | Action::Line { nodes, .. }
+            | Action::Drop { nodes, .. }
             | Action::SkewClock { nodes, .. }
             | Action::Lie { nodes } => Some(nodes),
             _ => None,

@@ -1,15 +1,20 @@
 //! What a run does: the load, the senders' policies and the events.
 
 mod event;
+mod machine;
 mod origin;
 mod parse;
 mod parse_event;
 mod shipped;
 
 use std::iter::once;
+use std::ops::Range;
 use std::path::Path;
 
-pub use event::{Action, Degradation, Disk, Event, FloodKind, LinkChoice, NodeChoice, Noise};
+pub use event::{
+    Action, Degradation, Disk, Event, FloodKind, LinkChoice, NodeChoice, Noise, Stalls,
+};
+pub use machine::{Direction, Line, MachineSpec};
 pub use origin::Origin;
 use serde::{Deserialize, Serialize};
 pub use shipped::Shipped;
@@ -20,6 +25,9 @@ use crate::topology::Topology;
 
 /// A message of at least so many bytes carries its flow and its number.
 pub(crate) const NUMBERED_FROM: u32 = 12;
+
+/// A `share` is of what was used in so many seconds before its event.
+pub(crate) const SHARE_OF_S: f64 = 1.0;
 
 /// A checked scenario: every name in it matches something in its topology.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +46,12 @@ pub struct Scenario {
     pub policies: Vec<PolicyRule>,
     /// In the file's order, which need not be the order in time.
     pub events: Vec<Event>,
+    /// The emulated machines. A node that is on none has no line.
+    #[serde(default)]
+    pub machines: Vec<MachineSpec>,
+    /// How long busy nodes let packets gather, unless an option says.
+    #[serde(default)]
+    pub batch_wait_ms: Option<u8>,
 }
 
 /// What the endpoints send.
@@ -142,6 +156,25 @@ impl Scenario {
         self.events.iter().any(|event| event.action.nodes() == Some(&NodeChoice::BusiestMachine))
     }
 
+    /// Whether it has what only a lab on one real machine can play.
+    pub(crate) fn emulates_machines(&self) -> bool {
+        !self.machines.is_empty() || self.events.iter().any(|event| event.action.slows())
+    }
+
+    /// Whether `action` makes the nodes that it hits a harmed machine.
+    pub(crate) fn harms_machine(&self, action: &Action) -> bool {
+        let stops =
+            matches!(action, Action::Kill { .. } | Action::Pause { .. } | Action::Isolate { .. });
+        action.slows() && !action.is_roomy_line() || stops && !self.machines.is_empty()
+    }
+
+    /// From the start of the first such event to the end of the last, in seconds after time 0.
+    pub(crate) fn machines_harmed(&self) -> Option<Range<f64>> {
+        let harms = self.events.iter().filter(|event| self.harms_machine(&event.action));
+        let end = |it: &Event| (it.at_s + it.for_s.unwrap_or(f64::INFINITY)).min(self.duration_s);
+        harms.map(|it| it.at_s..end(it)).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+    }
+
     /// Reads and checks a scenario and the topology that it names.
     pub fn load(path: &Path) -> Result<Scenario, InputError> {
         let folder = path.parent().unwrap_or(Path::new(""));
@@ -188,6 +221,8 @@ impl Scenario {
             },
             policies: Vec::new(),
             events: Vec::new(),
+            machines: Vec::new(),
+            batch_wait_ms: None,
         }
     }
 

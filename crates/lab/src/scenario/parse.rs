@@ -8,6 +8,7 @@ use tessa_path::Policy;
 use tessa_wire::IsdAs;
 
 use super::NUMBERED_FROM;
+use super::machine::{self, RawMachine};
 use super::parse_event::RawEvent;
 use super::{FlowSpec, LoadSpec, PolicyRule, RateStep, Scenario};
 use crate::input::{Entries, InputError, Source, Spanned, likely};
@@ -28,6 +29,8 @@ struct File {
     load: Option<RawLoad>,
     policies: Option<Vec<RawPolicy>>,
     events: Option<Vec<RawEvent>>,
+    machines: Option<Vec<RawMachine>>,
+    batch_wait_ms: Option<Spanned<u8>>,
 }
 
 #[derive(Default, Deserialize)]
@@ -101,8 +104,9 @@ pub(super) fn scenario(
     let policies = file.policies.unwrap_or_default();
     let policies =
         (0..policies.len()).map(|at| policy(source, &policies[at], &policies[..at], &topology));
+    let machines = machine::check(source, &file.machines.unwrap_or_default(), &topology)?;
     let events = file.events.iter().flatten();
-    let events = events.map(|raw| raw.check(source, &topology, Some(duration_s)));
+    let events = events.map(|raw| raw.check(source, &topology, &machines, Some(duration_s)));
     Ok(Scenario {
         seed: file.seed.unwrap_or(seed),
         duration_s,
@@ -110,6 +114,8 @@ pub(super) fn scenario(
         load: self::load(source, file.load.unwrap_or_default(), load, &topology, duration_s)?,
         policies: policies.collect::<Result<_, _>>()?,
         events: events.collect::<Result<_, _>>()?,
+        batch_wait_ms: source.optional("batch_wait_ms", &file.batch_wait_ms, 1, 12)?,
+        machines,
         topology,
     })
 }
@@ -343,10 +349,54 @@ mod tests {
             ("events: [{at_s: 1, do: noise, links: 2, burst_ms: 30}]", "needs `every_s`"),
             ("events: [{at_s: 1, do: noise, link: any}]", "which takes links, burst_ms"),
             ("events: [{at_s: 1, do: rollover, isd: 1}]", "needs `grace_s`"),
+            ("batch_wait_ms: 13", "from 1 to 12"),
+            ("machines: [{name: a, nodes: ['1-*/hots-1']}]", "matches no node"),
+            ("machines: [{name: a, nodes: busiest-router}]", "matches no node"),
+            ("machines: [{name: all, nodes: '1-*'}]", "choose another name"),
+            ("machines: [{name: a, nodes: '1-*'}, {name: a, nodes: '2-*'}]", "two machines are"),
+            ("machines: [{name: a, nodes: '1-*'}, {name: b, nodes: '*/host-1'}]", "already on"),
+            ("machines: [{name: a, nodes: '1-*', datagrams_per_s: 0}]", "must be from 1"),
+            ("events: [{at_s: 1, do: line, machine: a, share: 1}]", "list some under"),
+            ("events: [{at_s: 1, do: stall, stall_ms: 5, every_s: 1}]", "`nodes` or `machine`"),
+            ("events: [{at_s: 1, do: stall, nodes: '*', stall_ms: 500, every_s: 0.5}]", "longer"),
+            ("events: [{at_s: 0.5, do: starve, nodes: '*', share: 0.5}]", "at least 1"),
+            ("events: [{at_s: 1, do: starve, nodes: '*', share: 30}]", "from 0.01 to 1"),
         ];
         for (text, fix) in cases {
             let message = parse(text).unwrap_err().to_string();
             assert!(message.starts_with("s.yaml, line 3:") && message.contains(fix), "{message}");
         }
+    }
+
+    fn on_machines(events: &str) -> Result<Scenario, InputError> {
+        parse(&format!("machines: [{{name: east, nodes: '1-*'}}]\nevents: [{events}]"))
+    }
+
+    #[test]
+    fn a_bad_event_on_a_machine_is_refused_with_its_line_and_a_fix() {
+        for (event, fix) in [
+            ("do: line, machine: eats, share: 1", "mean `east`?"),
+            ("do: line, machine: [], share: 1", "is empty"),
+            ("do: line, machine: east", "changes nothing"),
+            ("do: line, machine: east, share: 1, bandwidth_mbit: 5", "give one of them"),
+            ("do: line, machine: east, share: 1, direction: up", "`out` or `in`"),
+            ("do: line, nodes: '1-*', share: 1", "`nodes` does not go with"),
+            ("do: drop, machine: east, burst_ms: 5", "needs `every_s`"),
+            ("do: pause, machine: east, nodes: '1-*'", "give one of them"),
+        ] {
+            let message = on_machines(&format!("{{at_s: 1, {event}}}")).unwrap_err().to_string();
+            assert!(message.starts_with("s.yaml, line 4:") && message.contains(fix), "{message}");
+        }
+    }
+
+    #[test]
+    fn harm_lasts_from_the_first_event_to_the_last_and_a_roomy_line_is_none() {
+        let harmed = |events: &str| on_machines(events).unwrap().machines_harmed();
+        let roomy = "{at_s: 1, do: line, machine: all, share: 1.5}";
+        assert_eq!(harmed(roomy), None);
+        assert_eq!(harmed(&roomy.replace("1.5", "0.5")), Some(1.0..10.0));
+        let stops = "{at_s: 5, do: kill, nodes: '1-*', for_s: 2}, {at_s: 3, do: pause, nodes: '2-*', for_s: 1}";
+        assert_eq!(harmed(&format!("{roomy}, {stops}")), Some(3.0..7.0));
+        assert_eq!(parse(&format!("events: [{stops}]")).unwrap().machines_harmed(), None);
     }
 }

@@ -4,10 +4,11 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use tessa_wire::{Isd, IsdAs};
 
+use super::machine::{self, Direction, Line, MachineSpec};
 use super::parse::{self, MAX_RATE, MAX_SECONDS};
-use super::{Action, Degradation, Disk, Event, FloodKind, LinkChoice, NodeChoice};
+use super::{Action, Degradation, Disk, Event, FloodKind, LinkChoice, NodeChoice, SHARE_OF_S};
 use crate::input::{InputError, Source, Spanned, likely};
-use crate::topology::{self, Role};
+use crate::topology::{self, Node, Role};
 use crate::topology::{Capacity, LinkEnd, Topology};
 
 type Key<T> = Option<Spanned<T>>;
@@ -38,6 +39,11 @@ pub(super) struct RawEvent {
     burst_ms: Key<f64>,
     every_s: Key<f64>,
     nodes: Key<Names>,
+    machine: Key<Names>,
+    stall_ms: Key<f64>,
+    share: Key<f64>,
+    datagrams_per_s: Key<f64>,
+    direction: Key<Direction>,
     disk: Key<Disk>,
     offset_s: Key<f64>,
     endpoints: Key<u32>,
@@ -58,6 +64,10 @@ enum Verb {
     Kill,
     Pause,
     Isolate,
+    Stall,
+    Starve,
+    Line,
+    Drop,
     SkewClock,
     Stampede,
     Lie,
@@ -66,7 +76,7 @@ enum Verb {
 }
 
 /// A list of names, or one name on its own.
-struct Names(Vec<String>);
+pub(super) struct Names(pub Vec<String>);
 
 impl RawEvent {
     /// With a `duration_s` the event is part of a scenario, and needs its time.
@@ -74,23 +84,53 @@ impl RawEvent {
         &self,
         source: Source,
         topology: &Topology,
+        machines: &[MachineSpec],
         duration_s: Option<f64>,
     ) -> Result<Event, InputError> {
+        let slows = matches!(self.verb.value, Verb::Stall | Verb::Starve | Verb::Line | Verb::Drop);
+        if duration_s.is_none() && (slows || self.machine.is_some()) {
+            let problem = "machines are harmed only by a scenario; play one with `tessa lab run`";
+            return Err(source.at(&self.verb, problem));
+        }
         self.refuse_stray_keys(source)?;
         let at_s = match duration_s {
             Some(end) => source.within("at_s", self.need(source, "at_s", &self.at_s)?, 0.0, end)?,
             None => 0.0,
         };
         let for_s = source.optional("for_s", &self.for_s, 0.001, MAX_SECONDS)?;
-        Ok(Event { at_s, for_s, action: self.action(source, topology)? })
+        if let Some(share) = self.share.as_ref().filter(|_| at_s < SHARE_OF_S) {
+            let problem = "`share` goes by the second before the event, so make `at_s` at least 1";
+            return Err(source.at(share, problem));
+        }
+        Ok(Event { at_s, for_s, action: self.action(source, topology, machines)? })
     }
 
-    fn action(&self, source: Source, topology: &Topology) -> Result<Action, InputError> {
+    fn action(
+        &self,
+        source: Source,
+        topology: &Topology,
+        machines: &[MachineSpec],
+    ) -> Result<Action, InputError> {
         let link = || link(source, self.need(source, "link", &self.link)?, topology);
-        let nodes = || {
-            let names = self.need(source, "nodes", &self.nodes)?;
-            nodes(source, names, topology, self.verb.value == Verb::Lie)
+        let machine = || {
+            let names = self.need(source, "machine", &self.machine)?;
+            machine::named(source, names, machines).map(NodeChoice::Machines)
         };
+        let nodes =
+            || match (&self.nodes, &self.machine) {
+                (Some(names), None) => nodes(source, names, topology, self.verb.value == Verb::Lie),
+                (None, Some(_)) => machine(),
+                (Some(names), _) => Err(source
+                    .at(names, "`nodes` and `machine` both say whom it hits; give one of them")),
+                _ if self.verb.value == Verb::Lie => {
+                    Err(source.at(&self.verb, "this event needs `nodes`"))
+                }
+                _ => Err(source.at(&self.verb, "this event needs `nodes` or `machine`")),
+            };
+        let number =
+            |name, key, min, max| source.within(name, self.need(source, name, key)?, min, max);
+        let burst_ms = || number("burst_ms", &self.burst_ms, 0.001, 60_000.0);
+        let every_s = || number("every_s", &self.every_s, 0.001, MAX_SECONDS);
         let one_way = or_default(&self.one_way);
         Ok(match self.verb.value {
             Verb::Cut => {
@@ -99,19 +139,31 @@ impl RawEvent {
             }
             Verb::Degrade => Action::Degrade { link: link()?, one_way, how: self.how(source)? },
             Verb::Noise => {
-                let number = |name, key, min, max| {
-                    source.within(name, self.need(source, name, key)?, min, max)
-                };
                 let links = self.need(source, "links", &self.links)?;
                 Action::Noise {
                     links: source.within("links", links, 1, u32::MAX)?,
-                    burst_ms: number("burst_ms", &self.burst_ms, 0.001, 60_000.0)?,
-                    every_s: number("every_s", &self.every_s, 0.001, MAX_SECONDS)?,
+                    burst_ms: burst_ms()?,
+                    every_s: every_s()?,
                 }
             }
             Verb::Kill => Action::Kill { nodes: nodes()?, disk: or_default(&self.disk) },
             Verb::Pause => Action::Pause { nodes: nodes()? },
             Verb::Isolate => Action::Isolate { nodes: nodes()? },
+            Verb::Stall => {
+                let stall_ms = number("stall_ms", &self.stall_ms, 1.0, 60_000.0)?;
+                if every_s()? * 1e3 <= stall_ms {
+                    let problem = "`every_s` runs from one stall's start to the next's, so make it longer than `stall_ms`";
+                    return Err(source.at(&self.verb, problem));
+                }
+                Action::Stall { nodes: nodes()?, stall_ms, every_s: every_s()? }
+            }
+            Verb::Starve => {
+                Action::Starve { nodes: nodes()?, share: number("share", &self.share, 0.01, 1.0)? }
+            }
+            Verb::Line => self.line(source, machine()?)?,
+            Verb::Drop => {
+                Action::Drop { nodes: machine()?, burst_ms: burst_ms()?, every_s: every_s()? }
+            }
             Verb::Lie => Action::Lie { nodes: nodes()? },
             Verb::SkewClock => {
                 let offset = self.need(source, "offset_s", &self.offset_s)?;
@@ -142,6 +194,26 @@ impl RawEvent {
                 let grace_s = self.need(source, "grace_s", &self.grace_s)?.value;
                 Action::Rollover { isd: isd.value, grace_s, new_keys: or_default(&self.new_keys) }
             }
+        })
+    }
+
+    fn line(&self, source: Source, nodes: NodeChoice) -> Result<Action, InputError> {
+        let line =
+            Line::check(source, &self.bandwidth_mbit, &self.datagrams_per_s, &self.queue_ms)?;
+        let share = source.optional("share", &self.share, 0.01, 100.0)?;
+        if let (Some(share), Some(_)) = (&self.share, &self.bandwidth_mbit) {
+            let problem = "`share` and `bandwidth_mbit` both set the rate; give one of them";
+            return Err(source.at(share, problem));
+        }
+        if share.is_none() && line == Line::default() {
+            let problem = "this event changes nothing; give it `share`, `bandwidth_mbit`, `datagrams_per_s` or `queue_ms`";
+            return Err(source.at(&self.verb, problem));
+        }
+        Ok(Action::Line {
+            nodes,
+            direction: self.direction.as_ref().map(|it| it.value),
+            line,
+            share,
         })
     }
 
@@ -178,9 +250,16 @@ impl RawEvent {
                  datagram_mtu, bandwidth_mbit, queue_ms, hostile, for_s"
             }
             Verb::Noise => "links, burst_ms, every_s, for_s",
-            Verb::Kill => "nodes, disk, for_s",
-            Verb::Pause | Verb::Isolate | Verb::Lie => "nodes, for_s",
-            Verb::SkewClock => "nodes, offset_s, for_s",
+            Verb::Kill => "nodes, machine, disk, for_s",
+            Verb::Pause | Verb::Isolate => "nodes, machine, for_s",
+            Verb::Stall => "nodes, machine, stall_ms, every_s, for_s",
+            Verb::Starve => "nodes, machine, share, for_s",
+            Verb::Line => {
+                "machine, share, bandwidth_mbit, datagrams_per_s, queue_ms, direction, for_s"
+            }
+            Verb::Drop => "machine, burst_ms, every_s, for_s",
+            Verb::Lie => "nodes, for_s",
+            Verb::SkewClock => "nodes, machine, offset_s, for_s",
             Verb::Stampede => "endpoints",
             Verb::Flood => "from, segments_per_s, kind, for_s",
             Verb::Rollover => "isd, grace_s, new_keys",
@@ -198,6 +277,7 @@ impl RawEvent {
             for_s link one_way min_endpoints loss corrupt duplicate reorder bad_hop delay_ms mtu
             datagram_mtu bandwidth_mbit queue_ms hostile links burst_ms every_s
             nodes disk offset_s endpoints from segments_per_s kind isd grace_s new_keys
+            machine stall_ms share datagrams_per_s direction
         );
         Ok(())
     }
@@ -244,33 +324,42 @@ fn nodes(
     topology: &Topology,
     only_replicas: bool,
 ) -> Result<NodeChoice, InputError> {
+    if names.value.0 == ["busiest-router"] && !only_replicas {
+        return Ok(NodeChoice::BusiestRouter);
+    }
+    if names.value.0 == ["busiest-machine"] && !only_replicas {
+        return Ok(NodeChoice::BusiestMachine);
+    }
+    let all = topology::nodes(topology);
+    let patterns = matching(source, names, &all, &["busiest-router", "busiest-machine"])?;
+    let has_replica =
+        |pattern: &str| all.iter().any(|node| node.role == Role::Control && node.matches(pattern));
+    if let Some(pattern) = patterns.iter().find(|it| only_replicas && !has_replica(it)) {
+        return Err(
+            source.at(names, format!("only replicas can lie, and {pattern:?} matches none"))
+        );
+    }
+    Ok(NodeChoice::Named(patterns))
+}
+
+/// The patterns, if each matches one of `all` nodes. One that does not may be a typo for one of `words`.
+pub(super) fn matching(
+    source: Source,
+    names: &Spanned<Names>,
+    all: &[Node],
+    words: &[&str],
+) -> Result<Vec<String>, InputError> {
     let patterns = &names.value.0;
     if patterns.is_empty() {
         return Err(source.at(names, "`nodes` is empty; name some, as in [\"1-*/control-2\"]"));
     }
-    if patterns == &["busiest-router"] && !only_replicas {
-        return Ok(NodeChoice::BusiestRouter);
+    if let Some(pattern) = patterns.iter().find(|it| !all.iter().any(|node| node.matches(it))) {
+        let known = all.iter().map(|node| node.name.as_str()).chain(words.iter().copied());
+        return Err(
+            source.at(names, format!("{pattern:?} matches no node{}", likely(pattern, known)))
+        );
     }
-    if patterns == &["busiest-machine"] && !only_replicas {
-        return Ok(NodeChoice::BusiestMachine);
-    }
-    let all = topology::nodes(topology);
-    for pattern in patterns {
-        let mut matched = all.iter().filter(|node| node.matches(pattern)).peekable();
-        if matched.peek().is_none() {
-            let known = all
-                .iter()
-                .map(|node| node.name.as_str())
-                .chain(["busiest-router", "busiest-machine"]);
-            let message = format!("{pattern:?} matches no node{}", likely(pattern, known));
-            return Err(source.at(names, message));
-        }
-        if only_replicas && !matched.any(|node| node.role == Role::Control) {
-            let message = format!("only replicas can lie, and {pattern:?} matches none");
-            return Err(source.at(names, message));
-        }
-    }
-    Ok(NodeChoice::Named(patterns.clone()))
+    Ok(patterns.clone())
 }
 
 impl<'de> Deserialize<'de> for Names {
@@ -281,7 +370,7 @@ impl<'de> Deserialize<'de> for Names {
             type Value = Names;
 
             fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                f.write_str("a list of node names, busiest-router or busiest-machine")
+                f.write_str("a name, or a list of names")
             }
 
             fn visit_str<E: de::Error>(self, name: &str) -> Result<Names, E> {

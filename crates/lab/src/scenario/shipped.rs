@@ -51,6 +51,13 @@ static ALL: &[Shipped] = &[
     stored!("small/protected.yaml"),
     stored!("small/spares.yaml"),
     stored!("small/thin-line.yaml"),
+    stored!("slow/one-stall.yaml"),
+    stored!("slow/short-stalls.yaml"),
+    stored!("slow/half-idle.yaml"),
+    stored!("slow/slow-line.yaml"),
+    stored!("slow/starved-router.yaml"),
+    stored!("slow/narrow-hosts.yaml"),
+    stored!("slow/starved-hosts.yaml"),
     TESSALINE,
     Shipped { file: "outage.topo", text: outage },
     stored!("transit.topo"),
@@ -61,6 +68,7 @@ static ALL: &[Shipped] = &[
     stored!("small/pair.topo"),
     stored!("small/thin.topo"),
     stored!("small/three-domains.topo"),
+    stored!("slow/sixty.topo"),
 ];
 
 /// The member that fails in `carrier-outage` has no endpoints, so every message can still arrive.
@@ -175,7 +183,8 @@ mod tests {
     #[test]
     fn every_stored_file_is_shipped() {
         let root = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/workloads"));
-        let entries = ["", "small"].iter().flat_map(|it| fs::read_dir(root.join(it)).unwrap());
+        let entries =
+            ["", "small", "slow"].iter().flat_map(|it| fs::read_dir(root.join(it)).unwrap());
         let files: Vec<_> =
             entries.map(|it| it.unwrap().path()).filter(|it| it.is_file()).collect();
         assert_eq!(files.len() + 1, ALL.len(), "only outage.topo is not stored");

@@ -200,6 +200,8 @@ pub fn setup(scenario: &Scenario) -> Setup {
         events_at: scenario.events.iter().map(|event| (event.at_s * 1e9) as u64).collect(),
         deadline: Some(super::DEADLINE),
         share: None,
+        machines_harmed: (scenario.machines_harmed())
+            .map(|harm| (harm.start * 1e9) as u64..(harm.end * 1e9) as u64),
         unnumbered: (scenario.load.sizes.iter().map(|(size, _)| *size))
             .chain(scenario.load.flows.iter().filter_map(|flow| flow.bytes))
             .any(|size| size < content::HEADER),

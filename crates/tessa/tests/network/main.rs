@@ -37,6 +37,7 @@ mod revocations;
 mod routers;
 mod runbooks;
 mod sessions;
+mod slow_machines;
 mod stalls;
 mod stock_router;
 mod trust;

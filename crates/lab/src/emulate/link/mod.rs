@@ -10,15 +10,17 @@ use fastrand::Rng;
 use foldhash::quality::FixedState;
 use foldhash::{HashMap, HashSet};
 use tessa_config::Topology;
-use tessa_underlay::{Arrival, Held, Packets, Release, Seam, Train, bundle, overhead, prefetch};
+use tessa_underlay::{
+    Arrival, Held, Packets, Release, Seam, SocketPair, Train, bundle, overhead, prefetch,
+};
 use tessa_wire::{IfId, IsdAs, Packet, bfd, protocol};
 
 use self::flight::{Flying, InFlight};
-use super::FaultTable;
 use super::damage::{self, Fate};
 use super::line::{Bursts, Queue};
+use super::{FaultTable, Port};
 use crate::layout::NodeSpec;
-use crate::scenario::Degradation;
+use crate::scenario::{Degradation, Direction};
 use crate::topology::Capacity;
 
 /// Datagrams that leave a line's queue within this time are handed over together, as a network
@@ -59,6 +61,7 @@ pub struct Links {
     witness: Option<Box<dyn Witness>>,
     rng: Rng,
     held: InFlight,
+    port: Option<Box<Port>>,
 }
 
 struct End {
@@ -108,7 +111,13 @@ impl Links {
             witness,
             rng: Rng::with_seed(spec.index as u64),
             held: InFlight::default(),
+            port: None,
         }
+    }
+
+    /// The same, in a lab with emulated machines.
+    pub fn behind(self, port: Option<Port>) -> Links {
+        Links { port: port.map(Box::new), ..self }
     }
 
     /// Whether a fault is in force at this router or on any of its links.
@@ -142,12 +151,26 @@ impl Seam for Links {
                 && !self.ends.get(&local).is_some_and(|end| self.table.is_cut(end.slot))
     }
 
+    fn queues(&self, remote: SocketAddr) -> bool {
+        self.port.as_ref().is_some_and(|port| port.is_apart(remote))
+    }
+
+    fn depart(&mut self, route: SocketPair, datagram: [&[u8]; 2], now: Instant) -> bool {
+        self.port.as_mut().is_none_or(|port| port.depart(route, datagram, now))
+    }
+
+    fn take_departures(&mut self, now: Instant) -> Vec<(SocketPair, Box<[u8]>)> {
+        self.port.as_mut().map(|port| port.take(Direction::Out, now)).unwrap_or_default()
+    }
+
     fn admit(&mut self, arrival: &mut Arrival, train: &Train<'_>) -> bool {
         let has_fault = self.has_fault();
         if has_fault && self.isolates(arrival.local, arrival.route.remote) {
             return false;
         }
-        let Some(end) = self.ends.get_mut(&arrival.local) else { return true };
+        let Some(end) = self.ends.get_mut(&arrival.local) else {
+            return self.port.as_mut().is_none_or(|port| port.admit(arrival.route, train));
+        };
         let (is_repeat, sender) = (end.repeats_keepalive(train.bytes), end.slot ^ 1);
         let mut in_burst = || self.bursts.get_mut(&sender).is_some_and(|it| it.drops(arrival.at));
         if has_fault && (self.table.is_cut(sender) || in_burst()) {
@@ -183,6 +206,9 @@ impl Seam for Links {
     }
 
     fn sift(&mut self, arrival: Arrival, packets: &mut Packets<'_>) {
+        if let Some(port) = &self.port {
+            port.count(packets, self.ends.contains_key(&arrival.local));
+        }
         let has_fault = self.has_fault();
         let Some(end) = self.ends.get_mut(&arrival.local) else { return };
         let (sender, mut sample) = (end.slot ^ 1, Sample::of(&mut self.witness, end.far));
@@ -235,10 +261,19 @@ impl Seam for Links {
                 deliver(self, route, due, held);
             }
         }
+        let arrivals = self.port.as_mut().map(|port| port.take(Direction::In, now));
+        for (route, mut bytes) in arrivals.into_iter().flatten() {
+            let step = bytes.len().max(1);
+            deliver(self, route, now, Held::Datagrams(Train { bytes: &mut bytes, step }));
+        }
     }
 
     fn next_due(&self) -> Option<Instant> {
-        self.held.next_due()
+        self.held
+            .next_due()
+            .into_iter()
+            .chain(self.port.as_ref().and_then(|it| it.next_due()))
+            .min()
     }
 }
 

@@ -27,6 +27,7 @@ fn links() -> Links {
         keepalive: None,
     };
     Links {
+        port: None,
         table: FaultTable::create(&folder.path().join("faults"), 2, 1).unwrap(),
         node: 0,
         faults: (0, false),

@@ -13,6 +13,7 @@ use tessa_underlay::prefetch;
 use super::agenda::Agenda;
 use super::pen::Pen;
 use super::trails::Trails;
+use crate::emulate::Origin;
 use crate::load::content::{self, Arrival};
 use crate::load::duty::{Duty, FlowEnd};
 use crate::load::note::{Note, Trail, likely_delay};
@@ -197,7 +198,7 @@ impl<'a> Messages<'a> {
         path: SharedPath,
         resend: bool,
         pen: &mut Pen,
-    ) {
+    ) -> Origin {
         let flight = &mut self.flights[tag as usize];
         pen.show_in_turn(t, &path);
         let path = match &mut self.outgoing[flight.place].path {
@@ -208,9 +209,14 @@ impl<'a> Messages<'a> {
             }
         };
         let before = flight.latest.replace(Attempt { t, path });
+        let origin = match before {
+            _ if !resend => Origin::FirstSends,
+            Some(before) if before.t == t && before.path != path => Origin::Copies,
+            _ => Origin::Resends,
+        };
         // The parts of a long message that leave together are one transmission.
         if before.is_some_and(|before| (before.t, before.path) == (t, path)) {
-            return;
+            return origin;
         }
         if flight.earlier.len() < MAX_EARLIER {
             flight.earlier.extend(before);
@@ -224,6 +230,7 @@ impl<'a> Messages<'a> {
                 lost: before.filter(|before| resend && before.t < t),
             },
         );
+        origin
     }
 
     #[inline]

@@ -24,7 +24,7 @@ use super::duty::{Duty, FlowEnd};
 use super::note::{Counted, Note};
 use super::{DEADLINE, now};
 use crate::LabDir;
-use crate::emulate::FaultTable;
+use crate::emulate::{Counts, FaultTable, MachineTable, Origin};
 use crate::layout::NodeSpec;
 use lookups::Lookups;
 use messages::Messages;
@@ -72,7 +72,9 @@ pub fn run(dir: &LabDir, spec: &NodeSpec, clock: Clock) -> Result<()> {
             ..Default::default()
         })?;
     }
+    let machines = spec.site.as_ref().map(|_| MachineTable::open(&dir.machines())).transpose()?;
     let mut host = Host {
+        machines: machines.map(|table| (table, spec.index, 0)),
         pen: Pen::open(dir, &spec.node, duty.hosts)?,
         sessions: Sessions::new(&duty),
         messages: Messages::new(&duty),
@@ -105,6 +107,8 @@ struct Host<'a> {
     orders: usize,
     /// When the counters were last passed on, and what they were.
     counted: (Nanos, Counted),
+    /// Among emulated machines: their table, its index there, and the probes that it has counted.
+    machines: Option<(MachineTable, usize, u64)>,
 }
 
 impl Host<'_> {
@@ -177,6 +181,7 @@ impl Host<'_> {
         let (t, at) = (now(), self.clock.mono());
         let start = self.board.start().unwrap_or(t);
         pen.lateness.keep_up(t);
+        let mut sent = Counts::default();
         loop {
             events.extend(std::iter::from_fn(|| driver.next_event_at(at)).take(EVENTS_AT_ONCE));
             if events.is_empty() {
@@ -186,7 +191,7 @@ impl Host<'_> {
             for event in events.drain(..) {
                 match event {
                     Event::Transmitted { tag, path, resend } => {
-                        messages.transmitted(t, tag, path, resend, pen)
+                        sent.send(messages.transmitted(t, tag, path, resend, pen), 1)
                     }
                     Event::Delivered(delivery) => {
                         messages.check(t.saturating_sub(start), &delivery);
@@ -206,6 +211,11 @@ impl Host<'_> {
         }
         messages.note_checked(t, start, pen);
         pen.events_taken = t;
+        if let Some((table, node, counted)) = &mut self.machines {
+            let probes = driver.stats().probes;
+            sent.send(Origin::Probes, probes - std::mem::replace(counted, probes));
+            table.add(*node, &sent);
+        }
     }
 
     fn obey(&mut self, t: Nanos) {

@@ -33,6 +33,9 @@ pub struct RunArgs {
     /// Start even if the lab is not expected to fit this machine's memory.
     #[arg(long)]
     ignore_memory: bool,
+    /// Leave out the harm to machines, and report as if it had been done.
+    #[arg(long, conflicts_with = "machine")]
+    control: bool,
     /// Play this machine's share of the plan in DIR, and write its part to the --report file.
     #[arg(long, value_name = "NAME", requires_all = ["dir", "start_at", "report"], conflicts_with_all = ["seed", "html"])]
     machine: Option<String>,
@@ -110,6 +113,7 @@ pub fn run(args: RunArgs) -> Result<ExitCode> {
         seed: args.changes.seed,
         underlay: args.underlay.underlay(),
         ignore_memory: args.ignore_memory,
+        control: args.control,
         history: args.history,
         share,
     };
