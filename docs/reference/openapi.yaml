@@ -73,7 +73,7 @@ paths:
         - $ref: "#/components/parameters/RequiredLog"
         - name: to
           in: query
-          description: Further instances of the receiver. With another log's id, their ledger is asked.
+          description: Further instances of the receiver. With the id of a log that is declared lost, their ledger is asked.
           schema: {type: array, items: {type: string}, maxItems: 8}
         - {name: deadline, in: query, description: "The payment's own, if the key may be forgotten.", schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/Wait"

@@ -262,7 +262,7 @@ public final class Payments {
     for (String deadline = lines.get(0).deadline; ; ) {
       String query = "?to=" + URLEncoder.encode(to, UTF_8) + "&deadline=" + deadline;
       Reply reply = ask(gateway, "messages" + query, request);
-      // The receiver's ledger can tell, unless the key has stood for something else too.
+      // If the log is declared lost the ledger can tell, unless the key had other terms too.
       if (reply.status == 421 && lines.stream().allMatch(it -> it.terms.equals(terms))) {
         reply = ask(gateway, "messages/" + key + query, request.copy().DELETE());
       }

@@ -162,7 +162,7 @@ def send(gateway: str, to: str, note: Path, body: bytes) -> dict[str, Any]:
     while True:
         query = urlencode({"to": to, "deadline": deadline})
         status, reply = ask(gateway, "POST", f"messages?{query}", headers, body)
-        # The receiver's ledger can tell, unless the key has stood for something else too.
+        # If the log is declared lost the ledger can tell, unless the key had other terms too.
         if status == 421 and all(it[2] == terms for it in lines):
             status, reply = ask(gateway, "DELETE", f"messages/{key}?{query}", headers)
         is_final = status < 500 and reply.get("outcome") != "unknown"

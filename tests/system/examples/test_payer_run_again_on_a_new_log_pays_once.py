@@ -24,6 +24,7 @@ def test_payer_run_again_on_a_new_log_pays_once() -> None:
     firsts = [run_payer(*run)() for run in runs]
     need(all(it.code == 0 for it in firsts), f"a first run failed: {firsts}")
     for member, gateway in ("alice", alice), ("carol", plain), ("bob", bank.gateway):
+        gateway.command += ["--lost-log", gateway.log_id()]
         gateway.stop()
         if not CONTROL:
             shutil.rmtree(WORK / member / "data" / "payments")

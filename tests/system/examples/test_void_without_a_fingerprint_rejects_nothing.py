@@ -51,6 +51,7 @@ def check():
     alice.pay(bob, "payment", timeout=20)
     log = alice.log_id()
     alice.kill()
+    other.declare_lost(log)
     path = f"/v1/messages/payment?to={quote(bob.address)}&wait="
     first = other.ask("DELETE", path + "3", {"Tessa-Log": log})
     sql["SELECT"] = select

@@ -195,6 +195,12 @@ class Gateway(Process):
     def log_id(self) -> str:
         return str(self.ask("GET", "/v1/log").body.get("log"))
 
+    def declare_lost(self, log: str) -> None:
+        """Starts it again, so that it answers DELETEs for that `log`."""
+        self.stop()
+        self.command += ["--lost-log", log]
+        self.start()
+
     def outcome(self, key: str, wait: float = 0) -> str | None:
         return self.ask("GET", f"/v1/messages/{quote(key)}?wait={wait}").outcome
 

@@ -29,6 +29,7 @@ async def check():
 
     def replace(gateway, state, copy):
         time.sleep(2)
+        gateway.command += ["--lost-log", gateway.log_id()]
         gateway.kill()
         usual = list(gateway.command)
         if not CONTROL:

@@ -14,6 +14,7 @@ def test_repeat_is_no_conflict_once_the_ledger_is_dropped() -> None:
     one, two = (Gateway("bob", Door(books), ledger=True, state=WORK / it) for it in ("one", "two"))
     payer, spare = (Gateway("alice", state=WORK / it) for it in ("payer", "spare"))
     payer.pay(one, "k")
+    spare.declare_lost(payer.log_id())
     need(
         spare.ask("DELETE", f"/v1/messages/k?to={one.address}&to={two.address}", {"Tessa-Log": payer.log_id()}).outcome
         == "acknowledged",

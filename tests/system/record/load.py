@@ -534,6 +534,11 @@ async def load(links, members):
         for host in hosts.values():
             host.forbid(pick.choice([None, *CORES]))
     await asyncio.gather(*(it.open_application() for it in hosts.values()), *(it.start() for it in hosts.values()))
+    # A ledger's word must hold even though a log that was declared lost runs on.
+    for host, other in (hosts["p1"], hosts["p2"]), (hosts["p2"], hosts["p1"]):
+        host.command += ["--lost-log", other.log]
+        await host.stop(signal.SIGTERM)
+        await host.start()
     await asyncio.sleep(6)
     watchers = [spawn(work(hosts[it])) for work in (watch_name, follow) for it in ("p1", "p2")]
     payments, stories, faults = [], [], spawn(Faults(hosts, links, members).run())

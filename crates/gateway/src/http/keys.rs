@@ -52,12 +52,20 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
             call.waiting(wait, |wait| gateway.void(key.clone(), &query.to, query.deadline, wait))
                 .await
         }
+        Err(mut refusal) if !call.names_lost_log() => {
+            refusal.reason += "; ask that log's gateway, or if the log is lost, have the operator start this \
+                one with --lost-log and that id";
+            return Err(refusal);
+        }
         Err(mut refusal) if query.name.is_some() => {
             refusal.reason +=
                 "; a name may lead elsewhere by now, so give as `to` the addresses that it had";
             return Err(refusal);
         }
-        Err(refusal) if query.to.is_empty() => return Err(refusal),
+        Err(mut refusal) if query.to.is_empty() => {
+            refusal.reason += "; give the payment's `to`, so that its ledger can be asked";
+            return Err(refusal);
+        }
         Err(_) => {
             let (here, now) = (gateway.station.address(), gateway.senders.clock.now().wall);
             let inquiry = || Inquiry::new(key.clone(), here, &query.to, now);

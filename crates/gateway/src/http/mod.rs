@@ -61,7 +61,7 @@ use self::threads::{Requests, Threads};
 pub use self::tls::{Identity, ServerTls, TlsError};
 use crate::Station;
 use crate::audit::AuditFile;
-use crate::log::{Log, LogError};
+use crate::log::{Log, LogError, LogId};
 use crate::meter::Meter;
 use crate::settle::{Book, ledger_id};
 
@@ -91,6 +91,8 @@ pub struct Options {
     pub ledger: Option<String>,
     /// Its memory of keys, and its audit record.
     pub log: Log,
+    /// Other logs of its member that are lost for good, for whose keys it asks the receivers' ledgers.
+    pub lost_logs: Vec<LogId>,
     /// Where the log's lines are copied.
     pub audit: Option<AuditFile>,
 }

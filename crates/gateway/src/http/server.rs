@@ -20,7 +20,8 @@ use super::reply::{Refusal, Reply, close_after, json, typed};
 use super::request::{BODY_TIMEOUT, Room};
 use super::seats::{Doing, Seat};
 use super::tls::Caller;
-use super::{Gateway, guard, keys, outcomes, post, resend};
+use super::{Gateway, Options, guard, keys, outcomes, post, resend};
+use crate::log::LogId;
 
 pub(super) const TESSA_LOG: HeaderName = HeaderName::from_static("tessa-log");
 
@@ -173,11 +174,21 @@ impl Call<'_> {
         Err(Refusal::new(StatusCode::PRECONDITION_REQUIRED, why))
     }
 
-    /// Refuses a request that is meant for another log. Nothing else compares ids.
+    /// The ids in `Tessa-Log`. One that cannot be read is no log's.
+    fn named_logs(&self) -> impl Iterator<Item = Option<LogId>> {
+        self.head.headers.get_all(TESSA_LOG).iter().map(|it| it.to_str().ok()?.parse().ok())
+    }
+
+    /// Whether the operator has said that the log which it names will never pay again.
+    pub fn names_lost_log(&self) -> bool {
+        let Options { log, lost_logs, .. } = &self.gateway.options;
+        let is_lost = |id| lost_logs.contains(&id) || log.former_ids().contains(&id);
+        self.named_logs().all(|id| id.is_some_and(is_lost))
+    }
+
+    /// Refuses a request that is meant for another log.
     pub fn check_log(&self) -> Result<(), Refusal> {
-        let log = self.gateway.options.log.id();
-        let mut named = self.head.headers.get_all(TESSA_LOG).iter();
-        if named.all(|it| it.to_str().is_ok_and(|it| it.parse() == Ok(log))) {
+        if self.named_logs().all(|id| id == Some(self.gateway.options.log.id())) {
             return Ok(());
         }
         let why =

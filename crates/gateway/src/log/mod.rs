@@ -198,6 +198,7 @@ pub enum LogError {
 struct Shared {
     disk: Arc<dyn Disk>,
     id: LogId,
+    former_ids: Vec<LogId>,
     has_predecessor: bool,
     secret: [u8; 16],
     inherited: Seq,
@@ -259,6 +260,7 @@ impl Log {
         let shared = Arc::new(Shared {
             disk: Arc::new(disk),
             id: head.id,
+            former_ids: head.replaces.clone(),
             has_predecessor: head.has_predecessor(),
             secret: head.secret,
             inherited: head.inherited,
@@ -279,6 +281,11 @@ impl Log {
 
     pub fn id(&self) -> LogId {
         self.0.id
+    }
+
+    /// Those that `--new-id` has replaced.
+    pub fn former_ids(&self) -> &[LogId] {
+        &self.0.former_ids
     }
 
     /// Whether it is known to have taken another log's place, whose clients may go on to ask here.

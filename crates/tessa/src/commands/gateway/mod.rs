@@ -79,6 +79,9 @@ pub struct Serve {
     #[arg(long, value_name = "OLD", require_equals = true)]
     #[expect(clippy::option_option, reason = "clap's way to say that the value may be left out")]
     new_id: Option<Option<LogId>>,
+    /// Another log of this member is lost, and will never run again. A DELETE for it then asks the receiver's ledger.
+    #[arg(long, value_name = "ID")]
+    lost_log: Vec<LogId>,
     /// How long a final key is remembered past its deadline, 10m or more [default: 5d].
     #[arg(long, value_name = "DURATION", value_parser = tessa_clock::parse_duration)]
     keep: Option<Duration>,
@@ -161,8 +164,9 @@ impl Serve {
                 AuditFile::open(&log, file).with_context(|| file.display().to_string())
             };
             let audit = self.audit.as_ref().map(open).transpose()?;
-            let ledger = self.ledger.clone();
-            let options = Options { application, token, tls, ledger, log, audit: audit.clone() };
+            let (ledger, lost_logs) = (self.ledger.clone(), self.lost_log.clone());
+            let options =
+                Options { application, token, tls, ledger, log, lost_logs, audit: audit.clone() };
             let gateway = Gateway::new(station, options).await?;
             let addresses = [gateway.station().address().to_string(), owner.listen.to_string()];
             let snapshot = |it: Arc<Gateway>| async move { it.snapshot().await };

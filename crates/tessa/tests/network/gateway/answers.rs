@@ -110,7 +110,9 @@ fn an_answer_comes_for_every_request_and_outlasts_either_gateway_with_both_arbit
         carriers(&alice.json(&format!("GET /v1/messages/{late}?wait=20"), &[]).1);
 
         // Another log gets the answer to the same message, and not to a different one.
-        let other = payer(&lab, &[]);
+        let (policy, lost) = (forbid(&lab, "1-10", &[]), alice.log_id());
+        let options = ["--allow", "1-10", "--policy", &policy, "--lost-log", &lost];
+        let other = Gateway::start(&lab, "1-10", &options);
         carriers(&other.pay(&keys[0], &to).1);
         if more.is_empty() {
             assert_eq!(other.post(&to, &["Idempotency-Key: ok-log-s"], b"x").0, 422);

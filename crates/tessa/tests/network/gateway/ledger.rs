@@ -109,9 +109,13 @@ fn a_delete_for_a_lost_log_asks_the_ledger() {
     let (lab, application) = (Lab::up(SMALL), Books::default().application());
     let ((_bob, to), (_plain, plain_to)) =
         (bob(&lab, &application, LEDGER), bob(&lab, &application, &[]));
-    let [lost, alice] = [(); 2].map(|()| Gateway::start(&lab, ALICE, &[]));
+    let lost = Gateway::start(&lab, ALICE, &[]);
     let log = lost.log_header();
+    let alice = Gateway::start(&lab, ALICE, &["--lost-log", &lost.log_id()]);
     assert_eq!(lost.pay("paid", &to).0, 200);
+    // Nobody has declared this one lost.
+    let (status, _) = lost.json(&format!("DELETE /v1/messages/paid?{to}"), &[&alice.log_header()]);
+    assert_eq!((status, application.requests().len()), (421, 1));
     let delete = |key: &str, query: &str, header: &str| {
         let (status, reply) = alice.json(&format!("DELETE /v1/messages/{key}?{query}"), &[header]);
         (status, reply["outcome"].clone())

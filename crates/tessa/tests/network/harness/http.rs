@@ -90,6 +90,10 @@ impl Gateway {
         (status, serde_json::from_str(&text).expect(&text))
     }
 
+    pub fn log_id(&self) -> String {
+        self.json("GET /v1/log", &[]).1["log"].as_str().unwrap().to_owned()
+    }
+
     /// The header that names its log.
     pub fn log_header(&self) -> String {
         self.ask_for_log(&[]).unwrap().expect("the gateway names its log").to_owned()
