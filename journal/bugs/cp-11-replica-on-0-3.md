@@ -4,4 +4,4 @@
 - **Showed as** 10 of 10 payments to the former owner.
 - **Cause.** Any replica's trust feed renewed them.
 - **Fix.** [A name counts only on fresh word](../names-across-partitions.md#fresh-word-in-place-of-a-list-of-outages).
-- **Test.** `tests/system/names/test_replica_on_0_3_renews_no_names.py`. It needs a build of 0.3.
+- **Test.** `tests/system/upgrades/test_name_moves_for_a_payer_whose_upgraded_replica_stops.py`, now with the last release.

@@ -6,5 +6,5 @@
 - **Fix.** An offer that names none may be followed by any, so the ruling voids the key.
 - **Not chosen.** Telling rounds from new tries. That build gives each round a new opening time.
 - **Cost.** Such a payer needs a new key after the receiver's operator has said `not_sent`.
-- **Test.** `tests/system/upgrades/test_operators_not_sent_binds_a_payer_on_the_last_build.py`, and the earlier form in `wire.rs`.
+- **Test.** `tests/system/upgrades/test_operators_not_sent_binds_a_payer_on_the_last_release.py`, and the earlier form in `wire.rs`.
 - **Later.** The same goes for a key that the receiver took before its own upgrade.

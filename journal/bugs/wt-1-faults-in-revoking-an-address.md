@@ -12,6 +12,6 @@
 
 - **Wrong guess.** That a check in the command is enough. A rule that receivers do not enforce holds only where the command is new and on line.
 - **Cost.** An earlier release's command can no longer grant a revoked address.
-- **Test.** `test_offline_timer_revives_no_host_revoked_by_address.py`, `test_address_is_revoked_although_the_clock_is_behind.py`, `test_address_stays_revoked_through_a_rollover_on_0_3.py`,
+- **Test.** `test_offline_timer_revives_no_host_revoked_by_address.py`, `test_address_is_revoked_although_the_clock_is_behind.py`, `test_address_stays_revoked_through_a_rollover_on_the_last_release.py`,
   `test_thiefs_revocation_of_an_address_stops_no_renewal.py`, `test_doctor_finds_a_host_revoked_by_address.py` and `test_damaged_record_keeps_no_address_from_being_revoked.py`, the tester's, which all failed before.
   `an_address_revocation_ends_its_earlier_grants_under_every_key` now varies what a grant succeeds, and no longer its date.

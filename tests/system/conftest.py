@@ -1,9 +1,11 @@
 """Has pytest play each test in namespaces of its own, and report its verdict."""
 
+from pathlib import Path
+
 import pytest
 
 from harness.isolation import may_make_namespaces, play
-from harness.setting import BIN
+from harness.setting import BIN, LAST_RELEASE
 from harness.verdict import Fault, Unsure
 
 FLAGS = {
@@ -33,9 +35,8 @@ def pytest_runtest_setup(item: pytest.Item) -> None:
         pytest.skip("it needs the right to make namespaces")
     if item.get_closest_marker("full_only") and not item.config.getoption("--full"):
         pytest.skip("it runs only with --full")
-    for mark in item.iter_markers("needs_release"):
-        if not (program := BIN / f"tessa-{mark.args[0]}").exists():
-            pytest.skip(f"it needs {program}")
+    if item.get_closest_marker("upgrade") and not Path(LAST_RELEASE).exists():
+        pytest.skip(f"NO UPGRADE IS TESTED, since {LAST_RELEASE} is missing: see what tests/system/prepare says")
 
 
 def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:

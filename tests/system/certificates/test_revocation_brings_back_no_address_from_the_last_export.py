@@ -1,6 +1,6 @@
 """A service that has moved since the last export does not go back when a retired key is revoked, nor after a restart.
 
-No next key has endorsed the move, so it looks like a thief's. Control: this build makes it, in the member's own folder.
+No next key has endorsed the move, so it looks like a thief's. Control: this release makes it, in the member's own folder.
 """
 
 import time
@@ -11,12 +11,10 @@ import pytest
 from harness.clearing import house_and_bank
 from harness.commands import pki, tell, tessa
 from harness.domains import SPREAD, Member
-from harness.setting import BIN, CONTROL, TESSA
+from harness.setting import CONTROL, LAST_RELEASE, TESSA
 from harness.timing import comes_true, wait
 from harness.verdict import fault, held, need
 from restores.runbooks import NAME, give_bic, is_paid_by_name, keys_in, publish
-
-LAST_BUILD = str(BIN / "tessa-4f7809c1")
 
 
 def move_here(_: Member, command: str, program: str = TESSA) -> None:
@@ -28,9 +26,9 @@ def move_elsewhere(_: Member, command: str) -> None:
     tessa(f"{command} --net elsewhere")
 
 
-def move_on_the_last_build(bank: Member, command: str) -> None:
-    restart(bank, LAST_BUILD)
-    move_here(bank, command, LAST_BUILD)
+def move_on_the_last_release(bank: Member, command: str) -> None:
+    restart(bank, LAST_RELEASE)
+    move_here(bank, command, LAST_RELEASE)
     restart(bank)
 
 
@@ -39,7 +37,7 @@ def restart(bank: Member, program: str = TESSA) -> None:
     bank.start(*bank.replicas, program=program)
 
 
-def move_and_revoke(move: Callable[[Member, str], None]) -> None:
+def move_and_revoke(move: Callable[[Member, str], None], is_endorsed: bool) -> None:
     house, bank, _ = house_and_bank(replicas=3)
     former, present, payer = bank.host("former").recv(), bank.host("present").recv(), house.host("payer")
     payer.must_pay(former)
@@ -64,7 +62,7 @@ def move_and_revoke(move: Callable[[Member, str], None]) -> None:
         fault("the former address is paid")
 
     wait("the other service", lambda: former.ip in tessa("name show cards@BANKDEFF --net house", check=False).stdout)
-    need(CONTROL or "name publish" in bank.page("/health"), "no alarm asks for the service")
+    need(CONTROL or is_endorsed or "name publish" in bank.page("/health"), "no alarm asks for the service")
     move_here(bank, f"name publish {NAME} {present.address}")
     wait("the service", lambda: is_paid_by_name(payer, present))
     wait("the alarm's end", lambda: all("name publish" not in bank.page("/health", n) for n in bank.replicas))
@@ -72,9 +70,9 @@ def move_and_revoke(move: Callable[[Member, str], None]) -> None:
 
 
 def test_move_from_a_replicas_folder_is_not_undone() -> None:
-    move_and_revoke(move_elsewhere)
+    move_and_revoke(move_elsewhere, is_endorsed=False)
 
 
-@pytest.mark.needs_release("4f7809c1")
-def test_move_by_the_last_build_is_not_undone() -> None:
-    move_and_revoke(move_on_the_last_build)
+@pytest.mark.upgrade
+def test_move_by_the_last_release_is_not_undone() -> None:
+    move_and_revoke(move_on_the_last_release, is_endorsed=True)

@@ -158,9 +158,9 @@ class Host(Process):
 
 
 class Network:
-    def __init__(self) -> None:
+    def __init__(self, program: str = TESSA) -> None:
         self.members: list[Member] = []
-        self.links = 0
+        self.program, self.links = program, 0
 
     def add(self, name: str, isd_as: str, core: bool = False, replicas: int = 1) -> Member:
         self.members.append(Member(name, isd_as, len(self.members) + 1, core, replicas))
@@ -176,10 +176,10 @@ class Network:
     def found(self, *roots: Member, build: str = "", approve: str = "") -> str:
         """Founds a domain, in which the first of its `roots` is everybody's CA. Returns the file of its TRC."""
         own = [it for it in self.members if it.isd == roots[0].isd]
-        trc = joining.found(roots, [it for it in own if it.core], build)
+        trc = joining.found(roots, [it for it in own if it.core], build, self.program)
         for member in own:
             member.is_ca |= member in roots
-            joining.enrol(member, roots[0], trc, approve)
+            joining.enrol(member, roots[0], trc, approve, self.program)
         return trc
 
     def cores(self, isd: str) -> str:
@@ -188,9 +188,9 @@ class Network:
     def start(self) -> None:
         for member in self.members:
             member.describe()
-            member.export()
+            member.export(program=self.program)
         for member in self.members:
-            member.start()
+            member.start(program=self.program)
         wait("every replica's start", lambda: all(it.status(n) for it in self.members for n in it.replicas), 30)
 
 

@@ -44,8 +44,8 @@ LINKS = {
 }
 
 
-def start_network() -> dict[str, Member]:
-    net = Network()
+def start_network(program: str = TESSA) -> dict[str, Member]:
+    net = Network(program)
     members = {name: net.add(name, isd_as, core=name.startswith("core")) for name, isd_as in MEMBERS.items()}
     for upper, lower in LINKS.values():
         net.link(members[upper], "core" if members[lower].core else "child", members[lower])
@@ -229,9 +229,9 @@ def stamp(unix_time: float) -> str:
     return datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="milliseconds")[:23] + "Z"
 
 
-def logged(state: Path) -> list[Any]:
+def logged(state: Path, program: str = TESSA) -> list[Any]:
     """The audit record in a gateway's log."""
-    return [json.loads(line) for line in run(TESSA, "gateway", "audit", "--state", state).splitlines()]
+    return [json.loads(line) for line in run(program, "gateway", "audit", "--state", state).splitlines()]
 
 
 def audit_lines(*files: Path) -> list[Any]:

@@ -6,7 +6,7 @@ from itertools import count
 from pathlib import Path
 
 BIN = Path(os.environ.get("TESSA_BIN") or Path(__file__).parents[3] / "target" / "system").absolute()
-TESSA, OLD_TESSA = str(BIN / "tessa"), str(BIN / "tessa-0.1")
+TESSA, LAST_RELEASE = str(BIN / "tessa"), str(BIN / "tessa-last-release")
 WORK = Path.cwd()
 CONTROL = "--control" in sys.argv
 # Whether the acceptance tests run at their full size.

@@ -10,7 +10,7 @@ import pytest
 
 from harness.clearing import house_and_bank
 from harness.commands import pki, shell, tessa
-from harness.setting import BIN, CONTROL, TESSA
+from harness.setting import CONTROL, LAST_RELEASE, TESSA
 from harness.timing import comes_true
 from harness.verdict import Fault, held, judge, need
 
@@ -60,15 +60,14 @@ def test_host_with_a_new_folder_refuses_it_too() -> None:
     grant_without_a_note(TESSA, is_emptied=True)
 
 
-@pytest.mark.needs_release("4f7809c1")
-@pytest.mark.xfail(raises=Fault, reason="XT-3: that build's grant leaves no note of its edits")
-def test_host_keeps_a_pin_that_the_last_build_granted() -> None:
-    grant_without_a_note(str(BIN / "tessa-4f7809c1"), is_emptied=False)
+@pytest.mark.upgrade
+def test_host_keeps_a_pin_that_the_last_release_granted() -> None:
+    grant_without_a_note(LAST_RELEASE, is_emptied=False)
 
 
-@pytest.mark.needs_release("4f7809c1")
-def test_host_keeps_that_pin_once_this_build_has_granted_it() -> None:
-    grant_without_a_note(str(BIN / "tessa-4f7809c1"), TESSA, is_emptied=False)
+@pytest.mark.upgrade
+def test_host_keeps_that_pin_once_this_release_has_granted_it() -> None:
+    grant_without_a_note(LAST_RELEASE, TESSA, is_emptied=False)
 
 
 def grant_without_a_note(*programs: str, is_emptied: bool) -> None:

@@ -1,6 +1,6 @@
 """A key that was open at the upgrade, and is settled as not_sent once both ends have upgraded, can be tried again.
 
-Control: both gateways ran this build from the start.
+Control: both gateways ran this release from the start.
 """
 
 import time
@@ -10,14 +10,14 @@ import pytest
 from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
-from harness.setting import BIN, CONTROL, TESSA
+from harness.setting import CONTROL, LAST_RELEASE, TESSA
 from harness.verdict import judge, need
 
 
-@pytest.mark.needs_release("4f7809c1")
-def test_key_from_the_last_build_can_be_tried_again_after_settle() -> None:
+@pytest.mark.upgrade
+def test_key_from_the_last_release_can_be_tried_again_after_settle() -> None:
     start_network()
-    statuses, program = {"failed": 500}, TESSA if CONTROL else str(BIN / "tessa-4f7809c1")
+    statuses, program = {"failed": 500}, TESSA if CONTROL else LAST_RELEASE
     books = Application(lambda it: statuses.pop(it.key, 204))
     alice, bob = Gateway("alice", program=program), Gateway("bob", books, program=program)
     alice.warm(bob)

@@ -1,6 +1,6 @@
 """A stored message that an upgraded receiver's operator has settled as not_sent is never POSTed again.
 
-Its payer still runs the build 4f7809c1. The command may refuse instead. Control: the payer has upgraded too.
+Its payer still runs the last release. The command may refuse instead. Control: the payer has upgraded too.
 """
 
 import time
@@ -10,17 +10,17 @@ import pytest
 from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
-from harness.setting import BIN, CONTROL, TESSA
+from harness.setting import CONTROL, LAST_RELEASE, TESSA
 from harness.timing import comes_true, wait
 from harness.verdict import held, judge, need
 
 
-@pytest.mark.needs_release("4f7809c1")
-def test_operators_not_sent_binds_a_payer_on_the_last_build() -> None:
+@pytest.mark.upgrade
+def test_operators_not_sent_binds_a_payer_on_the_last_release() -> None:
     start_network()
     statuses = {"failed": 500}
     books = Application(lambda it: statuses.pop(it.key, 204))
-    alice, bob = Gateway("alice", program=TESSA if CONTROL else str(BIN / "tessa-4f7809c1")), Gateway("bob", books)
+    alice, bob = Gateway("alice", program=TESSA if CONTROL else LAST_RELEASE), Gateway("bob", books)
     alice.warm(bob)
     target = alice.target(bob, deadline=time.time() + 86400, wait="0")
     need(alice.ask("POST", target, {"Idempotency-Key": "failed"}).status == 202, "it was not stored")

@@ -1,5 +1,5 @@
-"""The payer's first replica runs this release, and the other two still 0.3, as in a rolling upgrade. Its gateway has heard the names.
-Then that replica stops, and 10 s later a BIC moves. Needs `tessa-0.3` beside `tessa`.
+"""The payer's first replica runs this release, and the other two still the last release, as in a rolling upgrade. Its gateway has heard the names.
+Then that replica stops, and 10 s later a BIC moves.
 
 The gateway must refuse, or pay the new owner. Control: all three run this release.
 """
@@ -12,17 +12,17 @@ import pytest
 from harness.commands import tessa
 from harness.pages import fetch
 from harness.process import Program, daemon
-from harness.setting import BIN, CONTROL, PORTS
+from harness.setting import CONTROL, LAST_RELEASE, PORTS
 from harness.spaces import Network, wait_for_paths
 from harness.timing import sample, tally, wait_for
 from harness.verdict import judge, need, say
 
-NAME, EARLIER = "payments@BANKDEFF", BIN / "tessa-0.3"
+NAME = "payments@BANKDEFF"
 
 
-@pytest.mark.needs_release("0.3")
-def test_replica_on_0_3_renews_no_names() -> None:
-    need(EARLIER.exists(), "tessa-0.3 is missing")
+@pytest.mark.long
+@pytest.mark.upgrade
+def test_name_moves_for_a_payer_whose_upgraded_replica_stops() -> None:
     net = Network()
     house = net.member("house", core=True)
     former, new, payer = (net.member(it) for it in ("former", "new", "payer"))
@@ -33,7 +33,7 @@ def test_replica_on_0_3_renews_no_names() -> None:
         member.configure()
         for node in member.nodes:
             if node in payer.replicas[1:] and not CONTROL:
-                node.launch(*node.inside, *daemon(node.name, member.folder, str(EARLIER)), stderr=node.log)
+                node.launch(*node.inside, *daemon(node.name, member.folder, LAST_RELEASE), stderr=node.log)
             else:
                 node.start()
     wait_for_paths(payer, former), wait_for_paths(payer, new)

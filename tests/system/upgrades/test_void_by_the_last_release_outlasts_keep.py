@@ -1,4 +1,4 @@
-"""A key that the build 4f7809c1 has voided stays void after the upgrade, for a POST whose deadline is days ahead.
+"""A key that the last release has voided stays void after the upgrade, for a POST whose deadline is days ahead.
 
 That POST is repeated once --keep has passed. Control: the gateway has upgraded before.
 """
@@ -12,18 +12,18 @@ from gateway_log.retiring import Retiring
 from harness.applications import Application
 from harness.commands import shell
 from harness.gateways import Gateway, start_network
-from harness.setting import BIN, CONTROL, TESSA, WORK
+from harness.setting import CONTROL, LAST_RELEASE, TESSA, WORK
 from harness.verdict import judge_faults, need
 
 
-@pytest.mark.needs_release("4f7809c1")
-def test_void_by_the_last_build_outlasts_keep() -> None:
+@pytest.mark.upgrade
+def test_void_by_the_last_release_outlasts_keep() -> None:
     start_network()
     books, deadline = Application(), time.time() + 6 * 86400
     alice, bob = Retiring("alice", WORK / "log"), Gateway("bob", books)
     alice.stop()
     shell("rm -r log alice/data/payments")
-    alice.command[0] = TESSA if CONTROL else str(BIN / "tessa-4f7809c1")
+    alice.command[0] = TESSA if CONTROL else LAST_RELEASE
     alice.start()
     need(alice.void("voided") == "not_sent", "it was not voided")
     alice.stop()

@@ -1,4 +1,4 @@
-"""The payer's two cores run release 0.3; all others, the root's holder among them, run this one. Needs `tessa-0.3` beside `tessa`.
+"""The payer's two cores run the last release; all others, the root's holder among them, run this one.
 
 Names must pass them by. Then those cores' replicas pause for 4 s, so that the payer calls another core for a minute and hears the names.
 After that minute the BIC moves, and no later payment may reach its former owner. Control: all run this release.
@@ -12,17 +12,17 @@ import pytest
 from harness.commands import tessa
 from harness.pages import fetch
 from harness.process import Program, daemon
-from harness.setting import BIN, CONTROL, PORTS, TESSA
+from harness.setting import CONTROL, LAST_RELEASE, PORTS, TESSA
 from harness.spaces import Network, wait_for_paths
 from harness.timing import sample, tally, wait_for
-from harness.verdict import judge_faults, need, say
+from harness.verdict import judge_faults, say
 
-NAME, EARLIER = "payments@BANKDEFF", BIN / "tessa-0.3"
+NAME = "payments@BANKDEFF"
 
 
-@pytest.mark.needs_release("0.3")
-def test_names_pass_two_cores_on_0_3() -> None:
-    need(EARLIER.exists(), "tessa-0.3 is missing")
+@pytest.mark.long
+@pytest.mark.upgrade
+def test_names_pass_two_cores_on_the_last_release() -> None:
     net = Network()
     house, left, right = (net.member(it, core=True) for it in ("house", "left", "right"))
     former, new, payer = (net.member(it) for it in ("former", "new", "payer"))
@@ -39,7 +39,7 @@ def test_names_pass_two_cores_on_0_3() -> None:
     net.make_keys()
     for member in net.members:
         member.configure()
-        program = str(EARLIER) if member in (left, right) and not CONTROL else TESSA
+        program = LAST_RELEASE if member in (left, right) and not CONTROL else TESSA
         for node in member.nodes:
             node.launch(*node.inside, *daemon(node.name, member.folder, program), stderr=node.log)
     wait_for_paths(payer, former), wait_for_paths(payer, new)
