@@ -5,12 +5,33 @@
 - **Cause.** `Instant` reads CLOCK_MONOTONIC, which leaves a suspend out.
 - **Fix.** Sessions, limits and the gateway's deadlines are on CLOCK_BOOTTIME. Timers only wake; the gate and `recv` ask the
   message's `Permit`.
-- **What is left has no fix.** Take any run in which a payment is handed over in time, and put a hidden stop just before the system call that
-  writes it. Memory and every clock are then the same as without the stop, and nothing more is read. So any gateway that delivers the first run's
-  payment delivers the second's, late.
-- **Considered, and not built.** Asking the sender or a time server before each hand-over would pass the test, whose stop comes earlier. It would cost
-  every payment a round trip, and fail for a stop that follows the answer. Only a party outside the stopped machine can refuse the late
-  payment: an application on another machine, by `Tessa-Deadline`.
 - **Test.** The script as03, which hides ten seconds from a real process's CLOCK_MONOTONIC.
   The script as03b hides them from every clock, and is expected to fail.
 - **Since 0.3.** The payment can still be late, but its outcome is no longer inferred from time. The script as03c shows that.
+
+## Why no fix can exist
+
+What is left is **not fixed**. It is among [the promises' assumptions](../../docs/promises.md#they-assume).
+
+**Claim.** If a machine can be stopped so that none of its clocks counts the stop, then every gateway that hands payments over can be made to hand one over late.
+
+**Premises.**
+
+1. A hidden stop can come between any two instructions, and last any time. Afterwards memory, registers, clocks and timers are as they were.
+2. The application takes a POST without checking a clock outside that machine. Gateways serve such applications today, and one on the same machine has no such clock.
+3. A hand-over ends with one instruction of the gateway or its kernel, which makes the request's last byte readable or sends it.
+
+**Argument.** Take a run in which a payment is handed over in time. Repeat it, with a stop of an hour just before that instruction. Up to there both runs are the same, so every check has passed in both,
+and every reply that was waited for has come. By 1 the instruction then runs, and by 2 the application takes the payment, an hour late.
+
+| Objection | Reply |
+| --- | --- |
+| Ask the sender, a replica or a time server first | The stop comes after the reply. This would catch the test's stop, which begins earlier, and those of payments that wait in a queue. It costs every payment a round trip, and a busy gateway always has payments between reply and write |
+| Compare the wall clock, which is set right after the stop | That takes a packet from outside, and the instruction runs first |
+| Let a timer spoil the descriptor, as `cutoff.rs` does | The timer is on one of those clocks |
+| Send the last byte from another machine | That machine is then the receiver, and can be stopped |
+| Have the application check `Tessa-Act-By`, or a ledger take the void first | Both help on another machine, and neither is the gateway's doing: they give up premise 2 |
+
+**What still holds.** The outcome is true, and nothing is booked twice, since `not_sent` needs the receiver's record and no clock. A pause, a frozen cgroup and a suspend are counted by `CLOCK_BOOTTIME`, and stay within the promise.
+
+**To refute this,** describe a gateway and a run in which it hands over, such that no place for the stop makes it late.

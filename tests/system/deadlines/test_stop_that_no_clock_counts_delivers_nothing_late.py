@@ -10,7 +10,7 @@ from harness.gateways import start_network
 from harness.verdict import Fault, judge
 
 
-@pytest.mark.xfail(raises=Fault, reason="AS-3: a hypervisor can hide a stop from every clock")
+@pytest.mark.xfail(raises=Fault, reason="AS-3: the promises assume that a clock counts every stop")
 def test_stop_that_no_clock_counts_delivers_nothing_late() -> None:
     start_network()
     judge(*pay_during_suspend("1"))

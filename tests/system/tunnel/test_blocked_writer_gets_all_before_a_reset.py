@@ -12,7 +12,7 @@ from harness.verdict import Fault, judge, need
 from .test_steady_reader_gets_all_before_a_reset import SIZE, answer
 
 
-@pytest.mark.xfail(raises=Fault, reason="CLI-24: only the reset can end its write")
+@pytest.mark.xfail(raises=Fault, reason="CLI-24: the promises assume that a blocked writer reads within 40 s")
 def test_blocked_writer_gets_all_before_a_reset() -> None:
     network, has_written = Network(), False
     with dial(network.connect(network.serve(server(answer)))) as client:
