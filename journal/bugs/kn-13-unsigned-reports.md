@@ -27,3 +27,48 @@
   `…_if_no_hub_can_be_asked_either` was the expected failure, and holds.
 - **Still open.** A core that also drops what the link's ends tell others: `known_issue_the_only_core_hides_no_dead_link_although_it_drops_…`. No further witness helps against that, and only signed reports would.
   They could do without the wall clock, if each member signed a digest of the askers' tokens. But a server would have to refuse unsigned reports, which are all that an earlier build sends or relays.
+
+## A second attempt: not fixed
+
+What was left is two cases. One can have no fix, and is now among [the promises' assumptions](../../docs/promises.md#they-assume). The other can, so it stays a known issue.
+Below, S is a server, and K the only member that S and the link's ends all reach.
+
+### A liar's own link: no fix can exist
+
+The link joins K and E. Compare two runs:
+
+| | E's replicas | The link | K |
+| --- | --- | --- | --- |
+| 1 | Are down | Is up | Says truly that it is up |
+| 2 | Run | Is dead | Says what it said in run 1, and drops what E sends |
+
+S gets the same packets in both. A probe does not tell them apart: what E's router returns is not authenticated, so K can make it. So S serves the link in both runs or in neither.
+It must in run 1, since promise 2 keeps a segment retrievable through crashes, and E's hosts are paid meanwhile: `a_link_is_served_on_the_word_of_one_end_while_the_other_has_no_replica`.
+The same holds for any lying end, core or not.
+
+*Premise:* of E's machines only replicas speak to other members' servers with its key. Were routers or hosts to do so too, run 1 would have them silent as well, or be a member with stock routers.
+*To refute this,* name a packet that S gets in one run and that K can neither make nor drop in the other.
+
+### A link between two others: a fix exists, and was not taken
+
+The link joins E and D. K can drop whatever they say, so the only cure is to **refuse a link without recent, authenticated word from one of its ends**. The earlier test could not have passed with any fix:
+it also wanted the live link beside the dead one, and S cannot know which is which. It now takes a refusal.
+
+That word comes from the end itself, or signed through K.
+
+| Rule | Result |
+| --- | --- |
+| Only a report that came from the end itself counts. [Built](../patches/first-hand-reports.patch), crudely: while lookups wait, a server asks every member that it has a way to | The dead link is no longer served. 76 of the simulator's 241 other tests fail. Most were not traced; the likely cause is that a server has no way to most members, which a real version would take from the segments that it serves |
+| The same, done well | To serve all segments, a server must ask an end of every link: at least 88 members on `tessaline.topo`, 165 on `transit.topo` and 109 on `global.topo`, by a matching of their links. It asks two cores today. For a network whose members all pay each other, that is about 37,000 to 114,000 connections from speakers alone, a question on each every 3 s, and a handshake before a cold lookup. A member on 0.4 answers such a question only if it is a core |
+| Reports signed over the askers' tokens | A core on 0.4 relays no signature. While such cores are served, the liar poses as one. Afterwards it works, for about 500 checks a second at each server |
+| Link states signed anew every second, which 0.4 does relay | Only the wall clock dates them. A server must allow 2 s of skew, and may be 2 s wrong itself, which with 1.5 s of detection is over 5 s. Each would also go to every disk and host |
+| Two cores must agree | The second repeats what the first told it, and 0.4 does not say where a report came from |
+| Flood link states over every link | Helps only where a way avoids K |
+
+**Every such rule takes away something that works.** Let K be honest, all links be up, and packets from E's and D's replicas reach only K, with all three on 0.4. S then gets just what it gets from the liar.
+Today it serves the links: `links_are_served_on_an_honest_cores_word_while_their_ends_reach_nobody_else`, which the first rule fails. So while 0.4 is served, closing KN-13 stops payments to honest members in that state.
+
+**What the lie gains.** If the offered path crosses K, nothing: K could drop its packets with every link up, and no lookup excludes that. If it avoids K, by a shortcut or a peering link, the record travels between neighbours, at 25 s a hop.
+Either way a sender with a spare leaves the path within a second, and no outcome is false. In none of those three topologies does one core stand between a member and all other cores.
+
+**Decision.** An outage for honest members, and that load on every server, are worse than the lie. Signed reports are the fix to build once no core runs 0.4.

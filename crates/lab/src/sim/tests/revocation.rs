@@ -411,22 +411,29 @@ fn a_core_that_hides_a_link_state_keeps_no_dead_link_if_no_other_core_can_be_ask
     assert_the_only_core_hides_no_dead_link(&[A], &[]);
 }
 
-/// Six members below the only core, of which the last has two links to a seventh. The `dead` have no replica.
-/// If the core `drops`, nothing passes through it from those two to the others.
-fn assert_the_hubs_pass_on_what_the_only_core_hides(dead: &[&str], drops: bool, wait_ms: u64) {
-    let [core, first, last, leaf] = ["1-1", "1-2", "1-7", "1-8"];
-    let children = (1..).zip([first, "1-3", "1-4", "1-5", "1-6", last]);
-    let links = children.map(|(id, child)| (core, id, child, 1));
-    let links = links.chain([(last, 2, leaf, 1), (last, 3, leaf, 2)]);
+/// Six members below the only core, of which the last has two links to a seventh.
+fn star() -> Script {
+    let children = (1..).zip(["1-2", "1-3", "1-4", "1-5", "1-6", "1-7"]);
+    let links = children.map(|(id, child)| ("1-1", id, child, 1));
+    let links = links.chain([("1-7", 2, "1-8", 1), ("1-7", 3, "1-8", 2)]);
     let links = Vec::from_iter(links.map(|(a, a_id, b, b_id)| (a, a_id, b, b_id, "CHILD")));
-    let mut script = Script::small(&[core], &links);
+    Script::small(&["1-1"], &links)
+}
+
+/// No packet passes from the replicas of those two to any other's but the core's.
+fn let_the_last_two_reach_only_the_core(script: &mut Script) {
+    for from in script.replica("1-7", 0)..=script.replica("1-8", 2) {
+        let others = script.replica("1-2", 0)..script.replica("1-7", 0);
+        others.for_each(|to| script.world.begin(Fault::Block(from, to)));
+    }
+}
+
+/// The `dead` have no replica.
+fn assert_the_hubs_pass_on_what_the_only_core_hides(dead: &[&str], wait_ms: u64) {
+    let (mut script, [core, first, last, leaf]) = (star(), ["1-1", "1-2", "1-7", "1-8"]);
     script.each_replica(core, Fault::HideLinkStates);
     for member in dead {
         script.each_replica(member, |replica| Fault::Kill(replica, DiskAfter::Kept));
-    }
-    for from in (script.replica(last, 0)..=script.replica(leaf, 2)).filter(|_| drops) {
-        let others = script.replica(first, 0)..script.replica(last, 0);
-        others.for_each(|to| script.world.begin(Fault::Block(from, to)));
     }
     script.run_ms(wait_ms);
     script.world.begin(Fault::Cut(script.slot(last, 2)));
@@ -442,19 +449,44 @@ fn assert_the_hubs_pass_on_what_the_only_core_hides(dead: &[&str], drops: bool, 
 fn the_only_core_hides_no_dead_link_while_one_of_two_hubs_runs() {
     for dead in [&[][..], &["1-2"], &["1-3"]] {
         for wait_ms in [0, 300, 700, 100_000] {
-            assert_the_hubs_pass_on_what_the_only_core_hides(dead, false, wait_ms);
+            assert_the_hubs_pass_on_what_the_only_core_hides(dead, wait_ms);
         }
     }
 }
 
 #[test]
 fn the_only_core_hides_no_dead_link_if_no_hub_can_be_asked_either() {
-    assert_the_hubs_pass_on_what_the_only_core_hides(&["1-2", "1-3", "1-4", "1-5"], false, 0);
+    assert_the_hubs_pass_on_what_the_only_core_hides(&["1-2", "1-3", "1-4", "1-5"], 0);
 }
 
-/// What is left of KN-13.
+/// KN-13. Nothing shows the server which of the two links is dead, so a fix must serve neither.
 #[test]
 #[should_panic(expected = "the dead link is still served")]
 fn known_issue_the_only_core_hides_no_dead_link_although_it_drops_what_its_ends_tell_others() {
-    assert_the_hubs_pass_on_what_the_only_core_hides(&[], true, 0);
+    let mut script = star();
+    script.each_replica("1-1", Fault::HideLinkStates);
+    let_the_last_two_reach_only_the_core(&mut script);
+    script.world.begin(Fault::Cut(script.slot("1-7", 2)));
+    script.run_ms(5_000);
+    let answer = script.look_up("1-2", Some(1), "1-8");
+    assert!(!answer.is_some_and(|it| crosses(&it, "1-7", 2)), "the dead link is still served");
+}
+
+/// The same but for the lie and the cut, which the server cannot tell from it.
+#[test]
+fn links_are_served_on_an_honest_cores_word_while_their_ends_reach_nobody_else() {
+    let mut script = star();
+    let_the_last_two_reach_only_the_core(&mut script);
+    script.run_ms(5_000);
+    let answer = script.look_up("1-2", Some(1), "1-8").unwrap();
+    assert!(is_complete(&answer) && crosses(&answer, "1-7", 2) && crosses(&answer, "1-7", 3));
+}
+
+/// An end that lies about its link, and drops what the other end says, looks the same.
+#[test]
+fn a_link_is_served_on_the_word_of_one_end_while_the_other_has_no_replica() {
+    let mut script = star();
+    script.each_replica("1-6", |replica| Fault::Kill(replica, DiskAfter::Kept));
+    script.run_ms(10_000);
+    assert!(crosses(&script.look_up("1-2", Some(1), "1-6").unwrap(), "1-1", 5));
 }
