@@ -8,6 +8,8 @@
 //! | A name from either list | Only those that are named |
 //! | `older`, `stock` | The workloads' routers are those of release 0.3, or the reference's |
 //! | A number | The workloads' meshes are so many times as large |
+//! | `hashes` | Prints each run's hash and no figures, to compare two builds. Alone, it plays every kind |
+//! | `mixed` | With `hashes`, the runs of mixed use |
 //! | `trace` | Shows each step that the senders take |
 //!
 //! With one seed, it tells the story of each workload's slowest message.
@@ -19,7 +21,7 @@ use std::fmt::Debug;
 use std::ops::Range;
 
 use tessa_endpoint::sim::{
-    Figure, Figures, Make, Setting, Trial, Trouble, Workload, on_all_cores, trial_of,
+    Figure, Figures, Kind, Make, Setting, Trial, Trouble, Workload, on_all_cores, trial_of,
 };
 
 /// So many of a kind's broken promises are shown.
@@ -30,8 +32,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let first: u64 = args.next().ok_or("from which seed?")?.parse()?;
     let count: u64 = args.next().ok_or("how many seeds?")?.parse()?;
     let (mut setting, mut workloads, mut troubles) = (Setting::default(), Vec::new(), Vec::new());
+    let (mut shows_hashes, mut kinds) = (false, Vec::new());
     for word in args {
         match word.as_str() {
+            "hashes" => shows_hashes = true,
+            "mixed" => kinds.push(Kind::Mixed),
             "workloads" => workloads.extend(Workload::ALL),
             "troubles" => troubles.extend(Trouble::ALL),
             "older" => setting.routers = Make::Older,
@@ -48,10 +53,16 @@ fn main() -> Result<(), Box<dyn Error>> {
             },
         }
     }
+    let seeds = first..first + count;
+    if shows_hashes {
+        kinds.extend(workloads.iter().map(|&it| Kind::Workload(it, setting.routers)));
+        kinds.extend(troubles.iter().copied().map(Kind::Trouble));
+        show_hashes(if kinds.is_empty() { Kind::all() } else { kinds }, seeds);
+        return Ok(());
+    }
     if workloads.is_empty() && troubles.is_empty() {
         (workloads, troubles) = (Workload::ALL.into(), Trouble::ALL.into());
     }
-    let seeds = first..first + count;
     let mut broken = show_workloads(&workloads, setting, seeds.clone());
     broken += troubles.into_iter().map(|it| show_trouble(it, seeds.clone())).sum::<usize>();
     if broken > 0 { Err("a promise broke".into()) } else { Ok(()) }
@@ -59,6 +70,12 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 fn named<T: Copy + Debug>(all: &[T], word: &str) -> Option<T> {
     all.iter().copied().find(|it| format!("{it:?}") == word)
+}
+
+fn show_hashes(kinds: Vec<Kind>, seeds: Range<u64>) {
+    let jobs = kinds.into_iter().flat_map(|it| seeds.clone().map(move |seed| (it, seed)));
+    let line = |&(kind, seed): &(Kind, u64)| format!("{kind} {seed} {:016x}", kind.hash(seed));
+    on_all_cores(&Vec::from_iter(jobs), line).iter().for_each(|line| println!("{line}"));
 }
 
 /// Prints a row for each. Returns the number of runs with an untrue outcome.

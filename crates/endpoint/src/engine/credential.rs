@@ -35,6 +35,16 @@ impl Engine {
         }
     }
 
+    /// Signs again until the signature has its commonest length. That length is random, and would else
+    /// shift the times of a seeded run's packets on slow lines.
+    #[cfg(feature = "sim")]
+    pub(crate) fn fix_credential_length(&mut self, now: Now) {
+        const USUAL_FOR_P256: usize = 71;
+        while self.key.signature_len() != USUAL_FOR_P256 {
+            self.certify(now);
+        }
+    }
+
     pub(super) fn certify(&mut self, now: Now) {
         self.key = Arc::new(self.key.certified(&self.signer, now.wall));
         self.sender.cx.out.renewal = self.key.renewal();

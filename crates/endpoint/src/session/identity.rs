@@ -40,6 +40,12 @@ impl HostKey {
         HostKey { credential: signed.encode_to_vec(), ..*self }
     }
 
+    /// The length of the signature in its credential.
+    #[cfg(feature = "sim")]
+    pub fn signature_len(&self) -> usize {
+        parse(&self.credential).map_or(0, |it| it.signature.len())
+    }
+
     /// The body of a renewal.
     pub fn renewal(&self) -> Vec<u8> {
         [&self.own.key[..], &self.credential].concat()

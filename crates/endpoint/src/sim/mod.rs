@@ -8,7 +8,9 @@ mod bound;
 mod carriers;
 mod crowd;
 mod directory;
+mod hash;
 mod host;
+mod mixed;
 mod network;
 mod node;
 mod parallel;
@@ -31,7 +33,10 @@ use tessa_trust::{Domain, TrustStore};
 use tessa_wire::{IfId, IsdAs};
 
 use self::directory::Directory;
+pub use self::hash::Kind;
+use self::hash::RunHash;
 use self::host::Host;
+pub use self::mixed::mixed;
 use self::network::Network;
 pub use self::network::{Fault, Line, Link};
 pub use self::node::Pace;
@@ -88,6 +93,7 @@ pub struct World {
     /// The newest message with each [`fingerprint`].
     places: HashMap<Fingerprint, usize>,
     random: fastrand::Rng,
+    hash: RunHash,
 }
 
 enum Program {
@@ -188,6 +194,7 @@ impl World {
             link_state_cost: Duration::ZERO,
             places: HashMap::new(),
             random: fastrand::Rng::with_seed(!seed),
+            hash: RunHash::default(),
         }
     }
 
@@ -209,6 +216,7 @@ impl World {
         let number = |link: &Link| link.side_of(network).map_or(0, |side| link.routers[side]);
         engine.set_routers((1..).zip(self.network.links.iter().map(number).map(router::address)));
         engine.add_endpoint(options, self.now).expect("a new host has no endpoints");
+        engine.fix_credential_length(self.now);
         engine.trace(true);
         self.launch(network, HOST, Program::Host(Host::new(engine).into()));
     }

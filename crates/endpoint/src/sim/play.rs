@@ -118,6 +118,7 @@ impl World {
         host.begin(&round, &self.trust, now);
         let engine = &mut host.engine;
         while let Some(request) = engine.next_request() {
+            self.hash.add_request(&request, now.mono);
             self.pleas.extend(matches!(request, Request::More { .. }).then_some(now.mono));
             let Request::Want { route, dst, policy } = request else { continue };
             let paths = match &mut self.directory {
@@ -139,10 +140,12 @@ impl World {
         let scanned = engine.stats().scanned - scanned;
         let work = Work { read: round.packets.len(), made: sent.len(), scanned };
         let leaves = self.nodes.end(id, work, engine.deadline(), now.mono);
+        self.hash.add_round(engine);
         if let Some((_, last)) = sent.last() {
             last.clone_into(self.last_packets.entry(network).or_default());
         }
         for (next_hop, packet) in sent {
+            self.hash.add_packet(next_hop, &packet, leaves);
             let door =
                 if self.network.has_routers { Door::Inside(HOST, next_hop) } else { Door::Path };
             self.network.put(leaves, network, door, packet);
@@ -151,6 +154,7 @@ impl World {
 
     fn take_events(&mut self, network: IsdAs, host: &mut Engine) {
         while let Some(event) = host.next_event(self.now.mono) {
+            self.hash.add_event(network, &event, self.now.mono);
             match event {
                 Event::Delivered(delivery) => {
                     let print = fingerprint([delivery.from.isd_as, network], &delivery.body);

@@ -8,6 +8,7 @@ mod delivery;
 mod failover;
 mod forbidden;
 mod forgery;
+mod hashes;
 mod knocks;
 mod lines;
 mod longer;

@@ -1,6 +1,6 @@
 //! Seeded runs of random networks and faults keep the promises.
 
-use tessa_endpoint::sim::{Trouble, on_all_cores, trial, trial_of};
+use tessa_endpoint::sim::{Trouble, mixed, on_all_cores, trial, trial_of};
 
 #[test]
 fn seeded_meshes_keep_the_promises_and_replay_the_same() {
@@ -15,6 +15,12 @@ fn two_hostile_links_or_a_whole_machine_failing_at_once_keep_the_promises_too() 
         let trials: Vec<_> = (0..40).map(|seed| trial_of(trouble, seed).unwrap()).collect();
         assert!(trials.iter().filter(|trial| trial.resent > 0).count() > 20);
     }
+}
+
+#[test]
+fn outcomes_are_true_under_mixed_use_restarts_and_changes_of_policy() {
+    let runs = on_all_cores(&Vec::from_iter(100..120), |&seed| mixed(seed));
+    runs.into_iter().for_each(Result::unwrap);
 }
 
 /// Plays the `seeds` on all cores, and returns what broke.
