@@ -8,6 +8,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 ## Entries that describe the product
 
 - [Every request names its log](naming-the-log.md)
+- [One default place for a log, and no guessing](one-place-for-a-log.md)
 - [A revocation list is enforced, or its file is refused](revocation-lists.md)
 - [The last check of 0.4](the-last-check.md)
 - [The peak on many machines, with the new sender](the-peak-on-many-machines.md)

@@ -67,7 +67,7 @@ class _Gateway:
     def _start(self) -> None:
         arguments = ["gateway", "--listen", "127.0.0.1:0", "--audit", str(self._file)]
         arguments += ["--state", str(self._state)]
-        arguments += ["--bind", socket_of(self.address)] if self.address else []
+        arguments += ["--bind", socket_of(self.address)] if self.address else ["--new-log"]
         self.address = self._bench.serve(self.name, self._network, *arguments, *self._options)
         self.listen = next_line(self._bench.processes[self.name])
 

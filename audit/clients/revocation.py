@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -77,9 +78,10 @@ def _try(
     booked: set[str] = set()
     with gateway.application(lambda booking: booked.add(booking.key)) as url:
         arguments = ["gateway", "--listen", "127.0.0.1:0", "--deliver-to", url]
+        state = ["--state", tempfile.mkdtemp(dir=bench.folder), "--new-log"]
         with (
             bench.visit(network, *arguments, *bench.policy(network), "--net", str(folder)) as host,
-            bench.visit(peer, *arguments, *bench.policy(peer)) as other,
+            bench.visit(peer, *arguments, *state, *bench.policy(peer)) as other,
         ):
             addresses = [next_line(other), next_line(host)]
             ports = [next_line(other), next_line(host)]

@@ -1,7 +1,7 @@
 """A gateway that does not find its log does not begin an empty one (LG-2).
 
 After a payment it is started again with two new addresses, or while its --state is not there, or is empty
-beside a host's folder that takes no notes. It may refuse, but must not call the paid key not sent.
+beside a host's folder that takes no notes. It keeps its log or refuses, and does not call the paid key not sent.
 Control: nothing has changed.
 """
 

@@ -7,9 +7,11 @@ import http.client
 import json
 import socket
 import subprocess
+import threading
 import time
+from collections import defaultdict
 from collections.abc import Mapping
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
@@ -42,6 +44,10 @@ LINKS = {
     5: ("core2", "bob"),
     6: ("core2", "carol"),
 }
+
+# Each member's gateways, in the order of their first starts.
+_STARTED: "defaultdict[str, list[Gateway]]" = defaultdict(list)
+_FIRST_STARTS = threading.Lock()
 
 
 def start_network(program: str = TESSA) -> dict[str, Member]:
@@ -95,6 +101,7 @@ class Gateway(Process):
         start: bool = True,
     ) -> None:
         self.port, bind = next(PORTS), next(PORTS)
+        self.member = member
         self.address = f"{MEMBERS[member]},127.0.0.1:{bind}/0"
         self.log = log or WORK / f"gateway-{self.port}.log"
         self.command = [program, "gateway", "--net", member, "--listen", f"127.0.0.1:{self.port}"]
@@ -113,12 +120,28 @@ class Gateway(Process):
             self.start()
 
     def start(self, env: Mapping[str, str] | None = None) -> None:
-        self.launch(*self.command, stdout=subprocess.PIPE, stderr=self.log, env=env)
-        printed = self.process.stdout
-        need(printed and printed.readline().strip() == self.address, "a gateway did not start")
+        # Which of a member's gateways is its first is decided one at a time.
+        with nullcontext() if self in _STARTED[self.member] else _FIRST_STARTS:
+            self.launch(*self.command, *self.log_options(), stdout=subprocess.PIPE, stderr=self.log, env=env)
+            printed = self.process.stdout
+            need(printed and printed.readline().strip() == self.address, "a gateway did not start")
         if not {"--tls-cert", "--token-file"} & set(self.command):
             # Asked now, since it may be paused when the first request is made.
             self.log_header()
+
+    def log_options(self) -> list[str]:
+        """What `command` lacks if its member has other gateways: a --state, and --new-log at the first start."""
+        words, started = list(map(str, self.command)), _STARTED[self.member]
+        if is_first := self not in started:
+            started.append(self)
+        if len(started) == 1:
+            return []
+        if "--state" not in words:
+            words += ["--state", f"{self.member}/data/payments/{started.index(self) + 1}"]
+        has_log = (WORK / words[words.index("--state") + 1] / "head").exists()
+        is_new = is_first and not has_log and not any(it.startswith("--new-") for it in words)
+        is_further = (WORK / self.member / "data/payments").exists()
+        return words[len(self.command) :] + ["--new-log"] * (is_new and is_further)
 
     def log_header(self) -> dict[str, str]:
         """Asked once for each process. While that cannot be done, it is the last one's."""

@@ -129,7 +129,7 @@ class Gateway:
     async def start(self, *more):
         env = os.environ | {"LD_PRELOAD": str(WORK / "clocks.so"), "DIAL": str(self.dial)}
         log = os.open(RECORD / f"{self.name}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-        words = map(str, [*self.command, *more])
+        words = map(str, [*self.command, *more] + ["--new-log"] * (not self.state.exists()))
         self.process = await asyncio.create_subprocess_exec(*words, stdout=PIPE, stderr=log, env=env)
         os.close(log)
         has_started = await self.process.stdout.readline()

@@ -129,7 +129,9 @@ class Gateway(Host):
         super().__init__(name, member, "gateway", *options, "--audit", self.audit, "--policy", self.policy)
 
     async def start(self):
+        usual, self.command = self.command, self.command + ["--new-log"] * (self.log is None)
         await super().start()
+        self.command = usual
         if self.log is None:
             self.log = (await asyncio.to_thread(log_header, ("127.0.0.1", self.listen)))["Tessa-Log"]
 

@@ -40,7 +40,7 @@ pub(super) struct Head {
     /// Since when it has had that id, in milliseconds. Zero in the oldest heads.
     #[serde(default)]
     pub since: u64,
-    /// Its former ids, and those of the logs in whose place it was begun.
+    /// Its former ids. Release 0.4 added those of the logs in whose place it was begun.
     #[serde(default)]
     pub replaces: Vec<LogId>,
     /// Whether it was begun in place of one that was lost, whose id nobody knows.
@@ -121,14 +121,6 @@ impl Head {
 
     pub fn has_predecessor(&self) -> bool {
         self.replaces_lost || !self.replaces.is_empty() || self.inherited > 0
-    }
-
-    pub fn has_replaced(&self, other: &Head) -> bool {
-        // A copy keeps the secret, which is all that tells one that an earlier release has renamed.
-        self.replaces.contains(&other.id)
-            || self.secret == other.secret
-                && other.replaces.is_empty()
-                && self.inherited > other.inherited
     }
 
     /// Whether this is the very file that was written, in the very folder. Each write makes a new

@@ -14,14 +14,12 @@
 
 mod ahead;
 pub(crate) mod disk;
-mod elsewhere;
 mod entry;
 mod head;
 mod history;
 mod index;
 mod keeper;
 mod limits;
-mod owner;
 mod place;
 mod recover;
 mod segment;
@@ -58,8 +56,7 @@ use self::index::KeyId;
 use self::keeper::Keeper;
 pub(crate) use self::limits::Shares;
 pub use self::limits::{Limits, NoRoom};
-pub use self::owner::Owner;
-pub use self::place::{Place, announce_leaving, known_folders};
+pub use self::place::{Place, known_folders};
 use self::recover::{Recovered, recover};
 use self::segment::Scan;
 use self::table::{Known, Table};
@@ -88,8 +85,6 @@ pub struct Setup {
     pub old_id: Option<LogId>,
     /// Whose gateway opens it.
     pub member: Option<IsdAs>,
-    /// The logs whose place it takes, if it gets an id now.
-    pub replaces: Vec<LogId>,
     /// Whether it takes the place of one that is lost, if it is begun now.
     pub replaces_lost: bool,
     /// When it is opened.
@@ -134,28 +129,18 @@ pub enum LogError {
     )]
     OtherMember { folder: PathBuf, member: IsdAs },
     #[error(
-        "cannot tell whether the log in {} is this gateway's, since {why}; name its log, or a new folder, \
-         with --state",
-        folder.display()
+        "{} knows of logs other than its default one, so name this gateway's with --state, and give that \
+         at every start; they are {logs:?}",
+        host.display()
     )]
-    Unsure { folder: PathBuf, why: String },
+    Unnamed { host: PathBuf, logs: Vec<PathBuf> },
     #[error(
-        "{} holds no log, and {why}; mount its disk, or restore a backup there, or start once with \
-         --new-log for an empty one, which knows no earlier payment",
+        "{} holds no log, and {why}; correct --state, mount its disk, or restore a backup there. For a \
+         further gateway, or in place of a log that is lost, start once with --new-log for an empty one, \
+         which knows no earlier payment",
         folder.display()
     )]
     Absent { folder: PathBuf, why: String },
-    #[error(
-        "the last gateway at this --listen or --bind had its log in {}; name that with --state, or start \
-         once with another --state and --new-log for an empty one, which knows no earlier payment",
-        .0.display()
-    )]
-    Elsewhere(PathBuf),
-    #[error(
-        "the log in {} was replaced by the one in {}; name that with --state, or else start once with --new-id",
-        folder.display(), later.display()
-    )]
-    Replaced { folder: PathBuf, later: PathBuf },
     #[error("{} holds no log for --new-id to take; name with --state the folder that has the file `head`", .0.display())]
     NoCopy(PathBuf),
     #[error(
@@ -228,7 +213,6 @@ impl Setup {
             old_id: None,
             member: None,
             now: SystemTime::now(),
-            replaces: Vec::new(),
             replaces_lost: false,
             random,
         }
@@ -245,7 +229,6 @@ impl Setup {
             old_id: None,
             member: None,
             now: SystemTime::UNIX_EPOCH,
-            replaces: Vec::new(),
             replaces_lost: false,
             random,
         }

@@ -35,7 +35,6 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         None if files.is_empty() => {
             let head = Head {
                 since: millis(setup.now),
-                replaces: setup.replaces.clone(),
                 replaces_lost: setup.replaces_lost,
                 ..Head::new(LogId(setup.random[0]), setup.random[1])
             };
@@ -151,7 +150,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         head = Head {
             id,
             since: millis(setup.now).max(head.since + 1),
-            replaces: [&head.replaces[..], &[head.id], &setup.replaces].concat(),
+            replaces: [&head.replaces[..], &[head.id]].concat(),
             durable: table.durable,
             inherited: table.last,
             ..noted

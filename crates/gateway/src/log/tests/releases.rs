@@ -24,9 +24,9 @@ async fn upgrade(name: &str, host: &TempDir, port: u16) -> (Rig, Vec<Record>) {
     let head = Head { is_tagged: false, ..Head::read(&disk).unwrap().unwrap() };
     head.write(&disk).unwrap();
 
-    let owner = Owner::new(([127, 0, 0, 1], port).into(), None, None);
     let place = Place { host: host.path(), state: None, is_new: false, is_copy: false };
-    let (folder, _) = place.find(&owner).await.unwrap().unwrap();
+    let folder = place.find().await.unwrap().unwrap();
+    assert_eq!(place.last_socket().unwrap().unwrap().port(), port + 1);
     let setup =
         || Setup { member: head.member.or(Some(BANK)), ..Setup::new(Limits::default(), false) };
     drop(Log::open(folder, setup()).unwrap());

@@ -140,10 +140,8 @@ fn a_copy_with_a_hole_goes_on_from_there_once_it_is_named() {
 
 /// An earlier release does not list the ids that a copy replaces.
 #[test]
-fn a_copy_that_an_earlier_release_renamed_has_replaced_its_original_and_no_other() {
+fn a_copy_that_an_earlier_release_renamed_has_a_predecessor() {
     let original = head::Head::new(LogId([1; 16]), [7; 16]);
     let copy = head::Head { id: LogId([2; 16]), inherited: 5, ..original.clone() };
-    let other = head::Head::new(LogId([3; 16]), [8; 16]);
-    assert!(copy.has_replaced(&original) && copy.has_predecessor());
-    assert!(!original.has_replaced(&copy) && !copy.has_replaced(&other));
+    assert!(copy.has_predecessor() && !original.has_predecessor());
 }

@@ -13,9 +13,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
 use tessa_endpoint::{EndpointOptions, Host, HostOptions, IsdAs};
 use tessa_gateway::audit::AuditFile;
-use tessa_gateway::log::{
-    Disk, Limits, Log, LogError, LogId, Owner, Place, Setup, announce_leaving,
-};
+use tessa_gateway::log::{Limits, Log, LogError, LogId, Place, Setup};
 use tessa_gateway::{Gateway, Options, Station, Token};
 
 use super::host::block_on;
@@ -69,11 +67,11 @@ pub struct Serve {
     /// Admit only these members; 0 is a wildcard [default: all].
     #[arg(long, value_name = "ISD-AS", num_args = 1..)]
     allow: Vec<IsdAs>,
-    /// The folder of its log [default: one in NETDIR/data/payments, found again by --listen or --bind].
+    /// The folder of its log [default: NETDIR/data/payments/1, while NETDIR knows of no other log].
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
-    /// Begin an empty log there, in place of one that is lost. Give it for one start only.
-    #[arg(long, requires = "state", conflicts_with = "new_id")]
+    /// Begin an empty log, for a further gateway of NETDIR or in place of one that is lost. Give it for one start only.
+    #[arg(long, conflicts_with = "new_id")]
     new_log: bool,
     /// Take a log that was copied or restored, under a new id. Give it for one start only; to give it for the next too, name the id to replace.
     #[arg(long, value_name = "OLD", require_equals = true)]
@@ -129,37 +127,33 @@ impl Serve {
                 is_new: self.new_log,
                 is_copy: self.new_id.is_some(),
             };
-            let mut owner = Owner::new(listen, service.host.bind, self.deliver_to.as_deref());
             // First, since the last gateway has the sockets for as long as it has the log.
             let found = tokio::select! {
-                found = place.find(&owner) => found.map_err(|it| self.advise(it))?,
+                found = place.find() => found.map_err(|it| self.advise(it))?,
                 () = signals.stop() => return Ok(ExitCode::SUCCESS),
             };
-            let (folder, last) = found.map_or((None, None), |(folder, last)| (Some(folder), last));
+            let last = if found.is_some() { place.last_socket()? } else { None };
             let listener = once_free(|| Gateway::listen(listen)).await;
             let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
-            let station = self.station(last.as_ref()).await?;
-            (owner.listen, owner.bind) = (listener.local_addr()?, station.address().host);
+            let station = self.station(last).await?;
+            let listen = listener.local_addr()?;
             // Last, so that a start which fails for another cause leaves the files as they are.
-            let folder = folder.map_or_else(|| place.begin(&owner), Ok);
+            let folder = found.map_or_else(|| place.begin(), Ok);
             let folder = folder.map_err(|error| self.advise(error))?;
-            let path = folder.path().to_owned();
             let (old_id, member) = (self.new_id.flatten(), Some(station.address().isd_as));
-            let replaces = place.predecessors(&path, &owner)?;
             let setup = Setup {
-                replaces,
                 replaces_lost: self.new_log,
                 old_id,
                 member,
                 ..Setup::new(limits, self.new_id.is_some())
             };
             let (log, writer) = Log::open(folder, setup)?;
-            place.claim(&path, &owner, last.as_ref()).map_err(|error| self.advise(error))?;
+            place.claim(station.address().host).map_err(|error| self.advise(error))?;
             if self.audit.is_some() {
                 log.keep_for_copy(0);
             }
             writer.start()?;
-            tracing::info!(log = %log.id(), folder = %path.display(), "opened the log");
+            tracing::info!(log = %log.id(), folder = %place.folder().display(), "opened the log");
             let open = |file: &PathBuf| {
                 AuditFile::open(&log, file).with_context(|| file.display().to_string())
             };
@@ -168,7 +162,7 @@ impl Serve {
             let options =
                 Options { application, token, tls, ledger, log, lost_logs, audit: audit.clone() };
             let gateway = Gateway::new(station, options).await?;
-            let addresses = [gateway.station().address().to_string(), owner.listen.to_string()];
+            let addresses = [gateway.station().address().to_string(), listen.to_string()];
             let snapshot = |it: Arc<Gateway>| async move { it.snapshot().await };
             if let Err(error) = service.announce(&addresses, &gateway, snapshot) {
                 gateway.close().await?;
@@ -180,17 +174,13 @@ impl Serve {
                 reloaded.reload_tls();
                 audit.iter().for_each(AuditFile::reopen);
             });
-            let stop = async {
-                stop.await;
-                announce_leaving(&path);
-            };
             gateway.run(listener, descriptors, stop).await?;
             Ok(ExitCode::SUCCESS)
         })
     }
 
     /// Peers settle open keys at the address that they know, so a gateway keeps its log's last one.
-    async fn station(&self, last: Option<&Owner>) -> Result<Station> {
+    async fn station(&self, last: Option<SocketAddr>) -> Result<Station> {
         let args = &self.service.host;
         let (host, options) = once_free(|| self.service.host(self.allow.clone())).await?;
         let options = EndpointOptions { answers_calls: true, ..options };
@@ -199,7 +189,7 @@ impl Serve {
             let is_allowed = |bind: SocketAddr| bind.port() == 0 && bind.ip() == last.ip();
             *last != station.address().host && args.bind.is_none_or(is_allowed)
         };
-        let Some(last) = last.map(|last| last.bind).filter(is_wanted) else { return Ok(station) };
+        let Some(last) = last.filter(is_wanted) else { return Ok(station) };
         let at_last = || HostOptions { bind: Some(last), ..Default::default() };
         match once_free(|| Host::open_with(&args.net, at_last())).await {
             Ok(host) => Ok(Station::open(host, options).await?),

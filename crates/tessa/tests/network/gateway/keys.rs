@@ -254,8 +254,6 @@ fn a_key_whose_arbiter_has_gone_stays_unknown_until_its_senders_operator_settles
     let (lab, application) = (Lab::up(SMALL), Application::start("127.0.0.1:0", |_| 500));
     let (socket, mut alice) = (fixed_socket(&lab, BOB), Gateway::start(&lab, ALICE, &[]));
     let start_bob = |state: &str, more: &[&str]| {
-        // As on another machine, which knows of no other log.
-        let _ = std::fs::remove_dir_all(lab.net(BOB).join("data/payments/elsewhere"));
         let state = lab.scratch(state).display().to_string();
         bob(&lab, &application, &[&["--bind", &socket, "--state", &state], more].concat())
     };

@@ -34,8 +34,6 @@ fn bob(lab: &Lab, application: &Application, more: &[&str]) -> (Gateway, String)
 /// An address at which a gateway of `member` can be started again and again.
 fn fixed_socket(lab: &Lab, member: &str) -> String {
     let address = Gateway::start(lab, member, &[]).address;
-    // Otherwise the next would be sent to this one's log.
-    std::fs::remove_dir_all(lab.net(member).join("data/payments/elsewhere")).unwrap();
     address.split([',', '/']).nth(1).unwrap().to_owned()
 }
 

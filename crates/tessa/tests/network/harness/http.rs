@@ -40,17 +40,28 @@ pub struct Application {
 }
 
 impl Gateway {
-    /// Listens on a free port unless `args` name one. Nothing tells such gateways apart, so each is given
-    /// the first of its member's logs that is free.
+    /// Listens on a free port unless `args` name one. Without `--state`, it has the log of its `--listen` or `--bind`,
+    /// or else the first of its member's logs that is free. A log that is not there is begun.
     pub fn start(lab: &Lab, network: &str, args: &[&str]) -> Gateway {
+        let value = |option| args.iter().position(|it| *it == option).map(|at| args[at + 1]);
         let listen: &[_] =
             if args.contains(&"--listen") { &[] } else { &["--listen", "127.0.0.1:0"] };
         let mut command = lab.at(network, &[&["gateway"], listen, args].concat());
-        if !["--listen", "--bind", "--state"].iter().any(|it| args.contains(it)) {
-            let is_free = |log: &_| File::open(log).ok().is_none_or(|it| it.try_lock().is_ok());
-            let mut logs =
-                (1..).map(|it| lab.net(network).join(format!("data/payments/loose-{it}")));
-            command.arg("--state").arg(logs.find(is_free).unwrap());
+        let logs = lab.net(network).join("data/payments");
+        let state = value("--state").map_or_else(
+            || {
+                let is_free = |log: &_| File::open(log).ok().is_none_or(|it| it.try_lock().is_ok());
+                let fixed = value("--bind").or(value("--listen")).map(|it| logs.join(it));
+                let mut loose = (1..).map(|it| logs.join(format!("loose-{it}")));
+                let state = fixed.or_else(|| loose.find(is_free)).unwrap();
+                command.arg("--state").arg(&state);
+                state
+            },
+            Into::into,
+        );
+        let is_told = args.iter().any(|it| it.starts_with("--new-"));
+        if logs.exists() && !state.join("head").exists() && !is_told {
+            command.arg("--new-log");
         }
         Gateway::of(command.background())
     }
