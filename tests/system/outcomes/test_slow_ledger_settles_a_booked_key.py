@@ -27,6 +27,7 @@ def test_slow_ledger_settles_a_booked_key() -> None:
     ledger, alice, other = SlowLedger(), Gateway("alice"), Gateway("alice")
     first, second = (Gateway("bob", ledger, ledger=True) for _ in range(2))
     alice.pay(second, "lost", timeout=20)
+    other.declare_lost(alice.log_id())
     Later(alice.post, [first, second], "key", timeout=20)
     wait("the POST", lambda: ledger.has("key"))
     first.kill()
