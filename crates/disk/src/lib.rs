@@ -3,12 +3,16 @@
 //! When a function here returns `Ok`, what it did is on the disk: the contents, the name, and the
 //! names of the folders that it made. After an error the change may or may not have been made.
 
+mod lock;
+
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use tempfile::NamedTempFile;
+
+pub use self::lock::Lock;
 
 /// The mode of a file that anybody may read who can reach its folder. No umask narrows it, since
 /// processes of several users may share that folder.
@@ -115,7 +119,7 @@ pub fn sync_name(path: &Path) -> io::Result<()> {
     File::open(folder_of(path))?.sync_all()
 }
 
-/// Takes an open file or folder for this process until it is closed. `false` if another has it.
+/// Takes an open file for this process until it is closed. `false` if another has it. A folder needs a [`Lock`].
 pub fn try_lock(file: &File) -> io::Result<bool> {
     match file.try_lock() {
         Ok(()) => Ok(true),
@@ -189,15 +193,12 @@ mod tests {
     }
 
     #[test]
-    fn a_folder_is_locked_and_known_under_any_name() {
+    fn a_folder_is_known_under_any_name() {
         let dir = tempfile::tempdir().unwrap();
         let link = dir.path().join("link");
         assert_eq!(FileId::at(&link).unwrap(), None);
         std::os::unix::fs::symlink(&dir, &link).unwrap();
-        let (first, second) = (File::open(&dir).unwrap(), File::open(&link).unwrap());
-        assert_eq!(FileId::at(&link).unwrap(), Some(FileId::of(&first).unwrap()));
-        assert!(try_lock(&first).unwrap() && !try_lock(&second).unwrap());
-        drop(first);
-        assert!(try_lock(&second).unwrap());
+        let open = File::open(&dir).unwrap();
+        assert_eq!(FileId::at(&link).unwrap(), Some(FileId::of(&open).unwrap()));
     }
 }

@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
+use tessa_disk::Lock;
+
 use crate::format::{Soundness, recover};
 use crate::log::DiskWrite;
 
@@ -60,10 +62,8 @@ impl Disk {
     ) -> Result<(Disk, Vec<u8>), DiskError> {
         let failed = |cause| DiskError::Io { dir: dir.to_owned(), cause };
         tessa_disk::create_folder(dir).map_err(failed)?;
-        let folder = File::open(dir).map_err(failed)?;
-        if !tessa_disk::try_lock(&folder).map_err(failed)? {
-            return Err(DiskError::InUse(dir.to_owned()));
-        }
+        let lock =
+            Lock::take(dir).map_err(failed)?.ok_or_else(|| DiskError::InUse(dir.to_owned()))?;
         let found = read_if_there(&dir.join(LOG)).map_err(failed)?.unwrap_or_default();
         let (soundness, contents) = recover(&found);
         let damaged = match soundness {
@@ -78,7 +78,7 @@ impl Disk {
             }
         };
         let state = State::Read { intact: contents.clone(), damaged };
-        let mut log = LogFile { dir: dir.to_owned(), _lock: folder, state };
+        let mut log = LogFile { dir: dir.to_owned(), _lock: lock, state };
         let (writes, requests) = mpsc::channel();
         let work = move || requests.into_iter().for_each(|write| on_done(log.write(write)));
         let thread = thread::Builder::new().name("disk".into()).spawn(work).map_err(failed)?;
@@ -102,7 +102,7 @@ impl Drop for Disk {
 
 struct LogFile {
     dir: PathBuf,
-    _lock: File,
+    _lock: Lock,
     state: State,
 }
 

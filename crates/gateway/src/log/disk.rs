@@ -8,6 +8,7 @@ use std::sync::Mutex;
 use std::time::UNIX_EPOCH;
 
 use rustix::fs::fstatvfs;
+use tessa_disk::Lock;
 
 use super::LogError;
 use super::tag::{self, Tag, TagFile};
@@ -110,6 +111,7 @@ pub(super) fn is_full(error: &io::Error) -> bool {
 pub struct Folder {
     path: PathBuf,
     handle: File,
+    _lock: Option<Lock>,
     tag: Mutex<Option<TagFile>>,
 }
 
@@ -121,18 +123,21 @@ impl Folder {
             return Err(failed(ErrorKind::NotADirectory.into()));
         }
         tessa_disk::create_folder(path).map_err(failed)?;
-        let folder = Folder::unlocked(path)?;
-        match tessa_disk::try_lock(&folder.handle).map_err(failed)? {
-            true => Ok(folder),
-            false => Err(LogError::InUse(path.to_owned())),
+        if stamp(path.metadata().map_err(failed)?)[1] == 0 {
+            let why = "its file system keeps no birth times, so a restored log would pass for the original; move \
+                 it to one that does, such as XFS, or ext4 with inodes of 256 bytes";
+            return Err(failed(io::Error::new(ErrorKind::Unsupported, why)));
         }
+        let lock =
+            Lock::take(path).map_err(failed)?.ok_or_else(|| LogError::InUse(path.to_owned()))?;
+        Ok(Folder { _lock: Some(lock), ..Folder::unlocked(path)? })
     }
 
     /// For reading, whether or not a gateway has it.
     pub fn unlocked(path: &Path) -> Result<Folder, LogError> {
         let handle = File::open(path);
         let handle = handle.map_err(|cause| LogError::Io { file: path.to_owned(), cause })?;
-        Ok(Folder { path: path.to_owned(), handle, tag: Mutex::default() })
+        Ok(Folder { path: path.to_owned(), handle, _lock: None, tag: Mutex::default() })
     }
 }
 

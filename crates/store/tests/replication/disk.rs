@@ -116,7 +116,7 @@ fn a_damaged_length_or_version_is_set_aside_and_costs_no_other_record() {
         assert_eq!(fs::read(dir.path().join(copy)).unwrap(), damaged);
     }
     assert_eq!(open(dir.path(), []), long);
-    assert_eq!(fs::read_dir(&dir).unwrap().count(), 3);
+    assert_eq!(fs::read_dir(&dir).unwrap().count(), 4, "three logs, and the lock");
 }
 
 /// After a failed sync the kernel takes pages for written that are not, so syncing them is no use.

@@ -1,6 +1,5 @@
 //! Has each change to a folder join its chain of acts, and brings a restored folder up to date.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -40,7 +39,7 @@ pub fn record_next(net: &Net, now: Wall, command: impl FnOnce() -> Result<()>) -
 pub fn begin_hand_out(
     net: &Net,
     (out, gets_secrets): (&Folder, bool),
-    turn: Option<File>,
+    turn: Option<tessa_disk::Lock>,
     now: Wall,
 ) -> Result<Acts> {
     let acts = net.folder().begin_export(out, gets_secrets, now)?;

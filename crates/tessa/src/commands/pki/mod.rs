@@ -12,7 +12,6 @@ mod out;
 mod replicas;
 mod trc;
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread;
@@ -21,6 +20,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tessa_clock::{Clock, Wall};
 use tessa_config::{Member, NetDir};
+use tessa_disk::Lock;
 use tessa_trust::folder::Folder;
 use tessa_trust::{Hash, TrustStore};
 use tessa_wire::IsdAs;
@@ -80,7 +80,7 @@ enum Command {
 impl Command {
     /// Takes the folder that this command changes or copies, so that no other writes back what it
     /// read before.
-    fn lock_folder(&self) -> Result<Option<File>> {
+    fn lock_folder(&self) -> Result<Option<Lock>> {
         use {host::Command as Host, trc::Command as Trc};
         let (dir, may_be_new) = match self {
             Command::Keys(args) => (&args.net.dir, true),
@@ -107,16 +107,18 @@ impl Command {
     }
 }
 
-fn lock(dir: &Path, may_be_new: bool) -> Result<File> {
+fn lock(dir: &Path, may_be_new: bool) -> Result<Lock> {
     if may_be_new {
         tessa_disk::create_folder(dir)?;
     }
-    let (folder, began) = (File::open(dir)?, Instant::now());
-    while !tessa_disk::try_lock(&folder)? {
+    let began = Instant::now();
+    loop {
+        if let Some(lock) = Lock::take(dir)? {
+            return Ok(lock);
+        }
         ensure!(began.elapsed() < LOCK_WAIT, "another command has held it for {LOCK_WAIT:?}");
         thread::sleep(Duration::from_millis(10));
     }
-    Ok(folder)
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {

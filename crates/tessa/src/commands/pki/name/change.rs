@@ -33,7 +33,7 @@ pub struct Known<'a> {
     pub has_tried: bool,
     /// Whether its claims end the wait for former root holders.
     pub takes_over: bool,
-    _lock: std::fs::File,
+    _lock: tessa_disk::Lock,
 }
 
 impl Known<'_> {

@@ -1,6 +1,6 @@
-"""A gateway notices a backup that is copied over its files, also on a file system without extended attributes.
+"""A gateway notices a backup that is copied over its files.
 
-The log is on ramfs. It is copied, takes a payment, and the gateway is killed. The copy is put back. A void of that
+The log is on tmpfs. It is copied, takes a payment, and the gateway is killed. The copy is put back. A void of that
 payment must not get "not sent". Control: the log is on ext4.
 """
 
@@ -12,11 +12,11 @@ from harness.setting import CONTROL, WORK
 from harness.verdict import Unsure, held, judge, need
 
 
-def test_recent_backup_is_noticed_without_extended_attributes() -> None:
+def test_recent_backup_is_noticed() -> None:
     start_network()
     disk, backup = Volume(64).path, WORK / "backup"
     if not CONTROL:
-        run("mount", "-t", "ramfs", "none", disk)
+        run("mount", "-t", "tmpfs", "none", disk)
     alice, bob = Gateway("alice", state=disk / "log"), Gateway("bob", Application())
     alice.warm(bob)
     alice.signal("STOP")
