@@ -40,3 +40,13 @@ So does a proxy that refuses only POSTs. Further requests do not help: any numbe
 - **What was done.** nginx's titles are one case of a rule: a reply that names a cause which all messages share is no verdict, and needs no GET. Looking for others gave 405, 407, 421 and 426.
   405 matters most: a `--deliver-to` that names a page, such as `/`, gets 405 for a POST and 200 for a GET, and so had every payment `rejected`.
 - **Test.** `test_nor_does_a_refusal_that_names_its_cause_whatever_a_get_gets`, in the same file. Those four failed before. It is also the first test of XG-2.
+
+## The end: only 409 and 422 reject
+
+The section above shows that no rule decides every case while any 4xx may be a rejection. So that promise went, and with it the GET, the remembered page and nginx's titles: 148 lines.
+
+- **The rule.** With a ledger only its header decides, as before. Without one, 409 and 422 reject. 405, 407, 408, 421, 426 and 429 are "not taken", as before. Any other 4xx is `unknown`, and raises an alarm until another reply comes.
+- **Why not "not taken" for the rest.** That was the objection in the table: what an application refuses with 400 would be POSTed again for days. It would also end as `not_sent`, which says that no application has acted, and a proxy can give a 403 to the application's reply after it has.
+- **Cost.** A mistyped `--deliver-to`, or a certificate that nginx refuses, now leaves each payment that meets it for the operator, where 0.4 mostly said `not_sent`. Stored messages go the same way, one at a time. A ledger has none of this.
+- **Left.** A proxy that itself answers 409 or 422 still speaks for the application.
+- **Test.** The first test of the same file now has only the payment meet the refusal, which was the case that was expected to fail. On 7ac72b3e three of its four refusals are `rejected`.

@@ -1,18 +1,17 @@
 """The application's server has revoked the gateway's certificate, and answers each request with a 4xx, as nginx does.
 
-Whatever its page, a payment must be `not_sent`, and a new try must pass once the server is mended. The application's own
-400, which it gives only to a payment, is a rejection. Control: the server answers 429.
+Whatever its page, no payment is rejected (DR-3c). It is `unknown`, with an alarm, and once the operator has said `not_sent`
+a new try passes. A status that refuses every message needs no operator. Control: the server answers 429.
 """
 
 import time
 from uuid import uuid4
 
-import pytest
-
-from harness.gateways import Gateway, start_network
+from harness.commands import tessa
+from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL
 from harness.tls import Certificate, TlsApplication, saved
-from harness.verdict import Fault, judge, judge_faults, need
+from harness.verdict import judge_faults, need
 
 PAGE = (
     b"<html>\r\n<head><title>400 The SSL certificate error</title></head>\r\n<body>\r\n"
@@ -23,7 +22,7 @@ PAGE = (
 
 def refusing(status, page):
     def refuse(delivery):
-        delivery.answer = page.replace(b"ID", uuid4().hex.encode()).replace(b"HOW", b"POST" if delivery.key else b"GET")
+        delivery.answer = page.replace(b"ID", uuid4().hex.encode())
         return 429 if CONTROL else status
 
     return refuse
@@ -42,46 +41,37 @@ def start():
 
 def test_own_certificate_that_is_refused_with_a_400_rejects_no_payment() -> None:
     alice, bob, server = start()
-    server.answer = own = lambda it: {"malformed": 400, "malformed again": 400, None: 405}.get(it.key, 204)
-    need(alice.post(bob, "malformed", timeout=20).outcome == "rejected", "the application's own 400 is a rejection")
+    server.answer = own = lambda it: 422 if it.key == "malformed" else 204
+    need(alice.post(bob, "malformed", timeout=20).outcome == "rejected", "the application's own 422 is a rejection")
     refusals = {
         "nginx": (400, PAGE),
         "other": (403, b'{"request": "ID"}'),
-        "path": (404, b"Cannot HOW /"),
+        "path": (404, b"Cannot POST /"),
         "bare": (400, b""),
     }
     faults = []
     for key, refusal in refusals.items():
-        server.answer = refusing(*refusal)
+        # As with two servers at one address, only the payment meets the one that refuses.
+        server.answer = lambda it, refuse=refusing(*refusal): refuse(it) if it.key else 405
         alice.post(bob, key, timeout=2)
-        outcome = alice.outcome(key, 20)
-        server.answer = own
-        again = alice.post(bob, key, deadline=time.time() + 20).outcome
-        faults += [f"{key} is {outcome}, and then {again}"] * ((outcome, again) != ("not_sent", "acknowledged"))
-    own_again = alice.post(bob, "malformed again", timeout=20).outcome
-    faults += [f"its own 400 is {own_again} after that"] * (own_again != "rejected")
+        outcome, health = alice.outcome(key, 20 if CONTROL else 0), bob.health()[0]
+        if outcome == "unknown":
+            tessa(f"gateway settle --at 127.0.0.1:{bob.port} --from {MEMBERS['alice']} {key} not_sent")
+        settled, server.answer = alice.outcome(key, 20), own
+        seen = outcome, health, settled, alice.post(bob, key, deadline=time.time() + 20).outcome, bob.health()[0]
+        right = *(("not_sent", 200) if CONTROL else ("unknown", 503)), "not_sent", "acknowledged", 200
+        faults += [f"{key}: {seen}"] * (seen != right)
     judge_faults(faults, "none was rejected")
 
 
-def test_nor_does_a_refusal_that_names_its_cause_whatever_a_get_gets() -> None:
+def test_status_that_refuses_every_message_is_not_sent() -> None:
     alice, bob, server = start()
     faults = []
-    for status, page in (400, PAGE), (405, b""), (407, b""), (421, b""), (426, b""):
-        refuse, key = refusing(status, page), str(status)
-        server.answer = lambda it, refuse=refuse: refuse(it) if it.key else 200
+    for status in 405, 407, 421, 426:
+        server.answer, key = refusing(status, b""), str(status)
         alice.post(bob, key, timeout=2)
         outcome = alice.outcome(key, 20)
         server.answer = lambda _: 204
         again = alice.post(bob, key, deadline=time.time() + 20).outcome
         faults += [f"{key} is {outcome}, and then {again}"] * ((outcome, again) != ("not_sent", "acknowledged"))
     judge_faults(faults, "none was rejected")
-
-
-@pytest.mark.xfail(raises=Fault, reason="DR-3c: the GET may reach another server than the payment did")
-def test_nor_does_one_of_two_servers_at_one_address() -> None:
-    alice, bob, server = start()
-    server.answer = lambda it: refusing(403, b"")(it) if it.key else 405
-    alice.post(bob, "payment", timeout=5)
-    outcome = alice.outcome("payment", 20)
-    need(outcome in ("not_sent", "rejected"), f"the payment is {outcome}")
-    judge(outcome == "rejected", f"the payment is {outcome}")

@@ -21,7 +21,6 @@ use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::answer::Reading;
-use super::door::Door;
 use super::gate::Gate;
 use super::site::Site;
 use super::threads::MAX_THREADS;
@@ -57,7 +56,8 @@ pub struct Application {
     finishing: Semaphore,
     /// When the last connection was made, unless a later try has failed.
     reached_at: Mutex<Option<Instant>>,
-    pub(super) door: Door,
+    /// The status of the last reply, if that may be a proxy's refusal. No mere connection shows whether it has ended.
+    refusal: Mutex<Option<StatusCode>>,
 }
 
 /// It has no task of its own, and works only within [`drive`]. Dropping it closes it.
@@ -105,7 +105,7 @@ impl From<Site> for Application {
             last_late: Mutex::default(),
             finishing: Semaphore::new(MAX_FINISHING),
             reached_at: Mutex::default(),
-            door: Door::default(),
+            refusal: Mutex::default(),
         }
     }
 }
@@ -233,11 +233,17 @@ impl Application {
         }
     }
 
+    pub(super) fn note_refusal(&self, status: Option<StatusCode>) {
+        *lock(&self.refusal) = status;
+    }
+
     /// What keeps messages from it, or soon will. It is tried here, so that the alarm begins and ends without a message.
     pub(super) async fn trouble(&self) -> Vec<String> {
         let mut all = Vec::from_iter(cutoff::prepare().err().map(|error| error.to_string()));
         all.extend(self.site.tls.iter().flat_map(|tls| tls.trouble()));
-        all.extend(self.door.trouble());
+        all.extend(lock(&self.refusal).map(|status| {
+            format!("the application's server answered {status}, which decides no payment; only 409 and 422 reject one")
+        }));
         if lock(&self.reached_at).is_none_or(|at| at.elapsed() > CHECK_AFTER) {
             all.extend(self.connect(CHECK_TIMEOUT).await.err());
         }

@@ -16,7 +16,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::application::{Failure, KEEP_IDLE, Times};
 use super::label::{KEY, Label};
-use super::{Application, Gateway, STOP_POLL, door};
+use super::{Application, Gateway, STOP_POLL};
 use crate::meter::Outcome;
 use crate::settle::receiver::{self, Action, Answer, Caller, JobId, Offered, Request};
 use crate::settle::wire::{Enclosed, Question, Why, Word};
@@ -285,7 +285,7 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
         Some(message) => (Method::POST, message.body.clone()),
         None => (Method::DELETE, Bytes::new()),
     };
-    let (times, began) = (Times { permit, begin_by, late }, Deadline::now());
+    let times = Times { permit, begin_by, late };
     let mut reply = match application.ask(thread, method, headers, body, &times).await {
         Ok(reply) => reply,
         Err(Failure::Unseen(why)) => {
@@ -295,16 +295,6 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
     };
     let patience = (times.permit.answer_by.left() / 2).clamp(BODY_WAIT.0, BODY_WAIT.1);
     let answer = match meaning(reply.status, &reply.headers, has_ledger) {
-        Answer::Decided(state, _) if !has_ledger && door::may_give(reply.status) => {
-            let said = reply.read(patience).await;
-            let checking =
-                application.check_rejection(thread, reply, said.as_ref(), began, times.permit);
-            let answer = match Box::pin(checking).await {
-                Ok(()) => Answer::Decided(state, said.filter(|_| is_call).map(Arc::new)),
-                Err(why) => Answer::NotTaken(Why::NotTaken, why),
-            };
-            return gateway.answers.add(job, answer);
-        }
         Answer::Decided(state @ (State::Acknowledged | State::Rejected(_)), _) if is_call => {
             Answer::Decided(state, reply.read(patience).await.map(Arc::new))
         }
@@ -314,7 +304,10 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
         }
         answer => answer,
     };
-    application.door.note_passed();
+    let is_refusal = reply.status.is_client_error()
+        && !REJECTS.contains(&reply.status)
+        && !PUTS_OFF.contains(&reply.status);
+    application.note_refusal((is_refusal && !has_ledger).then_some(reply.status));
     drop(request);
     gateway.answers.add(job, answer);
     application.finish(thread, reply).await;
@@ -343,11 +336,22 @@ fn headers(request: &Request, has_ledger: bool, limit: Deadline) -> HeaderMap {
     values.into_iter().filter_map(|(name, text)| Some((name, value(text?)))).collect()
 }
 
+/// Only these speak of a request's content (RFC 9110, sections 15.5.10 and 15.5.21). Any other 4xx may be a proxy's.
+const REJECTS: [StatusCode; 2] = [StatusCode::CONFLICT, StatusCode::UNPROCESSABLE_ENTITY];
+/// These ask for the request again later.
+const PUTS_OFF: [StatusCode; 2] = [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS];
+/// These refuse the method or the connection, whatever the message.
+const REFUSES_ALL: [StatusCode; 4] = [
+    StatusCode::METHOD_NOT_ALLOWED,
+    StatusCode::PROXY_AUTHENTICATION_REQUIRED,
+    StatusCode::MISDIRECTED_REQUEST,
+    StatusCode::UPGRADE_REQUIRED,
+];
+
 /// A proxy may stand before a ledger and answer anything, so only the ledger's header is final there.
 fn meaning(status: StatusCode, headers: &HeaderMap, has_ledger: bool) -> Answer {
-    let is_not_taken =
-        matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS)
-            || status == StatusCode::SERVICE_UNAVAILABLE && headers.contains_key(RETRY_AFTER);
+    let is_not_taken = PUTS_OFF.contains(&status)
+        || status == StatusCode::SERVICE_UNAVAILABLE && headers.contains_key(RETRY_AFTER);
     let refusal = status.is_client_error().then_some(status.as_u16());
     let word = headers.get(OUTCOME).filter(|_| has_ledger).map(HeaderValue::as_bytes);
     let decided = |state| Answer::Decided(state, None);
@@ -364,10 +368,9 @@ fn meaning(status: StatusCode, headers: &HeaderMap, has_ledger: bool) -> Answer 
         }
         None if has_ledger => Answer::Unanswered(answered() + ", with no Tessa-Outcome"),
         None if status.is_success() => decided(State::Acknowledged),
-        None => match refusal {
-            Some(status) => decided(State::Rejected(status)),
-            None => Answer::Unanswered(answered()),
-        },
+        None if REJECTS.contains(&status) => decided(State::Rejected(status.as_u16())),
+        None if REFUSES_ALL.contains(&status) => Answer::NotTaken(Why::NotTaken, answered()),
+        None => Answer::Unanswered(answered()),
     }
 }
 
@@ -389,6 +392,9 @@ mod tests {
         for (status, header, by_log, by_ledger) in [
             (204, None, State::Acknowledged, State::Handed),
             (409, None, State::Rejected(409), State::Handed),
+            (400, None, State::Handed, State::Handed),
+            (403, None, State::Handed, State::Handed),
+            (405, None, State::Returned, State::Handed),
             (408, None, State::Returned, State::Returned),
             (429, None, State::Returned, State::Returned),
             (503, Some((RETRY_AFTER, "1")), State::Returned, State::Returned),

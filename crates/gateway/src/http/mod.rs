@@ -11,7 +11,6 @@ mod application;
 mod clients;
 mod connection;
 mod deliver;
-mod door;
 mod driver;
 mod gate;
 mod guard;

@@ -108,7 +108,7 @@ fn replies_are_as_described() {
     let (lab, described) = (Lab::up(SMALL), Described::strictly());
     let application = Application::with_replies("127.0.0.1:0", |request| {
         let (head, body) = match &request.body[..] {
-            b"bad" => ("400 X", vec![0xff]),
+            b"bad" => ("422 X", vec![0xff]),
             b"open" => ("500 X", Vec::new()),
             b"long" => ("200 X", vec![b'x'; 20_000]),
             _ => ("200 X\r\nContent-Type: text/plain", b"booked".to_vec()),
