@@ -51,6 +51,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Evidence on links, for the whole host](shared-evidence.md)
 - [Trust and policies, tried from the manual](testing-trust.md)
 - [Trials that fail as the lab does](trials.md)
+- [Machines in the seeded trials](machines-in-the-trials.md)
 - [Where the peak's worst delay goes, and keeping leases](keeping-leases.md)
 - [The work that follows a link state, and what is left of the peak's delay](link-news.md)
 - [The slowest messages across a cut](the-tail.md)

@@ -5,7 +5,8 @@
 //! | Word | Meaning |
 //! | --- | --- |
 //! | `workloads`, `troubles` | All that run on real routers; all that run on receipts alone. By default both |
-//! | A name from either list | Only those that are named |
+//! | `fleet` | All in which one of many machines is harmed |
+//! | A name from those lists | Only those that are named |
 //! | `older`, `stock` | The workloads' routers are those of release 0.3, or the reference's |
 //! | A number | The workloads' meshes are so many times as large |
 //! | `hashes` | Prints each run's hash and no figures, to compare two builds. Alone, it plays every kind |
@@ -16,12 +17,13 @@
 
 #![allow(clippy::print_stdout)]
 
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::fmt::Debug;
 use std::ops::Range;
 
 use tessa_endpoint::sim::{
-    Figure, Figures, Kind, Make, Setting, Trial, Trouble, Workload, on_all_cores, trial_of,
+    Figure, Figures, Fleet, Kind, Make, Setting, Trial, Trouble, Workload, on_all_cores, trial_of,
 };
 
 /// So many of a kind's broken promises are shown.
@@ -38,6 +40,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             "hashes" => shows_hashes = true,
             "mixed" => kinds.push(Kind::Mixed),
             "workloads" => workloads.extend(Workload::ALL),
+            "fleet" => workloads.extend(Fleet::ALL.map(Workload::Fleet)),
             "troubles" => troubles.extend(Trouble::ALL),
             "older" => setting.routers = Make::Older,
             "stock" => setting.routers = Make::Stock,
@@ -46,7 +49,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 .with_target(false)
                 .with_max_level(tracing::Level::TRACE)
                 .init(),
-            _ => match (named(&Workload::ALL, &word), named(&Trouble::ALL, &word)) {
+            _ => match (workload_named(&word), named(&Trouble::ALL, &word)) {
                 (Some(workload), _) => workloads.push(workload),
                 (_, Some(trouble)) => troubles.push(trouble),
                 _ => setting.size = word.parse().map_err(|_| format!("{word} means nothing"))?,
@@ -66,6 +69,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut broken = show_workloads(&workloads, setting, seeds.clone());
     broken += troubles.into_iter().map(|it| show_trouble(it, seeds.clone())).sum::<usize>();
     if broken > 0 { Err("a promise broke".into()) } else { Ok(()) }
+}
+
+fn workload_named(word: &str) -> Option<Workload> {
+    named(&Workload::ALL, word).or(named(&Fleet::ALL, word).map(Workload::Fleet))
 }
 
 fn named<T: Copy + Debug>(all: &[T], word: &str) -> Option<T> {
@@ -88,13 +95,14 @@ fn show_workloads(workloads: &[Workload], setting: Setting, seeds: Range<u64>) -
     println!(
         "The median and the worst of the seeds. The worst misses its target where a ! follows.\n"
     );
-    let row = |name: &str, cells: [String; Figure::ALL.len()]| {
-        println!("| {name} | {} |", cells.join(" | "))
+    let figures = BTreeSet::from_iter(runs.iter().flatten().flat_map(|it| it.values.keys()));
+    let row = |name: &str, cell: &dyn Fn(Figure) -> String| {
+        println!("| {name} | {} |", Vec::from_iter(figures.iter().map(|it| cell(**it))).join(" | "))
     };
-    row("Workload", Figure::ALL.map(|it| format!("{it:?}")));
-    row("---", Figure::ALL.map(|_| "---".into()));
+    row("Workload", &|it| format!("{it:?}"));
+    row("---", &|_| "---".into());
     for (workload, runs) in workloads.iter().zip(runs.chunks(seeds.clone().count())) {
-        row(&format!("{workload:?}"), Figure::ALL.map(|it| cell(it, *workload, runs)));
+        row(&format!("{workload:?}"), &|it| cell(it, *workload, runs));
     }
     if seeds.count() == 1 {
         runs.iter().flatten().for_each(|run| println!("\n{}", run.slowest));

@@ -10,6 +10,7 @@ mod crowd;
 mod directory;
 mod hash;
 mod host;
+mod machine;
 mod mixed;
 mod network;
 mod node;
@@ -19,6 +20,7 @@ mod play;
 mod processor;
 mod router;
 mod tangle;
+mod traffic;
 mod trial;
 mod workload;
 
@@ -36,18 +38,18 @@ use self::directory::Directory;
 pub use self::hash::Kind;
 use self::hash::RunHash;
 use self::host::Host;
+use self::machine::Machines;
 pub use self::mixed::mixed;
 use self::network::Network;
 pub use self::network::{Fault, Line, Link};
 pub use self::node::Pace;
 use self::node::{Node, NodeId, Nodes};
 pub use self::parallel::on_all_cores;
-use self::processor::Machine;
-use self::processor::Processor;
+use self::processor::{Cores, Processor};
 pub use self::router::Make;
 use self::router::Router;
 pub use self::trial::{Trial, Trouble, trial, trial_of};
-pub use self::workload::{Figure, Figures, Setting, Workload};
+pub use self::workload::{Class, Figure, Figures, Fleet, Setting, Workload};
 use crate::{
     Address, EndpointOptions, Engine, Outcome, RouteKey, Settled, SharedPath, Stats, Submission,
     Token,
@@ -82,6 +84,7 @@ pub struct World {
     /// Where real routers run.
     directory: Option<Directory>,
     nodes: Nodes,
+    machines: Machines,
     /// By node: its network, and what it runs.
     programs: Vec<(IsdAs, Program)>,
     /// The node at each address inside a network.
@@ -188,6 +191,7 @@ impl World {
             domains,
             directory: None,
             nodes: Nodes::default(),
+            machines: Machines::default(),
             programs: Vec::new(),
             addresses: BTreeMap::new(),
             link_states: BTreeSet::new(),
@@ -259,11 +263,12 @@ impl World {
         self.nodes.change(id, |node| node.stalled_until = until);
     }
 
-    /// Has `nodes` share a new machine.
-    fn add_machine(&mut self, machine: Machine, nodes: impl IntoIterator<Item = NodeId>) {
-        let processor = Some(self.nodes.processors.len());
-        self.nodes.processors.push(Processor::new(machine, self.now.mono));
-        nodes.into_iter().for_each(|id| self.nodes.change(id, |node| node.processor = processor));
+    /// Has `nodes` share a new processor, and returns its place. One that is in a round moves after it.
+    fn add_processor(&mut self, cores: Cores, nodes: impl IntoIterator<Item = NodeId>) -> usize {
+        let place = self.nodes.processors.len();
+        self.nodes.processors.push(Processor::new(cores, self.now.mono));
+        nodes.into_iter().for_each(|id| self.nodes.change(id, |node| node.processor = Some(place)));
+        place
     }
 
     /// Has the host of `network` play a round as soon as it can.

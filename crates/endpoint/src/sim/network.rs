@@ -8,6 +8,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_wire::{IfId, IsdAs, LinkTo, Packet, ScionPath, protocol};
 
+use super::traffic::Traffic;
 use crate::Prefix;
 
 /// What IPv4 and UDP add to a packet between real routers.
@@ -137,6 +138,8 @@ pub(super) struct Network {
     /// The networks that no path passes through.
     pub stubs: BTreeSet<IsdAs>,
     pub has_routers: bool,
+    /// All that has been put on its links.
+    pub carried: Traffic,
     travelling: BinaryHeap<Reverse<Travelling>>,
     count: u64,
     random: fastrand::Rng,
@@ -145,8 +148,8 @@ pub(super) struct Network {
 impl Network {
     pub fn new(links: Vec<Link>, seed: u64) -> Network {
         let random = fastrand::Rng::with_seed(seed);
-        let (stubs, has_routers, travelling, count) = Default::default();
-        Network { links, stubs, has_routers, travelling, count, random }
+        let (stubs, has_routers, carried, travelling, count) = Default::default();
+        Network { links, stubs, has_routers, carried, travelling, count, random }
     }
 
     /// A packet reaches network `at` at `when`.
@@ -184,6 +187,7 @@ impl Network {
             false => (Door::Path, packet.len() as u64),
         };
         link.packets += 1;
+        self.carried.add(prefix.map(|it| it.kind), size);
         link.sessions.extend(prefix.filter(|it| !it.kind.is_returning()).map(|it| it.session));
         let mut sent = now;
         if let Some((each, longest_queue)) = link.capacity {

@@ -64,9 +64,10 @@ pub(super) struct Node {
 enum State {
     #[default]
     Asleep,
-    Queued,
-    /// It holds a core, for a round of this cost.
-    Running(Duration),
+    /// It waits for a core of this processor, or has its own.
+    Queued(Option<usize>),
+    /// It holds a core of this processor, for a round of this cost.
+    Running(usize, Duration),
 }
 
 /// What a node finds when it wakes.
@@ -151,16 +152,19 @@ impl Nodes {
             if node.planned.take_if(|planned| *planned == at).is_none() {
                 continue;
             }
-            let processor = node.processor.map(|it| &mut self.processors[it]);
-            match (processor, std::mem::replace(&mut node.state, State::Queued)) {
+            match (
+                node.processor,
+                std::mem::replace(&mut node.state, State::Queued(node.processor)),
+            ) {
                 (None, _) => due.push(id),
-                (Some(processor), State::Running(cost)) => {
-                    processor.release(cost, now);
+                (_, State::Running(processor, cost)) => {
+                    self.processors[processor].release(cost, now);
                     node.state = State::Asleep;
                     self.plan(id);
                 }
                 (Some(processor), _) => {
-                    processor.enqueue(id, (!node.is_router).then_some(&mut node.had), now)
+                    let had = (!node.is_router).then_some(&mut node.had);
+                    self.processors[processor].enqueue(id, had, now)
                 }
             }
         }
@@ -197,7 +201,7 @@ impl Nodes {
         let chore = node.chores.min(SLICE);
         node.chores -= chore;
         node.due = if node.chores.is_zero() { due } else { now };
-        let Some(processor) = node.processor.map(|it| &mut self.processors[it]) else {
+        let State::Queued(Some(place)) = node.state else {
             node.paced_until = now + (pace.each_packet * read as u32 + chore).max(pace.wait);
             node.state = State::Asleep;
             if node.socket.is_empty() {
@@ -206,9 +210,11 @@ impl Nodes {
             self.plan(id);
             return now;
         };
-        let work = pace.each_packet * (read + made) as u32;
-        let scans = processor.machine.each_entry.mul_f64(scanned as f64);
-        let cost = processor.machine.each_round + work + scans + chore;
+        let (processor, work) =
+            (&mut self.processors[place], pace.each_packet * (read + made) as u32);
+        let scans = processor.cores.each_entry.mul_f64(scanned as f64);
+        let cost = processor.cores.each_round + work + scans + chore;
+        processor.used += cost;
         processor.packet_work += work;
         node.had += cost;
         let gathers = read + made > 0 && node.socket.is_empty();
@@ -216,7 +222,7 @@ impl Nodes {
         if gathers {
             node.gauge.rest(now + pace.wait);
         }
-        (node.state, node.planned) = (State::Running(cost), Some(now + cost));
+        (node.state, node.planned) = (State::Running(place, cost), Some(now + cost));
         self.agenda.push(Reverse((now + cost, id)));
         now + cost
     }
@@ -225,7 +231,7 @@ impl Nodes {
         let node = &self.all[id];
         self.processor_of(id).map_or(node.pace, |processor| Pace {
             wait: processor.wait,
-            each_packet: processor.machine.each_packet * if node.is_router { 1 } else { 2 },
+            each_packet: processor.cores.each_packet * if node.is_router { 1 } else { 2 },
         })
     }
 

@@ -28,6 +28,9 @@ impl World {
             while let Some((network, door, packet)) = self.network.next_arrival(self.now.mono) {
                 self.deliver(network, door, packet);
             }
+            while let Some((id, packet)) = self.machines.next_arrival(self.now.mono) {
+                self.nodes.deliver(id, packet);
+            }
             self.deliver_link_states();
             let mut due = self.nodes.take_due(self.now.mono);
             due.sort_by_key(|&id| self.programs[id].0);
@@ -36,19 +39,21 @@ impl World {
                 return;
             }
             let link_state = self.link_states.first().map_or(end, |it| it.0);
-            let next = self.nodes.deadline().min(self.network.deadline()).min(link_state).min(end);
+            let arrival = self.network.deadline().min(self.machines.deadline());
+            let next = self.nodes.deadline().min(arrival).min(link_state).min(end);
             self.now = self.now + (next - self.now.mono);
         }
     }
 
     fn deliver(&mut self, network: IsdAs, door: Door, bytes: Vec<u8>) -> Option<()> {
-        let (from, to) = match door {
-            Door::Path => (ROUTER, HOST),
-            Door::Inside(from, to) => (from, to),
+        let (sender, from, to) = match door {
+            Door::Path => ((network, ROUTER), ROUTER, HOST),
+            Door::Inside(from, to) => ((network, from), from, to),
             Door::Link(id) => {
                 let link = &self.network.links[usize::from(id) - 1];
                 let side = link.side_of(network)?;
-                (router::link_address(id, 1 - side), router::address(link.routers[side]))
+                let [near, far] = [side, 1 - side].map(|it| router::address(link.routers[it]));
+                ((link.ends[1 - side], far), router::link_address(id, 1 - side), near)
             }
         };
         let id = *self.addresses.get(&(network, to))?;
@@ -58,7 +63,11 @@ impl World {
             _ => 0,
         };
         let route = SocketPair { socket, remote: from };
-        self.nodes.deliver(id, Datagram { arrived: self.now.mono, route, bytes });
+        let mut packet = Datagram { arrived: self.now.mono, route, bytes };
+        if !self.machines.all.is_empty() {
+            packet = self.machines.carry([*self.addresses.get(&sender)?, id], packet)?;
+        }
+        self.nodes.deliver(id, packet);
         Some(())
     }
 

@@ -15,12 +15,12 @@ const IDLE: (f64, f64) = (0.36, 0.03);
 const LOOK_EVERY: Duration = Duration::from_millis(150);
 const SETTLES_IN: (Duration, Duration) = (Duration::from_millis(375), Duration::from_millis(700));
 
-/// A machine, on which processes wait for a core. Routers go first, and then whichever process has had
+/// The cores that processes wait for. Routers go first, and then whichever process has had
 /// least. So an overload queues in the busiest hosts, as it does in the lab.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Machine {
+pub(super) struct Cores {
     /// How many rounds run at a time.
-    pub cores: usize,
+    pub count: usize,
     /// What it costs to wake up, and to send nearly empty buffers.
     pub each_round: Duration,
     /// What a router spends on a packet that it reads. A host spends twice that, also on one that it sends.
@@ -32,10 +32,11 @@ pub(super) struct Machine {
 }
 
 pub(super) struct Processor {
-    pub machine: Machine,
+    pub cores: Cores,
     /// How long its nodes let packets gather at present.
     pub wait: Duration,
-    /// All that it has spent on packets.
+    /// All that it has spent, and what of that was on packets.
+    pub used: Duration,
     pub packet_work: Duration,
     running: usize,
     /// The processes that wait for a core, each with the time that it has had, and that of the last to
@@ -47,10 +48,10 @@ pub(super) struct Processor {
 }
 
 impl Processor {
-    pub fn new(machine: Machine, now: Mono) -> Processor {
-        let (packet_work, running, queue, floor) = Default::default();
-        let (wait, looked) = ((machine.waits[0] + machine.waits[1]) / 2, (now, Duration::ZERO));
-        Processor { machine, wait, packet_work, running, queue, floor, looked }
+    pub fn new(cores: Cores, now: Mono) -> Processor {
+        let (used, packet_work, running, queue, floor) = Default::default();
+        let (wait, looked) = ((cores.waits[0] + cores.waits[1]) / 2, (now, Duration::ZERO));
+        Processor { cores, wait, used, packet_work, running, queue, floor, looked }
     }
 
     /// Puts a node in line. One that is no router has `had` so much.
@@ -65,7 +66,7 @@ impl Processor {
     /// The next node to get a core, if one is free.
     pub fn dispatch(&mut self) -> Option<NodeId> {
         let (had, _, node) =
-            (self.running < self.machine.cores).then(|| self.queue.pop_first())??;
+            (self.running < self.cores.count).then(|| self.queue.pop_first())??;
         (self.running, self.floor) = (self.running + 1, self.floor.max(had));
         Some(node)
     }
@@ -74,12 +75,12 @@ impl Processor {
     pub fn release(&mut self, cost: Duration, now: Mono) {
         self.running -= 1;
         self.looked.1 += cost;
-        let (span, [usual, longest]) = (now - self.looked.0, self.machine.waits);
+        let (span, [usual, longest]) = (now - self.looked.0, self.cores.waits);
         if span < LOOK_EVERY || usual == longest {
             return;
         }
         let work = std::mem::replace(&mut self.looked, (now, Duration::ZERO)).1;
-        let idle = 1.0 - work.div_duration_f64(span) / self.machine.cores as f64;
+        let idle = 1.0 - work.div_duration_f64(span) / self.cores.count as f64;
         let crowding = ((IDLE.0 - idle) / (IDLE.0 - IDLE.1)).clamp(0.0, 1.0);
         let wanted = usual.mul_f64(longest.div_duration_f64(usual).powf(crowding));
         let constant = if idle < IDLE.1 { SETTLES_IN.0 } else { SETTLES_IN.1 };
@@ -89,6 +90,6 @@ impl Processor {
 
     /// How much of the wait is for lack of a free core.
     pub fn extra_wait(&self) -> Duration {
-        self.wait.saturating_sub(self.machine.waits[0])
+        self.wait.saturating_sub(self.cores.waits[0])
     }
 }

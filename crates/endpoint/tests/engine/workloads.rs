@@ -2,8 +2,9 @@
 //!
 //! One that should panic is a target that the sender still misses.
 
-use tessa_endpoint::sim::Figure::{self, Goodput, LeftMs, NormalMs, Refused, WorstMs};
-use tessa_endpoint::sim::{Setting, Workload};
+use tessa_endpoint::sim::Class::{Bystander, Crossing};
+use tessa_endpoint::sim::Figure::{self, *};
+use tessa_endpoint::sim::{Fleet, Setting, Workload};
 
 #[track_caller]
 fn assert_reaches_its_targets(workload: Workload) {
@@ -76,6 +77,38 @@ fn a_cut_at_the_peak_delays_no_message_by_300_ms() {
 #[should_panic(expected = "only the known misses")]
 fn two_spares_share_the_load_of_a_trunk() {
     assert_reaches_even(Workload::Spares, &[1], &[(WorstMs, 560.0)]);
+}
+
+#[test]
+fn a_cut_among_machines_with_busy_lines_adds_little_traffic() {
+    assert_reaches_its_targets(Workload::Fleet(Fleet::Sound));
+}
+
+/// SM-1.
+#[test]
+#[should_panic(expected = "only the known misses")]
+fn one_stall_of_one_host_harms_no_bystander() {
+    let bystanders = [
+        (WorstMsOf(Bystander), 5500.0),
+        (RefusedOf(Bystander), 50_000.0),
+        (UnknownOf(Bystander), 2000.0),
+    ];
+    let rest = [(ExtraBytes, 100.0), (NormalMs, 8500.0), (EndShare, 15.0)];
+    assert_reaches_even(Workload::Fleet(Fleet::OneStall), &[1], &[bystanders, rest].concat());
+}
+
+/// SM-2.
+#[test]
+#[should_panic(expected = "only the known misses")]
+fn a_machine_behind_a_slow_line_fills_it_and_harms_no_other_flow() {
+    let others = [(WorstMsOf(Crossing), 1300.0), (RefusedOf(Bystander), 100.0)];
+    let rest = [(ExtraBytes, 100.0), (NormalMs, 3000.0), (EndShare, 15.0)];
+    assert_reaches_even(Workload::Fleet(Fleet::SlowLine), &[1], &[&others[..], &rest].concat());
+}
+
+#[test]
+fn flows_leave_a_router_that_gets_a_third_of_its_processor_time() {
+    assert_reaches_its_targets(Workload::Fleet(Fleet::StarvedRouter));
 }
 
 /// FO-90.

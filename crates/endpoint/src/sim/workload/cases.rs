@@ -8,7 +8,7 @@ use tessa_wire::IfId;
 use super::Setting;
 use super::run::{Flow, Run, Sizes};
 use super::topology::Topology;
-use crate::sim::{Fault, HOST, Machine, Make, Program, World};
+use crate::sim::{Cores, Fault, HOST, Make, Program, World};
 
 /// The sizes of the full-size scenarios, and of those on lines.
 const PEAK_SIZES: Sizes = &[(256, 0.75), (1028, 0.15), (2425, 0.0995), (21_345, 0.0005)];
@@ -17,10 +17,10 @@ const LINE_SIZES: Sizes = &[(256, 0.3), (1028, 0.3), (2425, 0.4)];
 const ENDPOINTS: u16 = 10;
 const EACH_ENDPOINT: f64 = 20.0;
 /// The longest trunk of the full-size network, in milliseconds.
-const SPAN: f64 = 48.0;
+pub(super) const SPAN: f64 = 48.0;
 /// With these costs the peak has the median delay that it has in the lab, at about the same batching wait.
-const MACHINE: Machine = Machine {
-    cores: 6,
+const CORES: Cores = Cores {
+    count: 6,
     each_round: Duration::from_micros(330),
     each_packet: Duration::from_micros(14),
     each_entry: Duration::ZERO,
@@ -31,7 +31,7 @@ const MACHINE_CARRIES: f64 = 3.4;
 /// The link states of one cut then raise the mean delay by half for a second, as in the lab.
 const LINK_STATE_COST: Duration = Duration::from_millis(12);
 
-fn mesh(span: f64, setting: Setting, seed: u64) -> Run {
+pub(super) fn mesh(span: f64, setting: Setting, seed: u64) -> Run {
     let mut random = Rng::with_seed(seed);
     let topology = Topology::mesh(setting.size, span, &mut random);
     let total = topology.members.len() as f64 * f64::from(ENDPOINTS) * EACH_ENDPOINT;
@@ -43,8 +43,8 @@ fn mesh(span: f64, setting: Setting, seed: u64) -> Run {
 /// The mesh on one machine, once its batching has settled.
 fn peak(setting: Setting, seed: u64) -> Run {
     let mut run = mesh(SPAN, setting, seed);
-    let cores = MACHINE.cores * setting.size as usize;
-    run.share(Machine { cores, ..MACHINE }, LINK_STATE_COST);
+    let count = CORES.count * setting.size as usize;
+    run.share(Cores { count, ..CORES }, LINK_STATE_COST);
     run.warm_up(5.0);
     run
 }
@@ -139,9 +139,9 @@ pub(super) fn twice_capacity(setting: Setting, seed: u64) -> Run {
 pub(super) fn slow_routers(setting: Setting, seed: u64) -> Run {
     let mut run = mesh(SPAN, setting, seed);
     let (each_round, each_packet) = (Duration::ZERO, Duration::from_micros(1));
-    let waits = [MACHINE.waits[0]; 2];
-    let machine = Machine { cores: 1, each_round, each_packet, waits, ..MACHINE };
-    run.core_routers().into_iter().for_each(|id| run.world.add_machine(machine, [id]));
+    let waits = [CORES.waits[0]; 2];
+    let cores = Cores { count: 1, each_round, each_packet, waits, ..CORES };
+    run.core_routers().into_iter().for_each(|id| _ = run.world.add_processor(cores, [id]));
     run.load(2.0, 1.0);
     // Each gets a processor that the usual load half fills, or a quarter of the average if that is more.
     let processors = &mut run.world.nodes.processors;
@@ -149,7 +149,7 @@ pub(super) fn slow_routers(setting: Setting, seed: u64) -> Run {
         processors.iter().map(|it| it.packet_work).sum::<Duration>() / processors.len() as u32;
     for processor in processors {
         let work = processor.packet_work.max(mean / 4);
-        processor.machine.each_packet = each_packet.div_f64(work.as_secs_f64());
+        processor.cores.each_packet = each_packet.div_f64(work.as_secs_f64());
     }
     run.warm_up(2.0);
     run.overload_with_a_cut(6.0, 2.0 * run.rate());
@@ -256,8 +256,8 @@ pub(super) fn heavy_flow(setting: Setting, seed: u64) -> Run {
     topology.members.swap(1, far);
     let mut run = pair(topology, &[(80_000.0, &[(256, 0.9), (2425, 0.1)], false)], setting, seed);
     let (each_round, each_packet) = (Duration::from_micros(50), Duration::from_nanos(700));
-    let (each_entry, waits) = (Duration::from_nanos(2), [MACHINE.waits[0]; 2]);
-    run.share(Machine { cores: 4, each_round, each_packet, each_entry, waits }, Duration::ZERO);
+    let (each_entry, waits) = (Duration::from_nanos(2), [CORES.waits[0]; 2]);
+    run.share(Cores { count: 4, each_round, each_packet, each_entry, waits }, Duration::ZERO);
     run.warm_up(2.0);
     run.cut(run.busiest_trunks()[0]);
     run.load(4.0, 1.0);

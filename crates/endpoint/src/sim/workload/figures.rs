@@ -7,6 +7,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_wire::IfId;
 
+use super::classes::{Class, Harmed};
 use super::run::{Capacity, Run};
 use crate::Outcome;
 use crate::sim::Record;
@@ -46,30 +47,28 @@ pub enum Figure {
     NormalMs,
     /// From a repair to the last protected message whose copies shared a link.
     ApartMs,
+    /// The longest delay, the refusals and the unknown outcomes in one class, where a machine is harmed.
+    WorstMsOf(Class),
+    /// See [`Self::WorstMsOf`].
+    RefusedOf(Class),
+    /// See [`Self::WorstMsOf`].
+    UnknownOf(Class),
+    /// What the flows that end on that machine delivered during its harm, in percent of what they offered.
+    EndShare,
+    /// By how many percent the bytes on all links rose during the harm.
+    ExtraBytes,
+    /// The same for packets.
+    ExtraPackets,
 }
 
 impl Figure {
-    /// Every one.
-    pub const ALL: [Figure; 11] = {
-        use Figure::*;
-        [
-            WorstMs,
-            MedianMs,
-            Refused,
-            Unknown,
-            Goodput,
-            Repeats,
-            Probes,
-            FalseTimeouts,
-            LeftMs,
-            NormalMs,
-            ApartMs,
-        ]
-    };
-
     /// Whether `value` is worse than `other`.
     pub fn is_worse(self, value: f64, other: f64) -> bool {
-        if self == Figure::Goodput { value < other } else { value > other }
+        if matches!(self, Figure::Goodput | Figure::EndShare) {
+            value < other
+        } else {
+            value > other
+        }
     }
 }
 
@@ -78,7 +77,8 @@ impl Figure {
 pub struct Figures {
     /// Those that apply to it.
     pub values: BTreeMap<Figure, f64>,
-    /// When the slowest message was submitted, and when its packets left on which paths.
+    /// When the slowest message was submitted, and when its packets left on which paths. Where a machine is
+    /// harmed, also the traffic by cause.
     pub slowest: String,
 }
 
@@ -101,6 +101,15 @@ fn outcome(message: &Record) -> Option<&Outcome> {
     message.settled.as_ref().map(|it| &it.outcome)
 }
 
+/// The values of [`Figure::WorstMs`], [`Figure::Refused`] and [`Figure::Unknown`] for these `messages`.
+pub(super) fn outcomes(messages: &[&Record]) -> [Option<f64>; 3] {
+    let payments = || messages.iter().filter(|it| it.body.len() <= PAYMENT);
+    let refused = payments().filter(|it| matches!(outcome(it), Some(Outcome::NotSent(_))));
+    let unknown = messages.iter().filter(|it| matches!(outcome(it), Some(Outcome::Unknown(_))));
+    let worst = payments().filter_map(|it| it.delay()).max();
+    [worst.map(ms), Some(refused.count() as f64), Some(unknown.count() as f64)]
+}
+
 impl Run {
     /// Lets the last messages end, and checks that every outcome is true.
     pub(super) fn judge(mut self) -> Result<Figures, String> {
@@ -114,17 +123,16 @@ impl Run {
         let payments = || messages.iter().filter(|it| it.body.len() <= PAYMENT);
         let mut delays = Vec::from_iter(payments().filter_map(Record::delay));
         delays.sort_unstable();
-        let refused = payments().filter(|it| matches!(outcome(it), Some(Outcome::NotSent(_))));
-        let unknown = messages.iter().filter(|it| matches!(outcome(it), Some(Outcome::Unknown(_))));
+        let [worst, refused, unknown] = outcomes(&Vec::from_iter(messages));
         let repeats: usize = messages.iter().map(|it| it.repeats).sum();
         let first = messages.iter().map(|it| it.packets.len()).sum::<usize>() - repeats;
         let [false_timeouts, probes] = [0, 1].map(|it| (counters[it] - self.measured.1[it]) as f64);
         let left = self.faults.iter().map(|(link, during)| left(messages, *link, during)).max();
         let values = [
-            (Figure::WorstMs, delays.last().copied().map(ms)),
+            (Figure::WorstMs, worst),
             (Figure::MedianMs, delays.get(delays.len() / 2).copied().map(ms)),
-            (Figure::Refused, Some(refused.count() as f64)),
-            (Figure::Unknown, Some(unknown.count() as f64)),
+            (Figure::Refused, refused),
+            (Figure::Unknown, unknown),
             (Figure::Goodput, self.overload.as_ref().map(|it| goodput(messages, it))),
             (Figure::Repeats, Some(100.0 * repeats as f64 / first as f64)),
             (Figure::Probes, Some(100.0 * probes / first as f64)),
@@ -133,9 +141,14 @@ impl Run {
             (Figure::NormalMs, self.relieved.map(|at| ms(last_trouble(messages) - at))),
             (Figure::ApartMs, self.repaired.map(|at| ms(last_shared(messages) - at))),
         ];
-        let values = values.into_iter().filter_map(|(figure, it)| Some((figure, it?))).collect();
         let slowest = payments().max_by_key(|it| it.delay()).map(|it| self.story(it));
-        Ok(Figures { values, slowest: slowest.unwrap_or_default() })
+        let (mut values, mut slowest) = (Vec::from(values), slowest.unwrap_or_default());
+        if let Some(harmed @ Harmed { traffic: [calm, during], .. }) = &self.harmed {
+            values.extend(harmed.figures(&self.world.messages, self.measured.0));
+            slowest += &format!("\nA second before the harm:{calm}\nA second during it:{during}");
+        }
+        let values = values.into_iter().filter_map(|(figure, it)| Some((figure, it?))).collect();
+        Ok(Figures { values, slowest })
     }
 
     fn story(&self, message: &Record) -> String {

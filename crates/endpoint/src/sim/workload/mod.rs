@@ -3,11 +3,15 @@
 //! They judge only what users see, so that any two senders can be compared on them.
 
 mod cases;
+mod classes;
 mod figures;
+mod fleet;
 mod run;
 mod topology;
 
+pub use self::classes::Class;
 pub use self::figures::{Figure, Figures};
+pub use self::fleet::Fleet;
 use super::Make;
 
 /// What goes on in a run.
@@ -41,6 +45,8 @@ pub enum Workload {
     SpareReturns,
     /// One pair of endpoints sends 80,000 messages a second, and its trunk is cut.
     HeavyFlow,
+    /// The mesh on many machines, of which one is harmed.
+    Fleet(Fleet),
 }
 
 /// How a workload is run.
@@ -59,7 +65,7 @@ impl Default for Setting {
 }
 
 impl Workload {
-    /// Every one.
+    /// Every one but those of a [`Fleet`].
     pub const ALL: [Workload; 14] = [
         Self::PeakCut,
         Self::Continents,
@@ -80,6 +86,7 @@ impl Workload {
     /// Plays the run of `seed`. An error says which message's outcome was untrue.
     pub fn play(self, setting: Setting, seed: u64) -> Result<Figures, String> {
         let case = match self {
+            Self::Fleet(case) => return judge(case.play(setting, seed), seed),
             Self::PeakCut => cases::peak_cut,
             Self::Continents => cases::continents,
             Self::Stalls => cases::stalls,
@@ -95,7 +102,7 @@ impl Workload {
             Self::SpareReturns => cases::spare_returns,
             Self::HeavyFlow => cases::heavy_flow,
         };
-        case(setting, seed).judge().map_err(|untrue| format!("seed {seed}: {untrue}"))
+        judge(case(setting, seed), seed)
     }
 
     /// What it should reach behind our own routers: the targets of the scenarios that it stands for.
@@ -103,6 +110,7 @@ impl Workload {
         use Figure::*;
         let none_refused = |worst| vec![(WorstMs, worst), (Refused, 0.0)];
         let mut targets = match self {
+            Self::Fleet(case) => return case.targets(),
             Self::PeakCut => none_refused(300.0),
             Self::Spares | Self::HeavyFlow => none_refused(400.0),
             Self::Stampede => none_refused(600.0),
@@ -117,4 +125,8 @@ impl Workload {
         targets.extend([(Unknown, 0.0), (LeftMs, 1000.0)]);
         targets
     }
+}
+
+fn judge(run: run::Run, seed: u64) -> Result<Figures, String> {
+    run.judge().map_err(|untrue| format!("seed {seed}: {untrue}"))
 }

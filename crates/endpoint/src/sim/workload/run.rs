@@ -10,9 +10,10 @@ use tessa_clock::Mono;
 use tessa_wire::{IfId, IsdAs};
 
 use super::Setting;
+use super::classes::Harmed;
 use super::topology::Topology;
 use crate::sim::node::{Node, NodeId};
-use crate::sim::{Fault, HOST, Machine, Program, World};
+use crate::sim::{Cores, Fault, HOST, Program, World};
 use crate::{Address, EndpointOptions, Submission};
 
 /// Each endpoint sends to so many, as in the lab's scenarios.
@@ -58,6 +59,7 @@ pub(super) struct Run {
     /// When the load fell back, and when a link was repaired.
     pub relieved: Option<Mono>,
     pub repaired: Option<Mono>,
+    pub harmed: Option<Harmed>,
 }
 
 impl Run {
@@ -93,6 +95,7 @@ impl Run {
             overload,
             relieved,
             repaired,
+            harmed: None,
         }
     }
 
@@ -221,13 +224,13 @@ impl Run {
         self.world.addresses.iter().filter(|it| is_core(&it.0.0)).map(|it| *it.1).collect()
     }
 
-    /// Has all nodes share one machine, on which a host spends so much on a link state.
-    pub fn share(&mut self, machine: Machine, link_state_cost: Duration) {
-        self.world.add_machine(machine, self.nodes());
+    /// Has all nodes share one processor, on which a host spends so much on a link state.
+    pub fn share(&mut self, cores: Cores, link_state_cost: Duration) {
+        self.world.add_processor(cores, self.nodes());
         self.world.link_state_cost = link_state_cost;
     }
 
-    /// Starts a process on the first machine, which has so much work to do.
+    /// Starts a process on the first processor, which has so much work to do.
     pub fn add_work(&mut self, work: Duration) {
         let id = self.world.nodes.add(Node::new(false, self.world.now.mono));
         self.world.programs.push((IsdAs::default(), Program::Nothing));
