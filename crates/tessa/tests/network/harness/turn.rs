@@ -1,10 +1,7 @@
 //! How many labs run at once.
 
 use std::sync::{Condvar, Mutex};
-
-/// A lab takes about half a core, so the test runner's one test per core suits it. This bounds what all of
-/// them ask of the one disk.
-const AT_ONCE: usize = 4;
+use std::thread::available_parallelism;
 
 static RUNNING: Mutex<usize> = Mutex::new(0);
 static ENDED: Condvar = Condvar::new();
@@ -12,9 +9,16 @@ static ENDED: Condvar = Condvar::new();
 /// The right to run a lab, until it is dropped.
 pub struct Turn(());
 
+/// A loaded lab takes about half a core, and many have time limits, so each gets two cores. A small machine
+/// runs up to four, though the test runner starts no more tests than there are cores.
+fn at_once() -> usize {
+    available_parallelism().map_or(0, |cores| cores.get() / 2).max(4)
+}
+
 /// Waits until there is room for a lab. `Lab::up` and `play` take their turn themselves.
 pub fn turn() -> Turn {
-    *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running == AT_ONCE).unwrap() += 1;
+    let most = at_once();
+    *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= most).unwrap() += 1;
     Turn(())
 }
 
