@@ -9,6 +9,8 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 - [Every request names its log](naming-the-log.md)
 - [One default place for a log, and no guessing](one-place-for-a-log.md)
+- [CI in half the time](quick-ci.md)
+- [What a release keeps of earlier ones, and how CI shows it](upgrades.md)
 - [A revocation list is enforced, or its file is refused](revocation-lists.md)
 - [The last check of 0.4](the-last-check.md)
 - [The peak on many machines, with the new sender](the-peak-on-many-machines.md)

@@ -14,9 +14,9 @@ the kernel's account of children leaves out the processes that die with a namesp
 | --- | --- | --- | --- |
 | 516 system tests | 11,856 | 1,438 | 128 s |
 | 313 with a lab, in `tessa/tests/network` | About 3,300 | 934 | Those that start Java, which compiles the example each time |
-| The lab's own, mostly the control simulator | | 712 | Over 100 s, on one thread |
+| The lab's own, mostly the control simulator | | 712 | 246 s on one thread, while starved |
 | The endpoint's `engine` | | Not played to its end; some tests use all cores | |
-| The endpoint's `sessions` | 170 | 151 | 116 s, on one thread |
+| The endpoint's `sessions` | | 151 | 116 s, on one thread |
 | The gateway's own | | 66 | 21 s |
 | The other 29 binaries | 56, in turn | 80 | |
 
@@ -28,7 +28,7 @@ So a system test uses an eighth of a core, and 17 workers kept two of 32 cores b
 | --- | --- |
 | System tests, five to a core, beside four labs, the simulators and compilers | 1 of 518: `test_connections_past_the_limit_keep_no_host_out`, itself half a core |
 | The lab tests, one to a core, in that same crowd | 7 of 313 |
-| 131 of those, with the seven's modules but Java's, one to a core, beside work of idle priority only | 0 |
+| 131 of those, with six of the seven, one to a core, beside work of idle priority only | 0 |
 | One timed system test, 24 times, eight at once | All eight of one round, at the same moment, as a build ended beside them |
 
 We had expected the system tests to be the touchy ones, and it is the lab tests. The last row is why no build runs beside either.
@@ -42,7 +42,7 @@ The times on 32 cores are worked out from the tables.
 | Three system tests for two cores, 48 in all | From 700 s to about 260 | **Taken.** That is under a third of the crowding above. On 2 cores it also brings them from 99 minutes to 66 |
 | 64 or more | 60 s more at most, since the longest takes 128 s | Not worth a chance failure |
 | A lab for two cores, 16 in all | From over 500 s to about 150 | **Taken.** It is half as dense as `cargo test` has always been on 2 cores |
-| The three simulators side by side, as soon as the tests are built | They took 4 minutes or more in turn, mostly on one thread. Now they share 2 with the release builds | **Taken.** They read no clock |
+| The three simulators side by side, as soon as the tests are built | In turn, each waited for its longest test. Now they take the longest's time, partly beside the release builds | **Taken.** They read no clock |
 | All test binaries side by side | Under a minute more | No: each starts a thread for every core, and some have time limits |
 | nextest | The same minute | No: one more tool to install, and the limit on labs would have to hold across processes |
 | The simulators beside the system tests, at idle priority | Up to 2 minutes | Not needed yet. They would still share caches with timed tests |

@@ -107,7 +107,7 @@ Older entries name these tests by their bug's id. [One harness](../system-tests.
 | OP-15 | [health/test_doctor_names_a_silent_neighbour.py](../../tests/system/health/test_doctor_names_a_silent_neighbour.py) |
 | OP-16a | [reloads/test_replica_refuses_a_wrong_trust_file_whole.py](../../tests/system/reloads/test_replica_refuses_a_wrong_trust_file_whole.py) |
 | OP-16b | [reloads/test_wrong_isd_as_is_refused_by_all.py](../../tests/system/reloads/test_wrong_isd_as_is_refused_by_all.py) |
-| OP-18 | [upgrades/test_rolling_upgrade_from_0_1_loses_nothing.py](../../tests/system/upgrades/test_rolling_upgrade_from_0_1_loses_nothing.py) |
+| OP-18 | None, since [that upgrade is no longer supported](op-18-upgrade-from-0-1.md) |
 | OP-19 | [certificates/test_pki_commands_sync_what_they_write.py](../../tests/system/certificates/test_pki_commands_sync_what_they_write.py) |
 | OP-20 | [reloads/test_another_members_keys_are_refused.py](../../tests/system/reloads/test_another_members_keys_are_refused.py) |
 | OP-21 | [reloads/test_no_setting_is_ignored.py](../../tests/system/reloads/test_no_setting_is_ignored.py) |

@@ -48,7 +48,7 @@ pub(crate) struct Status {
     /// The fingerprint of the key that a replica uses, or of those that a router accepts.
     pub forwarding_keys: Vec<u32>,
     pub links_down: Vec<IfId>,
-    links_drained: Option<Vec<IfId>>,
+    links_drained: Vec<IfId>,
     links_answering_probes: Vec<IfId>,
     links_refusing_probes: Vec<IfId>,
     pub neighbours_links_down: BTreeMap<IsdAs, Vec<IfId>>,
@@ -184,9 +184,9 @@ impl Evidence {
         self.replicas().any(|status| status.links_down.contains(&id))
     }
 
-    /// Whether a replica runs with the interface drained. Those of earlier releases do not say.
+    /// Whether a replica runs with the interface drained, if any has answered.
     pub fn is_drained(&self, id: IfId) -> Option<bool> {
-        self.replicas().filter_map(|it| Some(it.links_drained.as_ref()?.contains(&id))).max()
+        self.replicas().map(|it| it.links_drained.contains(&id)).max()
     }
 
     /// Whether the link's router answers the replicas' probes with "interface down".

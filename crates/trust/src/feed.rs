@@ -12,6 +12,7 @@ use crate::{Material, Notice, TrustError, TrustStore};
 
 /// The first message on a connection to a replica.
 pub fn subscribe(store: &TrustStore) -> TrustMessage {
+    // A replica of release 0.4 ends the turns of a rollover for a host that leaves the mark out.
     let held = store.since(0).flat_map(|(id, _)| id.0).chain([Notice::MARK]).collect();
     TrustMessage { kind: Some(Kind::Subscribe(held)) }
 }

@@ -18,7 +18,7 @@ use tessa_wire::IsdAs;
 use crate::names::{Entry, Table};
 use crate::{Material, MaterialId, Signer, TrustStore};
 
-/// The first byte of both. It is none that hosts use among themselves, or replicas, so release 0.3 skips it.
+/// The first byte of both. It is none that hosts use among themselves, or replicas.
 const MARK: u8 = 0x2e;
 const PROOF: &[u8] = b"tessa news 1";
 /// How far a proof's date may be from the replica's time: the clocks' skew, and a slow way.

@@ -66,13 +66,10 @@ impl Siblings {
         if lists(|it| &it.down) { Some(false) } else { lists(|it| &it.up).then_some(true) }
     }
 
-    /// Whether a majority misses the link's router, given that this replica does. A sibling of an
-    /// earlier release cannot say, and is taken to.
+    /// Whether a majority misses the link's router, given that this replica does.
     pub fn miss_too(&self, cx: &Cx, id: IfId) -> bool {
-        let misses = |word: &&Heartbeat| {
-            word.hearing.as_ref().is_none_or(|hearing| hearing.unheard.contains(&id.into()))
-        };
-        is_majority_with(self.words(cx.now.mono).filter(misses).count(), cx)
+        let missing = self.hearings(cx.now.mono).filter(|it| it.unheard.contains(&id.into()));
+        is_majority_with(missing.count(), cx)
     }
 
     /// From when this replica, which hears of so many links, should leave speaking to a sibling that

@@ -34,7 +34,7 @@ impl Recall {
         }
     }
 
-    /// A core of release 0.3 takes the request for a comparison, and has no more to say.
+    /// A core that is busy or refuses is not asked again.
     pub fn on_answer(&mut self, cx: &mut Cx, core: IsdAs, answer: Registered) {
         let was_owing = self.owing.as_mut().and_then(|owing| owing.remove(&core)).is_some();
         let Some(Outcome::Recalled(recalled)) = answer.outcome.filter(|_| was_owing) else {

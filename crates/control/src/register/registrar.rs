@@ -27,10 +27,6 @@ const MAX_WAITING: usize = 4;
 /// When to come back if the store or a chain is not there yet.
 const SOON_MS: u32 = 100;
 
-/// When a registrant of release 0.3 is to send again what a replica without a majority has taken.
-/// It sends all of it each time, and is deaf to changes until then.
-const RESEND_MS: u32 = 2_000;
-
 /// The most bytes of withdrawals in one answer: a quarter of a frame.
 const RECALLED_BYTES: usize = 1 << 20;
 
@@ -95,7 +91,7 @@ impl Registrar {
             Ok(None) => Outcome::Recalled(recalled(cx, from.isd_as)),
             Ok(Some(_)) if !cx.can_save() => {
                 self.unsaved += segments;
-                unsaved(cx, from.isd_as, &request)
+                Outcome::Unsaved(holdings(cx, from.isd_as))
             }
             Ok(Some(ticket)) => {
                 let Register { id, digest, .. } = request;
@@ -215,18 +211,6 @@ impl Registrar {
 fn holdings(cx: &Cx, member: IsdAs) -> Holdings {
     let held = cx.store.ending_at(Shelf::Down, member);
     Holdings { segments: held.map(|it| Held::of(it).encode(it.id())).collect() }
-}
-
-/// The answer of a replica that serves what it was sent, and has no majority to save it with.
-fn unsaved(cx: &Cx, member: IsdAs, request: &Register) -> Outcome {
-    if request.takes_unsaved {
-        Outcome::Unsaved(holdings(cx, member))
-    } else if request.segments.is_empty() && request.withdrawals.is_empty() {
-        // Release 0.3 sends no segment until it has been told what is saved: nothing, by nobody.
-        Outcome::Saved(Saved { holdings: Some(Holdings::default()), ..Saved::default() })
-    } else {
-        Outcome::BusyMs(RESEND_MS)
-    }
 }
 
 fn recalled(cx: &Cx, member: IsdAs) -> Recalled {

@@ -3,7 +3,6 @@
 //! Its folder and disk may be from a backup. So it certifies no other member until one of them has been heard,
 //! and none could be told of a certificate before that.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -34,22 +33,14 @@ pub struct Contact {
     /// Whether this replica has heard another member, and whether a sibling says that it has.
     has_heard: bool,
     sibling_has_heard: bool,
-    /// The connected siblings that say neither yes nor no, as those of an earlier release do.
-    mute: BTreeSet<Peer>,
     cut_off_since: Option<Mono>,
     deaf_until: Mono,
 }
 
 impl Contact {
     pub fn new(now: Mono) -> Contact {
-        let (mute, deaf_until) = (BTreeSet::new(), now + NEWS_WITHIN);
-        Contact {
-            has_heard: false,
-            sibling_has_heard: false,
-            mute,
-            cut_off_since: None,
-            deaf_until,
-        }
+        let deaf_until = now + NEWS_WITHIN;
+        Contact { has_heard: false, sibling_has_heard: false, cut_off_since: None, deaf_until }
     }
 
     /// A standby calls no neighbour, so its siblings tell it.
@@ -60,19 +51,13 @@ impl Contact {
         }
     }
 
-    pub fn on_opened(&mut self, cx: &mut Cx, peer: Peer) {
+    pub fn on_opened(&self, cx: &mut Cx, peer: Peer) {
         if matches!(peer, Peer::Sibling(_)) {
-            self.mute.insert(peer);
             send(cx, peer, Kind::HasHeard(self.has_heard));
         }
     }
 
-    pub fn on_gone(&mut self, peer: Peer) {
-        self.mute.remove(&peer);
-    }
-
-    pub fn on_siblings_word(&mut self, sibling: Peer, has_heard: bool) {
-        self.mute.remove(&sibling);
+    pub fn on_siblings_word(&mut self, has_heard: bool) {
         self.sibling_has_heard |= has_heard;
     }
 
@@ -95,14 +80,8 @@ impl Contact {
         }
     }
 
-    /// Beside a speaker that may be of an earlier release, a standby goes by the chains in its store.
     fn has_news(&self, cx: &Cx) -> bool {
-        let is_other = |member| member != cx.me && !cx.trust.chains(member).is_empty();
-        let is_left_untold = !cx.watches_links && !self.mute.is_empty();
-        self.has_heard
-            || self.sibling_has_heard
-            || cx.member.topology.interfaces().next().is_none()
-            || is_left_untold && cx.trust.members(cx.me.isd()).any(is_other)
+        self.has_heard || self.sibling_has_heard || cx.member.topology.interfaces().next().is_none()
     }
 
     pub fn report(&self, now: Mono, snapshot: &mut Snapshot) {

@@ -160,7 +160,7 @@ impl Flood {
                 if link_to != LinkTo::Peer {
                     self.offer_all(cx, peer, None);
                 }
-                // An earlier release may have spread copies that lack the address, under the same ids.
+                // Others may have stored copies that lack the address, under the same ids.
                 let own = cx.trust.revoked_hosts(cx.me).iter().filter(|it| it.address.is_some());
                 let batches = Material::pack(cx.trust.select(own.map(|it| it.id())));
                 send_batches(cx, peer, &batches);
@@ -188,7 +188,6 @@ impl Flood {
     }
 
     pub fn on_gone(&mut self, cx: &mut Cx, peer: Peer) {
-        self.turns.hasty_hosts.remove(&peer);
         if self.neighbours.remove(&peer).is_some() {
             self.asked.retain(|_, asked| asked.peer != peer);
             self.ask_around(cx);
@@ -370,7 +369,6 @@ impl Flood {
 
     pub fn poll(&mut self, cx: &mut Cx, gathering: Option<Isd>) -> Mono {
         let now = cx.now.mono;
-        self.heed_hosts(cx);
         if self.offers_due(cx, gathering) <= now {
             self.next_offer = now + OFFER_GAP;
             match gathering {

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessa_clock::Mono;
 use tessa_proto::tessa::trust::Batch;
 use tessa_rpc::Peer;
 use tessa_trust::{Material, MaterialId, TrustStore};
@@ -22,10 +21,6 @@ const NOTICE: Duration = Duration::from_millis(1_500);
 /// An answer carries so many batches at most, about 1,000 chains. The flood brings the rest.
 const MAX_BATCHES: usize = 16;
 
-/// A connection loses nothing, but release 0.3 drops an answer that it has ceased to wait for, with
-/// its news. So that is repeated before the reports that it came with would have lapsed.
-const REPEAT_AFTER: Duration = Duration::from_secs(3);
-
 /// By domain, the serial number of the newest TRC.
 pub(crate) type Serials = BTreeMap<u32, u64>;
 
@@ -35,12 +30,12 @@ pub(crate) fn serials(trust: &TrustStore) -> Serials {
     newest.map(|trc| (trc.id().isd.into(), trc.id().serial)).collect()
 }
 
-/// The news that has lately been sent on each connection, and when.
+/// The news that was last sent on each connection, which loses nothing.
 ///
 /// A late asker asks four times a second until it has read the first answer. With a domain's chains in
 /// each, it would fall further behind the later it is.
 #[derive(Default)]
-pub(crate) struct Told(BTreeMap<Peer, (Vec<Missed>, Mono)>);
+pub(crate) struct Told(BTreeMap<Peer, Vec<Missed>>);
 
 /// A domain, the first TRC that the asker lacks, and how many we hold.
 type Missed = (Isd, MaterialId, usize);
@@ -56,12 +51,11 @@ impl Told {
                 .then(|| (isd, next.material_id(), trcs.len()))
         };
         let missed = Vec::from_iter(cx.trust.domains().filter_map(overdue));
-        self.0.retain(|_, (_, at)| cx.now.mono < *at + REPEAT_AFTER);
-        if missed.is_empty() || self.0.get(&asker).is_some_and(|(told, _)| *told == missed) {
+        if missed.is_empty() || self.0.get(&asker) == Some(&missed) {
             return Vec::new();
         }
         let batches = since(cx, &missed);
-        self.0.insert(asker, (missed, cx.now.mono));
+        self.0.insert(asker, missed);
         batches
     }
 

@@ -214,7 +214,7 @@ impl Trust {
             return self.flood.hurry(cx);
         }
         if let (&Some(Kind::HasHeard(yes)), Peer::Sibling(_)) = (&message.kind, from.peer) {
-            return self.contact.on_siblings_word(from.peer, yes);
+            return self.contact.on_siblings_word(yes);
         }
         let from_host = matches!(from.peer, Peer::Host(_));
         // Anybody can claim to be a member, so only a link or our own call stands in for a proof.
@@ -263,7 +263,6 @@ impl Trust {
     fn subscribe(&mut self, cx: &mut Cx, host: Peer, held: &[u8]) {
         self.pass_on(cx);
         self.confirm(cx);
-        self.flood.on_host(host, held);
         self.hosts.subscribe(cx, host, held, &mut self.flood);
     }
 
@@ -454,7 +453,6 @@ impl Module for Trust {
             }
             Event::Gone(peer) => {
                 self.deposits.on_gone(peer);
-                self.contact.on_gone(peer);
                 self.hosts.on_gone(peer);
                 self.waiting.remove(&peer);
                 self.flood.on_gone(cx, peer);

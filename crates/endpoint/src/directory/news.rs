@@ -83,7 +83,7 @@ pub enum NoPaths {
     /// The policy allows none of the paths that the servers have. A way may lead through this member,
     /// whose list of links has not come.
     #[error(
-        "no allowed path is known; one may lead through {0}, which is not on the map: is it on release 0.3, or are its replicas down? Of the known paths, {1}"
+        "no allowed path is known; one may lead through {0}, which is not on the map: are its replicas down? Of the known paths, {1}"
     )]
     Unlisted(IsdAs, Rejection),
     /// The same, but the map shows a way, and the members on it have yet to sign it. They never do if

@@ -181,8 +181,8 @@ impl Policies {
         self.stated().touch(peer, Instant::now());
     }
 
-    /// The end at `peer` runs a release that states no policy. So what an earlier one there stated is void.
-    pub fn unbind(&self, peer: Address) {
+    /// The end at `peer` takes no calls, and so states no policy. So what an earlier one there stated is void.
+    fn unbind(&self, peer: Address) {
         if self.stated().forget(peer, Instant::now()) {
             self.bind(peer, None);
         }

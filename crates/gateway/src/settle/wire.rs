@@ -11,7 +11,7 @@ use super::stored::{
     address, arbiter, array, networks, option, put_address, put_arbiter, put_networks, put_option,
     put_state, put_text, state, text, wall,
 };
-use super::{Arbiter, EVERY_TRY, Fingerprint, State};
+use super::{Arbiter, Fingerprint, State};
 
 const VERSION: u8 = 2;
 /// The longest key or type.
@@ -150,10 +150,8 @@ impl Question {
             let key = text(bytes).filter(|key| is_header_value(key))?.to_owned();
             Some(About { arbiter, opened, deadline, until: deadline, key, name: None })
         };
-        // An earlier release does not say whether rounds will follow.
-        let with_until = |about: About, bytes: &mut &[u8]| About {
-            until: wall(bytes).unwrap_or(EVERY_TRY).max(about.deadline),
-            ..about
+        let with_until = |about: About, bytes: &mut &[u8]| {
+            Some(About { until: wall(bytes)?.max(about.deadline), ..about })
         };
         let name = |bytes: &mut &[u8]| text(bytes)?.parse::<Name>().ok();
         match array(bytes)? {
@@ -161,7 +159,7 @@ impl Question {
             [VERSION, 1] => {
                 let about = about(bytes)?;
                 let kind = text(bytes).filter(|it| it.is_empty() || is_header_value(it))?.into();
-                let (is_bulk, about) = (bytes.try_get_u8().ok()? != 0, with_until(about, bytes));
+                let (is_bulk, about) = (bytes.try_get_u8().ok()? != 0, with_until(about, bytes)?);
                 let (name, listed_as) = match later(bytes, |it| name(it).zip(address(it)))? {
                     Some((name, instance)) => (Some(name), Some(instance)),
                     None => (later(bytes, name)?, None),
@@ -170,7 +168,7 @@ impl Question {
             }
             [VERSION, 2] => {
                 let (about, fingerprint) = (about(bytes)?, option(bytes, array)?);
-                let (about, name) = (with_until(about, bytes), later(bytes, name)?);
+                let (about, name) = (with_until(about, bytes)?, later(bytes, name)?);
                 Some(Question::Void { about: About { name, ..about }, fingerprint })
             }
             _ => None,
@@ -295,8 +293,8 @@ mod tests {
             assert_eq!(question.to_bytes(), bytes(&text));
             assert_eq!(Question::parse(&bytes(&format!("{text}ff"))), Some(question));
         }
+        assert_eq!(Question::parse(&bytes(&offered)), None);
         for (question, earlier_form) in [
-            (offer(About { until: EVERY_TRY, ..about("k") }, None), offered.clone()),
             (offer(about("k"), None), format!("{offered} {until}")),
             (offer(about("k"), None), format!("{offered} {until} 00")),
             (void(about("k"), None), format!("0202{about_k}00 {until}")),

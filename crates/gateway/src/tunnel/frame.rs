@@ -26,7 +26,7 @@ pub(super) struct Frame {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
     /// Asks the serving side to connect to its target. It is a call with the marks of the two ends'
-    /// policies, the sender's first. Release 0.3 sends and takes it as a plain message, without them.
+    /// policies, the sender's first.
     Open = 0,
     Data = 1,
     /// No more data comes in this direction.
@@ -39,7 +39,7 @@ pub(super) enum Kind {
     Credit = 5,
     /// All data and the end have been written to the socket.
     Done = 6,
-    /// An end's statement of its policy, which belongs to no connection. It is a call, so release 0.3 never gets one.
+    /// An end's statement of its policy, which belongs to no connection. It is a call.
     Policy = 7,
 }
 

@@ -37,8 +37,6 @@ use crate::{ACCEPT_PAUSE, Station};
 pub struct Tunnel {
     station: Station,
     policies: Policies,
-    /// Whether an end with a policy deals with far ends that cannot obey it.
-    allows_unbound: bool,
     counts: Counts,
 }
 
@@ -87,30 +85,18 @@ impl Listener {
 
 impl Tunnel {
     /// A tunnel's end on `host`. The `allow` list of `options` says who may use it.
-    ///
-    /// A far end on release 0.3 cannot obey this end's policy. If that forbids anything, such an end
-    /// is refused, unless this one `allows_unbound`.
-    pub async fn open(
-        host: Host,
-        options: EndpointOptions,
-        allows_unbound: bool,
-    ) -> Result<Arc<Tunnel>, OpenError> {
+    pub async fn open(host: Host, options: EndpointOptions) -> Result<Arc<Tunnel>, OpenError> {
         let answering = EndpointOptions { answers_calls: true, ..options.clone() };
         let station = Station::open(host.clone(), answering).await?;
         let bound = Arc::clone(&station.endpoint);
         let policies = Policies::open(&host, bound, &options, frame::POLICY_TAG).await?;
-        Ok(Arc::new(Tunnel { station, policies, allows_unbound, counts: Counts::default() }))
+        Ok(Arc::new(Tunnel { station, policies, counts: Counts::default() }))
     }
 
     /// Takes a policy that has been read again, and tells the far ends. If that failed, the old one
     /// stays, with an alarm.
     pub fn reload(&self, policy: Result<Policy, String>) {
         self.station.reload(policy, |policy| self.policies.replace(&policy));
-    }
-
-    /// Whether what a far end sends must obey this end's policy.
-    fn must_bind(&self) -> bool {
-        !self.allows_unbound && self.policies.restricts()
     }
 
     /// Its place in the network.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_endpoint::policies::{Mark, TELLING};
-use tessa_endpoint::{Address, NotSent, Reply, SendError};
+use tessa_endpoint::{Address, SendError};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -78,17 +78,9 @@ impl Peer {
 
     /// Asks it once to open a connection. Returns whether it has, or else holds other policies.
     pub async fn open(&self, number: u64, timeout: Duration) -> Result<bool, SendError> {
-        let (policies, plain) = (&self.tunnel.policies, Frame::signal(Kind::Open, number));
-        let Some(marks) = policies.marks(self.address) else { return Ok(false) };
-        let frame = Frame { data: Mark::to_bytes(marks), ..plain.clone() }.to_bytes();
-        let result = match self.tunnel.call(self.address, frame, timeout).await {
-            Err(SendError::NotSent(NotSent::NoCalls)) if !self.tunnel.must_bind() => {
-                policies.unbind(self.address);
-                let sent = self.tunnel.send(self.address, plain.to_bytes(), timeout).await;
-                sent.map(|()| Reply::default())
-            }
-            result => result,
-        };
+        let Some(marks) = self.tunnel.policies.marks(self.address) else { return Ok(false) };
+        let frame = Frame { data: Mark::to_bytes(marks), ..Frame::signal(Kind::Open, number) };
+        let result = self.tunnel.call(self.address, frame.to_bytes(), timeout).await;
         if result.as_deref() == Ok(OTHER_POLICIES) {
             self.state().failure = Some("the two ends have not taken each other's policies".into());
             return Ok(false);

@@ -40,11 +40,6 @@ pub(super) enum Broken {
     Overrun,
     #[error("the tunnel is full, and this member held the most connections")]
     Displaced,
-    #[error(
-        "the far end runs release 0.3, so what it sends would not obey this end's policy; upgrade it, \
-         or accept that with --allow-unbound"
-    )]
-    Unbound,
     #[error("the far end cannot be told of the new policy, and goes on sending under the old one")]
     Untold,
     #[error("the tunnel is stopping")]
@@ -196,13 +191,13 @@ impl Stream {
                     sleep(pause).await;
                     peer.introduce().await;
                 }
-                Err(SendError::NotSent(NotSent::NoCalls)) => return Err(Broken::Unbound),
                 Err(SendError::Unknown(_)) => {
                     sleep(RETRY_PAUSE).await;
                     return Ok(Opening::InDoubt);
                 }
                 Err(SendError::NotSent(
                     why @ (NotSent::Unverified(_)
+                    | NotSent::NoCalls
                     | NotSent::Declined(NotAllowed | Untrusted | OtherVersion(_))),
                 )) => return Err(Broken::Refused(why)),
                 Err(SendError::NotSent(why)) => {

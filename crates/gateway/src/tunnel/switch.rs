@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit};
 use tessa_endpoint::policies::{Mark, Statement};
-use tessa_endpoint::{Address, HostError, IsdAs, Pending, Reply};
+use tessa_endpoint::{Address, HostError, IsdAs, NotSent, Pending, Reply};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -103,7 +103,8 @@ impl Switch {
         let answer =
             Frame::parse(pending.message.body.clone()).and_then(|frame| match frame.kind {
                 Kind::Policy => self.hear(peer, frame).map(Some),
-                Kind::Open => Ok(self.open(peer, frame, pending.is_call())),
+                Kind::Open if !pending.is_call() => Err(BadFrame::Malformed),
+                Kind::Open => Ok(self.open(peer, frame)),
                 _ => Ok(self.take((peer, frame.stream), frame).then(Reply::default)),
             });
         match answer.inspect_err(|error| tracing::warn!(%peer, %error, "a peer is not understood"))
@@ -126,17 +127,12 @@ impl Switch {
         Ok(Reply::default())
     }
 
-    /// Takes a request to open, if both ends hold the same policies. One that is no call is from release 0.3.
-    fn open(&mut self, peer: Address, frame: Frame, is_call: bool) -> Option<Reply> {
+    /// Takes a request to open, if both ends hold the same policies.
+    fn open(&mut self, peer: Address, frame: Frame) -> Option<Reply> {
         let (policies, name) = (&self.tunnel.policies, (peer, frame.stream));
         let marks = policies.marks(peer).map(|[own, theirs]| Mark::to_bytes([theirs, own]));
-        if is_call && marks.as_ref() != Some(&frame.data) {
+        if marks.as_ref() != Some(&frame.data) {
             return Reply::new(OTHER_POLICIES).ok();
-        } else if !is_call && self.tunnel.must_bind() {
-            tracing::warn!(%peer, error = %Broken::Unbound, "a connection was refused");
-            return None;
-        } else if !is_call {
-            policies.unbind(peer);
         }
         self.take(name, frame).then(Reply::default)
     }
@@ -155,10 +151,8 @@ impl Switch {
             Told::Failed(peer, false) if self.is_connected(peer) => self.tellers.tell(peer),
             // Its next frame is then declined, which is the only word that can still reach it.
             Told::Untold(peer) => self.cut_all(peer, || Broken::Untold),
-            Told::CannotObey(peer) if self.tunnel.must_bind() => {
-                self.cut_all(peer, || Broken::Unbound)
-            }
-            Told::Failed(..) | Told::CannotObey(_) => {}
+            Told::NoTunnel(peer) => self.cut_all(peer, || Broken::Refused(NotSent::NoCalls)),
+            Told::Failed(..) => {}
         }
     }
 

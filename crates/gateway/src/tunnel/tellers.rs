@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::Tunnel;
 use super::stream::RETRY_PAUSE;
 
-const CANNOT_OBEY: SendError = SendError::NotSent(NotSent::NoCalls);
+const NO_CALLS: SendError = SendError::NotSent(NotSent::NoCalls);
 
 /// Only an end that has a connection, or whose own statement was taken, is told. That bounds the tries.
 pub(super) struct Tellers {
@@ -32,8 +32,8 @@ pub(super) enum Told {
     Failed(Address, bool),
     /// That end could not be told of a reload, and goes on sending under the old policy.
     Untold(Address),
-    /// That end runs release 0.3.
-    CannotObey(Address),
+    /// A program that takes no calls has that address now.
+    NoTunnel(Address),
 }
 
 impl Tellers {
@@ -73,7 +73,7 @@ impl Tellers {
         let tunnel = Arc::clone(&self.tunnel);
         let task = self.tries.spawn(async move {
             let told = tunnel.policies.tell(peer, false).await;
-            if told.as_ref().is_err_and(|error| *error != CANNOT_OBEY) {
+            if told.as_ref().is_err_and(|error| *error != NO_CALLS) {
                 sleep(RETRY_PAUSE).await;
             }
             (peer, told)
@@ -97,7 +97,7 @@ impl Tellers {
                     }
                     match (told, self.behind.remove(&peer)) {
                         (Ok(()), _) => {}
-                        (Err(CANNOT_OBEY), _) => return Told::CannotObey(peer),
+                        (Err(NO_CALLS), _) => return Told::NoTunnel(peer),
                         (Err(_), Some(true)) => return Told::Untold(peer),
                         (Err(_), was_behind) => return Told::Failed(peer, was_behind.is_some()),
                     }

@@ -28,7 +28,7 @@ pub enum Fault {
     KeepToOwn(NodeId),
     /// It takes in no link state, and so serves and reports as if nobody had one.
     HideLinkStates(NodeId),
-    /// It skips all messages of the map, as release 0.3 does.
+    /// It skips all messages of the map.
     SkipMap(NodeId),
     /// Every write fails.
     FullDisk(NodeId),

@@ -15,9 +15,6 @@ use super::service::{ServiceArgs, Signals};
 pub struct Args {
     #[command(subcommand)]
     side: Side,
-    /// Deal with far ends on release 0.3 too, although what they send does not obey --policy.
-    #[arg(long, global = true)]
-    allow_unbound: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -56,7 +53,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Side::Connect { address, .. } => vec![address.isd_as],
         };
         let (host, options) = common.host(allow)?;
-        let tunnel = Tunnel::open(host, options, args.allow_unbound).await?;
+        let tunnel = Tunnel::open(host, options).await?;
         let snapshot = |it: Arc<Tunnel>| async move { it.snapshot().await };
         let (reloaded, read_policy) = (Arc::clone(&tunnel), common.policy_reader());
         let stop = signals.until_stop(move || reloaded.reload(read_policy()));

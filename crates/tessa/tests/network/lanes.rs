@@ -299,11 +299,11 @@ async fn a_side_thread_hears_its_first_routers_notice() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_peer_on_release_0_3_follows_to_another_thread() {
-    let Some(release) = folder_from("TESSA_RELEASE_0_3") else { return };
+async fn a_peer_on_the_last_release_follows_to_another_thread() {
+    let Some(release) = folder_from("TESSA_LAST_RELEASE") else { return };
     let (lab, books) = (Lab::up(SMALL), Books::default());
     let old = |args: &[&str]| {
-        Command::new(release.join("tessa")).args(args).arg("--net").arg(lab.net(ALICE)).background()
+        Command::new(&release).args(args).arg("--net").arg(lab.net(ALICE)).background()
     };
     let payer = crate::harness::http::Gateway::of(old(&["gateway", "--listen", "127.0.0.1:0"]));
     let mut payee = old(&["recv"]);

@@ -18,7 +18,7 @@ use crate::grant::{Grant, write_ip};
 use crate::heritage::Heritage;
 use crate::{FormatError, PrivateKey, PublicKey, Signer, TrcId, TrustStore, signed};
 
-/// So many signatures by P-256 keys fit beside the first in the 512 bytes that release 0.3 relays.
+/// So many signatures by P-256 keys fit beside the first in the 512 bytes that a decision may have.
 pub(crate) const MAX_ENCLOSED: usize = 3;
 
 /// The first bytes of a key's identifier. It spares a signature check with every other key.

@@ -59,7 +59,7 @@ pub enum Unresolved {
     KeyEnded(IsdAs, Box<TrustError>),
     /// The host has no fresh word that the BIC has not moved.
     #[error(
-        "this host has not heard the names lately; replicas of its member or of the domain's root holders are down, out of reach or of an earlier release"
+        "this host has not heard the names lately; replicas of its member or of the domain's root holders are down or out of reach"
     )]
     NotHeard,
 }

@@ -4,8 +4,8 @@
 //! [`Entry`]. A [`Table`] holds the verified ones, an [`Exchange`] keeps tables alike, and a [`Book`] is what a
 //! table says at one moment. [`Words`] say for how long that holds, [`Seals`] bear them out, and a [`Claim`] orders the changes.
 //!
-//! They are kept apart from the [`TrustStore`](crate::TrustStore): release 0.3 compares that with its
-//! neighbours for ever, and each change to it has paths judged again. `journal/names.md` has the reasons.
+//! They are kept apart from the [`TrustStore`](crate::TrustStore), since each change to that has paths
+//! judged again. `journal/names.md` has the reasons.
 
 mod authors;
 mod book;

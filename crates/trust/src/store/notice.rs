@@ -31,7 +31,7 @@ pub struct Notice {
 }
 
 impl Notice {
-    /// Ends a list of ids whose sender keeps to the turns. Release 0.3 does not, and skips this byte.
+    /// Ends a list of ids whose sender keeps to the turns.
     pub const MARK: u8 = 1;
 
     /// Whether a list of ids ends with that.

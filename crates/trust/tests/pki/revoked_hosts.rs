@@ -158,7 +158,7 @@ fn the_next_keys_sign_what_the_folder_has_from_one_key_and_nothing_that_only_the
 }
 
 #[test]
-fn a_revocation_by_many_keys_has_the_id_and_a_size_that_release_0_3_takes() {
+fn a_revocation_by_many_keys_has_the_id_and_a_size_that_every_release_takes() {
     let mut scene = Scene::new(20);
     let by_one = Decision::revoke_host(&scene.host, &scene.domain.signer(LEAF), NOW).unwrap();
     let by_all = scene.revoke_host();

@@ -1,8 +1,7 @@
 //! Offers a planned rollover to each member in its turn, by the rollover's [`Notice`].
 //!
-//! Release 0.3 signs with a new key as soon as it hears of it. So a list of ids ends with one more byte,
-//! which 0.3 skips, to say that its sender can wait. Whoever sees the rollover named without that offers it
-//! to all at once, and leaves the byte out too.
+//! A list of ids ends with one more byte to say that its sender keeps to the turns. Whoever sees the rollover
+//! named without that offers it to all at once, and leaves the byte out too.
 
 use bytes::Bytes;
 use tessa_trust::Notice;
@@ -18,8 +17,6 @@ pub(super) struct Turns {
     until: Mono,
     /// Until then nothing is offered in turns, since somebody cannot wait.
     hurried_until: Mono,
-    /// The hosts that take up a new chain at once.
-    pub hasty_hosts: BTreeSet<Peer>,
 }
 
 impl Turns {
@@ -78,21 +75,6 @@ impl Flood {
         }
         if MaterialId::split(list).any(|id| self.turns.pieces.contains(&id)) {
             self.end_turns(cx);
-        }
-    }
-
-    /// A host has subscribed with this list.
-    pub fn on_host(&mut self, host: Peer, list: &[u8]) {
-        self.turns.hasty_hosts.extend((!Notice::is_marked(list)).then_some(host));
-    }
-
-    /// Ends the turns of the own domain's rollover if a host would not wait for them.
-    pub(super) fn heed_hosts(&mut self, cx: &mut Cx) {
-        let (now, hosts) = (cx.now.wall, &self.turns.hasty_hosts);
-        if !hosts.is_empty()
-            && cx.trust.notice(cx.me.isd(), now).is_some_and(|it| now < it.all_told_at())
-        {
-            self.hurry(cx);
         }
     }
 

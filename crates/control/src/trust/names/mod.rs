@@ -1,6 +1,6 @@
 //! Spreads [names](tessa_trust::names) over every connection to another replica, and to the hosts that ask.
 //!
-//! A replica that holds none speaks only to its siblings until it is asked, and release 0.3 skips all of it.
+//! A replica that holds none speaks only to its siblings until it is asked.
 
 mod deputy;
 mod ground;
@@ -39,7 +39,7 @@ use super::Credentials;
 use crate::context::{Cx, Event, Sender};
 
 /// How long after its start a replica may keep hosts waiting, while it hears what it has missed: as long as
-/// a revocation may take. Its neighbours may all be down, or on release 0.3.
+/// a revocation may take. Its neighbours may all be down.
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(5);
 /// How often a replica asks for word. That ages by so much at each of up to eight steps from a witness to a host.
 const ASK_GAP: Duration = Duration::from_millis(250);
@@ -125,7 +125,7 @@ impl Names {
     pub fn on_message(&mut self, cx: &mut Cx, from: Peer, message: NamesMessage) {
         let (Some(kind), is_host) = (message.kind, matches!(from, Peer::Host(_))) else { return };
         if is_host && matches!(kind, Kind::Follow(_)) {
-            // By this a command tells it from a replica of release 0.3.
+            // A command then waits longer, and one of release 0.4 requires this before any trust material.
             send(cx, from, Kind::Have(Have::default()));
         }
         if is_host || kind == Kind::Ask(true) {

@@ -82,8 +82,8 @@ impl Siblings {
         } else if self.read.len() + 1 < topology.replicas.len()
             && 2 * whole <= topology.replicas.len()
         {
-            Err("it has not caught up since its start, as another replica is down or runs an \
-                 earlier release; start that one, with an empty disk if need be")
+            Err("it has not caught up since its start, as another replica is down; \
+                 start that one, with an empty disk if need be")
         } else if self.ground(cx) == Ground::None {
             Err("most of this member's replicas have no names on disk, and it has yet to hear \
                  them from another member or, if it holds a root, from the other holders")

@@ -78,7 +78,7 @@ pub fn report(cx: &Cx, (words, seals): (&Words, &Seals), table: &Table, snapshot
             let silent = witnesses.all().iter().filter(|&&it| words.of(it) <= now.mono);
             snapshot.alarm(format!(
                 "payments by name to domain {isd} are refused: there is no word on its BICs from \
-                 enough of {}; their replicas are down, out of reach, of an earlier release or \
+                 enough of {}; their replicas are down, out of reach or \
                  have an alarm, or a BIC was changed by a root that has ended",
                 Vec::from_iter(silent.map(IsdAs::to_string)).join(", ")
             ));

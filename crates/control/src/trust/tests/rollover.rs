@@ -56,7 +56,7 @@ fn a_late_asker_gets_a_rollover_with_its_first_reports_and_not_with_all() {
     assert!(gets_news(&mut told, CORE, MOMENT));
     told.on_gone(CHILD);
     assert!(gets_news(&mut told, CHILD, MOMENT));
-    assert!(gets_news(&mut told, CHILD, 3 * SECOND));
+    assert!(!gets_news(&mut told, CHILD, 3 * SECOND));
 }
 
 #[test]

@@ -66,7 +66,7 @@ fn a_revocation_takes_a_planned_rollover_along_at_once() {
 }
 
 #[test]
-fn all_hear_at_once_of_a_rollover_that_a_member_on_release_0_3_asks_for() {
+fn all_hear_at_once_of_a_rollover_that_a_member_asks_for_without_the_mark() {
     let mut net = Planned::new();
     assert!(net.told_after(5) < 0.5);
     let core = net.world.replica(0).unwrap();
@@ -75,19 +75,5 @@ fn all_hear_at_once_of_a_rollover_that_a_member_on_release_0_3_asks_for() {
     let link = topology.interfaces().find(|it| cores.contains(&it.isd_as)).unwrap().id;
     let kind = Some(Kind::Want(MaterialId::join([trc.material_id()])));
     net.world.send(0, Peer::Neighbour(link), Body::Trust(TrustMessage { kind }));
-    assert_eq!(net.told_after(15), 1.0);
-}
-
-#[test]
-fn all_hear_at_once_of_a_rollover_that_a_host_on_release_0_3_would_sign_under() {
-    let mut net = Planned::new();
-    net.world.add_host(net.world.isd_as(0));
-    assert!(net.told_after(5) < 0.5);
-    let (peer, isd_as, now) = (Peer::Host(9_999), net.world.isd_as(1), net.world.now(1));
-    let standby = net.world.replica_mut(1).unwrap();
-    standby.on_opened(tessa_control::Sender { peer, isd_as, interface: None }, None, now);
-    let kind = Some(Kind::Subscribe(Default::default()));
-    standby.on_message(peer, Body::Trust(TrustMessage { kind }), now);
-    net.world.poll_replica(1);
     assert_eq!(net.told_after(15), 1.0);
 }

@@ -74,16 +74,12 @@ pub fn learn(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<(usize, boo
 /// What each replica knows of the administrative acts. Any of them may be the only one that has been
 /// reloaded, so all are waited for, as long as `patience` lasts.
 pub fn last_acts(net: &Net, patience: Duration) -> Result<Vec<(SocketAddr, LastAct)>> {
-    // A replica of release 0.3 answers only the second.
-    let want = TrustMessage { kind: Some(Kind::WantLastAct(true)) };
-    let questions = [want, feed::subscribe(&TrustStore::new())];
+    let question = [TrustMessage { kind: Some(Kind::WantLastAct(true)) }];
     let answers = ask_all(net, |replica, _| {
-        let (mut link, until) = (open(replica, &questions).ok()?, Instant::now() + patience);
+        let (mut link, until) = (open(replica, &question).ok()?, Instant::now() + patience);
         while Instant::now() < until {
-            match next(&mut link).ok()?.map(|message| message.kind) {
-                Some(Some(Kind::LastAct(answer))) => return Some((replica, answer)),
-                Some(_) => break,
-                None => {}
+            if let Some(Kind::LastAct(answer)) = next(&mut link).ok()?.and_then(|it| it.kind) {
+                return Some((replica, answer));
             }
         }
         None

@@ -146,7 +146,7 @@ fn an_application_whose_machine_is_silent_leaves_time_for_the_next_instance() {
     assert_eq!((status, reply["to"].as_str()), (200, Some(&*second.address)), "{reply}");
 }
 
-/// A message of the library or of release 0.3 waits at the receiver for half of its time.
+/// A message of the library waits at the receiver for half of its time.
 #[test]
 fn a_message_that_waits_for_its_turn_is_not_posted_once_its_sender_is_revoked() {
     revoked_while_it_waits(|host, bob| {

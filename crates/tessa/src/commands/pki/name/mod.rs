@@ -241,7 +241,7 @@ pub(super) fn pull(net: &Net, trust: &TrustStore, me: IsdAs) -> Result<()> {
     let mut held = Held::new(trust.clone());
     let answers = held.learn(net)?;
     net.folder().merge_names(held.table.kept_by(me))?;
-    if !answers.has_no_names() {
+    if !answers.is_empty() {
         answers
             .by_majority("has told its names")
             .context("the folder's names may be out of date")?;

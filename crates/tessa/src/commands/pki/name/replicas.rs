@@ -54,10 +54,9 @@ impl<T> Answers<T> {
         self.given.len() > self.failures.len()
     }
 
-    /// Whether the folder has no replicas that could have confirmed a name.
-    pub fn has_no_names(&self) -> bool {
-        let old = self.failures.iter().filter(|it| it.1.kind() == ErrorKind::Unsupported);
-        2 * old.count() >= self.given.len() + self.failures.len()
+    /// Whether the folder names no replica.
+    pub fn is_empty(&self) -> bool {
+        self.given.is_empty() && self.failures.is_empty()
     }
 
     pub fn failures(&self) -> String {
@@ -149,7 +148,7 @@ impl Call<'_> {
         self.send(Kind::WantVote(scope.into()));
         let waits = if scope == Scope::AfterMove { 2 } else { 1 };
         let answer = self.next(SAVE_TIMEOUT * waits).map_err(|error| match error.kind() {
-            ErrorKind::TimedOut => io::Error::other("it is silent, or runs an earlier release"),
+            ErrorKind::TimedOut => io::Error::other("it is silent"),
             _ => error,
         });
         match answer? {
@@ -179,19 +178,15 @@ impl Call<'_> {
             .follow((), Source::OwnMember, &held().table)
             .into_iter()
             .for_each(|it| self.send(it));
-        // A replica of release 0.3 answers only this.
         self.link.send(Body::Trust(feed::subscribe(&held().trust)));
-        let (mut knows_names, mut has_told_trust, mut unread) = (false, false, Vec::new());
+        let (mut has_answered, mut has_told_trust, mut unread) = (false, false, Vec::new());
         while !exchange.has_heard(()) {
-            let body = self.next(if knows_names { SAVE_TIMEOUT } else { TIMEOUT })?;
+            let body = self.next(if has_answered { SAVE_TIMEOUT } else { TIMEOUT })?;
             let (Held { table, trust }, now) = (&mut **held(), clock.now());
             match body {
                 Body::Names(message) => {
-                    knows_names = true;
+                    has_answered = true;
                     unread.extend(message.kind);
-                }
-                Body::Trust(_) if !knows_names => {
-                    return Err(io::Error::new(ErrorKind::Unsupported, "it runs release 0.3"));
                 }
                 Body::Trust(message) => {
                     has_told_trust |= feed::end(&message).is_some();
