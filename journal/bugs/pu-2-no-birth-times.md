@@ -5,4 +5,4 @@
 - **Cause.** A copy is told from its original by inode and birth time. With no birth time the inode decided alone, and ext4 hands those out again.
 - **Fix.** A gateway refuses a folder that has no birth time. `gateway audit` still reads one.
 - **Not chosen.** The inode's generation, from `name_to_handle_at`, would serve those disks. But it is a second kind of stamp in the stored format, for file systems that `mkfs` no longer makes by default.
-- **Tests.** `gateway_log/test_restore_is_noticed_without_birth_times.py`, which fails on 7ac72b3e. The test of a recent backup moved from ramfs, which is now refused, to tmpfs.
+- **Tests.** `gateway_log/test_restore_is_noticed_without_birth_times.py`, in which 7ac72b3e says `not_sent` after 6 of 12 restores. The test of a recent backup moved from ramfs, which is now refused, to tmpfs.

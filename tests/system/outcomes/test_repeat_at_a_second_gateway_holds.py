@@ -15,7 +15,9 @@ from names.named import NAME, publish
 
 
 def payers():
-    return [Gateway("alice", state=WORK / it) for it in ("first", "second")]
+    """The one that gets the repeats has the member's oldest log, so nothing tells it that there may be another."""
+    second, first = (Gateway("alice", state=WORK / it) for it in ("second", "first"))
+    return first, second
 
 
 def repeat(first, second, to, key, deadline):
