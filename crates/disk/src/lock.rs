@@ -6,7 +6,7 @@ use std::path::Path;
 
 use nix::sys::statfs::fstatfs;
 
-use crate::try_lock;
+use crate::{sync_name, try_lock};
 
 /// An empty file in the folder. It is never removed, since two processes could then lock two files of that name.
 const FILE: &str = ".lock";
@@ -63,7 +63,13 @@ fn open(file: &Path) -> io::Result<Option<File>> {
     use ErrorKind::{NotFound, PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
     let is_unwritable =
         |kind| [PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull].contains(&kind);
-    match File::options().append(true).create(true).open(file) {
+    let is_new = !file.exists();
+    match File::options().append(true).create(is_new).open(file) {
+        Ok(made) if is_new => {
+            // The lock holds without this, so a disk that fails here is left to the first real write.
+            let _ = made.sync_all().and_then(|()| sync_name(file));
+            Ok(Some(made))
+        }
         Err(error) if is_unwritable(error.kind()) => match File::open(file) {
             Err(error) if [NotFound, PermissionDenied].contains(&error.kind()) => Ok(None),
             opened => opened.map(Some),
