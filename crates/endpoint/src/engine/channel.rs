@@ -251,7 +251,7 @@ impl Channel {
     }
 
     /// Sends a probe as large as a chunk of `len` bytes on `path` can be. Returns its size.
-    pub fn send_knock(
+    pub fn send_liveness_probe(
         &mut self,
         out: &mut Outbox,
         way: Way<'_>,

@@ -127,7 +127,7 @@ impl Peer {
     }
 
     /// Sends what may leave. Under a limit that is nothing unless it `has_turn`, and then a few packets, which
-    /// one receipt can answer. Returns when it wants its next turn.
+    /// one receipt can ack. Returns when it wants its next turn.
     fn send_backlog(&mut self, has_turn: bool, cx: &mut Context) -> Option<Mono> {
         let (now, mut next_turn) = (cx.now.mono, None);
         (self.resume_at, self.admission.is_capped) = (Mono::NEVER, false);
@@ -167,7 +167,7 @@ impl Peer {
                 } else if small && hold.until <= now {
                     next_turn = Some(now);
                 } else if hold.is_limited() || !self.lasting_strain(cx).is_zero() {
-                    // A limit may rise or end before its next token. Room comes with answers, which serve the peer.
+                    // A limit may rise or end before its next token. Room comes with acks, which serve the peer.
                     let at = if small { hold.until } else { Mono::NEVER };
                     let longest = if hold.is_limited() { ROUND / 2 } else { HOLD.0 };
                     next_turn = Some(at.clamp(now + TIMER_GRAIN / 2, now + longest));

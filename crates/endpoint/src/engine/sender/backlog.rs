@@ -24,7 +24,7 @@ pub(super) struct Piece {
     /// It has no bytes, and asks what has become of the message.
     pub is_ask: bool,
     /// It goes ahead of its message, as a probe of its length.
-    pub is_knock: bool,
+    pub is_liveness_probe: bool,
     /// Its message is not [`SMALL`].
     pub is_large: bool,
     /// As its message does.
@@ -39,8 +39,19 @@ impl Piece {
     }
 
     pub fn whole(message: MessageKey, len: u32) -> Piece {
-        let (is_large, [is_ask, is_knock, yields, leads]) = (len as usize > SMALL, [false; 4]);
-        Piece { message, offset: 0, len, losses: 0, is_ask, is_knock, is_large, yields, leads }
+        let (is_large, [is_ask, is_liveness_probe, yields, leads]) =
+            (len as usize > SMALL, [false; 4]);
+        Piece {
+            message,
+            offset: 0,
+            len,
+            losses: 0,
+            is_ask,
+            is_liveness_probe,
+            is_large,
+            yields,
+            leads,
+        }
     }
 
     pub fn ask(message: MessageKey) -> Piece {
@@ -59,7 +70,7 @@ impl Piece {
 
     /// What may be in doubt waits for nothing, and nor does a knock, for which others wait.
     fn goes_last(&self) -> bool {
-        self.yields && self.is_new() && !self.is_knock
+        self.yields && self.is_new() && !self.is_liveness_probe
     }
 
     fn small_bytes(&self) -> usize {

@@ -3,7 +3,7 @@
 use tessa_wire::Packet;
 use tessa_wire::notice::{Notice, Part};
 
-use super::congestion::{Place, Word};
+use super::congestion::{Place, QueueReport};
 use super::links::{Name, PartId};
 use super::route::PathKey;
 use super::{Context, Sender};
@@ -31,26 +31,26 @@ impl Sender {
             _ => false,
         };
         let part = routes.all[route].queues(state.place?).iter().find(is_it).copied();
-        let word = Word {
+        let queue = QueueReport {
             load: report.load,
-            sent: sent.unwrap_or(state.answered),
+            sent: sent.unwrap_or(state.acked),
             is_line: matches!(report.part, Part::Link(_)),
         };
         let is_signed =
             || state.path.notice_keys(report.isd_as).any(|key| notice.is_signed_by(&key));
         if let Some(part) = part {
-            let is_wanted = congestion.is_news(Place::Part(part), word, now.mono);
+            let is_wanted = congestion.is_news(Place::Part(part), queue, now.mono);
             match waits.hear(part, &report, is_wanted, is_signed, *now) {
                 None => return Some(()),
                 Some(true) => {
-                    congestion.hear(Place::Part(part), word, now.mono);
+                    congestion.hear(Place::Part(part), queue, now.mono);
                     return Some(());
                 }
                 Some(false) => {}
             }
         }
         state.wait.note(report.load, now.mono);
-        congestion.hear(Place::Path(key), word, now.mono);
+        congestion.hear(Place::Path(key), queue, now.mono);
         Some(())
     }
 }

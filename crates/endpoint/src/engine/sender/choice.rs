@@ -9,15 +9,15 @@ use super::links::PartId;
 use super::peer::Peer;
 use super::route::{PathKey, PathState};
 use super::tuning::{
-    AFTERMATH, BREACH, GRACE, HEAVY, ONSET, OVERDRAFT, RETRY, SETBACK, STRIKES, TOGETHER, TRIAL,
-    UNCONFIRMED,
+    AFTERMATH, BREACH, EXCESS_COST, GRACE, HEAVY, HEAVY_SCORE, ONSET, RETRY, SETBACK, TOGETHER,
+    TRIAL, UNCONFIRMED,
 };
 use super::{Context, PROMISE};
 use crate::spread;
 
 /// A candidate that is neither expired nor signed down. Times are in seconds.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Judged {
+pub(super) struct Rating {
     pub place: usize,
     pub key: Option<PathKey>,
     pub is_current: bool,
@@ -33,20 +33,20 @@ pub(super) struct Judged {
     /// The chances that it has a hostile part, and that a message on it would break promise 4.
     pub guilt: f32,
     pub exposure: f32,
-    /// By how many packets the largest lasting debt of its parts passes what chance explains.
+    /// By how many packets the largest lasting loss score of its parts passes what chance explains.
     pub excess: f32,
-    /// The answers that would clear its suspects, and all its parts.
+    /// The acks that would clear its suspects, and all its parts.
     pub owed_by_suspects: u32,
     pub owed: u32,
     /// It would take the peer back to a part that it has left for a loss, and has yet to pass a trial.
     pub is_untried: bool,
     pub is_noticed: bool,
     pub is_failing: bool,
-    /// It has not answered since another path was cut.
+    /// It has not acked since another path was cut.
     pub is_unheard: bool,
-    /// It has answered the search that is on, or else in the last second.
-    pub has_answered: bool,
-    /// A probe of the search's latest rung is under way on it.
+    /// It has acked the search that is on, or else in the last second.
+    pub is_acked: bool,
+    /// A probe of the search's latest stage is under way on it.
     pub is_awaited: bool,
     pub lost: u8,
     pub used_at: Mono,
@@ -55,9 +55,9 @@ pub(super) struct Judged {
 /// The exposure that bars a path.
 const BARRED: f32 = ONSET / 4.0;
 
-pub(super) type Paths = SmallVec<[Judged; 32]>;
+pub(super) type Ratings = SmallVec<[Rating; 32]>;
 
-impl Judged {
+impl Rating {
     /// Whether messages keep off it while they have any other way.
     pub fn is_barred(&self) -> bool {
         self.exposure > BARRED || self.excess > 0.0
@@ -77,11 +77,11 @@ impl Judged {
     pub fn risk(&self) -> f32 {
         let facts = 2.0 * f32::from(self.is_failing) + 4.0 * f32::from(self.is_noticed);
         let breach = self.exposure.sqrt() + (1.0 - (1.0 - self.guilt) / HEAVY).clamp(0.0, 1.0);
-        // A hostile part that lets an answer through is not dead.
-        let loss = self.guilt * if self.has_answered { HEAVY } else { 1.0 };
+        // A hostile part that lets an ack through is not dead.
+        let loss = self.guilt * if self.is_acked { HEAVY } else { 1.0 };
         SETBACK * (loss + facts + f32::from(self.overflows))
             + BREACH * breach
-            + OVERDRAFT * self.excess
+            + EXCESS_COST * self.excess
     }
 
     pub fn cost(&self) -> f32 {
@@ -90,7 +90,7 @@ impl Judged {
 
     /// The same for what the current path has no room for, which a full line takes as far as its limit allows.
     pub fn cost_as_detour(&self) -> f32 {
-        Judged { overflows: false, ..*self }.cost()
+        Rating { overflows: false, ..*self }.cost()
     }
 }
 
@@ -100,30 +100,28 @@ pub(super) fn order(cost: f32) -> u32 {
     cost.to_bits()
 }
 
-/// The path for messages, on this `rung` of a search.
+/// The path for messages, on this `stage` of a search.
 ///
-/// From the second rung only an answer counts, or the hope of one, so no wrong estimate can keep a message
-/// from a path that works. With no search on, a path is taken for its speed only once it has answered and is clear.
-/// Before the second rung, mere doubts about its own path send no peer back to a part that it has left.
-pub(super) fn best(paths: &[Judged], rung: u8) -> Option<Judged> {
+/// From the second stage only an ack counts, or the hope of one, so no wrong estimate can keep a message
+/// from a path that works. With no search on, a path is taken for its speed only once it has acked and is clear.
+/// Before the second stage, mere doubts about its own path send no peer back to a part that it has left.
+pub(super) fn best(paths: &[Rating], stage: u8) -> Option<Rating> {
     let own = paths.iter().find(|it| it.is_current);
     let present = own.map_or(0.0, |it| it.delay + it.surplus);
-    // What a search has found is not left for a path that still owes it an answer.
+    // What a search has found is not left for a path that still owes it an ack.
     let is_owing =
-        |it: &Judged| it.is_awaited && !it.has_answered && own.is_some_and(|own| own.has_answered);
-    let is_hope = |it: &Judged| it.is_awaited && !(it.is_untried && it.is_failing);
+        |it: &Rating| it.is_awaited && !it.is_acked && own.is_some_and(|own| own.is_acked);
+    let is_hope = |it: &Rating| it.is_awaited && !(it.is_untried && it.is_failing);
     let may_stay = own.is_some_and(|it| !it.is_noticed && !it.is_lossy);
-    let key = |it: &Judged| match rung {
+    let key = |it: &Rating| match stage {
         0 | 1 if may_stay && it.is_untried => (true, order(it.cost())),
-        0 if it.is_current || it.has_answered && it.owed_by_suspects == 0 => {
-            (false, order(it.cost()))
-        }
+        0 if it.is_current || it.is_acked && it.owed_by_suspects == 0 => (false, order(it.cost())),
         0 => (
             it.is_failing || is_owing(it),
             order(it.cost().max(present + it.risk()) + it.delay / 16.0),
         ),
-        _ if it.has_answered => (false, order(it.cost())),
-        _ => (rung > 2 || rung == 2 && !is_hope(it), order(it.cost() + SETBACK)),
+        _ if it.is_acked => (false, order(it.cost())),
+        _ => (stage > 2 || stage == 2 && !is_hope(it), order(it.cost() + SETBACK)),
     };
     paths.iter().min_by_key(|it| key(it)).copied()
 }
@@ -131,22 +129,22 @@ pub(super) fn best(paths: &[Judged], rung: u8) -> Option<Judged> {
 /// At least `width` paths that have little in common with `base` and each other. They go on until
 /// no avoidable part of the `lost` path is common to all: whichever has failed, some path does without it.
 pub(super) fn cover<'a>(
-    paths: &[Judged],
+    paths: &[Rating],
     [lost, base]: [usize; 2],
     width: usize,
     parts: impl Fn(usize) -> &'a [PartId],
-) -> Paths {
+) -> Ratings {
     let mut common = SmallVec::<[_; 16]>::from_slice(parts(base));
-    let (mut cover, mut used) = (Paths::new(), PartSet::default());
+    let (mut cover, mut used) = (Ratings::new(), PartSet::default());
     used.extend(&common);
     common.retain(|id| parts(lost).contains(id));
     while !common.is_empty() || cover.len() < width {
-        let key = |it: &Judged| {
+        let key = |it: &Rating| {
             let shared = parts(it.place).iter().filter(|&&id| used.has(id)).count() as f32;
             let is_idle = common.iter().all(|id| parts(it.place).contains(id));
             (is_idle, order(it.cost() + SETBACK * shared / parts(base).len().max(1) as f32))
         };
-        let is_new = |it: &&Judged| {
+        let is_new = |it: &&Rating| {
             !it.is_noticed && it.place != base && cover.iter().all(|other| other.place != it.place)
         };
         match paths.iter().filter(is_new).map(|it| (key(it), it)).min_by_key(|it| it.0) {
@@ -180,13 +178,13 @@ impl PartSet {
 }
 
 /// Puts first the paths that have waited longest for a packet.
-pub(super) fn in_turn(paths: &mut [Judged]) {
+pub(super) fn in_turn(paths: &mut [Rating]) {
     paths.sort_by_key(|it| (it.used_at, order(it.cost())));
 }
 
 impl Peer {
     /// Gathers what is known of each usable candidate.
-    pub fn judge(&mut self, cx: &mut Context) -> Paths {
+    pub fn judge(&mut self, cx: &mut Context) -> Ratings {
         let now = cx.now.mono;
         if !self.steering.was_overloaded || now - cx.health.weighed_at >= RETRY {
             cx.health.estimate.weigh(now);
@@ -204,22 +202,22 @@ impl Peer {
         let judge = |(place, key): (usize, Option<PathKey>)| {
             let mut it = self.judge_parts(place, node_delay, cx)?;
             let (state, search) = (key.map(|key| &cx.paths[key]), &self.steering.search);
-            let answered = state.map(|it| it.answered);
-            it.is_unheard = answered < cut_at;
-            it.exposure += if answered < barred_by { ONSET } else { 0.0 };
+            let acked = state.map(|it| it.acked);
+            it.is_unheard = acked < cut_at;
+            it.exposure += if acked < barred_by { ONSET } else { 0.0 };
             let Some(state @ PathState { record, .. }) = state else { return Some(it) };
             it.exposure += if record.drops_replies(now) { ONSET } else { 0.0 };
-            let since = if search.rung > 0 { search.since } else { now - PROMISE - record.rtt };
-            let has_answered = !record.is_failing() && record.passed >= since.max(Mono(1));
-            Some(Judged {
+            let since = if search.stage > 0 { search.since } else { now - PROMISE - record.rtt };
+            let is_acked = !record.is_failing() && record.passed >= since.max(Mono(1));
+            Some(Rating {
                 key,
                 is_current: key == self.current(),
                 surplus: state.surplus(node_delay).as_secs_f32(),
                 is_failing: record.is_failing(),
-                has_answered,
+                is_acked,
                 is_awaited: state.awaited > 0 && record.missed < search.widened,
                 lost: record.lost,
-                is_untried: it.is_untried && !(has_answered && record.run >= TRIAL),
+                is_untried: it.is_untried && !(is_acked && record.run >= TRIAL),
                 overflows: record.overflow > 0,
                 owed: it.owed.max(record.overflow.into()),
                 is_lossy: record.lossy_since().is_some(),
@@ -232,10 +230,10 @@ impl Peer {
         paths
     }
 
-    fn judge_parts(&self, place: usize, node_delay: Duration, cx: &Context) -> Option<Judged> {
+    fn judge_parts(&self, place: usize, node_delay: Duration, cx: &Context) -> Option<Rating> {
         let (route, estimate) = (&cx.routes.all[self.route], &cx.health.estimate);
         let candidate = Some(&route.candidates[place]).filter(|it| cx.now.wall < it.expiry)?;
-        let mut it = Judged { place, is_shared: candidate.is_shared, ..Judged::default() };
+        let mut it = Rating { place, is_shared: candidate.is_shared, ..Rating::default() };
         let mut hash = self.steering.salt;
         it.is_noticed = cx.links.is_any_reported(route.links(place));
         if it.is_noticed && route.links(place).iter().any(|&id| cx.links[id].down) {
@@ -251,17 +249,18 @@ impl Peer {
                     (it.guilt + estimate.guilt(id), it.owed.max(estimate.owed(id)));
             }
             // Only a part that has lost this peer's messages can cost it the promise, whoever is blamed.
-            let (debt, is_suspect) = (estimate.debt(id), self.steering.suspects.has(id));
+            let (loss_score, is_suspect) =
+                (estimate.loss_score(id), self.steering.suspects.has(id));
             let lost =
-                debt.lasting(cx.now.mono) * if is_suspect { 1.0 } else { estimate.guilt(id) };
-            if lost > STRIKES.into() && !route.unavoidable.contains(&id) {
+                loss_score.lasting(cx.now.mono) * if is_suspect { 1.0 } else { estimate.guilt(id) };
+            if lost > HEAVY_SCORE.into() && !route.unavoidable.contains(&id) {
                 (it.excess, it.owed) =
-                    (it.excess.max(lost - f32::from(STRIKES)), it.owed.max(debt.owed()));
+                    (it.excess.max(lost - f32::from(HEAVY_SCORE)), it.owed.max(loss_score.owed()));
             }
             let (exposure, owed) = self.steering.suspects.get(id);
             let is_left = || self.current().is_some_and(|key| !cx.paths[key].parts.contains(&id));
             it.is_untried |=
-                (exposure > BARRED || is_suspect && lost > STRIKES.into()) && is_left();
+                (exposure > BARRED || is_suspect && lost > HEAVY_SCORE.into()) && is_left();
             (it.exposure, it.owed_by_suspects) =
                 (it.exposure + exposure, it.owed_by_suspects.max(owed));
         }
@@ -269,7 +268,7 @@ impl Peer {
         let usual = candidate.announced + TOGETHER * candidate.nodes.into();
         let batching = node_delay.saturating_sub(4 * TOGETHER) * candidate.nodes.into();
         let delay = (usual + spread(usual, (hash >> 24) as u8) + batching).as_secs_f32();
-        Some(Judged { delay, owed: it.owed.max(it.owed_by_suspects), ..it })
+        Some(Rating { delay, owed: it.owed.max(it.owed_by_suspects), ..it })
     }
 
     /// When its paths were cut, while that speaks against others too. Links fail together, and only the
@@ -303,36 +302,35 @@ mod tests {
     use super::*;
 
     /// Each takes 10 ms longer than the one before.
-    fn paths<const N: usize>() -> [Judged; N] {
-        std::array::from_fn(|place| Judged {
+    fn paths<const N: usize>() -> [Rating; N] {
+        std::array::from_fn(|place| Rating {
             place,
             delay: 0.01 * (place + 1) as f32,
-            ..Judged::default()
+            ..Rating::default()
         })
     }
 
-    fn pick(paths: &[Judged], rung: u8) -> usize {
-        best(paths, rung).unwrap().place
+    fn pick(paths: &[Rating], stage: u8) -> usize {
+        best(paths, stage).unwrap().place
     }
 
     #[test]
-    fn a_peer_returns_only_to_a_path_that_has_answered_but_leaves_a_failing_one_at_once() {
+    fn a_peer_returns_only_to_a_path_that_is_acked_but_leaves_a_failing_one_at_once() {
         let mut all = paths::<2>();
         assert_eq!(pick(&all, 0), 0);
         all[1].is_current = true;
         assert_eq!(pick(&all, 0), 1);
-        assert_eq!(pick(&[Judged { has_answered: true, ..all[0] }, all[1]], 0), 0);
-        assert_eq!(pick(&[all[0], Judged { is_failing: true, ..all[1] }], 0), 0);
+        assert_eq!(pick(&[Rating { is_acked: true, ..all[0] }, all[1]], 0), 0);
+        assert_eq!(pick(&[all[0], Rating { is_failing: true, ..all[1] }], 0), 0);
     }
 
     #[test]
-    fn the_one_path_that_answers_a_wide_search_is_taken_whatever_speaks_against_it() {
+    fn the_one_path_that_acks_a_wide_search_is_taken_whatever_speaks_against_it() {
         let mut all = paths::<3>();
-        all[2] =
-            Judged { has_answered: true, guilt: 3.0, exposure: 3.0, is_noticed: true, ..all[2] };
+        all[2] = Rating { is_acked: true, guilt: 3.0, exposure: 3.0, is_noticed: true, ..all[2] };
         all[1].is_awaited = true;
-        assert_eq!([1, 2, 3].map(|rung| pick(&all, rung)), [0, 1, 2]);
-        let found = [all[1], Judged { is_current: true, ..all[2] }];
+        assert_eq!([1, 2, 3].map(|stage| pick(&all, stage)), [0, 1, 2]);
+        let found = [all[1], Rating { is_current: true, ..all[2] }];
         assert_eq!(pick(&found, 0), 2, "and it is kept");
         all[1].is_awaited = false;
         assert_eq!(pick(&all, 2), 2);
@@ -341,7 +339,7 @@ mod tests {
     #[test]
     fn a_notice_moves_a_peer_but_not_onto_a_link_that_has_lost_its_messages() {
         let mut all = paths::<2>();
-        all[0] = Judged { is_current: true, is_noticed: true, ..all[0] };
+        all[0] = Rating { is_current: true, is_noticed: true, ..all[0] };
         assert_eq!(pick(&all, 1), 1);
         all[1].exposure = 0.5;
         assert_eq!(pick(&all, 1), 0);

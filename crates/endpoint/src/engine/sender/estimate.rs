@@ -1,25 +1,25 @@
-//! Which links lose a host's packets, by the losses and answers of all its peers.
+//! Which links lose a host's packets, by the losses and acks of all its peers.
 //!
 //! A loss does not say which part of its path is at fault. So the latest losses are kept, and their blame
 //! is shared out afresh as more becomes known: each part takes a share by its rate of loss, which follows
 //! from its shares. That is expectation maximisation. A sound link beside a hostile one is thus acquitted
-//! in hindsight, by its answers elsewhere. Shiryaev's test then turns a part's record into the odds that
+//! in hindsight, by its acks elsewhere. Shiryaev's test then turns a part's record into the odds that
 //! it has turned hostile.
 
 use smallvec::SmallVec;
 use tessa_clock::{Budget, Mono};
 
-use super::debt::Debt;
 use super::links::PartId;
+use super::loss_score::LossScore;
 use super::route::PathKey;
 use super::tuning::{
-    AFTERMATH, CLEARED, FORGOTTEN, HEAVY, ONSET, PROOF, STRAY, STRIKES, TOGETHER, WEIGHED,
+    AFTERMATH, CLEARED, FORGOTTEN, HEAVY, HEAVY_SCORE, ONSET, PROOF, STRAY, TOGETHER, WEIGHED,
     WEIGHINGS,
 };
 
 /// The chance that a hostile part passes so many packets in a row.
-pub(super) fn luck(answers: u32) -> f32 {
-    if answers < PROOF { (1.0 - HEAVY).powi(answers as i32) } else { 0.0 }
+pub(super) fn luck(acks: u32) -> f32 {
+    if acks < PROOF { (1.0 - HEAVY).powi(acks as i32) } else { 0.0 }
 }
 
 /// Whether a packet of `size` shows that one as large as `lost` would pass. The same piece is up to
@@ -28,7 +28,7 @@ pub(super) fn speaks_for(size: u16, lost: u16) -> bool {
     size >= lost.saturating_sub(8 * 12)
 }
 
-/// How many answers bring down these odds.
+/// How many acks bring down these odds.
 fn owed(odds: f32) -> u32 {
     if odds > CLEARED { ((CLEARED / odds).log(1.0 - HEAVY).ceil() as u32).min(PROOF) } else { 0 }
 }
@@ -37,9 +37,9 @@ fn slot(sent: Mono) -> u64 {
     sent.0 / TOGETHER.as_nanos() as u64
 }
 
-/// The answered packets that have crossed a part. Those that left together count once.
+/// The acked packets that have crossed a part. Those that left together count once.
 #[derive(Clone, Copy, Default)]
-struct Answers {
+struct Acks {
     count: u32,
     /// The slot in which the latest left, and a bit for that and each earlier slot that has had one.
     latest: u64,
@@ -48,7 +48,7 @@ struct Answers {
     skipped: f32,
 }
 
-impl Answers {
+impl Acks {
     fn add(&mut self, sent: Mono) {
         let ahead = slot(sent).saturating_sub(self.latest);
         self.slots = self.slots.unbounded_shl(ahead.min(128) as u32);
@@ -71,8 +71,8 @@ impl Answers {
 /// What is known of one part.
 #[derive(Clone, Copy, Default)]
 struct Account {
-    answers: Answers,
-    debt: Debt,
+    acks: Acks,
+    loss_score: LossScore,
     /// The smallest of its lost packets, and when the latest left.
     size: u16,
     lost_at: Mono,
@@ -82,9 +82,9 @@ struct Account {
     /// Its largest share of any loss.
     share: f32,
     convicted_at: Option<Mono>,
-    /// It stands for several links, and fails whole or not at all. So each answer counts eight times.
+    /// It stands for several links, and fails whole or not at all. So each ack counts eight times.
     is_whole: bool,
-    /// While the losses are gone through: a running sum, and its answers before the last of them.
+    /// While the losses are gone through: a running sum, and its acks before the last of them.
     sum: f32,
     mark: u32,
 }
@@ -100,8 +100,8 @@ struct Loss {
 
 struct Blame {
     part: PartId,
-    /// The part's answers before the loss.
-    answers: u32,
+    /// The part's acks before the loss.
+    acks: u32,
     share: f32,
     /// The odds that it has been hostile ever since.
     odds: f32,
@@ -112,7 +112,7 @@ struct Blame {
 pub(super) struct Estimate {
     /// In the order in which they left. Neither one path nor one culprit can crowd out the rest.
     losses: Vec<Loss>,
-    /// Both by part. Answers are counted only for those that are watched, since they have had a loss.
+    /// Both by part. Acks are counted only for those that are watched, since they have had a loss.
     accounts: Vec<Account>,
     is_watched: Vec<bool>,
     /// The share of the latest packets that were lost with no known cause.
@@ -160,20 +160,16 @@ impl Estimate {
         let known: f32 = parts.iter().map(|&id| self.guilt(id)).sum();
         let surprise = (1.0 - known).max(0.0) * STRAY.0 / 2.0;
         self.strays += surprise;
-        let misses = parts.iter().map(|&id| self.debt(id).misses).max().unwrap_or(0);
+        let misses = parts.iter().map(|&id| self.loss_score(id).misses).max().unwrap_or(0);
         let blame = |&part: &PartId| {
             let account = self.watch(part);
             // Beside a part that passes nothing, a loss says nothing.
-            account.debt.miss(sent, misses.saturating_sub(account.debt.misses) >= STRIKES);
+            account
+                .loss_score
+                .miss(sent, misses.saturating_sub(account.loss_score.misses) >= HEAVY_SCORE);
             account.lost_at = account.lost_at.max(sent);
             account.convicted_at.take_if(|_| account.odds < ONSET);
-            Blame {
-                part,
-                answers: account.answers.before(sent),
-                share: 0.0,
-                odds: ONSET,
-                weight: 1.0,
-            }
+            Blame { part, acks: account.acks.before(sent), share: 0.0, odds: ONSET, weight: 1.0 }
         };
         let loss = Loss { path, sent, size, surprise, blames: parts.iter().map(blame).collect() };
         self.losses.insert(self.losses.partition_point(|it| it.sent <= sent), loss);
@@ -218,7 +214,7 @@ impl Estimate {
         while let Some(place) = self.losses.iter().rposition(|it| is_false(it.path, it.sent)) {
             let loss = self.remove(place);
             self.strays = (self.strays - loss.surprise).max(0.0);
-            loss.blames.iter().for_each(|it| self.accounts[it.part as usize].debt.remit());
+            loss.blames.iter().for_each(|it| self.accounts[it.part as usize].loss_score.remit());
         }
     }
 
@@ -226,7 +222,7 @@ impl Estimate {
     pub fn explain(&mut self, part: PartId, now: Mono) {
         for loss in self.losses.iter_mut().filter(|it| now - it.sent < AFTERMATH && it.has(part)) {
             let others = loss.blames.iter().filter(|it| it.part != part);
-            others.for_each(|it| self.accounts[it.part as usize].debt.remit());
+            others.for_each(|it| self.accounts[it.part as usize].loss_score.remit());
             loss.blames.retain(|it| it.part == part);
             self.weighed_at = None;
         }
@@ -235,8 +231,8 @@ impl Estimate {
     /// A part has been signed up again, which is as good as a proof.
     pub fn clear(&mut self, part: PartId) {
         if let Some(account) = self.accounts.get_mut(part as usize) {
-            account.answers.count = account.answers.count.saturating_add(PROOF);
-            account.debt = Debt::default();
+            account.acks.count = account.acks.count.saturating_add(PROOF);
+            account.loss_score = LossScore::default();
             self.weighed_at = None;
         }
     }
@@ -248,19 +244,20 @@ impl Estimate {
         self.strays = (self.strays * (1.0 - STRAY.0 / 2.0)).max(f32::EPSILON);
         for &part in parts {
             if self.account(part).is_some_and(|it| speaks_for(size, it.size)) {
-                self.accounts[part as usize].answers.add(sent);
+                self.accounts[part as usize].acks.add(sent);
             }
         }
     }
 
-    /// The same for their debts. Those count every loss, so they also count answers that come together.
+    /// The same for their loss scores. Those count every loss, so they also count acks that come together.
     #[inline]
     pub fn repay(&mut self, parts: &[PartId], sent: Mono, size: u16) {
         for &part in parts {
-            let counts =
-                |it: &Account| speaks_for(size, it.size) && slot(sent) != slot(it.debt.passed);
+            let counts = |it: &Account| {
+                speaks_for(size, it.size) && slot(sent) != slot(it.loss_score.passed)
+            };
             if self.account(part).is_some_and(counts) {
-                self.accounts[part as usize].debt.pass(sent);
+                self.accounts[part as usize].loss_score.pass(sent);
             }
         }
     }
@@ -319,8 +316,8 @@ impl Estimate {
         for blame in losses.iter_mut().rev().flat_map(|it| &mut it.blames) {
             let account = &mut accounts[blame.part as usize];
             account.sum += blame.share;
-            let answers = account.since(blame) as f32 * if account.is_whole { 8.0 } else { 1.0 };
-            blame.share = account.sum / (answers + 1.0 / HEAVY);
+            let acks = account.since(blame) as f32 * if account.is_whole { 8.0 } else { 1.0 };
+            blame.share = account.sum / (acks + 1.0 / HEAVY);
         }
         accused.iter().for_each(|&id| accounts[id as usize].sum = 0.0);
         for loss in losses.iter_mut() {
@@ -353,18 +350,18 @@ impl Estimate {
             let largest = loss.blames.iter().map(|it| it.share).fold(f32::MIN_POSITIVE, f32::max);
             for blame in &mut loss.blames {
                 let (it, part) = (&mut accounts[blame.part as usize], blame.share / largest);
-                let weight = weight.powf(part * (1.0 - it.answers.skipped));
-                blame.weight = weight * luck(blame.answers.saturating_sub(it.mark));
+                let weight = weight.powf(part * (1.0 - it.acks.skipped));
+                blame.weight = weight * luck(blame.acks.saturating_sub(it.mark));
                 // No odds are so long that a proof would leave them standing.
                 it.odds = (it.odds * blame.weight + ONSET * part * weight).min(1.0 / CLEARED);
                 blame.odds = it.odds;
-                (it.mark, it.share) = (blame.answers, it.share.max(blame.share));
+                (it.mark, it.share) = (blame.acks, it.share.max(blame.share));
                 it.size = it.size.min(loss.size);
             }
         }
         for &id in accused.iter() {
             let it = &mut accounts[id as usize];
-            it.sum = luck(it.answers.count - it.mark);
+            it.sum = luck(it.acks.count - it.mark);
             it.odds *= it.sum;
             it.owed = owed(it.odds);
             if it.odds > 1.0 / HEAVY && it.convicted_at.is_none() {
@@ -396,7 +393,7 @@ impl Estimate {
         self.account(part).map_or(0.0, |it| it.share * it.odds / (1.0 + it.odds))
     }
 
-    /// How many more answers it takes until nothing speaks against a part.
+    /// How many more acks it takes until nothing speaks against a part.
     #[inline]
     pub fn owed(&self, part: PartId) -> u32 {
         self.account(part).map_or(0, |it| it.owed)
@@ -412,13 +409,13 @@ impl Estimate {
         blame.map_or((0.0, 0), |it| (account.share * it.odds / (1.0 + it.odds), owed(it.odds)))
     }
 
-    pub fn debt(&self, part: PartId) -> Debt {
-        self.account(part).map(|it| it.debt).unwrap_or_default()
+    pub fn loss_score(&self, part: PartId) -> LossScore {
+        self.account(part).map(|it| it.loss_score).unwrap_or_default()
     }
 
-    /// A count of a part's answers, which runs for as long as any loss on it is remembered.
-    pub fn answers(&self, part: PartId) -> u32 {
-        self.account(part).map_or(0, |it| it.answers.count)
+    /// A count of a part's acks, which runs for as long as any loss on it is remembered.
+    pub fn acks(&self, part: PartId) -> u32 {
+        self.account(part).map_or(0, |it| it.acks.count)
     }
 
     /// The size that a packet needs to speak for all these `parts`.
@@ -434,7 +431,7 @@ impl Estimate {
 
 impl Account {
     fn since(&self, blame: &Blame) -> u32 {
-        self.answers.count - blame.answers
+        self.acks.count - blame.acks
     }
 
     fn reset(&mut self) {

@@ -1,4 +1,4 @@
-//! The packets that a peer has yet to answer.
+//! The packets that a peer has yet to ack.
 //!
 //! All sessions with a peer draw their packet numbers from one counter, so one log holds them all in
 //! the order in which they left, and one timer serves it.
@@ -30,11 +30,11 @@ pub(super) enum Cargo {
     Probe,
     /// A probe for a peer that may have gone long ago, so its loss says nothing.
     Signpost,
-    /// It is not answered.
+    /// It is not acked.
     Farewell,
     /// It counts as in flight, and goes again if it is lost.
     Lead(Piece),
-    /// It has been given up, and another packet answers for its piece.
+    /// It has been given up, and another packet acks for its piece.
     Given(Piece),
     /// It goes beside a lead, on another path.
     Copy(Piece),
@@ -84,7 +84,7 @@ impl Flight {
         self.floor + self.awaited.len() as u64
     }
 
-    /// Lets `count` numbers go by, as packets that were answered would.
+    /// Lets `count` numbers go by, as packets that were acked would.
     #[cfg(test)]
     pub fn skip(&mut self, count: u64) {
         assert!(self.awaited.is_empty());
@@ -114,7 +114,7 @@ impl Flight {
 
     /// Whether a packet that took the same path before `sent` is still awaited.
     ///
-    /// Every answer asks this, while thousands of a dead path's packets may head the log. So each path's
+    /// Every ack asks this, while thousands of a dead path's packets may head the log. So each path's
     /// search goes on where its last one stopped.
     #[inline]
     pub fn awaits_before(&mut self, sent: &Sent) -> bool {
@@ -135,8 +135,8 @@ impl Flight {
         self.awaited.get(end).and_then(Option::as_ref).is_some_and(|it| it.at < sent.at)
     }
 
-    /// Takes out a packet that `session` has had answered. Also says whether it was overdue.
-    pub fn answer(&mut self, number: u64, session: SessionKey) -> Option<(Sent, bool)> {
+    /// Takes out a packet that `session` has had acked. Also says whether it was overdue.
+    pub fn ack(&mut self, number: u64, session: SessionKey) -> Option<(Sent, bool)> {
         self.get(number).filter(|sent| sent.session == session)?;
         match self.take(number) {
             Some(sent) => Some((sent, false)),
@@ -203,17 +203,17 @@ mod tests {
 
     proptest! {
         #[test]
-        fn an_answer_finds_earlier_packets_of_its_path_and_no_path_scans_an_entry_twice(
+        fn an_ack_finds_earlier_packets_of_its_path_and_no_path_scans_an_entry_twice(
             steps in prop::collection::vec((0..3u64, 0..3u64, any::<Option<u8>>()), 0..400),
         ) {
             let (mut flight, mut now) = (Flight::new(), Mono::START);
             let (session, size, cargo) = (SessionKey::default(), 100, Cargo::Probe);
-            for (path, gap, answered) in steps {
+            for (path, gap, acked) in steps {
                 now = Mono(now.0 + gap);
                 let path = KeyData::from_ffi(path).into();
                 flight.push(Sent { session, path, at: now, size, cargo }, Mono::NEVER);
-                let number = answered.map(|it| u64::from(it) % flight.next_number());
-                if let Some((sent, _)) = number.and_then(|it| flight.answer(it, session)) {
+                let number = acked.map(|it| u64::from(it) % flight.next_number());
+                if let Some((sent, _)) = number.and_then(|it| flight.ack(it, session)) {
                     let mut all = flight.awaited.iter().flatten();
                     let expected = all.any(|it| it.path == sent.path && it.at < sent.at);
                     prop_assert_eq!(flight.awaits_before(&sent), expected);

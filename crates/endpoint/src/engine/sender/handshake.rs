@@ -12,7 +12,7 @@ use super::backlog::Piece;
 use super::choice::in_turn;
 use super::flight::{Cargo, Sent};
 use super::peer::Peer;
-use super::session::{Answered, Session, Stage};
+use super::session::{Acked, Phase, Session};
 use super::signpost::Signpost;
 use super::tuning::{FEW, RETRY};
 use super::{Context, PROMISE, Sender, SessionKey};
@@ -66,26 +66,27 @@ impl Peer {
     /// Sends a session's hello on other paths too. If it seems lost and a message waits for it, the
     /// next attempt is `due` then. Such hellos climb one ladder for all the peer's sessions, and one
     /// more path is tried whatever is left of the budget.
-    fn widen_hello(&mut self, key: SessionKey, mut rung: u8, due: Option<Mono>, cx: &mut Context) {
+    fn widen_hello(&mut self, key: SessionKey, mut stage: u8, due: Option<Mono>, cx: &mut Context) {
         let now = cx.now.mono;
         if let Some(due) = due {
             let (reached, next_at) = self.steering.greeted;
             if now < next_at {
                 return;
             }
-            rung = if now - next_at > PROMISE { rung } else { rung.max(reached.saturating_add(1)) };
-            self.steering.greeted = (rung, due);
+            stage =
+                if now - next_at > PROMISE { stage } else { stage.max(reached.saturating_add(1)) };
+            self.steering.greeted = (stage, due);
         }
         let (current, mut ranked) = (self.current(), self.judge(cx));
-        if let Some(base) = current.and_then(|it| cx.paths[it].place).filter(|_| rung == 1) {
+        if let Some(base) = current.and_then(|it| cx.paths[it].place).filter(|_| stage == 1) {
             ranked = self.cover(&ranked, base, 2, cx);
         } else {
             ranked.retain(|it| it.key != current);
             in_turn(&mut ranked);
-            ranked.truncate(if rung > 2 || due.is_none() { FEW } else { usize::MAX });
+            ranked.truncate(if stage > 2 || due.is_none() { FEW } else { usize::MAX });
         }
         if due.is_some() && !self.is_overloaded(cx) {
-            ranked = self.afford(&ranked, rung < 3, rung == 2, cx);
+            ranked = self.afford(&ranked, stage < 3, stage == 2, cx);
         } else {
             ranked.retain(|_| cx.health.searches.take_spare(now));
         }
@@ -163,13 +164,14 @@ impl Sender {
         for key in self.sessions_where(|session| session.from == from) {
             let (before, now) = (self.cx.sessions[key].peer, self.cx.now.mono);
             let mut left = self.peers[before].known().iter().map(|&it| &self.cx.paths[it]);
-            let were_busy = left.any(|it| it.answered < it.used_at && now - it.used_at < PROMISE);
+            let were_busy = left.any(|it| it.acked < it.used_at && now - it.used_at < PROMISE);
             self.join(key);
             let session = &mut self.cx.sessions[key];
             if session.peer != before {
                 let whole = |&key| Piece::of(key, &self.cx.messages[key]);
                 session.parked = session.messages.values().map(whole).collect();
-                (session.knock, session.behind_knock, session.turnstiles) = Default::default();
+                (session.liveness_probe, session.awaiting_liveness, session.turnstiles) =
+                    Default::default();
                 session.signpost = session.is_open().then(|| Signpost::new(were_busy, now).into());
                 self.peers[session.peer].was_cut_off = true;
                 self.cx.wake_by(key, now);
@@ -205,15 +207,14 @@ impl Sender {
     /// a message, and it sends nothing more on a path that a later policy may forbid.
     fn say_farewell(&mut self, key: SessionKey) {
         let (session, now) = (&self.cx.sessions[key], self.cx.now.mono);
-        let (peer, is_awaited) =
-            (&mut self.peers[session.peer], now < session.answered.at + LINGER);
+        let (peer, is_awaited) = (&mut self.peers[session.peer], now < session.acked.at + LINGER);
         if session.is_open()
             && !session.is_disowned
             && now < session.heard + SENDER_IDLE
             && let Some(path) = peer.path(&mut self.cx)
         {
             if is_awaited {
-                peer.answered.at = Mono(0);
+                peer.acked.at = Mono(0);
             }
             peer.transmit(key, path, Cargo::Farewell, 0, &mut self.cx);
             peer.settle(&mut self.cx);
@@ -227,8 +228,8 @@ impl Sender {
 
     /// Answers those whose time runs out `by` then.
     fn answer_connects(&mut self, key: SessionKey, by: Mono, result: Result<u64, NotSent>) {
-        let Session { from, to, stage, .. } = &mut self.cx.sessions[key];
-        if let Stage::Greeting(hello) = stage {
+        let Session { from, to, phase, .. } = &mut self.cx.sessions[key];
+        if let Phase::Greeting(hello) = phase {
             let event = Event::Connected { from: *from, to: *to, result };
             let ended = hello.connects.extract_if(.., |until| *until <= by);
             self.cx.out.events.extend(ended.map(|_| event.clone()));
@@ -236,7 +237,7 @@ impl Sender {
     }
 
     pub(super) fn hello(&mut self, key: SessionKey) -> Option<&mut Hello> {
-        let Stage::Greeting(hello) = &mut self.cx.sessions[key].stage else { return None };
+        let Phase::Greeting(hello) = &mut self.cx.sessions[key].phase else { return None };
         Some(hello)
     }
 
@@ -248,7 +249,7 @@ impl Sender {
             self.answer_connects(key, now, Err(why));
         }
         let session = &self.cx.sessions[key];
-        let Stage::Greeting(hello) = &session.stage else { return true };
+        let Phase::Greeting(hello) = &session.phase else { return true };
         let replaced = hello.replaces.and_then(|old| self.cx.sessions.get(old));
         // If what was refused is a search's probe, only a welcome can end that search.
         let peer = &self.peers[session.peer];
@@ -276,13 +277,13 @@ impl Sender {
         let (now, cx) = (self.cx.now.mono, &mut self.cx);
         let peer = &mut self.peers[cx.sessions[key].peer];
         let Some(current) = peer.path(cx) else { return peer.ask_for_more(cx) };
-        let Session { from, to, stage: Stage::Greeting(hello), .. } = &mut cx.sessions[key] else {
+        let Session { from, to, phase: Phase::Greeting(hello), .. } = &mut cx.sessions[key] else {
             return;
         };
         if !peer.hellos.take(now) {
             hello.overdue_at = now + RETRY.mul_f32(0.2 + self.random.f32());
             hello.leisure_at = hello.overdue_at;
-            if now - cx.paths[current].answered < PROMISE {
+            if now - cx.paths[current].acked < PROMISE {
                 peer.turned_away_at = now;
             }
             return;
@@ -293,19 +294,19 @@ impl Sender {
             cx.by_id.insert(greeting.id(), key);
             (hello.greeting, hello.greeted_at) = (Some(greeting), now);
         }
-        let (rung, is_refused) = (hello.attempts, hello.obstacle.is_some());
+        let (stage, is_refused) = (hello.attempts, hello.obstacle.is_some());
         let rto = cx.paths[current].rtt.rto(&cx.rtt, now);
-        hello.overdue_at = now + if rung < 2 { rto } else { rto.max(RETRY) };
+        hello.overdue_at = now + if stage < 2 { rto } else { rto.max(RETRY) };
         hello.leisure_at = now + rto.max(LEISURE);
-        hello.first_at = if rung == 0 { now } else { hello.first_at };
-        hello.attempts = rung.saturating_add(1);
+        hello.first_at = if stage == 0 { now } else { hello.first_at };
+        hello.attempts = stage.saturating_add(1);
         let overdue_at = hello.overdue_at;
         peer.transmit(key, current, Cargo::Hello, 0, cx);
-        if rung > 0 {
-            let is_lost = is_urgent && !(is_refused && rung > 2);
-            peer.widen_hello(key, rung, is_lost.then_some(overdue_at), cx);
+        if stage > 0 {
+            let is_lost = is_urgent && !(is_refused && stage > 2);
+            peer.widen_hello(key, stage, is_lost.then_some(overdue_at), cx);
         }
-        if rung > 2 && is_urgent && !is_refused {
+        if stage > 2 && is_urgent && !is_refused {
             peer.ask_for_more(cx);
         }
         peer.settle(cx);
@@ -320,8 +321,8 @@ impl Sender {
         authorities: &mut Authorities,
     ) -> Option<()> {
         let (key, now) = (*self.cx.by_id.get(&prefix.session)?, self.cx.now);
-        let Session { from, to, ref mut stage, .. } = self.cx.sessions[key];
-        let Stage::Greeting(hello) = stage else { return Some(()) };
+        let Session { from, to, ref mut phase, .. } = self.cx.sessions[key];
+        let Phase::Greeting(hello) = phase else { return Some(()) };
         let (channel, knows_replaced) =
             match hello.greeting.as_mut()?.finish(body, to, trust, authorities, now) {
                 Ok(welcome) => welcome,
@@ -341,14 +342,14 @@ impl Sender {
         let cx = &mut self.cx;
         cx.out.stats.sessions_opened += 1;
         let session = &mut cx.sessions[key];
-        (session.stage, session.heard) = (Stage::Open(channel), now.mono);
+        (session.phase, session.heard) = (Phase::Open(channel), now.mono);
         let (peer, number) = (&mut self.peers[session.peer], session.at_peer(prefix.number));
-        let sent = peer.on_answer((key, number), Duration::ZERO, cx);
+        let sent = peer.on_ack((key, number), Duration::ZERO, cx);
         let (path, at) = (sent.map(|it| it.path), sent.map_or(first_at, |it| it.at));
-        cx.sessions[key].answered = Answered { at: now.mono.min(at + PROMISE), sent: first_at };
+        cx.sessions[key].acked = Acked { at: now.mono.min(at + PROMISE), sent: first_at };
         if let Some(current) =
             peer.current().filter(|&it| attempts > 1 && path.is_some_and(|path| path != it))
-            && cx.paths[current].answered < first_at
+            && cx.paths[current].acked < first_at
         {
             cx.paths[current].record.miss(first_at, 0, false);
             peer.steering.has_news = true;
@@ -371,9 +372,9 @@ impl Sender {
         let sent =
             *peer.flight.get(session.at_peer(prefix.number)).filter(|sent| sent.session == key)?;
         let is_forgotten = matches!(refusal, Refusal::UnknownSession | Refusal::OtherVersion(_));
-        match &mut session.stage {
-            Stage::Greeting(_) if refusal == Refusal::UnknownSession => return None,
-            Stage::Greeting(hello) => {
+        match &mut session.phase {
+            Phase::Greeting(_) if refusal == Refusal::UnknownSession => return None,
+            Phase::Greeting(hello) => {
                 hello.obstacle = Some(NotSent::Declined(refusal));
                 if refusal == Refusal::Busy {
                     peer.turned_away_at = self.cx.now.mono;
@@ -384,8 +385,8 @@ impl Sender {
                     self.cx.by_id.remove(&prefix.session);
                 }
             }
-            Stage::Open(_) if !is_forgotten => return None,
-            Stage::Open(_) => self.disown(key, sent),
+            Phase::Open(_) if !is_forgotten => return None,
+            Phase::Open(_) => self.disown(key, sent),
         }
         Some(())
     }

@@ -1,8 +1,8 @@
 //! A message never leaves for a receiver that may have stopped long ago.
 //!
 //! Once it has left whole, only the receiver can say that it does not have it. So if its host has not
-//! answered for a few seconds, a **knock** goes first: a probe that climbs the ladder in the message's
-//! place. The session's unsent messages wait for its answer.
+//! acked for a few seconds, a **knock** goes first: a probe that climbs the ladder in the message's
+//! place. The session's unsent messages wait for its ack.
 //!
 //! That takes a round trip, which promise 4 does not have on a long or busy path. There a message trusts
 //! that a goodbye would have come, unless its way has been reported down.
@@ -20,16 +20,16 @@ use super::{Context, PROMISE, SessionKey};
 
 /// A full knock is as large as its message, and its cover is probed with it, so that a failure delays the
 /// message no more than in a busy flow. A host affords so many, or quiet flows would triple its load.
-pub(super) const FULL_KNOCKS: Budget = Budget::new(5, 20);
+pub(super) const FULL_LIVENESS_PROBES: Budget = Budget::new(5, 20);
 
-/// Whether the ladder's last rung ends within the second, after a knock's round trip.
+/// Whether the ladder's last stage ends within the second, after a knock's round trip.
 fn leaves_a_failover([rtt, rto]: [Duration; 2]) -> bool {
     // The RTO forgets a stall, which the smoothed round trip does only with new samples.
     let rtt = rtt.min(rto);
     rtt + 3 * rto + rtt / 2 <= PROMISE
 }
 
-/// Whether the first rung does. On a longer path no message waits for a knock of its own.
+/// Whether the first stage does. On a longer path no message waits for a knock of its own.
 pub(super) fn leaves_a_resend(rto: Duration) -> bool {
     2 * rto + rto / 2 <= PROMISE
 }
@@ -44,37 +44,44 @@ impl Peer {
     ) -> Option<Piece> {
         let message = &cx.messages[piece.message];
         let session = &mut cx.sessions[message.session];
-        let mut answered = session.answered.at;
+        let mut acked = session.acked.at;
         if session.channel().is_some_and(|it| it.is_with(&self.run)) {
-            answered = answered.max(self.answered.at);
-            // Its message rests on that answer, so a successor must not speak for the time before it.
-            session.answered.sent = session.answered.sent.max(self.answered.sent);
+            acked = acked.max(self.acked.at);
+            // Its message rests on that ack, so a successor must not speak for the time before it.
+            session.acked.sent = session.acked.sent.max(self.acked.sent);
         }
-        let is_quiet = cx.now.mono >= answered + message.lease();
-        if piece.is_knock {
+        let is_quiet = cx.now.mono >= acked + message.lease();
+        if piece.is_liveness_probe {
             if !is_quiet {
-                // The knock was lost, and its cover was answered.
-                self.end_knock(session);
+                // The knock was lost, and its cover was acked.
+                self.end_liveness_probe(session);
             }
             return is_quiet.then_some(piece);
         }
         let has_time = message.deadline - message.submitted > 2 * rto;
         let is_due =
             is_quiet && (message.has_reserve() || self.affords_knock([rtt, rto], cx.now.mono));
-        if !has_time || !is_due && session.knock.is_none() {
+        if !has_time || !is_due && session.liveness_probe.is_none() {
             return Some(piece);
         }
-        session.behind_knock.push(piece);
+        session.awaiting_liveness.push(piece);
         // A protected message needs a knock that is protected too.
-        if session.knock.is_some_and(|it| cx.messages[it].is_protected >= message.is_protected) {
+        if session
+            .liveness_probe
+            .is_some_and(|it| cx.messages[it].is_protected >= message.is_protected)
+        {
             return None;
         }
-        session.knock = Some(piece.message);
+        session.liveness_probe = Some(piece.message);
         // On a long path, a failover has no time for a round trip more.
         let is_pressed = !leaves_a_failover([rtt, rto]) && message.has_reserve();
         let is_full =
             !self.is_overloaded(cx) && (is_pressed || cx.health.full_knocks.take(cx.now.mono));
-        Some(Piece { is_knock: true, len: if is_full { piece.len.max(1) } else { 0 }, ..piece })
+        Some(Piece {
+            is_liveness_probe: true,
+            len: if is_full { piece.len.max(1) } else { 0 },
+            ..piece
+        })
     }
 
     fn affords_knock(&self, times @ [_, rto]: [Duration; 2], now: Mono) -> bool {
@@ -118,8 +125,8 @@ impl Peer {
         let Some(base) = cx.paths[path].place else { return };
         let mut paths = self.judge(cx);
         paths.retain(|it| !it.is_barred());
-        for judged in self.cover(&paths, base, 0, cx) {
-            let spare = self.state(judged.place, cx);
+        for rating in self.cover(&paths, base, 0, cx) {
+            let spare = self.state(rating.place, cx);
             let size = size.min(self.mtu(spare, cx).unwrap_or(size));
             cx.out.stats.probes +=
                 u64::from(self.transmit(key, spare, Cargo::Probe, size, cx).is_some());
@@ -127,8 +134,10 @@ impl Peer {
     }
 
     /// Lets the messages go that have waited for a knock.
-    pub(super) fn end_knock(&mut self, session: &mut Session) {
-        session.knock = None;
-        std::mem::take(&mut session.behind_knock).into_iter().for_each(|it| self.backlog.push(it));
+    pub(super) fn end_liveness_probe(&mut self, session: &mut Session) {
+        session.liveness_probe = None;
+        std::mem::take(&mut session.awaiting_liveness)
+            .into_iter()
+            .for_each(|it| self.backlog.push(it));
     }
 }

@@ -1,4 +1,4 @@
-//! What an answer or a timeout says of a path, of its parts, and of a peer's search.
+//! What an ack or a timeout says of a path, of its parts, and of a peer's search.
 
 use smallvec::SmallVec;
 
@@ -8,7 +8,7 @@ use super::flight::{Cargo, Sent};
 use super::links::{Name, PartId};
 use super::peer::Peer;
 use super::steering::Steering;
-use super::tuning::{ANSWERS_PER_PROBE, GRACE, NOISY_ANSWERS_PER_PROBE, RETRY};
+use super::tuning::{ACKS_PER_PROBE, GRACE, NOISY_ACKS_PER_PROBE, RETRY};
 use super::{Context, PROMISE};
 
 impl Steering {
@@ -34,9 +34,9 @@ impl Steering {
 }
 
 impl Peer {
-    /// Takes an answer, whose round trip has been measured.
+    /// Takes an ack, whose round trip has been measured.
     #[inline]
-    pub fn note_answer(&mut self, sent: &Sent, is_late: bool, cx: &mut Context) {
+    pub fn note_ack(&mut self, sent: &Sent, is_late: bool, cx: &mut Context) {
         let (now, Some(mtu)) = (cx.now.mono, self.mtu(sent.path, cx)) else { return };
         let (steering, health, state) =
             (&mut self.steering, &mut cx.health, &mut cx.paths[sent.path]);
@@ -46,13 +46,9 @@ impl Peer {
             health.calls.earn_one_in(1);
         }
         if steering.is_message(sent) {
-            health.searches.earn_one_in(ANSWERS_PER_PROBE);
+            health.searches.earn_one_in(ACKS_PER_PROBE);
             let is_noisy = health.estimate.is_noisy() && !steering.was_overloaded;
-            health.trials.earn_one_in(if is_noisy {
-                NOISY_ANSWERS_PER_PROBE
-            } else {
-                ANSWERS_PER_PROBE
-            });
+            health.trials.earn_one_in(if is_noisy { NOISY_ACKS_PER_PROBE } else { ACKS_PER_PROBE });
         }
         // A false timeout is taken back, as by Eifel (RFC 4015). A link that delays by more is as bad as one that loses.
         let is_timely = !is_late || now - sent.at < GRACE;
@@ -64,7 +60,7 @@ impl Peer {
                 steering.suspects.withdraw(&state.parts, sent.at);
             }
         }
-        // Answers that come together count once, and one that has overtaken another may hide a loss.
+        // Acks that come together count once, and one that has overtaken another may hide a loss.
         let whole = |mtu| if sent.size >= mtu { u16::MAX } else { sent.size };
         if is_timely && !self.flight.awaits_before(sent) {
             health.estimate.repay(&state.parts, sent.at, whole(state.mtu));
@@ -82,7 +78,7 @@ impl Peer {
         steering.greeted = Default::default();
         let has_grown = is_current && sent.at > steering.search.widened;
         steering.narrow.take_if(|(lost, _)| has_grown && whole(state.mtu) >= *lost);
-        let is_found = steering.search.rung > 0
+        let is_found = steering.search.stage > 0
             && state.record.passed >= steering.search.since
             && !state.record.is_failing();
         let is_urgent = is_found || steering.trials.has(sent.path);
@@ -120,17 +116,17 @@ impl Peer {
         }
         let has_failed =
             steering.current == Some(sent.path) && state.record.is_failing() && !was_failing;
-        if has_failed && steering.search.rung == 1 {
+        if has_failed && steering.search.stage == 1 {
             steering.search.next_at = cx.now.mono;
         }
         steering.trials.fail(sent.path, cx.now.mono);
         if !is_expected {
             steering.note_news(
-                has_failed || steering.search.rung == 2 && steering.current == Some(sent.path),
+                has_failed || steering.search.stage == 2 && steering.current == Some(sent.path),
             );
         }
         // Nor does a peer that is away.
-        if is_excused || steering.search.rung > 2 || steering.away.contains(&sent.at) {
+        if is_excused || steering.search.stage > 2 || steering.away.contains(&sent.at) {
             return;
         }
         let route = &cx.routes.all[self.route];

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use tessa_clock::Mono;
 
 use super::knock::leaves_a_resend;
-use super::tuning::{DEAR_KNOCK, MESSAGES_PER_RENEWAL, RENEW_AT, RENEW_EVERY, RENEW_TRIES};
+use super::tuning::{DEAR_ROUND_TRIP, MESSAGES_PER_RENEWAL, RENEW_AT, RENEW_EVERY, RENEW_TRIES};
 use super::{Sender, SessionKey};
 use crate::engine::SENDER_IDLE;
 
@@ -45,7 +45,7 @@ fn afforded(paying: usize, far: usize) -> usize {
 #[derive(Default)]
 pub(super) struct Upkeep {
     wanted_until: Mono,
-    /// When the last probe left, and how many have since an answer came.
+    /// When the last probe left, and how many have since an ack came.
     tried: (Mono, u8),
 }
 
@@ -57,17 +57,17 @@ impl Upkeep {
         self.wanted_until = now + SENDER_IDLE;
     }
 
-    fn tries(&self, answered: Mono) -> u8 {
-        if answered >= self.tried.0 { 0 } else { self.tried.1 }
+    fn tries(&self, acked: Mono) -> u8 {
+        if acked >= self.tried.0 { 0 } else { self.tried.1 }
     }
 
-    /// Whether a peer that last `answered` then should be probed.
-    fn is_due(&self, answered: Mono, now: Mono) -> bool {
-        now >= answered + RENEW_AT && now < self.wanted_until && self.tries(answered) < RENEW_TRIES
+    /// Whether a peer that last `acked` then should be probed.
+    fn is_due(&self, acked: Mono, now: Mono) -> bool {
+        now >= acked + RENEW_AT && now < self.wanted_until && self.tries(acked) < RENEW_TRIES
     }
 
-    fn note_try(&mut self, answered: Mono, now: Mono) {
-        self.tried = (now, self.tries(answered) + 1);
+    fn note_try(&mut self, acked: Mono, now: Mono) {
+        self.tried = (now, self.tries(acked) + 1);
     }
 }
 
@@ -81,13 +81,13 @@ impl Sender {
             return;
         }
         let mut due = Vec::new();
-        for peer in self.peers.values().filter(|it| it.upkeep.is_due(it.answered.at, now)) {
+        for peer in self.peers.values().filter(|it| it.upkeep.is_due(it.acked.at, now)) {
             // A session that has had its goodbye is worn, and must not hold up its peer's stop.
             let is_live = |key: &SessionKey| {
                 let session = &cx.sessions[*key];
                 !session.is_disowned && session.channel().is_some_and(|it| !it.is_worn(now))
             };
-            // An answer that is to come renews the lease, and none comes over a link that is down.
+            // An ack that is to come renews the lease, and none comes over a link that is down.
             let is_awaited = |&it: &_| {
                 cx.paths[it].awaited > 0 && !cx.links.is_any_reported(&cx.paths[it].links)
             };
@@ -97,7 +97,7 @@ impl Sender {
             let rtt = rtt
                 .filter(|it| leaves_a_resend(it.rto(&cx.rtt, now)))
                 .map(|it| it.smoothed(&cx.rtt));
-            if is_idle && rtt > Some(DEAR_KNOCK.0) && !peer.is_overloaded(cx) {
+            if is_idle && rtt > Some(DEAR_ROUND_TRIP.0) && !peer.is_overloaded(cx) {
                 due.extend(
                     peer.sessions
                         .iter()
@@ -108,11 +108,11 @@ impl Sender {
             }
         }
         due.sort_unstable();
-        let far = due.partition_point(|it| it.0.0 > Some(DEAR_KNOCK.1));
+        let far = due.partition_point(|it| it.0.0 > Some(DEAR_ROUND_TRIP.1));
         due.truncate(afforded(paying, far));
         for (_, key, session) in due {
             let peer = &mut self.peers[key];
-            peer.upkeep.note_try(peer.answered.at, now);
+            peer.upkeep.note_try(peer.acked.at, now);
             peer.probe_in(session, cx);
             peer.settle(cx);
         }
@@ -139,7 +139,7 @@ mod tests {
     }
 
     #[test]
-    fn a_wanted_peer_is_tried_twice_and_then_only_after_an_answer() {
+    fn a_wanted_peer_is_tried_twice_and_then_only_after_an_ack() {
         let (mut upkeep, due) = (Upkeep::default(), START + RENEW_AT);
         assert!(!upkeep.is_due(START, due));
         upkeep.want(START);

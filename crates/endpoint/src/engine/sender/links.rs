@@ -185,7 +185,7 @@ impl Links {
         is_news
     }
 
-    /// Whether it is a peer's turn to probe the noticed ones among these parts. One answer clears them for all.
+    /// Whether it is a peer's turn to probe the noticed ones among these parts. One ack clears them for all.
     pub fn may_try(&mut self, ids: &[PartId], now: Mono) -> bool {
         let is_due = |it: &Part| it.noticed_at.is_none() || now - it.tried_at >= RETRY / 4;
         let may = ids.iter().all(|&id| is_due(&self[id]));

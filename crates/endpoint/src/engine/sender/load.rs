@@ -42,7 +42,7 @@ impl Peer {
     ) -> Way<'a> {
         let mut way = Way::default();
         if let Some(place) = state.place.filter(|_| known.has_reports()) {
-            way.told = Places { parts: routes.all[self.route].queues(place), path: Some(key) };
+            way.reported = Places { parts: routes.all[self.route].queues(place), path: Some(key) };
         }
         if self.trouble.is_on() {
             way.guessed = guessed(&state.links, Some(key));
@@ -70,8 +70,9 @@ impl Peer {
         } else {
             Places::default()
         };
-        let hold =
-            cx.congestion.hold(Way { told: Places { parts: route.queues(place), path }, guessed });
+        let hold = cx
+            .congestion
+            .hold(Way { reported: Places { parts: route.queues(place), path }, guessed });
         if !hold.is_limited() {
             return Duration::ZERO;
         }
@@ -117,7 +118,7 @@ impl Peer {
         (wait > STRAINED).then_some(wait)
     }
 
-    /// How much later an answer may come for that, unless it was a single stall.
+    /// How much later an ack may come for that, unless it was a single stall.
     #[inline]
     pub fn lasting_strain(&self, cx: &Context) -> Duration {
         let wait = self.lag.lasting(cx.now.mono) + cx.lag.lasting(cx.now.mono);
@@ -163,7 +164,7 @@ impl Peer {
         }
     }
 
-    /// A path that delivers nothing has failed and is not full. So a loss counts only with an answer to a later
+    /// A path that delivers nothing has failed and is not full. So a loss counts only with an ack to a later
     /// packet, and a run of them as a few.
     pub fn count_lost(&mut self, sent: &Sent, cx: &mut Context) {
         // If its message has been acknowledged since, only a receipt was lost.
@@ -176,7 +177,7 @@ impl Peer {
             return;
         }
         state.uncounted = ((state.uncounted.0 + 1).min(SIGNS), sent.at);
-        if state.answered >= sent.at {
+        if state.acked >= sent.at {
             self.count_losses(sent.path, cx);
         }
     }
@@ -194,11 +195,11 @@ impl Peer {
         cx.congestion.on_lost(Places { parts: &blamed, ..all }, lost, cx.now.mono);
     }
 
-    /// Takes the answer to a packet that the receiver has `held`, once its round trip has been sampled.
+    /// Takes the ack to a packet that the receiver has `held`, once its round trip has been sampled.
     #[inline]
-    pub fn count_answer(&mut self, sent: &Sent, is_late: bool, held: Duration, cx: &mut Context) {
+    pub fn count_ack(&mut self, sent: &Sent, is_late: bool, held: Duration, cx: &mut Context) {
         let (state, now, bytes) = (&cx.paths[sent.path], cx.now.mono, f32::from(sent.size));
-        self.pace.on_answer(bytes, now);
+        self.pace.on_ack(bytes, now);
         let mut queued = (now - sent.at).saturating_sub(state.rtt.unqueued(&cx.rtt) + held);
         if queued <= TOLERATED && self.is_calm(cx) {
             return;
@@ -232,13 +233,13 @@ impl Peer {
             has_bulk,
         };
         let state = &mut cx.paths[sent.path];
-        if state.uncounted.0 >= SIGNS && sent.at - state.answered > ROUND {
+        if state.uncounted.0 >= SIGNS && sent.at - state.acked > ROUND {
             state.resumed = sent.at;
         }
         self.count_losses(sent.path, cx);
         let state = &cx.paths[sent.path];
         let way = self.way(sent.path, state, &cx.routes, &cx.congestion);
-        self.trouble = cx.congestion.on_answer(way, sample, self.trouble, now);
+        self.trouble = cx.congestion.on_ack(way, sample, self.trouble, now);
         if queued > TOLERATED && cx.congestion.guessed_wait(way.guessed).is_none() {
             cx.paths[sent.path].rtt.lengthen();
         }

@@ -15,7 +15,7 @@ use crate::{NotSent, Submission};
 
 /// What waits here counts against [`MAX_HOST_BYTES`].
 #[derive(Default)]
-pub(super) struct Lobby {
+pub(super) struct AdmissionQueue {
     /// Those that yield have the second, and go when the first is empty.
     lines: [Line; 2],
     held: usize,
@@ -63,7 +63,7 @@ impl Line {
     }
 }
 
-impl Lobby {
+impl AdmissionQueue {
     /// Takes the first that is `wanted` from near the front of a line.
     fn take(&mut self, place: usize, wanted: impl Fn(&Submission) -> bool) -> Option<Waiting> {
         let waiting = &mut self.lines[place].waiting;
@@ -142,7 +142,7 @@ impl Sender {
     }
 
     /// Deals with the first of a line, if its time has come. A few of its flow go with it, which one receipt
-    /// can answer, so that each costs less as more wait.
+    /// can ack, so that each costs less as more wait.
     fn serve_first(&mut self, place: usize) -> Option<()> {
         let (now, Context { lobby, credit, .. }) = (self.cx.now.mono, &mut self.cx);
         let line = &lobby.lines[place];

@@ -111,17 +111,17 @@ impl Message {
         self.leave_by < self.deadline
     }
 
-    /// For how long after its last answer a peer is taken to be there. A message that has another
+    /// For how long after its last ack a peer is taken to be there. A message that has another
     /// receiver to go to waits only for a failover.
     pub fn lease(&self) -> Duration {
         if self.has_reserve() { PROMISE } else { LEASE }
     }
 
-    /// When it is given up, as things stand, in a session that was last `answered` then.
-    pub fn due(&self, answered: Mono) -> Mono {
+    /// When it is given up, as things stand, in a session that was last `acked` then.
+    pub fn due(&self, acked: Mono) -> Mono {
         match self.fate {
             Fate::Unsent | Fate::Returned => self.leave_by,
-            Fate::Partly => self.leave_by.max(answered + self.lease()).min(self.deadline),
+            Fate::Partly => self.leave_by.max(acked + self.lease()).min(self.deadline),
             Fate::InDoubt => self.deadline,
         }
     }
@@ -156,7 +156,7 @@ impl Message {
 
     /// Whether `piece` is still worth sending.
     pub fn needs(&self, piece: &Piece) -> bool {
-        if piece.is_knock {
+        if piece.is_liveness_probe {
             return !self.has_left();
         }
         let range = piece.offset..piece.offset + piece.len;

@@ -14,7 +14,6 @@ mod backlog;
 mod busy;
 mod choice;
 mod congestion;
-mod debt;
 mod estimate;
 mod fate;
 mod flight;
@@ -26,6 +25,7 @@ mod lease;
 mod links;
 mod load;
 mod lobby;
+mod loss_score;
 mod message;
 mod numbered;
 mod peer;
@@ -67,13 +67,13 @@ use self::congestion::{Congestion, Credit, Lag};
 pub(crate) use self::lanes::LinkNotice;
 use self::lease::Renewals;
 use self::links::Links;
-use self::lobby::Lobby;
+use self::lobby::AdmissionQueue;
 use self::message::{Message, charge};
 use self::peer::Peer;
 use self::route::{PathKey, PathState, Routes};
 pub use self::route::{Request, RouteKey};
 use self::rtt::HostRtt;
-use self::session::{Session, Stage};
+use self::session::{Phase, Session};
 use self::steering::Health;
 use self::timers::Timers;
 use self::waits::Waits;
@@ -133,7 +133,7 @@ pub(super) struct Context {
     /// How far the host itself is behind.
     lag: Lag,
     credit: Credit,
-    lobby: Lobby,
+    lobby: AdmissionQueue,
     turns: Turns,
     timers: Timers,
     chores: BTreeSet<(Mono, SessionKey)>,
@@ -170,7 +170,7 @@ impl Sender {
             congestion: Congestion::default(),
             lag: Lag::default(),
             credit: Credit::default(),
-            lobby: Lobby::default(),
+            lobby: AdmissionQueue::default(),
             turns: Turns::new(),
             timers: Timers::new(),
             chores: BTreeSet::new(),
@@ -265,9 +265,9 @@ impl Sender {
     pub fn connect(&mut self, from: EndpointId, to: Address, timeout: Duration) {
         let now = self.cx.now.mono;
         let result = match self.admit(from, to, None) {
-            Ok(key) => match &mut self.cx.sessions[key].stage {
-                Stage::Open(channel) => Ok(channel.id()),
-                Stage::Greeting(hello) => {
+            Ok(key) => match &mut self.cx.sessions[key].phase {
+                Phase::Open(channel) => Ok(channel.id()),
+                Phase::Greeting(hello) => {
                     hello.connects.push(now + timeout);
                     return self.cx.wake_by(key, now);
                 }
@@ -337,7 +337,7 @@ impl Sender {
     /// Moves on what peers that have lost trust cannot have whole. Their sessions end with the rest.
     pub fn leave_revoked(&mut self) {
         let is_revoked = |it: &Session| {
-            !it.messages.is_empty() && matches!(&it.stage, Stage::Open(it) if it.is_revoked())
+            !it.messages.is_empty() && matches!(&it.phase, Phase::Open(it) if it.is_revoked())
         };
         for key in self.sessions_where(is_revoked) {
             let unfinished = self.take_back(self.select(key, |it| !it.is_in_doubt()));

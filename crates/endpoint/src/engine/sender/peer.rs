@@ -11,7 +11,7 @@ use super::congestion::{Lag, Pace, Trouble};
 use super::flight::{Cargo, Flight, Sent};
 use super::lease::Upkeep;
 use super::route::RouteKey;
-use super::session::Answered;
+use super::session::Acked;
 use super::steering::Steering;
 use super::timers::TimerKey;
 use super::tuning::HELLOS;
@@ -27,13 +27,13 @@ pub(super) struct Peer {
     pub host: SocketAddr,
     pub route: RouteKey,
     pub sessions: Vec<SessionKey>,
-    /// The session that was answered last, which is the one to send probes.
+    /// The session that was acked last, which is the one to send probes.
     pub prober: SessionKey,
-    /// The run of its process that has answered or welcomed a session last.
+    /// The run of its process that has acked or welcomed a session last.
     pub run: Option<Run>,
-    /// The last answer in any of its sessions. `at` is forgotten when a goodbye or a farewell could let
+    /// The last ack in any of its sessions. `at` is forgotten when a goodbye or a farewell could let
     /// it stop at once.
-    pub answered: Answered,
+    pub acked: Acked,
     pub upkeep: Upkeep,
     /// What it has said of its socket, and of its application.
     pub socket_wait: Longest,
@@ -73,7 +73,7 @@ impl Peer {
             sessions: Vec::new(),
             prober: SessionKey::default(),
             run: None,
-            answered: Answered::default(),
+            acked: Acked::default(),
             upkeep: Upkeep::default(),
             socket_wait: Longest::default(),
             inbox_wait: Longest::default(),
@@ -97,27 +97,27 @@ impl Peer {
         }
     }
 
-    /// Learns what there is to learn from the answer to packet `number`, which the receiver has `held` or left unread for so long.
-    pub fn on_answer(
+    /// Learns what there is to learn from the ack to packet `number`, which the receiver has `held` or left unread for so long.
+    pub fn on_ack(
         &mut self,
         (session, number): (SessionKey, u64),
         held: Duration,
         cx: &mut Context,
     ) -> Option<Sent> {
         let was_paused = cx.now.mono - self.flight.due > 2 * PROMISE;
-        let (sent, is_late) = self.flight.answer(number, session)?;
+        let (sent, is_late) = self.flight.ack(number, session)?;
         cx.paths.get(sent.path)?;
         self.prober = session;
         // A handshake's round trip includes its cryptography, and neither a straggler's nor a paused host's is the path's.
-        let is_overtaken = is_late && cx.paths[sent.path].answered > sent.at;
+        let is_overtaken = is_late && cx.paths[sent.path].acked > sent.at;
         if !matches!(sent.cargo, Cargo::Hello) && !is_overtaken && !was_paused {
             self.measure(&sent, is_late, held, cx);
         }
         cx.out.stats.false_alarms += u64::from(is_late && !matches!(sent.cargo, Cargo::Hello));
         let state = &mut cx.paths[sent.path];
         state.awaited -= u32::from(!is_late);
-        state.answered = state.answered.max(sent.at);
-        self.note_answer(&sent, is_late, cx);
+        state.acked = state.acked.max(sent.at);
+        self.note_ack(&sent, is_late, cx);
         cx.paths[sent.path].heard = cx.now.mono;
         Some(sent)
     }
@@ -127,7 +127,7 @@ impl Peer {
     fn measure(&mut self, sent: &Sent, is_late: bool, held: Duration, cx: &mut Context) {
         let is_queued = self.trouble.is_on() && self.hold(sent.path, cx).is_limited();
         let (state, now) = (&mut cx.paths[sent.path], cx.now.mono);
-        // A late answer replaces the estimate, which a receiver's stall must not do.
+        // A late ack replaces the estimate, which a receiver's stall must not do.
         let rtt = (now - sent.at).saturating_sub(if is_late { held } else { Duration::ZERO });
         // A path that is only being tried is no reason for the host to be slower to notice failures.
         let is_tried =
@@ -141,7 +141,7 @@ impl Peer {
             && self.current() != Some(sent.path)
             && (is_tried || rtt > super::tuning::GRACE && state.awaited == 0))
         {
-            self.count_answer(sent, is_late, held, cx);
+            self.count_ack(sent, is_late, held, cx);
         }
     }
 
@@ -162,7 +162,7 @@ impl Peer {
         }
     }
 
-    /// Decides what the answers so far allow, and sends what waits.
+    /// Decides what the acks so far allow, and sends what waits.
     pub fn serve(&mut self, cx: &mut Context) {
         self.is_listed = false;
         self.take_news(cx);

@@ -10,7 +10,7 @@ use tessa_wire::notice::Share;
 use super::fate::End;
 use super::flight::Cargo;
 use super::peer::Peer;
-use super::session::{GRAIN, Stage};
+use super::session::{GRAIN, Phase};
 use super::tuning::{BULK, RETRY, STRAINED};
 use super::{Context, MessageKey, Sender, SessionKey};
 use crate::engine::receive::Arrival;
@@ -24,7 +24,7 @@ impl Sender {
         let (now, cx) = (self.cx.now.mono, &mut self.cx);
         let key = *cx.by_id.get(&prefix.session)?;
         let session = &mut cx.sessions[key];
-        let Stage::Open(channel) = &mut session.stage else { return None };
+        let Phase::Open(channel) = &mut session.phase else { return None };
         let receipt = channel.open_receipt(prefix, body, scratch, now)?;
         session.heard = now;
         let (peer_key, mut completed, mut returned) = (session.peer, false, Vec::new());
@@ -83,7 +83,7 @@ impl Sender {
             }
         }
         if receipt.renew {
-            peer.answered.at = Mono(0);
+            peer.acked.at = Mono(0);
         }
         let returned = self.take_back(returned);
         let (cx, peer) = (&mut self.cx, &mut self.peers[peer_key]);
@@ -168,23 +168,25 @@ impl Peer {
         let (now, mut completes) = (cx.now.mono, false);
         for number in note.numbers() {
             let (number, is_searching) = (cx.sessions[key].at_peer(number), self.is_searching());
-            let Some(sent) = self.on_answer((key, number), held, cx) else { continue };
+            let Some(sent) = self.on_ack((key, number), held, cx) else { continue };
             let session = &mut cx.sessions[key];
-            session.answered.note(sent.at, now);
-            self.answered.note(sent.at, now);
+            session.acked.note(sent.at, now);
+            self.acked.note(sent.at, now);
             (self.was_cut_off, self.early_knock) = (false, None);
             if let Some(channel) = session.channel().filter(|it| !it.is_with(&self.run)) {
                 self.run = Some(channel.run());
             }
             // The answer to a knock's cover says nothing of the path that the messages would take.
-            if session.knock.is_some() && (is_searching || !matches!(sent.cargo, Cargo::Probe)) {
-                self.end_knock(session);
+            if session.liveness_probe.is_some()
+                && (is_searching || !matches!(sent.cargo, Cargo::Probe))
+            {
+                self.end_liveness_probe(session);
             }
             let (Cargo::Lead(piece) | Cargo::Given(piece) | Cargo::Copy(piece)) = sent.cargo else {
                 continue;
             };
             let message = cx.messages.get_mut(piece.message).filter(|it| !it.is_returned());
-            let Some(message) = message.filter(|_| !piece.is_knock) else { continue };
+            let Some(message) = message.filter(|_| !piece.is_liveness_probe) else { continue };
             if cx.credit.binds(now) && message.needs(&piece) && !piece.is_ask {
                 if message.len() > BULK {
                     cx.credit.on_other_work(1);

@@ -5,29 +5,29 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::PROMISE;
-use super::debt::Debt;
 use super::estimate::speaks_for;
+use super::loss_score::LossScore;
 use super::rtt::LEAST_MARGIN;
 use super::tuning::{FORGOTTEN, LOSSY_RATE, PROOF, RETRY};
 
 /// All times are when a packet left.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Record {
-    /// The latest packet that was answered, of those large enough to count, and its size.
+    /// The latest packet that was acked, of those large enough to count, and its size.
     pub passed: Mono,
     passed_size: u16,
     /// The latest that went overdue.
     pub missed: Mono,
-    /// The size of that one, until a later one as large is answered.
+    /// The size of that one, until a later one as large is acked.
     failing: Option<u16>,
-    /// The first message that it has lost, or its report, with no such answer since.
+    /// The first message that it has lost, or its report, with no such ack since.
     pub cut_at: Option<Mono>,
-    /// Its losses since it last had half a proof of answers in a row, and its answers since the last.
+    /// Its losses since it last had half a proof of acks in a row, and its acks since the last.
     pub lost: u8,
     pub run: u8,
     /// What it has lost beyond chance.
-    debt: Debt,
-    /// The answers in a row that it owes for a loss at a reported queue, for which no part is blamed.
+    loss_score: LossScore,
+    /// The acks in a row that it owes for a loss at a reported queue, for which no part is blamed.
     pub overflow: u8,
     /// From and until when it carries bulk, which fills any line.
     filled_from: Mono,
@@ -50,13 +50,13 @@ impl Record {
 
     /// Since when it has lost too much for chance.
     pub fn lossy_since(&self) -> Option<Mono> {
-        self.debt.heavy_since()
+        self.loss_score.heavy_since()
     }
 
     /// Counts the loss of a packet that left at `sent`.
     pub fn count_loss(&mut self, sent: Mono) {
         (self.lost, self.run) = (self.lost.saturating_add(1), 0);
-        self.debt.miss(sent, self.was_filled);
+        self.loss_score.miss(sent, self.was_filled);
     }
 
     /// Counts a loss at a reported queue. Returns whether that is news.
@@ -81,14 +81,14 @@ impl Record {
     }
 
     /// The packets that it has lost beyond chance.
-    pub fn debt(&self) -> f32 {
-        self.debt.lost()
+    pub fn loss_score(&self) -> f32 {
+        self.loss_score.lost()
     }
 
     /// That packet was only late.
     pub fn take_back(&mut self) {
         self.lost = self.lost.saturating_sub(1);
-        self.debt.remit();
+        self.loss_score.remit();
     }
 
     pub fn drops_replies(&self, now: Mono) -> bool {
@@ -100,7 +100,7 @@ impl Record {
         self.failing.unwrap_or(0)
     }
 
-    /// Takes an answer. A packet as large as the path is sent has the largest `size`. If it `is_late`, later
+    /// Takes an ack. A packet as large as the path is sent has the largest `size`. If it `is_late`, later
     /// ones that are overdue probably are too.
     #[inline]
     pub fn pass(&mut self, sent: Mono, size: u16, is_late: bool) {
@@ -109,7 +109,7 @@ impl Record {
         }
         self.run = self.run.saturating_add((sent > self.passed).into());
         if sent > self.passed {
-            self.debt.pass(sent);
+            self.loss_score.pass(sent);
             self.overflow = self.overflow.saturating_sub(1);
         }
         self.passed_size = if sent > self.passed { size } else { size.max(self.passed_size) };
@@ -158,7 +158,7 @@ mod tests {
     }
 
     #[test]
-    fn a_path_fails_until_a_later_packet_of_the_lost_size_is_answered() {
+    fn a_path_fails_until_a_later_packet_of_the_lost_size_is_acked() {
         let mut record = Record::default();
         record.miss(at(10), 1400, true);
         record.pass(at(5), 1400, false);
@@ -179,7 +179,7 @@ mod tests {
     }
 
     #[test]
-    fn one_slow_answer_is_noise_unless_it_was_overdue() {
+    fn one_slow_ack_is_noise_unless_it_was_overdue() {
         for is_late in [false, true] {
             let mut record = Record::default();
             record.sample(at(2000), 100 * MS, false);

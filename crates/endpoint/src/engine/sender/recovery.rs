@@ -40,7 +40,7 @@ impl Peer {
                 if is_congested { sent.at + rto } else { state.rtt.due(sent.at, rto, &cx.rtt) };
             if self.steering.is_parked(sent, cx) {
                 Mono::NEVER
-            } else if state.answered > sent.at {
+            } else if state.acked > sent.at {
                 // No queue explains a packet that a later one has overtaken, and no variance does.
                 due.min(sent.at + state.rtt.smoothed(&cx.rtt) + LEAST_MARGIN)
             } else {
@@ -78,7 +78,7 @@ impl Peer {
                 self.steering.trials.fail(sent.path, cx.now.mono);
             }
         }
-        if is_excused && cx.paths[sent.path].answered > sent.at {
+        if is_excused && cx.paths[sent.path].acked > sent.at {
             // Its path is full and goes on delivering, so its limit decides how much goes elsewhere.
             return false;
         } else if !is_excused && self.held > 0 && !self.is_starved(cx) {

@@ -120,7 +120,7 @@ impl Sender {
     }
 
     /// The route of a packet of ours, and the paths that it may have taken. A router also warns those
-    /// who have just used a link, whose packets have been answered.
+    /// who have just used a link, whose packets have been acked.
     pub(super) fn paths_of(
         &self,
         session: u64,

@@ -8,7 +8,7 @@ use tessa_clock::Mono;
 
 use super::flight::Sent;
 use super::handshake::Hello;
-use super::session::{Session, Stage};
+use super::session::{Phase, Session};
 use super::tuning::RETRY;
 use super::{Sender, SessionKey};
 use crate::NotSent;
@@ -70,7 +70,7 @@ impl Sender {
     fn abandon(&mut self, old: SessionKey) -> bool {
         let session = &mut self.cx.sessions[old];
         session.is_disowned = true;
-        if let Stage::Open(channel) = &mut session.stage {
+        if let Phase::Open(channel) = &mut session.phase {
             channel.retire();
         }
         let unfinished = self.take_back(self.select(old, |it| !it.is_in_doubt()));
@@ -99,11 +99,11 @@ impl Sender {
             let new = self.cx.sessions[key].channel().expect("it is open");
             let (since, machine) = (new.unbroken_since(), new.machine);
             let Some(session) = self.cx.sessions.get(old) else { continue };
-            // If the old session was answered after that, two hosts have shared the address, and
+            // If the old session was acked after that, two hosts have shared the address, and
             // neither can speak for the other. Those on two machines may always have.
             let machines = machine.zip(session.channel().and_then(|it| it.machine));
             let is_shared = machines.is_some_and(|(new, old)| new != old)
-                || session.answered.sent > since
+                || session.acked.sent > since
                 || session.channel().is_some_and(|it| it.was_heard_well_after(since));
             let safe = if is_shared { Mono::NEVER } else { since };
             let never_arrived = self.select(old, |it| it.first_sent >= safe);

@@ -37,7 +37,7 @@ new_key_type! { /// Names the paths to one network under one policy.
 pub enum Request {
     /// Find these paths, and keep them current until the route is released.
     Want {
-        /// The name to answer under.
+        /// The name to ack under.
         route: RouteKey,
         /// Where the paths lead.
         dst: IsdAs,
@@ -135,21 +135,21 @@ pub(super) struct PathState {
     pub rtt: PathRtt,
     /// The longest wait that is believed of this path alone.
     pub wait: Longest,
-    /// Its losses that no answer has followed yet, and when the last of them left.
+    /// Its losses that no ack has followed yet, and when the last of them left.
     pub uncounted: (u8, Mono),
     /// When the packet left that ended its last outage.
     pub resumed: Mono,
     /// A reported queue has no room for a trial's next probe before this.
     pub probe_at: Mono,
-    /// How many of its packets are neither answered nor overdue.
+    /// How many of its packets are neither acked nor overdue.
     pub awaited: u32,
     /// From the first to the last packet number that took it.
     pub numbers: Range<u64>,
     pub used_at: Mono,
     /// When the latest packet that it delivered had left.
-    pub answered: Mono,
+    pub acked: Mono,
 
-    /// When its latest answer came.
+    /// When its latest ack came.
     pub heard: Mono,
     pub record: Record,
 }
@@ -341,7 +341,7 @@ impl Routes {
             awaited: 0,
             numbers: 0..0,
             used_at: now,
-            answered: Mono(0),
+            acked: Mono(0),
 
             heard: Mono(0),
             record: Record::default(),

@@ -11,7 +11,7 @@ use tessa_clock::Mono;
 use super::tuning::{NOISE, TOLERATED};
 
 /// The RTO exceeds the smoothed round trip by four mean deviations (RFC 9002, 6.2.1), within these
-/// limits. The least is what a busy scheduler may cost; the most leaves time for two more rungs.
+/// limits. The least is what a busy scheduler may cost; the most leaves time for two more stages.
 pub(super) const LEAST_MARGIN: Duration = Duration::from_millis(30);
 const MARGIN_MS: (f32, f32) = (LEAST_MARGIN.as_millis() as f32, 200.0);
 /// What a node is taken to add to a round trip before anything is measured, and at most.
@@ -215,7 +215,7 @@ impl PathRtt {
         from_ms(smoothed + margin.min(MARGIN_MS.1))
     }
 
-    /// When a packet that left at `sent` is overdue. The whole RTO is for a path whose answers keep
+    /// When a packet that left at `sent` is overdue. The whole RTO is for a path whose acks keep
     /// coming, as behind a queue. A silent one is not given far more than the delay that lasts.
     pub fn due(&self, sent: Mono, rto: Duration, host: &HostRtt) -> Mono {
         let margin = MARGIN_MS.1;

@@ -1,19 +1,19 @@
 //! What a peer does about a lost message: a fixed ladder, timed by measured round trips alone.
 //!
-//! | Rung | After | The peer is sent |
+//! | Stage | After | The peer is sent |
 //! | --- | --- | --- |
 //! | 1 | An RTO on the current path, or a report of its failure | Messages on a cover |
-//! | 2 | An RTO more, with no answer | The same, and one probe on every path |
-//! | 3 | Still no answer | A few probes at a time. The directory is asked for more |
+//! | 2 | An RTO more, with no ack | The same, and one probe on every path |
+//! | 3 | Still no ack | A few probes at a time. The directory is asked for more |
 //!
-//! No rung depends on knowing what has failed. `docs/reference/promises.md` derives the bound from this.
+//! No stage depends on knowing what has failed. `docs/reference/promises.md` derives the bound from this.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use tessa_clock::Mono;
 
-use super::choice::{Judged, Paths, in_turn};
+use super::choice::{Rating, Ratings, in_turn};
 use super::flight::{Cargo, Sent};
 use super::links::Name;
 use super::peer::Peer;
@@ -24,13 +24,13 @@ use super::{Context, PROMISE};
 #[derive(Clone, Copy, Default)]
 pub(super) struct Search {
     /// It is 0 unless a search is on.
-    pub rung: u8,
-    /// When the next rung is due.
+    pub stage: u8,
+    /// When the next stage is due.
     pub next_at: Mono,
-    /// Only answers count to packets that left `since` then, and are of this `size`.
+    /// Only acks count to packets that left `since` then, and are of this `size`.
     pub since: Mono,
     pub size: u16,
-    /// The largest that has been lost, which is the size of the next rung.
+    /// The largest that has been lost, which is the size of the next stage.
     largest: u16,
     /// The path that it began on.
     pub lost_on: PathKey,
@@ -40,12 +40,12 @@ pub(super) struct Search {
     pub due_by: Mono,
     /// What is lost has no time for another try.
     pub is_late: bool,
-    /// No path had answered by its third rung.
+    /// No path had acked by its third stage.
     was_deserted: bool,
     /// How many more packets may go with copies, and on how many paths at least.
     pub copies: u8,
     pub width: u8,
-    /// When it reached its second rung, and its latest.
+    /// When it reached its second stage, and its latest.
     pub parked_from: Mono,
     pub widened: Mono,
 }
@@ -54,19 +54,19 @@ impl Search {
     /// Takes up a search that has slept for want of messages.
     #[inline]
     pub fn wake(&mut self, now: Mono) {
-        if self.rung > 0 && self.next_at == Mono::NEVER {
+        if self.stage > 0 && self.next_at == Mono::NEVER {
             self.next_at = now;
-            self.since = if self.rung == 2 { now } else { self.since };
+            self.since = if self.stage == 2 { now } else { self.since };
         }
     }
 }
 
 impl Peer {
-    /// Whether it has answered nothing for as long as promise 4 allows. It is then sent no more
+    /// Whether it has acked nothing for as long as promise 4 allows. It is then sent no more
     /// messages, which can end as "not sent".
     #[inline]
     pub fn is_silent(&self, now: Mono) -> bool {
-        self.steering.search.rung > 2 && now - self.steering.search.since >= PROMISE
+        self.steering.search.stage > 2 && now - self.steering.search.since >= PROMISE
     }
 
     /// Takes the overdue leads whose pieces have been queued again.
@@ -85,7 +85,7 @@ impl Peer {
         };
         let due_by = resent.iter().filter_map(submitted).min().unwrap_or(now) + PROMISE;
         let size = resent.iter().map(|it| it.size).max().unwrap_or(0);
-        let begins = search.rung == 0;
+        let begins = search.stage == 0;
         if begins {
             self.begin(
                 Search {
@@ -98,14 +98,14 @@ impl Peer {
                 now,
             );
         }
-        // On long paths there is no time for one rung after the other.
+        // On long paths there is no time for one stage after the other.
         let is_late = !self.is_overloaded(cx) && now + 3 * self.rto(cx) > due_by;
         let search = &mut self.steering.search;
         (search.due_by, search.largest) = (search.due_by.min(due_by), search.largest.max(size));
         if is_late && !search.is_late {
             (search.is_late, search.copies, search.width) = (true, COPIED.1, 8);
         }
-        if search.rung == 1 && (is_repeat || is_late) && now - search.widened > RETRY {
+        if search.stage == 1 && (is_repeat || is_late) && now - search.widened > RETRY {
             self.climb(cx);
         } else if begins {
             self.try_cover(cx);
@@ -123,10 +123,10 @@ impl Peer {
         let (widened, due_by, copies) =
             (self.steering.search.widened, now + PROMISE, COPIED.0 + search.copies);
         self.steering.search =
-            Search { rung: 1, changed_at: now, due_by, copies, widened, ..search };
+            Search { stage: 1, changed_at: now, due_by, copies, widened, ..search };
     }
 
-    /// The first rung.
+    /// The first stage.
     fn try_cover(&mut self, cx: &mut Context) {
         self.log("a search begins", self.current(), cx);
         let paths = self.plan(cx);
@@ -134,7 +134,7 @@ impl Peer {
         self.steering.search.next_at =
             cx.now.mono + cx.paths[current].rtt.rto(&cx.rtt, cx.now.mono);
         // Messages may not take a barred path, so a probe stands in for their copy.
-        let is_shunned = |it: &Judged| {
+        let is_shunned = |it: &Rating| {
             (it.is_current || !it.is_noticed) && (it.is_barred() || it.is_convicted())
         };
         if let Some(base) = cx.paths[current].place
@@ -148,11 +148,11 @@ impl Peer {
         }
     }
 
-    /// The rung has brought no answer.
+    /// The stage has brought no ack.
     pub fn climb(&mut self, cx: &mut Context) {
         let (now, rto, is_silent) = (cx.now.mono, self.rto(cx), self.is_silent(cx.now.mono));
         let search = &mut self.steering.search;
-        if self.held == 0 && search.rung > 1 {
+        if self.held == 0 && search.stage > 1 {
             // Nothing waits. The next message takes the search up again.
             search.next_at = Mono::NEVER;
             if let Search { was_deserted: true, since, .. } = *search {
@@ -161,16 +161,16 @@ impl Peer {
             return;
         }
         // What a search found out before it slept says nothing of today's paths.
-        let has_slept = search.rung > 1 && now - search.widened > PROMISE + rto;
-        let rung = if has_slept { 3 } else { search.rung.checked_add(1).unwrap_or(128) };
-        (search.rung, search.widened, search.next_at) = (rung, now, now + rto.max(RETRY));
+        let has_slept = search.stage > 1 && now - search.widened > PROMISE + rto;
+        let stage = if has_slept { 3 } else { search.stage.checked_add(1).unwrap_or(128) };
+        (search.stage, search.widened, search.next_at) = (stage, now, now + rto.max(RETRY));
         // Where many are silent, each books its next turn, and has one probe.
         let is_one_of_many = is_silent && !cx.health.calls.take(now);
         if is_one_of_many {
             cx.health.calls.spend(1, now);
             search.next_at = search.next_at.max(cx.health.calls.ready_at(1));
         }
-        if rung == 2 {
+        if stage == 2 {
             (search.copies, search.parked_from) = (search.copies.max(COPIED.0), now);
             search.width = search.width.max(2);
         }
@@ -182,57 +182,57 @@ impl Peer {
         let mut paths = self.judge(cx);
         let unreported = paths.iter().filter(|it| !it.is_noticed).count();
         let is_mostly_cut = 2 * unreported <= cx.routes.all[self.route].candidates.len();
-        let is_unanswered = paths.iter().all(|it| !it.has_answered);
-        self.steering.search.was_deserted = rung > 2 && is_unanswered;
-        if is_unanswered && (rung > 2 && (rung - 1).is_power_of_two() || rung == 2 && is_mostly_cut)
+        let is_unacked = paths.iter().all(|it| !it.is_acked);
+        self.steering.search.was_deserted = stage > 2 && is_unacked;
+        if is_unacked && (stage > 2 && (stage - 1).is_power_of_two() || stage == 2 && is_mostly_cut)
         {
             self.ask_for_more(cx);
         }
         in_turn(&mut paths);
         paths.sort_by_key(|it| !it.is_current || is_one_of_many);
-        paths.truncate(match rung {
+        paths.truncate(match stage {
             _ if is_one_of_many => 1,
             2 if !self.is_overloaded(cx) => usize::MAX,
-            3 if is_unanswered && self.lasting_strain(cx).is_zero() => usize::MAX,
-            2 if !is_unanswered => 0,
+            3 if is_unacked && self.lasting_strain(cx).is_zero() => usize::MAX,
+            2 if !is_unacked => 0,
             _ => 1 + FEW,
         });
-        self.look_at(&paths, is_unanswered && (rung < 3 || has_slept), cx);
+        self.look_at(&paths, is_unacked && (stage < 3 || has_slept), cx);
         self.plan(cx);
     }
 
     /// Probes those of `paths` that it can afford, with what was lost or the largest packet that they
     /// would be sent now.
-    fn look_at(&mut self, paths: &[Judged], is_urgent: bool, cx: &mut Context) {
-        let Search { rung, since, size, .. } = self.steering.search;
-        let is_wide = (2..=3).contains(&rung) && self.answered.sent < since;
-        for judged in self.afford(paths, is_urgent, is_wide, cx) {
-            let path = self.state(judged.place, cx);
+    fn look_at(&mut self, paths: &[Rating], is_urgent: bool, cx: &mut Context) {
+        let Search { stage, since, size, .. } = self.steering.search;
+        let is_wide = (2..=3).contains(&stage) && self.acked.sent < since;
+        for rating in self.afford(paths, is_urgent, is_wide, cx) {
+            let path = self.state(rating.place, cx);
             let size = size.max(cx.paths[path].record.failing_size());
             self.probe(path, size.min(self.mtu(path, cx).unwrap_or(SAFE_MTU)), cx);
         }
     }
 
     /// The first two of `paths`, and the rest as the budget allows. A search that `is_wide`, and has had no
-    /// answer, always tries each link. Else the peers that a failure hits first would leave others nothing.
+    /// ack, always tries each link. Else the peers that a failure hits first would leave others nothing.
     pub fn afford(
         &self,
-        paths: &[Judged],
+        paths: &[Rating],
         is_urgent: bool,
         is_wide: bool,
         cx: &mut Context,
-    ) -> Paths {
-        let (mut paid, mut tried, now) = (Paths::new(), Vec::new(), cx.now.mono);
+    ) -> Ratings {
+        let (mut paid, mut tried, now) = (Ratings::new(), Vec::new(), cx.now.mono);
         let is_free = !self.is_overloaded(cx);
-        for judged in paths {
+        for rating in paths {
             let is_paid = cx.health.may_search(is_urgent && is_free, now);
-            let links = cx.routes.all[self.route].links(judged.place);
+            let links = cx.routes.all[self.route].links(rating.place);
             if is_paid
                 || paid.len() < 2
                 || is_wide && is_free && links.iter().any(|id| !tried.contains(id))
             {
                 tried.extend_from_slice(links);
-                paid.push(*judged);
+                paid.push(*rating);
             }
         }
         paid
@@ -243,12 +243,12 @@ impl Peer {
         if self.is_lost() && self.held > 0 {
             let mut new = self.judge(cx);
             new.retain(|it| it.key.is_none());
-            self.look_at(&new, self.steering.search.rung < 3, cx);
+            self.look_at(&new, self.steering.search.stage < 3, cx);
         }
     }
 
     /// Goes on with `paths` that the search has had to do without. What waits on others goes again at once.
-    pub fn take_in(&mut self, paths: &[Judged], cx: &mut Context) {
+    pub fn take_in(&mut self, paths: &[Rating], cx: &mut Context) {
         if self.is_searching() && self.held > 0 && !paths.is_empty() {
             self.look_at(paths, true, cx);
             self.steering.search.copies = self.steering.search.copies.max(COPIED.0);
@@ -260,13 +260,13 @@ impl Peer {
         }
     }
 
-    /// The current path has answered. What has waited for that goes again, and what is under way on
+    /// The current path has acked. What has waited for that goes again, and what is under way on
     /// a path that has fallen silent.
     pub fn end_search(&mut self, cx: &mut Context) {
         let (now, current) = (cx.now.mono, self.current());
-        let Search { rung, since, changed_at: began, was_deserted, .. } = self.steering.search;
+        let Search { stage, since, changed_at: began, was_deserted, .. } = self.steering.search;
         let search = &mut self.steering.search;
-        (search.rung, search.size, search.changed_at) = (0, 0, now);
+        (search.stage, search.size, search.changed_at) = (0, 0, now);
         self.log("a path is chosen", current, cx);
         let found = current.map(|key| cx.paths[key].record);
         if let Some(found) = found.filter(|it| was_deserted && it.missed >= since) {
@@ -275,18 +275,18 @@ impl Peer {
         let route = &cx.routes.all[self.route];
         let is_at_risk = |sent: &Sent| {
             let state = &cx.paths[sent.path];
-            // After two rungs there is no time to wait for the timeout of a resend, or of a convicted path.
+            // After two stages there is no time to wait for the timeout of a resend, or of a convicted path.
             let is_convicted = || {
                 state.parts.iter().any(|&id| {
                     cx.health.estimate.convicted_at(id).is_some()
                         && !route.unavoidable.contains(&id)
                 })
             };
-            let is_pressed = rung > 1 && (sent.losses() > 0 || is_convicted());
+            let is_pressed = stage > 1 && (sent.losses() > 0 || is_convicted());
             state.heard < began && began < now && (state.record.is_failing() || is_pressed)
         };
         self.recall(|sent| Some(sent.path) != current && is_at_risk(sent), cx);
-        if rung > 1 {
+        if stage > 1 {
             self.flight.due = self.flight.due.min(now);
         }
     }

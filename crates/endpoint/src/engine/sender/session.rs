@@ -17,7 +17,7 @@ use crate::engine::SENDER_IDLE;
 use crate::engine::channel::Channel;
 use crate::{Address, EndpointId, Event, NotSent, Refusal, Settled, Unknown};
 
-/// So many overdue acknowledgements are asked for at a time. An answer covers many others too.
+/// So many overdue acknowledgements are asked for at a time. An ack covers many others too.
 /// It repeats no other reply, so each that is known to be missing is asked for besides.
 const ASKS_AT_ONCE: usize = 16;
 /// A session's deadlines are looked at no more often than this, and a message that found no room
@@ -28,7 +28,7 @@ pub(super) struct Session {
     pub from: EndpointId,
     pub to: Address,
     pub peer: PeerKey,
-    pub stage: Stage,
+    pub phase: Phase,
     /// Its packet numbers are the peer's, less this. None from `next_number` on has been used.
     pub offset: u64,
     pub next_number: u64,
@@ -38,9 +38,9 @@ pub(super) struct Session {
     next_message: u32,
     /// What waits for the session to open, for its peer to own it again, or for room there.
     pub parked: Vec<Piece>,
-    /// The message whose knock is out, and the unsent ones that wait for its answer.
-    pub knock: Option<MessageKey>,
-    pub behind_knock: Vec<Piece>,
+    /// The message whose knock is out, and the unsent ones that wait for its ack.
+    pub liveness_probe: Option<MessageKey>,
+    pub awaiting_liveness: Vec<Piece>,
     /// For small and for large messages, which the peer keeps in different rooms.
     pub turnstiles: [Option<Box<Turnstile>>; 2],
     /// Sessions that its welcome has shown to be gone, and whose messages wait to hear since when.
@@ -51,20 +51,20 @@ pub(super) struct Session {
     /// An unsigned refusal says that the peer has forgotten it. Its successor is finding out.
     pub is_disowned: bool,
     pub heard: Mono,
-    pub answered: Answered,
+    pub acked: Acked,
     pub wake: Mono,
 }
 
-/// When a packet of a session was last answered, and when the newest such packet left. Unlike a
+/// When a packet of a session was last acked, and when the newest such packet left. Unlike a
 /// receipt's mere arrival, no replay moves these.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Answered {
+pub(super) struct Acked {
     pub at: Mono,
     pub sent: Mono,
 }
 
-impl Answered {
-    /// Takes the answer to a packet that left at `sent`. One that is read much later may have waited
+impl Acked {
+    /// Takes the ack to a packet that left at `sent`. One that is read much later may have waited
     /// for a paused host, and does not show that the peer is there now.
     #[inline]
     pub fn note(&mut self, sent: Mono, now: Mono) {
@@ -72,7 +72,7 @@ impl Answered {
     }
 }
 
-pub(super) enum Stage {
+pub(super) enum Phase {
     Greeting(Box<Hello>),
     Open(Channel),
 }
@@ -83,36 +83,36 @@ impl Session {
             from,
             to,
             peer: PeerKey::default(),
-            stage: Stage::Greeting(Box::default()),
+            phase: Phase::Greeting(Box::default()),
             offset: 0,
             next_number: 0,
             messages: Numbered::new(),
             held: [0; 2],
             next_message: 0,
             parked: Vec::new(),
-            knock: None,
-            behind_knock: Vec::new(),
+            liveness_probe: None,
+            awaiting_liveness: Vec::new(),
             turnstiles: [None, None],
             predecessors: Vec::new(),
             signpost: None,
             is_retired: false,
             is_disowned: false,
             heard: now,
-            answered: Answered::default(),
+            acked: Acked::default(),
             wake: Mono::NEVER,
         }
     }
 
     /// Its name on the wire, once it has a hello.
     pub fn id(&self) -> Option<u64> {
-        match &self.stage {
-            Stage::Greeting(hello) => hello.greeting.as_ref().map(|it| it.id()),
-            Stage::Open(channel) => Some(channel.id()),
+        match &self.phase {
+            Phase::Greeting(hello) => hello.greeting.as_ref().map(|it| it.id()),
+            Phase::Open(channel) => Some(channel.id()),
         }
     }
 
     pub fn is_open(&self) -> bool {
-        matches!(self.stage, Stage::Open(_))
+        matches!(self.phase, Phase::Open(_))
     }
 
     /// Whether it has a packet of its own to send as soon as there is a way.
@@ -121,7 +121,7 @@ impl Session {
     }
 
     pub fn channel(&self) -> Option<&Channel> {
-        let Stage::Open(channel) = &self.stage else { return None };
+        let Phase::Open(channel) = &self.phase else { return None };
         Some(channel)
     }
 
@@ -162,7 +162,7 @@ impl Context {
         session.messages.remove(message.number);
         session.held[usize::from(message.is_large())] -= charge;
         self.held -= charge;
-        if session.knock.take_if(|it| *it == key).is_some() {
+        if session.liveness_probe.take_if(|it| *it == key).is_some() {
             self.wake_by(message.session, self.now.mono);
         }
         message
@@ -203,7 +203,7 @@ impl Sender {
         for held in [&mut session.held[usize::from(piece.is_large)], &mut peer.held, &mut cx.held] {
             *held += charge(len as usize);
         }
-        if let Stage::Greeting(hello) = &session.stage {
+        if let Phase::Greeting(hello) = &session.phase {
             let at = due.min(hello.hurry());
             session.parked.push(piece);
             cx.wake_by(key, at);
@@ -296,8 +296,8 @@ impl Sender {
     /// Enforces a session's deadlines, and sends what has waited for a time. Returns whether the
     /// session still has a use.
     pub(super) fn tend(&mut self, key: SessionKey) -> bool {
-        let (now, answered) = (self.cx.now.mono, self.cx.sessions[key].answered.at);
-        let expired = self.select(key, |message| message.due(answered) <= now);
+        let (now, acked) = (self.cx.now.mono, self.cx.sessions[key].acked.at);
+        let expired = self.select(key, |message| message.due(acked) <= now);
         if !expired.is_empty() {
             let why = self.hindrance(key);
             self.give_up(expired, &why, Unknown::TimedOut);
@@ -325,9 +325,9 @@ impl Sender {
                     .push((message.ask_at, key));
             }
             let hold = Some(message.hold_until).filter(|&it| it > now).unwrap_or(Mono::NEVER);
-            next = next.min(message.due(answered)).min(message.ask_at).min(hold);
+            next = next.min(message.due(acked)).min(message.ask_at).min(hold);
         }
-        // Asking a peer that does not answer would only fill its backlog.
+        // Asking a peer that does not ack would only fill its backlog.
         if !peer.is_lost() && !session.is_disowned {
             if overdue.len() > ASKS_AT_ONCE {
                 overdue.select_nth_unstable(ASKS_AT_ONCE);
@@ -345,8 +345,8 @@ impl Sender {
             place.take_if(|it| it.is_idle());
             next = place.as_ref().map_or(next, |it| it.due.min(next));
         }
-        if session.knock.is_none() {
-            peer.end_knock(session);
+        if session.liveness_probe.is_none() {
+            peer.end_liveness_probe(session);
         }
         if !session.is_disowned {
             std::mem::take(&mut session.parked).into_iter().for_each(|it| peer.backlog.push(it));
@@ -363,20 +363,22 @@ impl Sender {
         let has_path = peer.path(&mut self.cx).is_some();
         let route = &self.cx.routes.all[peer.route];
         let (session, now) = (&self.cx.sessions[key], self.cx.now.mono);
-        match &session.stage {
+        match &session.phase {
             _ if route.paths.is_empty() => {
                 route.lack.clone().map_or(NotSent::LookupTimedOut, NotSent::NoPaths)
             }
             _ if !has_path => NotSent::PathsDown,
             // A host that takes no more sessions refuses only so many a second.
-            Stage::Greeting(hello) => hello.obstacle.clone().unwrap_or(
+            Phase::Greeting(hello) => hello.obstacle.clone().unwrap_or(
                 match peer.turned_away_at > Mono(0) && now - peer.turned_away_at < PROMISE {
                     true => NotSent::Declined(Refusal::Busy),
                     false => NotSent::NoAnswer,
                 },
             ),
-            Stage::Open(_) if peer.is_lost() || session.knock.is_some() => NotSent::NoAnswer,
-            Stage::Open(_) => NotSent::Busy,
+            Phase::Open(_) if peer.is_lost() || session.liveness_probe.is_some() => {
+                NotSent::NoAnswer
+            }
+            Phase::Open(_) => NotSent::Busy,
         }
     }
 }

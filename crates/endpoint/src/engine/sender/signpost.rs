@@ -1,7 +1,7 @@
 //! Shows a receiver a way back that a new policy allows.
 //!
 //! Its goodbyes and renewals take the path of a session's latest packet. So a session whose policy has changed
-//! sends a **signpost**, the smallest probe, until one is answered. Releases that know nothing of this follow it too.
+//! sends a **signpost**, the smallest probe, until one is acked. Releases that know nothing of this follow it too.
 
 use tessa_clock::Mono;
 
@@ -15,7 +15,7 @@ use super::{PROMISE, Sender, SessionKey};
 #[derive(Clone, Copy)]
 pub(super) struct Signpost {
     owed_since: Mono,
-    /// An answer to any packet that has left from this time on settles it.
+    /// An ack to any packet that has left from this time on settles it.
     counts_from: Mono,
     /// When the next is due, once one has left.
     next_at: Option<Mono>,
@@ -34,7 +34,7 @@ impl Sender {
     pub(super) fn send_signpost(&mut self, key: SessionKey) -> Mono {
         let (now, cx) = (self.cx.now.mono, &mut self.cx);
         let session = &mut cx.sessions[key];
-        session.signpost.take_if(|it| session.answered.sent >= it.counts_from);
+        session.signpost.take_if(|it| session.acked.sent >= it.counts_from);
         let Some(&owed) = session.signpost.as_deref().filter(|_| !session.is_disowned) else {
             return Mono::NEVER;
         };
@@ -48,7 +48,7 @@ impl Sender {
         if !peer.hellos.take_spare(now) {
             return now + GRAIN;
         }
-        if owed.next_at.is_some() && cx.paths[path].answered < owed.owed_since {
+        if owed.next_at.is_some() && cx.paths[path].acked < owed.owed_since {
             let mut others = peer.judge(cx);
             others.retain(|it| !it.is_noticed);
             in_turn(&mut others);

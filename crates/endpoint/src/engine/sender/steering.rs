@@ -11,10 +11,10 @@ use tessa_clock::{Budget, Mono};
 
 use super::Context;
 use super::backlog::Piece;
-use super::choice::{self, Judged, Paths, order};
+use super::choice::{self, Rating, Ratings, order};
 use super::estimate::Estimate;
 use super::flight::{Cargo, Sent};
-use super::knock::FULL_KNOCKS;
+use super::knock::FULL_LIVENESS_PROBES;
 use super::links::Sketch;
 use super::peer::Peer;
 use super::preference::Preference;
@@ -23,7 +23,7 @@ use super::search::Search;
 use super::suspects::Suspects;
 use super::trial::Trials;
 use super::tuning::{
-    CALLS, FEW, FORGOTTEN, GRACE, HEAVY, RETRY, SEARCHES, SETBACK, TRIALS, UNCONFIRMED,
+    FEW, FORGOTTEN, GRACE, HEAVY, RETRY, SEARCHES, SETBACK, SILENT_RETRIES, TRIALS, UNCONFIRMED,
 };
 
 /// What all of a host's peers share to find their paths.
@@ -50,8 +50,8 @@ impl Health {
             weighed_at: Mono(0),
             searches: SEARCHES,
             trials: TRIALS,
-            calls: CALLS,
-            full_knocks: FULL_KNOCKS,
+            calls: SILENT_RETRIES,
+            full_knocks: FULL_LIVENESS_PROBES,
         }
     }
 }
@@ -63,7 +63,7 @@ pub(super) struct Steering {
     pub current: Option<PathKey>,
     pub spares: SmallVec<[PathKey; 2]>,
     /// Where the copies of protected messages go, and nothing else, while it keeps to its only sound shared path.
-    outsider: Option<PathKey>,
+    outside_spare: Option<PathKey>,
     /// Where they may go while the current path has a toll: each place and its extra cost, the least first.
     detours: Option<Vec<(usize, f32)>>,
     /// Its paths are compared again by the next flush, or else for the first message from this time on.
@@ -76,7 +76,7 @@ pub(super) struct Steering {
     convictions: u32,
     /// The path of the latest piece that went overdue.
     pub overdue_on: PathKey,
-    /// The current path is barred, so messages wait for its answer until then.
+    /// The current path is barred, so messages wait for its ack until then.
     wait_until: Mono,
     /// It has been sent protected messages, so it always needs a spare.
     pub is_protected: bool,
@@ -84,9 +84,9 @@ pub(super) struct Steering {
     pub salt: u32,
     /// While packets are shrunk: the size that was lost, and when to try it next.
     pub narrow: Option<(u16, Mono)>,
-    /// The rung that its sessions' hellos have reached since it last answered, and when the next is due.
+    /// The stage that its sessions' hellos have reached since it last acked, and when the next is due.
     pub greeted: (u8, Mono),
-    /// The last time in which no path answered a whole search.
+    /// The last time in which no path acked a whole search.
     pub away: Range<Mono>,
     pub known: Vec<PathKey>,
     pub preference: Preference,
@@ -102,15 +102,17 @@ impl Steering {
         Steering { salt, ..Steering::default() }
     }
 
-    /// Whether a packet waits for the search to end. Sending it again while nothing answers would gain nothing.
+    /// Whether a packet waits for the search to end. Sending it again while nothing acks would gain nothing.
     pub fn is_parked(&self, sent: &Sent, cx: &Context) -> bool {
-        self.search.rung > 1
+        self.search.stage > 1
             && sent.at >= self.search.parked_from
             && matches!(sent.cargo, Cargo::Lead(piece) if cx.messages.contains_key(piece.message))
     }
 
     pub fn is_in_use(&self, path: PathKey) -> bool {
-        self.current == Some(path) || self.spares.contains(&path) || self.outsider == Some(path)
+        self.current == Some(path)
+            || self.spares.contains(&path)
+            || self.outside_spare == Some(path)
     }
 }
 
@@ -129,12 +131,12 @@ impl Peer {
     /// Whether a message has been lost, and no path has been found since.
     #[inline]
     pub fn is_searching(&self) -> bool {
-        self.steering.search.rung > 0
+        self.steering.search.stage > 0
     }
 
-    /// Whether its resend has had no answer either.
+    /// Whether its resend has had no ack either.
     pub fn is_lost(&self) -> bool {
-        self.steering.search.rung > 1
+        self.steering.search.stage > 1
     }
 
     /// No message leaves before this time.
@@ -161,7 +163,8 @@ impl Peer {
         if std::mem::replace(&mut steering.convictions, estimate.convictions)
             != estimate.convictions
         {
-            let paths = steering.current.iter().chain(&steering.spares).chain(&steering.outsider);
+            let paths =
+                steering.current.iter().chain(&steering.spares).chain(&steering.outside_spare);
             let mut parts = paths.flat_map(|&key| &cx.paths[key].parts);
             steering.has_news |= parts.any(|&id| estimate.convicted_at(id).is_some());
         }
@@ -191,7 +194,7 @@ impl Peer {
             let own = paths.iter().find(|it| it.place == place)?.cost_as_detour();
             paths.retain(|it| it.place != place && it.is_fit());
             paths.sort_by_key(|it| order(it.cost_as_detour()));
-            let extra = |it: &Judged| (it.place, (it.cost_as_detour() - own).max(0.0));
+            let extra = |it: &Rating| (it.place, (it.cost_as_detour() - own).max(0.0));
             self.steering.detours = Some(paths.iter().map(extra).collect());
             least = toll(self, cx)?;
         }
@@ -236,7 +239,7 @@ impl Peer {
         }
         let mut copies = 0;
         let search = &mut self.steering.search;
-        if piece.losses > 1 || search.copies > 0 && (piece.losses > 0 || search.rung > 0) {
+        if piece.losses > 1 || search.copies > 0 && (piece.losses > 0 || search.stage > 0) {
             search.copies = search.copies.saturating_sub(1);
             let most = if self.is_overloaded(cx) { 0 } else { self.steering.spares.len() };
             copies =
@@ -250,8 +253,8 @@ impl Peer {
         // Spares are picked to go with the current path.
         let lead = self.current().filter(|_| copies > 0).unwrap_or(path);
         let spares = self.steering.spares.iter().copied().take(copies);
-        let outsider = self.steering.outsider.filter(|_| is_protected);
-        [lead].into_iter().chain(spares).chain(outsider).collect()
+        let outside_spare = self.steering.outside_spare.filter(|_| is_protected);
+        [lead].into_iter().chain(spares).chain(outside_spare).collect()
     }
 
     /// The state of the candidate at `place`, which is made on first use.
@@ -268,7 +271,7 @@ impl Peer {
     }
 
     /// A [`choice::cover`] of the path that the search is for, or with none of `base` itself.
-    pub fn cover(&self, paths: &[Judged], base: usize, width: usize, cx: &Context) -> Paths {
+    pub fn cover(&self, paths: &[Rating], base: usize, width: usize, cx: &Context) -> Ratings {
         let lost = cx.paths.get(self.steering.search.lost_on).and_then(|it| it.place);
         choice::cover(paths, [lost.unwrap_or(base), base], width, |place| {
             cx.routes.all[self.route].parts(place)
@@ -276,15 +279,15 @@ impl Peer {
     }
 
     /// Picks the paths for messages, their copies and probes. Nothing else moves a peer on.
-    pub fn plan(&mut self, cx: &mut Context) -> Paths {
+    pub fn plan(&mut self, cx: &mut Context) -> Ratings {
         self.prune(cx);
         self.steering.was_overloaded = self.is_overloaded(cx);
         let (now, paths) = (cx.now.mono, self.judge(cx));
         let steering = &mut self.steering;
         (steering.has_news, steering.planned, steering.detours) = (false, now, None);
         steering.spares.clear();
-        steering.outsider = None;
-        let Some(best) = choice::best(&paths, steering.search.rung) else {
+        steering.outside_spare = None;
+        let Some(best) = choice::best(&paths, steering.search.stage) else {
             steering.current = None;
             return paths;
         };
@@ -304,22 +307,22 @@ impl Peer {
             }
             self.log("the peer moves", Some(path), cx);
         }
-        if self.is_searching() && best.has_answered {
+        if self.is_searching() && best.is_acked {
             self.end_search(cx);
         }
-        // Messages wait for a barred path's answer, for as long as they can afford, unless a notice has driven them there.
+        // Messages wait for a barred path's ack, for as long as they can afford, unless a notice has driven them there.
         let (search, rto) = (&mut self.steering.search, cx.paths[path].rtt.rto(&cx.rtt, now));
-        let is_left = |it: &Judged| it.is_current || it.key == Some(search.lost_on);
+        let is_left = |it: &Rating| it.is_current || it.key == Some(search.lost_on);
         let is_forced =
             best.owed_by_suspects == 0 && paths.iter().any(|it| it.is_noticed && is_left(it));
-        let waits = search.rung > 0 && best.is_barred() && !is_forced;
+        let waits = search.stage > 0 && best.is_barred() && !is_forced;
         self.steering.wait_until = if waits { search.due_by - rto } else { Mono(0) };
-        if let Some(it) = paths.iter().find(|it| search.rung == 2 && it.has_answered) {
+        if let Some(it) = paths.iter().find(|it| search.stage == 2 && it.is_acked) {
             // The hope of a better path lasts only while this one can still deliver in time.
             search.next_at =
                 search.next_at.min(search.due_by - Duration::from_secs_f32(it.delay + it.surplus));
         }
-        if search.rung == 0 && self.backlog.is_empty() && now > search.due_by {
+        if search.stage == 0 && self.backlog.is_empty() && now > search.due_by {
             (search.copies, search.is_late, search.lost_on) = Default::default();
         }
         self.pick_spares(&best, &paths, cx);
@@ -336,23 +339,23 @@ impl Peer {
         paths
     }
 
-    fn pick_spares(&mut self, own: &Judged, paths: &[Judged], cx: &mut Context) {
+    fn pick_spares(&mut self, own: &Rating, paths: &[Rating], cx: &mut Context) {
         let base = own.place;
         let (Search { lost_on, width, is_late, .. }, mut spares) =
-            (self.steering.search, Paths::new());
+            (self.steering.search, Ratings::new());
         if lost_on != PathKey::default() {
             // A last try takes what is no worse than its own path, or barred by little.
-            let will_do = |it: &Judged| match it.is_barred() {
-                true => it.has_answered && !it.is_untried && it.exposure < HEAVY / 4.0,
+            let will_do = |it: &Rating| match it.is_barred() {
+                true => it.is_acked && !it.is_untried && it.exposure < HEAVY / 4.0,
                 false => !it.is_convicted() || own.is_convicted(),
             };
-            let is_open = |it: &&Judged| it.is_fit() || is_late && will_do(it);
-            let open = Paths::from_iter(paths.iter().filter(is_open).copied());
+            let is_open = |it: &&Rating| it.is_fit() || is_late && will_do(it);
+            let open = Ratings::from_iter(paths.iter().filter(is_open).copied());
             spares = self.cover(&open, base, width.into(), cx);
         }
         // A protected message has one copy, on the sound path that shares least with its own.
         let others = paths.iter().filter(|it| self.steering.is_protected && it.place != base);
-        let apart = |it: &&Judged| {
+        let apart = |it: &&Rating| {
             (cx.routes.all[self.route].shared(base, it.place, &cx.links), order(it.cost()))
         };
         if let Some(twin) = others.filter(|it| it.is_fit()).min_by_key(apart) {
@@ -360,8 +363,8 @@ impl Peer {
             spares.insert(0, *twin);
         } else {
             let fit = self.steering.preference.kept_out.iter().filter(|it| it.is_fit());
-            let outsider = fit.min_by_key(apart).map(|it| it.place);
-            self.steering.outsider = outsider.map(|it| self.state(it, cx));
+            let outside_spare = fit.min_by_key(apart).map(|it| it.place);
+            self.steering.outside_spare = outside_spare.map(|it| self.state(it, cx));
         }
         self.steering.spares = spares.iter().map(|it| self.state(it.place, cx)).collect();
     }
@@ -420,7 +423,7 @@ impl Peer {
         }
     }
 
-    /// When a rung or a probe is due.
+    /// When a stage or a probe is due.
     #[inline]
     pub fn steer_at(&self) -> Mono {
         let search = if self.is_searching() { self.steering.search.next_at } else { Mono::NEVER };
@@ -446,7 +449,7 @@ impl Peer {
             at_ms = cx.now.mono.0 / 1_000_000,
             from = %cx.out.local.isd_as,
             to = %cx.routes.all[self.route].dst,
-            rung = self.steering.search.rung,
+            stage = self.steering.search.stage,
             path = path.map(|key| tracing::field::display(&*cx.paths[key].path)),
             "{what}"
         );

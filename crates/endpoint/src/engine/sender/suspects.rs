@@ -1,8 +1,8 @@
 //! The parts on which one peer may have lost a message.
 //!
 //! Promise 4 counts from a flow's own first loss. So a hostile link costs other peers a timeout, and this
-//! one the promise. Each part of a lost message's path stays suspect until answers have cleared it
-//! and paid its [debt](super::debt), whatever the estimate makes of that loss.
+//! one the promise. Each part of a lost message's path stays suspect until acks have cleared it
+//! and paid its [loss score](super::loss_score), whatever the estimate makes of that loss.
 
 use tessa_clock::Mono;
 
@@ -13,14 +13,14 @@ use super::tuning::{AFTERMATH, FEW, FORGOTTEN, GRACE, ONSET, PROOF};
 /// One part, for messages that were lost close together.
 struct Suspect {
     part: PartId,
-    /// When the first and the last of them left, and how many have not been answered after all.
+    /// When the first and the last of them left, and how many have not been acked after all.
     first: Mono,
     last: Mono,
     overdue: u32,
-    /// The part's count of answers at the last.
-    answers: u32,
+    /// The part's count of acks at the last.
+    acks: u32,
     /// As of the last refresh: the chance that a message over it would break the promise, and how many
-    /// more answers clear it.
+    /// more acks clear it.
     exposure: f32,
     owed: u32,
 }
@@ -30,7 +30,7 @@ struct Suspect {
 pub(super) struct Suspects(Vec<Suspect>);
 
 impl Suspects {
-    /// A part's exposure, and the answers that it owes.
+    /// A part's exposure, and the acks that it owes.
     pub fn get(&self, part: PartId) -> (f32, u32) {
         let all = self.0.iter().filter(|it| it.part == part);
         all.fold((0.0, 0), |most, it| (it.exposure.max(most.0), it.owed.max(most.1)))
@@ -43,18 +43,18 @@ impl Suspects {
     /// A message that left at `sent` over these `parts` is overdue.
     pub fn add(&mut self, parts: impl Iterator<Item = PartId>, sent: Mono, estimate: &Estimate) {
         for part in parts {
-            let answers = estimate.answers(part);
+            let acks = estimate.acks(part);
             match self.0.iter_mut().filter(|it| it.part == part).enumerate().last() {
                 Some((earlier, it)) if earlier >= FEW || sent - it.first < GRACE / 8 => {
                     (it.first, it.last) = (it.first.min(sent), it.last.max(sent));
-                    (it.overdue, it.answers) = (it.overdue + 1, answers);
+                    (it.overdue, it.acks) = (it.overdue + 1, acks);
                 }
                 _ => self.0.push(Suspect {
                     part,
                     first: sent,
                     last: sent,
                     overdue: 1,
-                    answers,
+                    acks,
                     exposure: 0.0,
                     owed: PROOF,
                 }),
@@ -85,12 +85,12 @@ impl Suspects {
     pub fn refresh(&mut self, estimate: &Estimate, now: Mono) {
         self.0.retain_mut(|it| {
             let (guilt, owed) = estimate.since(it.part, it.last);
-            let answers = estimate.answers(it.part).saturating_sub(it.answers);
-            let answers = if now - it.last < FORGOTTEN { answers } else { PROOF };
+            let acks = estimate.acks(it.part).saturating_sub(it.acks);
+            let acks = if now - it.last < FORGOTTEN { acks } else { PROOF };
             // The estimate may be wrong.
-            it.exposure = if now - it.first >= GRACE { guilt + ONSET * luck(answers) } else { 0.0 };
-            it.owed = owed.max((PROOF / 2).saturating_sub(answers));
-            it.owed > 0 || now - it.last < FORGOTTEN && estimate.debt(it.part).lost() > 1.0
+            it.exposure = if now - it.first >= GRACE { guilt + ONSET * luck(acks) } else { 0.0 };
+            it.owed = owed.max((PROOF / 2).saturating_sub(acks));
+            it.owed > 0 || now - it.last < FORGOTTEN && estimate.loss_score(it.part).lost() > 1.0
         });
     }
 
@@ -108,7 +108,7 @@ mod tests {
     const START: Mono = Mono::START;
 
     #[test]
-    fn a_part_stays_suspect_until_its_own_answers_clear_it_whoever_is_blamed() {
+    fn a_part_stays_suspect_until_its_own_acks_clear_it_whoever_is_blamed() {
         let (mut suspects, mut estimate) = (Suspects::default(), Estimate::default());
         estimate.blame(Default::default(), &[1, 2], START, 300);
         suspects.add([1, 2].into_iter(), START, &estimate);
@@ -127,7 +127,7 @@ mod tests {
     }
 
     #[test]
-    fn a_late_answer_takes_back_only_its_own_loss() {
+    fn a_late_ack_takes_back_only_its_own_loss() {
         let (mut suspects, estimate) = (Suspects::default(), Estimate::default());
         suspects.add([1, 2].into_iter(), START, &estimate);
         suspects.add([1, 3].into_iter(), START + GRACE, &estimate);

@@ -1,5 +1,5 @@
 //! Turns a peer's backlog into packets. Every packet that a sender originates leaves through
-//! [`Peer::transmit`], which is where the policy is judged.
+//! [`Peer::transmit`], which is where the policy is rating.
 
 use tessa_clock::Mono;
 
@@ -9,7 +9,7 @@ use super::fate::End;
 use super::flight::{Cargo, Sent};
 use super::peer::Peer;
 use super::route::{PathKey, PathState, SAFE_MTU};
-use super::session::{Session, Stage};
+use super::session::{Phase, Session};
 use super::tuning::RETRY;
 use super::{Context, SessionKey};
 use crate::engine::channel::{Channel, Part};
@@ -28,7 +28,7 @@ impl Peer {
         let message = cx.messages.get(piece.message).filter(|it| it.needs(&piece))?;
         let (key, is_protected) = (message.session, message.is_protected && !piece.is_ask);
         let session = cx.sessions.get_mut(key).filter(|it| it.peer == self.key)?;
-        if piece.is_knock && session.knock != Some(piece.message) {
+        if piece.is_liveness_probe && session.liveness_probe != Some(piece.message) {
             return None;
         } else if session.is_disowned || now < message.hold_until {
             session.parked.push(piece);
@@ -66,7 +66,7 @@ impl Peer {
             piece = self.knock_or(piece, [rtt, rto], cx)?;
             // This comes after the knock, which finds a successor that may answer calls.
             let content = &cx.messages[piece.message].content;
-            if !piece.is_knock && !cx.sessions[key].channel()?.takes(content) {
+            if !piece.is_liveness_probe && !cx.sessions[key].channel()?.takes(content) {
                 let end = End::GivenUp(NotSent::NoCalls, Unknown::TimedOut);
                 self.held -= cx.settle(piece.message, end);
                 return None;
@@ -82,13 +82,13 @@ impl Peer {
             Piece { len: paths.iter().copied().map(room).fold(piece.len, u32::min), ..piece };
         let size = self.transmit(key, path, Cargo::Lead(head), 0, cx)?;
         self.sent_at = now;
-        if !piece.is_knock {
+        if !piece.is_liveness_probe {
             self.carried_at = now;
         }
         for &spare in copies {
             self.transmit(key, spare, Cargo::Copy(head), 0, cx);
         }
-        if piece.is_knock {
+        if piece.is_liveness_probe {
             if copies.is_empty() && piece.losses == 0 && piece.len > 0 {
                 self.cover_knock(key, path, size, cx);
             }
@@ -144,21 +144,23 @@ impl Peer {
         assert!(u64::from(number) >= session.next_number, "a nonce would be used twice");
         session.next_number = u64::from(number) + 1;
         let (way, floor, first) = (way(session, state), session.floor(), cx.out.queued());
-        let size = match (&mut session.stage, cargo) {
-            (Stage::Greeting(hello), Cargo::Hello) => {
+        let size = match (&mut session.phase, cargo) {
+            (Phase::Greeting(hello), Cargo::Hello) => {
                 hello.greeting.as_mut()?.send(&mut cx.out, way, number)
             }
-            (Stage::Open(channel), Cargo::Probe | Cargo::Signpost) => {
+            (Phase::Open(channel), Cargo::Probe | Cargo::Signpost) => {
                 channel.send_probe(&mut cx.out, way, number, probe_size)
             }
-            (Stage::Open(channel), Cargo::Farewell) => {
+            (Phase::Open(channel), Cargo::Farewell) => {
                 channel.send_farewell(&mut cx.out, way, number)
             }
-            (Stage::Open(channel), Cargo::Lead(piece) | Cargo::Copy(piece)) if piece.is_knock => {
+            (Phase::Open(channel), Cargo::Lead(piece) | Cargo::Copy(piece))
+                if piece.is_liveness_probe =>
+            {
                 cx.out.stats.probes += 1;
-                channel.send_knock(&mut cx.out, way, &state.path, number, piece.len)
+                channel.send_liveness_probe(&mut cx.out, way, &state.path, number, piece.len)
             }
-            (Stage::Open(channel), Cargo::Lead(piece) | Cargo::Copy(piece)) => {
+            (Phase::Open(channel), Cargo::Lead(piece) | Cargo::Copy(piece)) => {
                 let message = &mut cx.messages[piece.message];
                 let taken = message.paths.len();
                 let resend = message.note_sent(&piece, &state.path, now);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tessa_clock::Mono;
 
-use super::choice::{Judged, Paths, order};
+use super::choice::{Rating, Ratings, order};
 use super::peer::Peer;
 use super::route::PathKey;
 use super::rtt::HostRtt;
@@ -16,11 +16,11 @@ use super::{Context, PROMISE};
 
 #[derive(Default)]
 pub(super) struct Trials {
-    /// The paths on trial, and the answers that each owes.
+    /// The paths on trial, and the acks that each owes.
     paths: SmallVec<[(PathKey, u32); 1]>,
     /// They are only for a return, so they can wait.
     is_leisurely: bool,
-    /// When the next probes may leave. None do before an answer if `is_blocked`.
+    /// When the next probes may leave. None do before an ack if `is_blocked`.
     next_at: Mono,
     is_blocked: bool,
     /// They are not needed before this.
@@ -75,12 +75,12 @@ fn gap(rtt: &HostRtt) -> Duration {
 }
 
 /// The paths whose trial cannot wait: that in use while it is in doubt, and its rivals if it may well be hostile.
-fn urgent(own: &Judged, paths: &[Judged], has_rivals: bool) -> Paths {
+fn urgent(own: &Rating, paths: &[Rating], has_rivals: bool) -> Ratings {
     // After a third loss more probes would tell nothing new, but a shared path is left only for a measured rate.
     let is_settled =
-        |it: &Judged| if it.is_shared { it.is_lossy } else { usize::from(it.lost) >= FEW };
-    let is_open = |it: &Judged| !is_settled(it) && (it.owed > 0 || !it.has_answered);
-    let mut picked = Paths::new();
+        |it: &Rating| if it.is_shared { it.is_lossy } else { usize::from(it.lost) >= FEW };
+    let is_open = |it: &Rating| !is_settled(it) && (it.owed > 0 || !it.is_acked);
+    let mut picked = Ratings::new();
     if own.owed_by_suspects > 0 && has_rivals && own.guilt > ONSET {
         picked.extend(paths.iter().copied().filter(|it| it.place != own.place && !it.is_noticed));
         picked.retain(|it| is_open(it));
@@ -97,29 +97,29 @@ fn urgent(own: &Judged, paths: &[Judged], has_rivals: bool) -> Paths {
 
 impl Peer {
     /// Picks the paths to put on trial, beside its `own`. Returns when to look again.
-    pub fn pick_trials(&mut self, own: &Judged, paths: &[Judged], cx: &mut Context) -> Mono {
+    pub fn pick_trials(&mut self, own: &Rating, paths: &[Rating], cx: &mut Context) -> Mono {
         let (now, route) = (cx.now.mono, &cx.routes.all[self.route]);
         let toll =
-            |it: &Judged| if cx.has_tolls() { self.toll(it.place, cx) } else { Duration::ZERO };
+            |it: &Rating| if cx.has_tolls() { self.toll(it.place, cx) } else { Duration::ZERO };
         let (present, own_toll) = (own.delay + own.surplus, toll(own).as_secs_f32());
         let shared = |place| route.shared(own.place, place, &cx.links);
         let twin = self.steering.spares.first().and_then(|&key| cx.paths[key].place);
-        let is_spare = |it: &Judged| {
+        let is_spare = |it: &Rating| {
             self.steering.is_protected
                 && twin.is_none_or(|twin| {
                     shared(it.place) < shared(twin) || it.place == twin && it.is_unheard
                 })
         };
-        let is_detour = |it: &Judged| {
+        let is_detour = |it: &Rating| {
             own_toll > 0.0 && !it.is_fit() && it.delay + toll(it).as_secs_f32() < present + own_toll
         };
         let has_left = paths.iter().any(|it| !it.is_shared);
         // An alarm must not outlast its cause, even where no message misses the link.
-        let is_accused = |it: &Judged| {
+        let is_accused = |it: &Rating| {
             let is_convicted = |&id: &_| cx.health.estimate.convicted_at(id).is_some();
             cx.diagnose && it.owed > 0 && route.links(it.place).iter().any(is_convicted)
         };
-        let is_wanted = |it: &&Judged| {
+        let is_wanted = |it: &&Rating| {
             // The operator is told which link it is, so a path that has only some of the suspects is tried.
             let is_telling =
                 cx.diagnose && it.lost == 0 && it.owed_by_suspects > 0 && it.guilt > ONSET;
@@ -127,7 +127,7 @@ impl Peer {
             let is_better = it.delay < present || it.is_shared && has_left;
             it.place != own.place && (is_better || is_detour(it) || is_spare(it) || is_telling)
         };
-        let wanted = Paths::from_iter(paths.iter().filter(is_wanted).copied());
+        let wanted = Ratings::from_iter(paths.iter().filter(is_wanted).copied());
         // A notice ends without a new plan, and the trial of what it has covered is then due.
         let is_content = wanted.is_empty() && own.owed == 0 && !paths.iter().any(is_accused);
         if self.held == 0 && now - self.sent_at > AFTERMATH {
@@ -139,16 +139,16 @@ impl Peer {
         let has_rivals = !self.is_overloaded(cx) && (!is_noisy || own.is_convicted());
         let mut picked = urgent(own, paths, has_rivals);
         let is_leisurely = picked.is_empty();
-        // Where losses are common, messages supply most of the answers before their grace ends.
-        let can_wait = is_noisy && picked.len() == 1 && own.exposure == 0.0 && own.has_answered;
+        // Where losses are common, messages supply most of the acks before their grace ends.
+        let can_wait = is_noisy && picked.len() == 1 && own.exposure == 0.0 && own.is_acked;
         let barred_at = self.steering.suspects.changes_at(now).min(now + GRACE);
         let takes = Duration::from_secs_f32(present) + 2 * TOGETHER * own.owed_by_suspects;
         let starts_at = if can_wait { barred_at - takes } else { now };
         // Protection and shared paths are wanted back at once, however often they have failed.
-        let is_missed = |it: &Judged| is_spare(it) || it.is_shared && has_left;
+        let is_missed = |it: &Rating| is_spare(it) || it.is_shared && has_left;
         let longest = if wanted.iter().any(is_missed) { PROMISE } else { FORGOTTEN };
         let first =
-            |it: &&Judged| (!is_spare(it), it.is_noticed, !it.is_shared, it.lost, order(it.cost()));
+            |it: &&Rating| (!is_spare(it), it.is_noticed, !it.is_shared, it.lost, order(it.cost()));
         let next = wanted.iter().min_by_key(first).copied();
 
         let trials = &mut self.steering.trials;
@@ -161,7 +161,7 @@ impl Peer {
             Some(it)
                 if it.owed > 0
                     || it.is_noticed
-                    || !it.has_answered
+                    || !it.is_acked
                     || it.is_shared && it.key.is_some_and(|key| cx.paths[key].awaited > 0)
                     || it.used_at < trials.failed_at =>
             {
@@ -171,13 +171,13 @@ impl Peer {
             None => {}
         }
         let held_until = trials.failed_at + trials.held_for.min(longest);
-        if picked.is_empty() && now >= held_until && self.steering.search.rung == 0 {
+        if picked.is_empty() && now >= held_until && self.steering.search.stage == 0 {
             let next =
                 next.filter(|it| !it.is_noticed || cx.links.may_try(route.links(it.place), now));
             picked.extend(next);
             trials.failed_at = if next.is_some() { now } else { trials.failed_at };
         }
-        let owed = |it: &Judged| if it.place == own.place { it.owed_by_suspects } else { it.owed };
+        let owed = |it: &Rating| if it.place == own.place { it.owed_by_suspects } else { it.owed };
         let on_trial =
             picked.iter().map(|it| (self.state(it.place, cx), owed(it).max(1))).collect();
         let trials = &mut self.steering.trials;
@@ -192,7 +192,7 @@ impl Peer {
         }
     }
 
-    /// Sends each path on trial its next probe. The more it has answered, the more may be under way.
+    /// Sends each path on trial its next probe. The more it has acked, the more may be under way.
     pub fn go_on_trial(&mut self, cx: &mut Context) {
         let (now, is_leisurely) = (cx.now.mono, self.steering.trials.is_leisurely);
         let (mut next_at, soonest) = (Mono::NEVER, now + gap(&cx.rtt));
@@ -251,15 +251,15 @@ mod tests {
 
     #[test]
     fn a_path_in_doubt_is_probed_and_its_rivals_too_if_it_may_well_be_hostile() {
-        let picks = |own: Judged| {
+        let picks = |own: Rating| {
             let others =
-                (1..9).map(|place| Judged { place, delay: place as f32, ..Judged::default() });
+                (1..9).map(|place| Rating { place, delay: place as f32, ..Rating::default() });
             Vec::from_iter(urgent(&own, &Vec::from_iter(others), true).iter().map(|it| it.place))
         };
-        let doubted = Judged { owed_by_suspects: 9, owed: 9, ..Judged::default() };
-        assert_eq!(picks(Judged::default()), [0; 0]);
+        let doubted = Rating { owed_by_suspects: 9, owed: 9, ..Rating::default() };
+        assert_eq!(picks(Rating::default()), [0; 0]);
         assert_eq!(picks(doubted), [0]);
-        assert_eq!(picks(Judged { guilt: 0.5, ..doubted }), [0, 1, 2, 3, 4, 5, 6]);
-        assert_eq!(picks(Judged { guilt: 1.0, lost: 3, ..doubted }), [1, 2, 3, 4, 5, 6]);
+        assert_eq!(picks(Rating { guilt: 0.5, ..doubted }), [0, 1, 2, 3, 4, 5, 6]);
+        assert_eq!(picks(Rating { guilt: 1.0, lost: 3, ..doubted }), [1, 2, 3, 4, 5, 6]);
     }
 }

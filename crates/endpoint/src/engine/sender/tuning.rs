@@ -67,13 +67,13 @@ pub(super) const HOLD: (Duration, Duration) = (RETRY, PROMISE);
 pub(super) const RENEW_AT: Duration = LEASE.saturating_sub(PROMISE);
 /// Leases are looked at this often, so that a lost probe can be repeated within that time.
 pub(super) const RENEW_EVERY: Duration = Duration::from_millis(200);
-/// A peer that leaves so many probes in a row unanswered has probably gone. Its next message knocks.
+/// A peer that leaves so many probes in a row unacked has probably gone. Its next message knocks.
 pub(super) const RENEW_TRIES: u8 = 2;
 /// So many messages pay for one such probe. The peak needs about one in sixty (journal/keeping-leases.md).
 pub(super) const MESSAGES_PER_RENEWAL: usize = 16;
 /// A knock on a round trip below the first costs less than it takes to notice a cut, so it is not worth a probe.
 /// Past the second it costs as much as a failover, and one message pays for that (journal/the-tail.md).
-pub(super) const DEAR_KNOCK: (Duration, Duration) =
+pub(super) const DEAR_ROUND_TRIP: (Duration, Duration) =
     (Duration::from_millis(50), Duration::from_millis(125));
 
 /// The most that routers' reports add to a timer, which is all that a liar can gain.
@@ -90,24 +90,24 @@ pub(super) const CHECKS: Budget = Budget::new(200, 50);
 
 // Where a packet goes.
 
-/// The time between rungs from the second on, unless the RTO is longer: a few tries in the second
+/// The time between stages from the second on, unless the RTO is longer: a few tries in the second
 /// that promise 4 allows, and no burden to a peer that is only stalled.
 pub(super) const RETRY: Duration = Duration::from_millis(250);
 /// The loss from which promise 4 has a flow leave a link.
 pub(super) const HEAVY: f32 = 0.2;
-/// So many answers in a row clear a link of any losses. With a heavy loss they come once in a million.
+/// So many acks in a row clear a link of any losses. With a heavy loss they come once in a million.
 pub(super) const PROOF: u32 = 62;
 /// So many let a peer return to a suspect link, if its own path is in more doubt. A loss of a quarter each way passes once in 1,000.
 pub(super) const TRIAL: u8 = 12;
-/// A loss undoes so many answers, so a [debt](super::debt) grows from a loss of 14% on.
-pub(super) const STRIKE: u16 = 6;
-/// A heavy loss runs up a debt of so many packets in about 75. One of 3% does so after under one loss in 10,000.
-pub(super) const STRIKES: u8 = 5;
+/// A loss undoes so many acks, so a [loss score](super::loss_score) grows from a loss of 14% on.
+pub(super) const ACKS_PER_LOSS: u16 = 6;
+/// A heavy loss runs up a loss score of so many packets in about 75. One of 3% does so after under one loss in 10,000.
+pub(super) const HEAVY_SCORE: u8 = 5;
 /// Packets that leave within this time share their fate, as a router's shortest round bundles them.
 pub(super) const TOGETHER: Duration = Duration::from_millis(4);
 /// The odds that a link has just turned hostile, before a loss on it is weighed.
 pub(super) const ONSET: f32 = 0.01;
-/// Below these odds it is cleared. After one loss that takes 39 answers.
+/// Below these odds it is cleared. After one loss that takes 39 acks.
 pub(super) const CLEARED: f32 = ONSET * ONSET;
 /// The least and the most of a host's packets that are taken to be lost by chance.
 pub(super) const STRAY: (f32, f32) = (0.004, 0.03);
@@ -124,26 +124,26 @@ pub(super) const GRACE: Duration = Duration::from_millis(700);
 pub(super) const AFTERMATH: Duration = Duration::from_secs(3);
 /// A notice or a silence that no link state has followed in this time will get none.
 pub(super) const UNCONFIRMED: Duration = Duration::from_secs(10);
-/// What it costs, in seconds, to pick a path that turns out to be bad: about two rungs of a search.
+/// What it costs, in seconds, to pick a path that turns out to be bad: about two stages of a search.
 pub(super) const SETBACK: f32 = 0.5;
 /// What it costs to break promise 4. Even odds of that then outweigh a notice and a lost packet together.
 pub(super) const BREACH: f32 = 10.0 * SETBACK;
-/// What each packet of a lasting debt costs beyond those that chance explains. Two outweigh a path's latest loss.
-pub(super) const OVERDRAFT: f32 = 1.4 * SETBACK;
-/// So many packets of a rung go with copies: two payments. The rest follow the first answer, since the
+/// What each packet of a lasting loss score costs beyond those that chance explains. Two outweigh a path's latest loss.
+pub(super) const EXCESS_COST: f32 = 1.4 * SETBACK;
+/// So many packets of a stage go with copies: two payments. The rest follow the first ack, since the
 /// copies of all who lose a link together can overload its spares. A last try covers what a busy flow has in flight.
 pub(super) const COPIED: (u8, u8) = (4, 128);
 /// The paths that are probed beside the current one, where not all are.
 pub(super) const FEW: usize = 3;
-/// Copies and probes that look for a path: enough for 20 peers to probe all of theirs at once. Answers
+/// Copies and probes that look for a path: enough for 20 peers to probe all of theirs at once. Acks
 /// earn more, so that this floor matters only when few come.
 pub(super) const SEARCHES: Budget = Budget::new(100, 1200);
-/// Probes that prove a path: enough for 20 peers at once. Answers earn more of these too.
+/// Probes that prove a path: enough for 20 peers at once. Acks earn more of these too.
 pub(super) const TRIALS: Budget = Budget::new(25, 720);
-/// So many answers earn one of each, which keeps both under 2% of a busy host's packets.
-pub(super) const ANSWERS_PER_PROBE: u32 = 64;
+/// So many acks earn one of each, which keeps both under 2% of a busy host's packets.
+pub(super) const ACKS_PER_PROBE: u32 = 64;
 /// So many earn a trial's probe while all links lose a little. At 1% each, clearing them takes one in five.
-pub(super) const NOISY_ANSWERS_PER_PROBE: u32 = 4;
-/// Rungs for peers that have fallen silent. Each answer earns one, so this floor binds only a host that
+pub(super) const NOISY_ACKS_PER_PROBE: u32 = 4;
+/// Stages for peers that have fallen silent. Each ack earns one, so this floor binds only a host that
 /// hears next to nothing. The probes of many such hosts would keep a queue full.
-pub(super) const CALLS: Budget = Budget::new(12, 100);
+pub(super) const SILENT_RETRIES: Budget = Budget::new(12, 100);

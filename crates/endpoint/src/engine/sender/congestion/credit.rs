@@ -69,7 +69,7 @@ impl Credit {
         self.earned += (1.0 - excess / round_trip.max(REPORT_LASTS).as_secs_f32()).max(0.0);
     }
 
-    /// The host has received so many messages, or had so many packets of bulk answered.
+    /// The host has received so many messages, or had so many packets of bulk acked.
     #[inline]
     pub fn on_other_work(&mut self, count: u64) {
         let (each, most) = BESIDE_OTHER_WORK;
@@ -83,7 +83,7 @@ impl Credit {
         self.spared = (self.spared - 1.0).max(-BESIDE_OTHER_WORK.1);
     }
 
-    /// Whether a payment may start, after so many that are `about_to`. A few always may, to bring answers.
+    /// Whether a payment may start, after so many that are `about_to`. A few always may, to bring acks.
     #[inline]
     pub fn covers(&mut self, about_to: usize, now: Mono) -> bool {
         if !self.binds(now) {

@@ -22,7 +22,7 @@ fn slot(sent: Mono) -> u64 {
 }
 
 impl Gaps {
-    pub fn on_answer(&mut self, sent: Mono) {
+    pub fn on_ack(&mut self, sent: Mono) {
         let newest = self.newest.max(slot(sent));
         let aged = |bits: u128, from: u64| bits.unbounded_shl((newest - from).min(128) as u32);
         (self.passed, self.newest) = (aged(self.passed, self.newest) | aged(1, slot(sent)), newest);

@@ -1,9 +1,9 @@
 //! The limit for a queue that nobody reports: that of a stock router, of a line whose rate is not given, or
 //! of an older receiver.
 //!
-//! | A round of answers shows | And that is a sign of a queue if |
+//! | A round of acks shows | And that is a sign of a queue if |
 //! | --- | --- |
-//! | Delay | Even its quickest answer is slow, and slower than before. A longer way is slower only once |
+//! | Delay | Even its quickest ack is slow, and slower than before. A longer way is slower only once |
 //! | Loss, and a steady delay | The loss is heavy |
 //! | Loss alone, as behind a policer | The rate is high for so much loss. Else resends mend it |
 //!
@@ -23,7 +23,7 @@ use super::super::tuning::{
 use super::gaps::Gaps;
 use super::limit::{Limit, Meter, seconds};
 
-/// What an answer says of its path.
+/// What an ack says of its path.
 #[derive(Clone, Copy, Default)]
 pub(in super::super) struct Sample {
     pub path: PathKey,
@@ -111,10 +111,10 @@ impl Guess {
         self.has_lost |= sent > self.lost_at;
     }
 
-    /// Takes an answer, and what is seen on the `widest` link of its path that has a limit.
-    pub(super) fn on_answer(&mut self, sample: Sample, widest: Seen, now: Mono) {
+    /// Takes an ack, and what is seen on the `widest` link of its path that has a limit.
+    pub(super) fn on_ack(&mut self, sample: Sample, widest: Seen, now: Mono) {
         self.arrived.add(sample.bytes, now);
-        self.gaps.on_answer(sample.sent);
+        self.gaps.on_ack(sample.sent);
         self.arrived.lose(-f32::from(sample.is_late));
         // More of what counts as lost may be just behind.
         self.has_lost &= !sample.is_late;
@@ -261,7 +261,7 @@ impl Guess {
         self.delay.level.1 >= rounds && self.is_queued(self.wait()) && !is_full
     }
 
-    /// Whether it can do without the answers to packets that left at `sent`. If it had only those that closely
+    /// Whether it can do without the acks to packets that left at `sent`. If it had only those that closely
     /// follow a loss, it would find far more loss than there is, and far less arriving.
     pub fn is_clear(&self, sent: Mono) -> bool {
         self.limit.is_none() && sent > self.last_loss + 2 * ROUND
@@ -272,7 +272,7 @@ impl Guess {
         self.delay.last
     }
 
-    /// The delay that a packet may meet now. Answers tell of a queue as it was, and at twice its capacity it
+    /// The delay that a packet may meet now. Acks tell of a queue as it was, and at twice its capacity it
     /// has doubled since.
     pub fn expected(&self) -> Duration {
         self.wait() * if self.signs > 1 { 5 } else { 3 } / 2

@@ -63,28 +63,28 @@ impl Limit {
     pub fn pay(&mut self, bytes: f32, batching: Duration, now: Mono) {
         let depth = (self.rate * (Load::TARGET + batching).as_secs_f32()).max(2.0 * PACKET);
         self.bucket.pay(bytes, self.rate, depth, now);
-        self.bucket.debt = self.bucket.debt.min(BURST).min(self.rate);
+        self.bucket.deficit = self.bucket.deficit.min(BURST).min(self.rate);
     }
 }
 
-/// A token bucket that may go into debt.
+/// A token bucket that may go into deficit.
 #[derive(Clone, Copy, Default)]
 pub struct Bucket {
     /// What was unpaid for at that time. Below zero it is saved up.
-    debt: f32,
+    deficit: f32,
     at: Mono,
 }
 
 impl Bucket {
     #[inline]
     pub fn ready_at(&self, rate: f32) -> Mono {
-        if self.debt > 0.0 { self.at + seconds(self.debt / rate) } else { Mono(0) }
+        if self.deficit > 0.0 { self.at + seconds(self.deficit / rate) } else { Mono(0) }
     }
 
     /// Takes `bytes`, of which `depth` at most can have been saved up.
     #[inline]
     pub fn pay(&mut self, bytes: f32, rate: f32, depth: f32, now: Mono) {
-        self.debt = (self.debt - rate * (now - self.at).as_secs_f32()).max(-depth) + bytes;
+        self.deficit = (self.deficit - rate * (now - self.at).as_secs_f32()).max(-depth) + bytes;
         self.at = now;
     }
 }

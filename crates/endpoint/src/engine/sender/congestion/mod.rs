@@ -2,7 +2,7 @@
 //!
 //! | The queue | Is known by | And its limit binds |
 //! | --- | --- | --- |
-//! | Of a link or a router | A signed notice, in [`told`] | Every path over it |
+//! | Of a link or a router | A signed notice, in [`reported`] | Every path over it |
 //! | The same | A notice that only came back along a path | That path |
 //! | Of anything that does not report | A [`guess`] for each link | The peers that have lost or delayed a packet themselves |
 //! | Of a receiver's socket, or the host's own | Receipts or the driver, in [`lag`] | What is in flight to the peer, in [`pace`] |
@@ -17,9 +17,9 @@ mod guess;
 mod lag;
 mod limit;
 mod pace;
+mod reported;
 #[cfg(test)]
 mod tests;
-mod told;
 
 use std::time::Duration;
 
@@ -33,8 +33,8 @@ pub(super) use self::guess::Sample;
 pub(super) use self::lag::Lag;
 pub(super) use self::limit::seconds;
 pub(super) use self::pace::Pace;
-use self::told::Told;
-pub(super) use self::told::Word;
+pub(super) use self::reported::QueueReport;
+use self::reported::ReportedQueue;
 use super::PROMISE;
 use super::backlog::Piece;
 use super::links::PartId;
@@ -44,7 +44,7 @@ use super::tuning::{GROWS_IN, PACKET, ROUND, SAMPLE, TOLERATED};
 /// It has two records at most for each part and each path of the host.
 #[derive(Default)]
 pub(super) struct Congestion {
-    told: HashMap<Place, Told>,
+    reported: HashMap<Place, ReportedQueue>,
     guesses: HashMap<Place, Guess>,
     /// One of those may have a limit.
     has_limits: bool,
@@ -78,11 +78,11 @@ impl Places<'_> {
 /// Those whose reports concern a packet, and those whose guesses do.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Way<'a> {
-    pub told: Places<'a>,
+    pub reported: Places<'a>,
     pub guessed: Places<'a>,
 }
 
-/// Whether guesses concern a peer. It counts the timely answers that are still needed to end that.
+/// Whether guesses concern a peer. It counts the timely acks that are still needed to end that.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Trouble(u8);
 
@@ -109,7 +109,7 @@ pub(super) struct Hold {
 impl Hold {
     pub const NONE: Hold = Hold { until: Mono(0), reported: 0, rate: f32::MAX, is_for_bulk: true };
 
-    /// The bytes of one peer's turn: a few packets, which one receipt can answer, if the limit soon makes up for them.
+    /// The bytes of one peer's turn: a few packets, which one receipt can ack, if the limit soon makes up for them.
     pub fn turn(&self) -> usize {
         (self.rate * self.burst().as_secs_f32()).min(4.0 * PACKET) as usize
     }
@@ -151,7 +151,7 @@ impl Hold {
 impl Congestion {
     #[inline]
     pub fn has_reports(&self) -> bool {
-        !self.told.is_empty()
+        !self.reported.is_empty()
     }
 
     #[inline]
@@ -160,29 +160,33 @@ impl Congestion {
     }
 
     /// Whether a report could change anything.
-    pub fn is_news(&self, place: Place, word: Word, now: Mono) -> bool {
-        let is_bearable = now >= self.bulk_until && word.is_mild();
-        !is_bearable && self.told.get(&place).map_or(word.is_overload(), |it| it.is_news(word, now))
+    pub fn is_news(&self, place: Place, report: QueueReport, now: Mono) -> bool {
+        let is_bearable = now >= self.bulk_until && report.is_mild();
+        !is_bearable
+            && self.reported.get(&place).map_or(report.is_overload(), |it| it.is_news(report, now))
     }
 
     /// Takes a report that has been checked.
-    pub fn hear(&mut self, place: Place, word: Word, now: Mono) {
-        if self.is_news(place, word, now) {
-            let told = self.told.entry(place).or_insert_with(|| Told::new(word, now));
-            told.hear(word, now);
-            self.has_limits |= told.limit.is_some();
+    pub fn hear(&mut self, place: Place, report: QueueReport, now: Mono) {
+        if self.is_news(place, report, now) {
+            let reported =
+                self.reported.entry(place).or_insert_with(|| ReportedQueue::new(report, now));
+            reported.hear(report, now);
+            self.has_limits |= reported.limit.is_some();
         }
     }
 
     pub fn hold(&self, way: Way) -> Hold {
-        let told =
-            way.told.iter().filter_map(|it| Some((self.told.get(&it)?.limit.as_ref()?, 1, true)));
+        let reported = way
+            .reported
+            .iter()
+            .filter_map(|it| Some((self.reported.get(&it)?.limit.as_ref()?, 1, true)));
         let guessed = way
             .guessed
             .iter()
             .filter_map(|it| self.guesses.get(&it))
             .filter_map(|it| Some((it.limit.as_ref()?, 0, it.is_severe)));
-        told.chain(guessed).fold(Hold::NONE, |hold, (limit, reported, is_severe)| Hold {
+        reported.chain(guessed).fold(Hold::NONE, |hold, (limit, reported, is_severe)| Hold {
             is_for_bulk: hold.is_for_bulk && !is_severe,
             until: hold.until.max(limit.ready_at()),
             reported: hold.reported + reported,
@@ -192,7 +196,7 @@ impl Congestion {
 
     /// Whether a queue on this way was reported when a packet was `sent`.
     pub fn was_full(&self, way: Way, sent: Mono) -> bool {
-        way.told.iter().filter_map(|it| self.told.get(&it)).any(|it| it.was_full(sent))
+        way.reported.iter().filter_map(|it| self.reported.get(&it)).any(|it| it.was_full(sent))
     }
 
     /// The longest queue of those at `places` that a guess limits.
@@ -213,10 +217,10 @@ impl Congestion {
 
     /// Takes tokens for a packet, whether or not there are any.
     pub fn on_sent(&mut self, way: Way, bytes: f32, now: Mono) {
-        for place in way.told.iter() {
-            if let Some(told) = self.told.get_mut(&place) {
-                told.pay(bytes, self.batching, now);
-                self.has_limits |= told.limit.is_some();
+        for place in way.reported.iter() {
+            if let Some(reported) = self.reported.get_mut(&place) {
+                reported.pay(bytes, self.batching, now);
+                self.has_limits |= reported.limit.is_some();
             }
         }
         for place in way.guessed.iter() {
@@ -232,20 +236,20 @@ impl Congestion {
         }
     }
 
-    /// Takes an answer, and returns what is left of its peer's `trouble`.
-    pub fn on_answer(&mut self, way: Way, sample: Sample, trouble: Trouble, now: Mono) -> Trouble {
-        for place in way.told.iter() {
-            self.told
+    /// Takes an ack, and returns what is left of its peer's `trouble`.
+    pub fn on_ack(&mut self, way: Way, sample: Sample, trouble: Trouble, now: Mono) -> Trouble {
+        for place in way.reported.iter() {
+            self.reported
                 .get_mut(&place)
                 .into_iter()
-                .for_each(|it| it.on_answer(sample.sent, sample.bytes, now));
+                .for_each(|it| it.on_ack(sample.sent, sample.bytes, now));
         }
         let seen = way.guessed.iter().filter_map(|it| self.guesses.get(&it)?.seen(now));
         let widest = seen.max_by(|a, b| a.rate.total_cmp(&b.rate)).unwrap_or_default();
         let mut is_clear = sample.queued <= TOLERATED;
         for place in way.guessed.iter() {
             let guess = self.guesses.entry(place).or_insert_with(|| Guess::new(now));
-            guess.on_answer(sample, widest, now);
+            guess.on_ack(sample, widest, now);
             self.has_limits |= guess.limit.is_some();
             is_clear &= guess.is_clear(sample.sent);
         }
@@ -257,9 +261,9 @@ impl Congestion {
     pub fn age(&mut self, now: Mono) {
         if now - self.aged_at >= ROUND {
             self.aged_at = now;
-            self.told.retain(|_, it| !it.has_ended(now));
+            self.reported.retain(|_, it| !it.has_ended(now));
             self.guesses.retain(|_, it| !it.age(now));
-            self.has_limits = self.told.values().any(|it| it.limit.is_some())
+            self.has_limits = self.reported.values().any(|it| it.limit.is_some())
                 || self.guesses.values().any(|it| it.limit.is_some());
         }
     }

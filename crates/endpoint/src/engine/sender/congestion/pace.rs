@@ -1,6 +1,6 @@
 //! How fast a peer may be sent to before anything has been heard of a queue.
 //!
-//! A peer starts at the rate of a leased line, and may be sent twice what it answers besides. That bounds what
+//! A peer starts at the rate of a leased line, and may be sent twice what it acks besides. That bounds what
 //! one burst can put in doubt, and spreads out what a failed link has lost. Only what hosts report of their
 //! sockets shrinks it, and neither loss nor delay does.
 //!
@@ -19,9 +19,9 @@ pub struct Pace {
     /// The path that messages take, and its round trip with no queue, in seconds.
     path: PathKey,
     way: f32,
-    /// The bytes answered within that and [`SMALL_SLACK`], and within that alone, as of the last answer.
-    answered: [f32; 2],
-    answered_at: Mono,
+    /// The bytes acked within that and [`SMALL_SLACK`], and within that alone, as of the last ack.
+    acked: [f32; 2],
+    acked_at: Mono,
     /// The most that this path has lately carried in a second, and when.
     proven: (f32, Mono),
     rate: f32,
@@ -31,8 +31,8 @@ pub struct Pace {
 impl Pace {
     pub fn new() -> Pace {
         let way = SMALL_SLACK.as_secs_f32();
-        let (path, answered, answered_at, proven, bucket) = Default::default();
-        Pace { path, way, answered, answered_at, proven, rate: 2.0 * FIRST_RATE, bucket }
+        let (path, acked, acked_at, proven, bucket) = Default::default();
+        Pace { path, way, acked, acked_at, proven, rate: 2.0 * FIRST_RATE, bucket }
     }
 
     /// Messages now take this `path`, whose round trip is `way`.
@@ -50,9 +50,9 @@ impl Pace {
         self.rate = 2.0 * (FIRST_RATE + self.latest());
     }
 
-    /// What was answered in a second, as of the last answer.
+    /// What was acked in a second, as of the last ack.
     fn latest(&self) -> f32 {
-        let [slow, quick] = [false, true].map(|it| self.answered[usize::from(it)] / self.span(it));
+        let [slow, quick] = [false, true].map(|it| self.acked[usize::from(it)] / self.span(it));
         slow.max(quick)
     }
 
@@ -64,15 +64,15 @@ impl Pace {
         self.way + if is_large { 0.0 } else { SMALL_SLACK.as_secs_f32() }
     }
 
-    fn answered(&self, is_large: bool, now: Mono) -> f32 {
-        let faded = (now - self.answered_at).as_secs_f32() / self.span(is_large);
-        self.answered[usize::from(is_large)] * (1.0 - faded).max(0.0)
+    fn acked(&self, is_large: bool, now: Mono) -> f32 {
+        let faded = (now - self.acked_at).as_secs_f32() / self.span(is_large);
+        self.acked[usize::from(is_large)] * (1.0 - faded).max(0.0)
     }
 
     #[inline]
-    pub fn on_answer(&mut self, bytes: f32, now: Mono) {
-        self.answered = [false, true].map(|it| self.answered(it, now) + bytes);
-        self.answered_at = now;
+    pub fn on_ack(&mut self, bytes: f32, now: Mono) {
+        self.acked = [false, true].map(|it| self.acked(it, now) + bytes);
+        self.acked_at = now;
         let latest = self.latest();
         if latest >= self.proven(now) {
             self.proven = (latest, now);
@@ -83,7 +83,7 @@ impl Pace {
     /// Whether more may join so many bytes `in_flight`. Large messages stop first, so small ones pass them.
     ///
     /// Under `strain` that is what would keep the sockets' queues short, plus an allowance that all senders get
-    /// alike, as in FAST TCP. A rate would not do: starved hosts run in fits, and only answers tell when they have.
+    /// alike, as in FAST TCP. A rate would not do: starved hosts run in fits, and only acks tell when they have.
     #[inline]
     pub fn has_room(
         &self,
@@ -97,14 +97,14 @@ impl Pace {
             let allowance = BURST * STRAINED.div_duration_f32(wait).powi(2);
             in_flight < allowance + self.delivered(now) * (self.way + 1.5 * STRAINED.as_secs_f32())
         };
-        let unused = || (self.proven(now) * self.way - self.answered(true, now)).max(0.0);
-        (in_flight < first || in_flight < first + 2.0 * (self.answered(is_large, now) + unused()))
+        let unused = || (self.proven(now) * self.way - self.acked(true, now)).max(0.0);
+        (in_flight < first || in_flight < first + 2.0 * (self.acked(is_large, now) + unused()))
             && strain.is_none_or(fits)
     }
 
-    /// What the peer has lately answered in a second.
+    /// What the peer has lately acked in a second.
     pub fn delivered(&self, now: Mono) -> f32 {
-        self.answered(false, now) / self.span(false)
+        self.acked(false, now) / self.span(false)
     }
 
     #[inline]

@@ -13,7 +13,7 @@ struct Flow {
 
 fn over(parts: &[PartId]) -> Way<'_> {
     let places = Places { parts, path: None };
-    Way { told: places, guessed: places }
+    Way { reported: places, guessed: places }
 }
 
 impl Flow {
@@ -21,7 +21,7 @@ impl Flow {
         Flow { known: Congestion::default(), now: Mono::START }
     }
 
-    /// Each packet that may leave is answered with the delay that `meets` gives its time, or else is lost.
+    /// Each packet that may leave is acked with the delay that `meets` gives its time, or else is lost.
     /// Returns how many left.
     fn run(&mut self, ms: u32, mut meets: impl FnMut(u32) -> Option<u32>) -> u32 {
         let mut left = 0;
@@ -37,7 +37,7 @@ impl Flow {
             let sample =
                 |ms| Sample { sent: now, bytes: 1000.0, queued: MS * ms, ..Sample::default() };
             match meets(tick).map(sample) {
-                Some(sample) => _ = self.known.on_answer(way, sample, Trouble::BEGUN, now),
+                Some(sample) => _ = self.known.on_ack(way, sample, Trouble::BEGUN, now),
                 None => self.known.on_lost(way.guessed, (1, now), now),
             }
         }
@@ -46,7 +46,11 @@ impl Flow {
 
     fn tell(&mut self, share: u8, is_line: bool) {
         let load = Load { wait: Load::TARGET, share: Share(share) };
-        self.known.hear(Place::Part(0), Word { load, sent: self.now - MS, is_line }, self.now);
+        self.known.hear(
+            Place::Part(0),
+            QueueReport { load, sent: self.now - MS, is_line },
+            self.now,
+        );
     }
 
     fn is_limited(&self) -> bool {
@@ -82,7 +86,7 @@ fn a_router_is_limited_for_a_lasting_overload_and_not_for_its_stalls() {
 }
 
 #[test]
-fn resends_leave_new_messages_a_second_of_debt_at_most() {
+fn resends_leave_new_messages_a_second_of_loss_score_at_most() {
     let mut flow = Flow::new();
     flow.tell(1, true);
     flow.run(30, |_| Some(0));
@@ -131,7 +135,7 @@ fn a_lag_outlasts_a_starved_hosts_pause_and_lasts_only_from_its_second_stall() {
 }
 
 #[test]
-fn a_peers_room_follows_its_answers_and_shrinks_under_strain() {
+fn a_peers_room_follows_its_acks_and_shrinks_under_strain() {
     let (mut pace, mut now) = (Pace::new(), Mono::START);
     pace.set_way(Default::default(), 10 * MS);
     assert!(
@@ -139,7 +143,7 @@ fn a_peers_room_follows_its_answers_and_shrinks_under_strain() {
     );
     for _ in 0..2000 {
         now += MS;
-        pace.on_answer(10_000.0, now);
+        pace.on_ack(10_000.0, now);
     }
     let room = |is_large, strain| {
         (0..).find(|it| !pace.has_room(100_000 * it, is_large, strain, now)).unwrap()

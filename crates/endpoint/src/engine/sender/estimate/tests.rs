@@ -13,7 +13,7 @@ impl Host {
         Host { estimate: Estimate::default(), now: Mono::START }
     }
 
-    /// Each `x` of the `fates` is a loss, and each `.` an answer.
+    /// Each `x` of the `fates` is a loss, and each `.` an ack.
     fn send(&mut self, parts: &[PartId], size: u16, fates: &str) {
         let path = PathKey::from(KeyData::from_ffi(parts[parts.len() - 1].into()));
         for fate in fates.chars() {
@@ -43,7 +43,7 @@ fn one_loss_convicts_nothing_and_parts_that_go_together_share_the_guilt() {
 }
 
 #[test]
-fn answers_elsewhere_move_the_blame_in_hindsight() {
+fn acks_elsewhere_move_the_blame_in_hindsight() {
     let mut host = Host::new();
     host.send(&[1, 2], 300, "x...x..x....x");
     host.send(&[1, 3], 300, &".".repeat(30));
@@ -60,7 +60,7 @@ fn a_sound_link_that_two_dead_ones_have_in_common_is_not_blamed_for_both() {
 }
 
 #[test]
-fn a_network_is_blamed_for_its_links_only_until_one_of_them_answers() {
+fn a_network_is_blamed_for_its_links_only_until_one_of_them_acks() {
     let mut host = Host::new();
     host.estimate.fails_whole(1);
     (0..12).for_each(|turn| host.send(&[1, 2 + turn % 3], 300, "x"));
@@ -124,8 +124,8 @@ fn one_dead_path_or_link_crowds_out_no_others_losses_and_all_are_bounded() {
 }
 
 #[test]
-fn answers_count_once_a_slot_and_by_when_their_packets_left() {
-    let (mut answers, at) = (Answers::default(), |slot: u32| Mono::START + TOGETHER * slot);
-    [0, 500, 502, 502, 501].into_iter().for_each(|slot| answers.add(at(slot)));
-    assert_eq!([499, 501, 503].map(|slot| answers.before(at(slot))), [1, 2, 4]);
+fn acks_count_once_a_slot_and_by_when_their_packets_left() {
+    let (mut acks, at) = (Acks::default(), |slot: u32| Mono::START + TOGETHER * slot);
+    [0, 500, 502, 502, 501].into_iter().for_each(|slot| acks.add(at(slot)));
+    assert_eq!([499, 501, 503].map(|slot| acks.before(at(slot))), [1, 2, 4]);
 }

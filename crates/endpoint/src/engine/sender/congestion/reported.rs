@@ -11,14 +11,14 @@ use super::limit::{Limit, Meter};
 
 /// A report, about a packet that left at `sent`.
 #[derive(Clone, Copy)]
-pub struct Word {
+pub struct QueueReport {
     pub load: Load,
     pub sent: Mono,
     /// The queue is a line's. That never stalls, and its share is exact.
     pub is_line: bool,
 }
 
-impl Word {
+impl QueueReport {
     /// Whether its queue does not drain by itself.
     pub fn is_overload(self) -> bool {
         self.load.share <= Share::DRAINS
@@ -41,7 +41,7 @@ impl Word {
 
 /// It begins with a first report, and counts what is sent from then on, so a calm host counts nothing. A router
 /// gets its limit only once a later packet meets the queue too, so one stall limits nothing.
-pub struct Told {
+pub struct ReportedQueue {
     pub limit: Option<Limit>,
     sent: Meter,
     arrived: Meter,
@@ -49,65 +49,65 @@ pub struct Told {
     /// When the newest packet left that has passed.
     passed: Mono,
     /// The first report on an overfull line, until the rate is known.
-    first: Option<Word>,
+    first: Option<QueueReport>,
 }
 
-impl Told {
-    pub fn new(word: Word, now: Mono) -> Told {
-        let first = Some(word).filter(|it| it.is_line && it.factor() < KEPT.1);
+impl ReportedQueue {
+    pub fn new(report: QueueReport, now: Mono) -> ReportedQueue {
+        let first = Some(report).filter(|it| it.is_line && it.factor() < KEPT.1);
         let [sent, arrived] = [Meter::new(now); 2];
-        Told { limit: None, sent, arrived, heard_at: now, passed: now, first }
+        ReportedQueue { limit: None, sent, arrived, heard_at: now, passed: now, first }
     }
 
     /// Whether a report can show what has come of the last.
-    pub fn is_news(&self, word: Word, now: Mono) -> bool {
-        word.sent > self.heard_at
+    pub fn is_news(&self, report: QueueReport, now: Mono) -> bool {
+        report.sent > self.heard_at
             && now - self.heard_at >= ROUND / 2
-            && (word.is_overload() || self.limit.is_some())
+            && (report.is_overload() || self.limit.is_some())
     }
 
-    pub fn hear(&mut self, word: Word, now: Mono) {
+    pub fn hear(&mut self, report: QueueReport, now: Mono) {
         if self.limit.is_none() && !self.was_full(self.passed) {
             // The queue has been gone in between.
-            *self = Told::new(word, now);
-        } else if self.is_news(word, now) {
-            self.set(word, now);
+            *self = ReportedQueue::new(report, now);
+        } else if self.is_news(report, now) {
+            self.set(report, now);
         }
     }
 
-    fn set(&mut self, word: Word, now: Mono) {
+    fn set(&mut self, report: QueueReport, now: Mono) {
         // A share speaks of all that was sent, resends too. But a rate that spans several limits is out of date.
-        let is_exact = word.is_line && self.sent.has_sample(now);
+        let is_exact = report.is_line && self.sent.has_sample(now);
         let known = self.limit.filter(|_| !is_exact || self.sent.since < self.heard_at);
         let mut rate =
-            self.sent.rate(now).min(known.map_or(f32::MAX, |it| it.rate)) * word.factor();
-        if let Some(limit) = self.limit.filter(|_| word.is_line) {
+            self.sent.rate(now).min(known.map_or(f32::MAX, |it| it.rate)) * report.factor();
+        if let Some(limit) = self.limit.filter(|_| report.is_line) {
             // What arrives from all senders fits the line, so a little less drains it, whatever a share says. On a
             // thin line that speaks of only two or three packets.
             rate = rate.max(limit.rate.min(KEPT.1 * self.arrived.rate(now)));
         }
-        if word.factor() >= 1.0 && self.limit.is_some_and(|it| rate <= it.rate) {
+        if report.factor() >= 1.0 && self.limit.is_some_and(|it| rate <= it.rate) {
             return;
         }
-        let wait = word.load.wait.min(PROMISE);
-        let lag = (now - word.sent).saturating_sub(wait);
+        let wait = report.load.wait.min(PROMISE);
+        let lag = (now - report.sent).saturating_sub(wait);
         self.limit = Some(Limit::set(self.limit, rate, [lag, wait], now));
         (self.heard_at, self.first) = (now, None);
         if is_exact {
             self.sent = Meter::new(now);
         }
-        tracing::trace!(at_ms = now.0 / 1_000_000, ?word.load, rate, "a report sets a limit");
+        tracing::trace!(at_ms = now.0 / 1_000_000, ?report.load, rate, "a report sets a limit");
     }
 
     pub fn pay(&mut self, bytes: f32, batching: Duration, now: Mono) {
-        if let Some(word) = self.first.filter(|_| self.sent.has_sample(now)) {
-            self.set(word, now);
+        if let Some(report) = self.first.filter(|_| self.sent.has_sample(now)) {
+            self.set(report, now);
         }
         self.sent.add(bytes, now);
         self.limit.iter_mut().for_each(|it| it.pay(bytes, batching, now));
     }
 
-    pub fn on_answer(&mut self, sent: Mono, bytes: f32, now: Mono) {
+    pub fn on_ack(&mut self, sent: Mono, bytes: f32, now: Mono) {
         self.arrived.add(bytes, now);
         self.passed = self.passed.max(sent);
         self.limit.iter_mut().for_each(|it| it.prove(sent));
