@@ -58,7 +58,7 @@ Five owners, none of which sees another's fields. `Sender` holds them and passes
 | Owner | Its state | It is told | It is asked | From today |
 | --- | --- | --- | --- | --- |
 | **Sessions** | Channels, numbers, messages and their fates, leases, knocks, restarts | Submissions, receipts, refusals | Pieces to send; whether a piece is still needed | Unchanged: `session`, `handshake`, `restart`, `message`, `fate`, `numbered`, `stranded`, `knock`, `lease`, `receipts` |
-| **Recovery** | For each peer: packets in flight, the tries of each piece, the search's rung, the size that passes, one timer. For each path: its round trip. [`Waits`](../crates/endpoint/src/engine/sender/waits.rs) | Sent, answered, a part is down, a wait | What is overdue; how many paths a try takes; whether a peer is silent | `flight`, `timers`, `waits`, the ladder's three rungs, and `rtt` without steps and stalls |
+| **Recovery** | For each peer: packets in flight, the tries of each piece, the search's rung, the size that passes, one timer. For each path: its round trip. [`Waits`](../crates/endpoint/src/engine/sender/recovery/waits.rs) | Sent, answered, a part is down, a wait | What is overdue; how many paths a try takes; whether a peer is silent | `flight`, `timers`, `waits`, the ladder's three rungs, and `rtt` without steps and stalls |
 | **Link health** | For each part: down, noticed, loss estimate, next probe | Answered or lost over these parts, unless congestion excuses it; notices; link states | The cost of these parts; which to probe | `links`; replaces `evidence`, `losses`, `record` and `trial` only if no trouble gets worse |
 | **Congestion** | For each part and each receiver: limit, when set, proven until, paid until, rate sent | A checked report; a run of late answers; bytes sent | The hold and the toll of these parts | Replaces `window`, `rate`, `intake`, `baseline`, `patience` and `turnstile` |
 | **Admission** | What waits, in the order of its tokens; bytes held by each peer | A new piece and its hold | Leave now, leave at a time, or busy | `backlog` |

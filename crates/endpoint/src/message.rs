@@ -278,7 +278,7 @@ pub enum NotSent {
     /// Every permitted path has expired, or crosses a link that its owner has declared down.
     #[error("every path that the policy permits is down or has expired")]
     PathsDown,
-    /// The peer answered no handshake or knock in time.
+    /// The peer answered no handshake or liveness probe in time.
     #[error("the peer does not answer on any permitted path")]
     NoAnswer,
     /// The peer declined the handshake or the message.

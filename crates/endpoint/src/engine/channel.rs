@@ -28,7 +28,7 @@ const DRIFT: u32 = 1000;
 /// A session takes no new messages past this age or this many packets, so keys do not grow old.
 const RETIRE_AGE: Duration = Duration::from_secs(12 * 3600);
 const RETIRE_PACKETS: u32 = 1 << 24;
-/// What a hello replaces if it replaces nothing. Senders that neither knock nor say farewell put 0.
+/// What a hello replaces if it replaces nothing. Senders that send neither liveness probes nor farewells put 0.
 const NO_SESSION: u64 = 1;
 /// After so many unanswered hellos, the peer is asked whether it speaks version 1.
 const HELLOS_BEFORE_DOUBT: u8 = 2;

@@ -38,7 +38,7 @@ impl Engine {
     /// waits for a successor, or ends as not sent. Deliveries can still be answered, and the
     /// endpoint can still send.
     pub fn stop_receiving(&mut self, number: EndpointId, now: Now) {
-        let endpoint = self.sender(now).cx.endpoints.get_mut(&number);
+        let endpoint = self.sender(now).endpoints.get_mut(&number);
         if endpoint.is_some_and(|it| std::mem::take(&mut it.is_receiving)) {
             let cx = &mut context(&mut self.sender, &mut self.authorities);
             self.receiver.close_endpoint(number, Mono(0), cx);
@@ -58,7 +58,7 @@ impl Engine {
     }
 
     /// Stops receiving, and removes the endpoint once its deliveries are answered and each sender
-    /// has heard, or has been quiet for so long that it would knock first. That takes up to half a
+    /// has heard, or has been quiet for so long that it would probe first. That takes up to half a
     /// second, 4.5 s if a recent sender does not answer, and 5 s at most.
     pub fn close_endpoint(&mut self, number: EndpointId, now: Now) {
         self.stop_receiving(number, now);
@@ -75,17 +75,17 @@ impl Engine {
         self.sender(now).end_where(NotSent::Closed, |local, _| local == number);
         let cx = &mut context(&mut self.sender, &mut self.authorities);
         self.receiver.remove_endpoint(number, cx);
-        self.sender.cx.endpoints.remove(&number);
+        self.sender.endpoints.remove(&number);
         self.closing.remove(&number);
     }
 
     /// Whether the endpoint is open, or still closing.
     pub fn has_endpoint(&self, number: EndpointId) -> bool {
-        self.sender.cx.endpoints.contains_key(&number)
+        self.sender.endpoints.contains_key(&number)
     }
 
     pub(crate) fn has_endpoints(&self) -> bool {
-        !self.sender.cx.endpoints.is_empty()
+        !self.sender.endpoints.is_empty()
     }
 
     pub(super) fn advance_closing(&mut self, now: Now) {

@@ -20,7 +20,7 @@ impl Engine {
         if is_new_key {
             self.certify(now);
             self.authorities.owe_renewals();
-            self.receiver.send_renewals(&mut self.sender.cx.out, now.mono);
+            self.receiver.send_renewals(self.sender.out_mut(), now.mono);
         }
     }
 
@@ -47,8 +47,8 @@ impl Engine {
 
     pub(super) fn certify(&mut self, now: Now) {
         self.key = Arc::new(self.key.certified(&self.signer, now.wall));
-        self.sender.cx.out.renewal = self.key.renewal();
-        for endpoint in self.sender.cx.endpoints.values_mut() {
+        self.sender.out_mut().renewal = self.key.renewal();
+        for endpoint in self.sender.endpoints.values_mut() {
             endpoint.identity.host = Arc::clone(&self.key);
         }
         self.certified = Some(now);

@@ -47,7 +47,7 @@ impl Engine {
         now: Now,
     ) {
         self.follow_trust(trust, now);
-        self.sender.cx.now = now;
+        self.sender.set_now(now);
         self.receiver.addressed_at = self.receiver.addressed_at.min(now.mono);
         for packets in packets.chunks(FETCHED_TOGETHER) {
             let mut parsed = SmallVec::<[_; FETCHED_TOGETHER]>::new();
@@ -72,7 +72,7 @@ impl Engine {
                     held.extend((held.len() < MAX_HELD).then(|| (via, bytes.as_ref().into())));
                 } else if packet.as_ref().and_then(|packet| self.dispatch(packet, trust)).is_none()
                 {
-                    self.sender.cx.out.stats.rejected += 1;
+                    self.sender.out_mut().stats.rejected += 1;
                 }
             }
         }
@@ -87,7 +87,7 @@ impl Engine {
         };
         let Engine { sender, receiver, authorities, scratch, .. } = self;
         if version != VERSION {
-            sender.cx.out.stats.other_version += u64::from(!body.is_empty());
+            sender.out_mut().stats.other_version += u64::from(!body.is_empty());
             return match prefix.kind {
                 Kind::Refusal => sender.on_refusal(*prefix, Refusal::OtherVersion(version)),
                 _ => receiver.on_other_version(arrival, version, &mut context(sender, authorities)),
@@ -109,7 +109,7 @@ impl Engine {
 
     fn on_notice(&mut self, packet: &Packet<&[u8]>) -> Option<()> {
         let counts = self.sender.on_busy(packet, &Notice::parse(packet)?).is_some();
-        let stats = &mut self.sender.cx.out.stats;
+        let stats = &mut self.sender.out_mut().stats;
         *if counts { &mut stats.busy_notices } else { &mut stats.hints_ignored } += 1;
         Some(())
     }
@@ -123,9 +123,9 @@ impl Engine {
             _ => return Some(()),
         };
         if prefix_of(quote).and_then(|it| self.sender.notice(it, isd_as, interface)).is_some() {
-            self.sender.cx.out.stats.hints += 1;
+            self.sender.out_mut().stats.hints += 1;
         } else {
-            self.sender.cx.out.stats.hints_ignored += 1;
+            self.sender.out_mut().stats.hints_ignored += 1;
         }
         Some(())
     }

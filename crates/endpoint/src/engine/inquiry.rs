@@ -102,7 +102,7 @@ impl Engine {
         {
             let (way, prefix) =
                 (Way { dst, path: &path, next_hop }, Prefix { kind: Kind::LinkStates, ..prefix });
-            self.sender.cx.out.send(way, prefix, None, |out| {
+            self.sender.out_mut().send(way, prefix, None, |out| {
                 let end = out.len() + size;
                 for state in members.into_iter().filter_map(&link_state) {
                     if out.len() + 2 + state.len() <= end {

@@ -43,9 +43,10 @@ impl Engine {
     pub(crate) fn fork(&self, recalled: Recalled, seed: u64, now: Now) -> Engine {
         let mut new = Engine::new(self.host, self.signer.clone(), seed);
         (new.key, new.machine, new.certified) = (self.key.clone(), self.machine, self.certified);
-        let (cx, old) = (&mut new.sender.cx, &self.sender.cx);
-        (cx.now, cx.endpoints, cx.diagnose) = (now, old.endpoints.clone(), old.diagnose);
-        cx.out.renewal = old.out.renewal.clone();
+        new.sender.set_now(now);
+        new.sender.set_diagnoses(self.sender.diagnoses());
+        new.sender.endpoints = self.sender.endpoints.clone();
+        new.sender.out_mut().renewal = self.sender.out().renewal.clone();
         new.receiver = self.receiver.fork(recalled);
         new
     }

@@ -158,7 +158,7 @@ impl Engine {
         if self.certified.is_none() {
             self.certify(now);
         }
-        let endpoints = &mut self.sender.cx.endpoints;
+        let endpoints = &mut self.sender.endpoints;
         let free = || (0..=EndpointId::MAX).find(|number| !endpoints.contains_key(number));
         let number = options.number.or_else(free).unwrap_or_default();
         if endpoints.contains_key(&number) {
@@ -185,11 +185,12 @@ impl Engine {
 
     /// Replaces an endpoint's policy. It binds every packet that has yet to be flushed, resends included.
     pub fn set_policy(&mut self, number: EndpointId, policy: Policy, now: Now) {
-        let cx = &mut self.sender.cx;
-        cx.now = now;
-        if let Some(endpoint) = cx.endpoints.get_mut(&number).filter(|it| it.policy != policy) {
+        self.sender.set_now(now);
+        if let Some(endpoint) =
+            self.sender.endpoints.get_mut(&number).filter(|it| it.policy != policy)
+        {
             endpoint.policy = policy;
-            cx.out.withdraw(number);
+            self.sender.out_mut().withdraw(number);
             self.sender.reroute(number);
         }
     }
@@ -203,8 +204,8 @@ impl Engine {
         policy: Option<PeerPolicy>,
         now: Now,
     ) {
-        self.sender.cx.now = now;
-        let Some(endpoint) = self.sender.cx.endpoints.get_mut(&number) else { return };
+        self.sender.set_now(now);
+        let Some(endpoint) = self.sender.endpoints.get_mut(&number) else { return };
         match policy {
             Some(policy) => endpoint.peers.insert(peer, policy),
             None => endpoint.peers.remove(&peer),
@@ -220,8 +221,8 @@ impl Engine {
         policy: Option<PeerPolicy>,
         now: Now,
     ) {
-        self.sender.cx.now = now;
-        let Some(endpoint) = self.sender.cx.endpoints.get_mut(&number) else { return };
+        self.sender.set_now(now);
+        let Some(endpoint) = self.sender.endpoints.get_mut(&number) else { return };
         match policy {
             Some(policy) => endpoint.preferred.insert(peer, policy),
             None => endpoint.preferred.remove(&peer),
@@ -231,7 +232,7 @@ impl Engine {
 
     /// Whether the host may send its own questions over `path`: it has endpoints, and each one's policy allows that.
     pub(crate) fn allows(&self, path: &Path) -> bool {
-        let endpoints = &self.sender.cx.endpoints;
+        let endpoints = &self.sender.endpoints;
         !endpoints.is_empty() && endpoints.values().all(|it| it.policy.check(path.hops()).is_ok())
     }
 
@@ -240,7 +241,7 @@ impl Engine {
     pub fn follow_trust(&mut self, trust: &TrustStore, now: Now) {
         self.keep_certified(now);
         if self.authorities.review(trust, now.wall) {
-            self.sender.cx.now = now;
+            self.sender.set_now(now);
             self.receiver.recall_untrusted();
             self.sender.leave_revoked();
         }
@@ -250,20 +251,17 @@ impl Engine {
     /// It is off because that costs about 70 probes for each suspect and loss; turn it on if somebody
     /// reads the status, as [`Host`](crate::Host) does. See `journal/naming-a-bad-link.md`.
     pub fn diagnose(&mut self, on: bool) {
-        self.sender.cx.diagnose = on;
+        self.sender.set_diagnoses(on);
     }
 
     /// Turns [`Event::Transmitted`] on or off.
     pub fn trace(&mut self, on: bool) {
-        self.sender.cx.trace = on;
+        self.sender.set_traces(on);
     }
 
     /// Gives the message of `tag` a witness, or takes it away.
     pub(crate) fn set_witness(&mut self, tag: u64, witness: Option<Arc<dyn Witness>>) {
-        match witness {
-            Some(witness) => self.sender.cx.witnesses.insert(tag, witness),
-            None => self.sender.cx.witnesses.remove(&tag),
-        };
+        self.sender.set_witness(tag, witness);
     }
 
     /// Says how much longer than usual the nodes of this machine let packets gather, so that the
@@ -280,8 +278,8 @@ impl Engine {
 
     /// The same with a `deadline`, which may have passed. An old `now` does not turn the time back.
     pub(crate) fn submit_until(&mut self, submission: Submission, deadline: Mono, now: Now) {
-        if now.mono >= self.sender.cx.now.mono {
-            self.sender.cx.now = now;
+        if now.mono >= self.sender.now().mono {
+            self.sender.set_now(now);
         }
         self.sender.submit(submission, deadline);
     }
@@ -368,7 +366,7 @@ impl Engine {
 
     /// Sends back the deliveries that have waited among the events for half of their time.
     pub(crate) fn return_untaken(&mut self, now: Now) {
-        self.sender.cx.now = now;
+        self.sender.set_now(now);
         self.receiver.return_untaken(&mut context(&mut self.sender, &mut self.authorities));
     }
 
@@ -376,13 +374,13 @@ impl Engine {
     /// prompt acknowledgement then share one packet.
     pub fn flush(&mut self, now: Now, send: impl FnMut(SocketAddr, &[u8])) {
         self.sender(now).flush();
-        self.receiver.flush(&mut self.sender.cx.out, now.mono);
-        self.sender.cx.out.drain(send);
+        self.receiver.flush(self.sender.out_mut(), now.mono);
+        self.sender.out_mut().drain(send);
     }
 
     /// Frees the buffers that bursts have left large.
     pub(crate) fn shed(&mut self) {
-        self.sender.cx.out.shed();
+        self.sender.out_mut().shed();
     }
 
     /// When to call [`advance`](Self::advance) and [`flush`](Self::flush), as of the last flush.
@@ -403,7 +401,7 @@ impl Engine {
     /// The same, but reads the time only for a delivery.
     pub(crate) fn next_event_by(&mut self, now: impl Fn() -> Mono) -> Option<Event> {
         loop {
-            match self.sender.cx.out.next_event()? {
+            match self.sender.out_mut().next_event()? {
                 Event::Delivered(late)
                     if now() > late.limit || self.receiver.recalled.contains(late.token) =>
                 {
@@ -416,7 +414,7 @@ impl Engine {
 
     /// Whether [`next_event`](Self::next_event) has something.
     pub fn has_events(&self) -> bool {
-        !self.sender.cx.out.events.is_empty()
+        !self.sender.out().events.is_empty()
     }
 
     /// The next thing to ask of the directory. A [`flush`](Self::flush) may add to these.
@@ -426,7 +424,7 @@ impl Engine {
 
     /// Counts since the start.
     pub fn stats(&self) -> Stats {
-        self.sender.cx.out.stats
+        self.sender.out().stats
     }
 
     /// What an operator may want to know.
@@ -442,15 +440,15 @@ impl Engine {
     }
 
     fn sender(&mut self, now: Now) -> &mut Sender {
-        self.sender.cx.now = now;
+        self.sender.set_now(now);
         self.sender.start_submitted();
         &mut self.sender
     }
 }
 
 fn context<'a>(sender: &'a mut Sender, authorities: &'a mut Authorities) -> Context<'a> {
-    let cx = &mut sender.cx;
-    Context { now: cx.now, out: &mut cx.out, endpoints: &mut cx.endpoints, authorities }
+    let (now, (out, endpoints)) = (sender.now(), sender.lend());
+    Context { now, out, endpoints, authorities }
 }
 
 #[cfg(test)]

@@ -33,7 +33,7 @@ pub enum Kind {
     Trouble(Trouble),
     /// One that runs on routers of this make.
     Workload(Workload, Make),
-    /// See [`mixed`].
+    /// See [`mixed()`].
     Mixed,
 }
 

@@ -70,7 +70,7 @@ impl Receiver {
             tracing::debug!(%from, %error, "declined a hello");
             (!matches!(error, HandshakeError::Damaged)).then_some(Refusal::Untrusted)
         })?;
-        // No wait would help a sender that does not knock.
+        // No wait would help a sender that sends no liveness probes.
         let linger = if hello.replaces == 0 { GOODBYE_GAP } else { LINGER };
         let session =
             Incoming::new((from, hello.to), (keys, authority), welcome, linger, it, now.mono);

@@ -1,203 +1,175 @@
-//! The sending half of a host. It has three jobs, which are kept apart:
+//! The sending half of a host. Each part owns its state: one half for the whole host, and one for each peer.
 //!
-//! | Job | Modules |
-//! | --- | --- |
-//! | When to resend | [`recovery`] and [`search`], timed by [`rtt`] and the reported [`waits`] over the packets in [`flight`] |
-//! | Where to send | [`steering`]: a [`choice`] and a [`trial`], by each path's [`record`], the peer's [`suspects`], and the host's [`estimate`] and [`links`] |
-//! | How much to send | The [`lobby`], and then [`admission`] from the [`backlog`], within the limits of [`congestion`], which [`load`] feeds |
+//! | Part | Decides | Gives the others |
+//! | --- | --- | --- |
+//! | [`recovery`] | When to resend, and how widely to search | Acks, overdue packets, and the stage that is due |
+//! | [`health`] | Which paths lose packets | A cost for each path |
+//! | [`steering`] | Where to send, by those costs | The current path and its spares |
+//! | [`admission`] | How much to send | The next piece that may leave, and the pressure on a peer |
+//! | [`liveness`] | Whether the receiver is still there | A probe in a message's place |
 //!
-//! All three are done for each [`peer`]: a remote host under one policy. A [`session`] only numbers
-//! its messages and enforces their deadlines. `docs/internals/failover.md` describes the behaviour.
+//! A [`peer`] is a remote host under one policy. It joins the parts, which can read each other only where they
+//! are lent, and can change only themselves. [`paths`] and [`sessions`] hold what they work on. The [`Sender`]
+//! takes what comes from outside to the right session and peer. `docs/internals/failover.md` describes the behaviour.
+//!
+//! An **ack** is a receipt's word that a packet has arrived. The application's acknowledgement ends a message.
 
 mod admission;
-mod backlog;
-mod busy;
-mod choice;
-mod congestion;
-mod estimate;
-mod fate;
-mod flight;
 mod handshake;
-mod knock;
-mod lanes;
-mod learning;
-mod lease;
-mod links;
-mod load;
-mod lobby;
-mod loss_score;
-mod message;
-mod numbered;
+mod health;
+mod lifecycle;
+mod liveness;
+mod paths;
 mod peer;
-mod preference;
+mod prefetch;
 mod receipts;
-mod record;
 mod recovery;
 mod reports;
 mod restart;
-mod route;
-mod rtt;
-mod search;
-mod session;
-mod signpost;
+mod sessions;
+mod shared;
 mod steering;
-mod stranded;
-mod suspects;
 mod timers;
-mod transmit;
-mod trial;
 mod tuning;
-mod turnstile;
-mod waits;
-mod warm;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use slotmap::{SlotMap, new_key_type};
 use tessa_clock::{Mono, Now};
-use tessa_path::Path;
 use tessa_wire::notice::Load;
 
-use self::admission::Turns;
-use self::backlog::SMALL;
-use self::congestion::{Congestion, Credit, Lag};
-pub(crate) use self::lanes::LinkNotice;
-use self::lease::Renewals;
-use self::links::Links;
-use self::lobby::AdmissionQueue;
-use self::message::{Message, charge};
+use self::admission::{Dequeued, SMALL, Serving, Turns};
+use self::liveness::pick_renewals;
+pub use self::paths::{Request, RouteKey};
 use self::peer::Peer;
-use self::route::{PathKey, PathState, Routes};
-pub use self::route::{Request, RouteKey};
-use self::rtt::HostRtt;
-use self::session::{Phase, Session};
-use self::steering::Health;
+use self::prefetch::Prefetcher;
+pub(crate) use self::reports::LinkNotice;
+use self::sessions::{Message, Phase, SessionKey, Sessions, charge};
+use self::shared::Shared;
 use self::timers::Timers;
-use self::waits::Waits;
-use super::channel::Content;
-use super::outbox::Outbox;
-use super::{Endpoint, FETCHED_TOGETHER, MAX_SESSION_BYTES};
-use crate::{Address, EndpointId, Event, NotSent, Outcome, Settled, Submission, Witness};
+use self::tuning::{MAX_HOST_BYTES, MAX_SESSIONS};
+use super::{Endpoint, MAX_SESSION_BYTES};
+use crate::engine::FETCHED_TOGETHER;
+use crate::engine::channel::Content;
+use crate::engine::outbox::Outbox;
+use crate::{Address, EndpointId, Event, NotSent, Submission, Witness};
 
 new_key_type! {
-    struct SessionKey;
-    struct PeerKey;
-    struct MessageKey;
+    pub struct PeerKey;
 }
 
-/// The time in which promise 4 has traffic leave a failed link.
-const PROMISE: Duration = Duration::from_secs(1);
-/// The most that the unsettled messages of one host count for. No peer gets more than is left for
-/// the others. Past either, senders are told "busy".
-const MAX_HOST_BYTES: usize = 256 << 20;
-/// The most outgoing sessions of one host, at about 3 KB each. Past it, likewise.
-const MAX_SESSIONS: usize = 100_000;
+type Peers = SlotMap<PeerKey, Peer>;
 
 pub(super) struct Sender {
-    pub cx: Context,
-    peers: SlotMap<PeerKey, Peer>,
+    pub endpoints: BTreeMap<EndpointId, Endpoint>,
+    shared: Shared,
+    sessions: Sessions,
+    peers: Peers,
+    timers: Timers,
+    turns: Turns,
     /// The session that takes each pair's new messages.
     flows: HashMap<(EndpointId, Address), SessionKey>,
     /// Messages that wait to be started together, with their deadlines.
     submitted: Vec<(Submission, Mono)>,
     /// A link has been reported down since the last flush.
     has_reports: bool,
-    renewals: Renewals,
     random: fastrand::Rng,
-}
-
-/// Everything of a host that a peer works with.
-pub(super) struct Context {
-    pub now: Now,
-    pub out: Outbox,
-    pub endpoints: BTreeMap<EndpointId, Endpoint>,
-    pub trace: bool,
-    /// By their messages' tags.
-    pub witnesses: HashMap<u64, Arc<dyn Witness>>,
-    pub diagnose: bool,
-    sessions: SlotMap<SessionKey, Session>,
-    by_id: HashMap<u64, SessionKey>,
-    messages: SlotMap<MessageKey, Message>,
-    /// What all messages count for.
-    held: usize,
-    routes: Routes,
-    paths: SlotMap<PathKey, PathState>,
-    links: Links,
-    health: Health,
-    waits: Waits,
-    rtt: HostRtt,
-    congestion: Congestion,
-    /// How far the host itself is behind.
-    lag: Lag,
-    credit: Credit,
-    lobby: AdmissionQueue,
-    turns: Turns,
-    timers: Timers,
-    chores: BTreeSet<(Mono, SessionKey)>,
-    /// The peers that the next flush serves.
-    listed: Vec<PeerKey>,
-}
-
-impl Context {
-    /// Whether a session has ended, or its peer says that it has.
-    fn is_disowned(&self, key: SessionKey) -> bool {
-        self.sessions.get(key).is_none_or(|it| it.is_disowned)
-    }
 }
 
 impl Sender {
     pub fn new(out: Outbox, seed: u64) -> Sender {
-        let cx = Context {
-            now: Now::default(),
-            out,
-            endpoints: BTreeMap::new(),
-            trace: false,
-            witnesses: HashMap::default(),
-            diagnose: false,
-            sessions: SlotMap::default(),
-            by_id: HashMap::default(),
-            messages: SlotMap::default(),
-            held: 0,
-            routes: Routes::default(),
-            paths: SlotMap::default(),
-            links: Links::default(),
-            waits: Waits::new(),
-            health: Health::new(),
-            rtt: HostRtt::new(),
-            congestion: Congestion::default(),
-            lag: Lag::default(),
-            credit: Credit::default(),
-            lobby: AdmissionQueue::default(),
-            turns: Turns::new(),
-            timers: Timers::new(),
-            chores: BTreeSet::new(),
-            listed: Vec::new(),
-        };
-        let (peers, flows, submitted) = Default::default();
         Sender {
-            cx,
-            peers,
-            flows,
-            submitted,
+            endpoints: BTreeMap::new(),
+            shared: Shared::new(out.local.isd_as),
+            sessions: Sessions::new(out),
+            peers: Peers::default(),
+            timers: Timers::new(),
+            turns: Turns::new(),
+            flows: HashMap::default(),
+            submitted: Vec::new(),
             has_reports: false,
-            renewals: Renewals::default(),
             random: fastrand::Rng::with_seed(seed),
         }
     }
 
+    #[inline]
+    pub fn now(&self) -> Now {
+        self.shared.now
+    }
+
+    #[inline]
+    pub fn set_now(&mut self, now: Now) {
+        self.shared.now = now;
+    }
+
+    #[inline]
+    pub fn out(&self) -> &Outbox {
+        &self.sessions.out
+    }
+
+    #[inline]
+    pub fn out_mut(&mut self) -> &mut Outbox {
+        &mut self.sessions.out
+    }
+
+    /// What the receiving half shares with it.
+    #[inline]
+    pub fn lend(&mut self) -> (&mut Outbox, &mut BTreeMap<EndpointId, Endpoint>) {
+        (&mut self.sessions.out, &mut self.endpoints)
+    }
+
+    pub fn diagnoses(&self) -> bool {
+        self.shared.health.diagnoses()
+    }
+
+    pub fn set_diagnoses(&mut self, on: bool) {
+        self.shared.health.set_diagnoses(on);
+    }
+
+    pub fn set_traces(&mut self, on: bool) {
+        self.sessions.traces = on;
+    }
+
+    pub fn set_witness(&mut self, tag: u64, witness: Option<Arc<dyn Witness>>) {
+        match witness {
+            Some(witness) => self.sessions.witnesses.insert(tag, witness),
+            None => self.sessions.witnesses.remove(&tag),
+        };
+    }
+
     pub fn set_extra_wait(&mut self, extra: Duration) {
-        self.cx.rtt.set_extra_wait(extra);
-        self.cx.congestion.batching = extra;
+        self.shared.recovery.set_extra_wait(extra);
+        self.shared.admission.set_extra_wait(extra);
     }
 
     /// The packets at hand have met this in the host's own socket.
     #[inline]
     pub fn set_backlog(&mut self, load: Load) {
-        self.cx.waits.unread = load.wait;
-        self.cx.lobby.longest_wait = self.cx.lobby.longest_wait.max(load.wait);
+        self.shared.admission.set_unread(load.wait);
+    }
+
+    /// Starts loading what the receipts of these sessions will need.
+    pub fn prefetch(&self, ids: &[u64]) {
+        self.prefetcher().for_receipts(ids);
+    }
+
+    fn prefetcher(&self) -> Prefetcher<'_> {
+        Prefetcher { sessions: &self.sessions, peers: &self.peers, paths: &self.shared.paths }
+    }
+
+    /// Takes a new message, which starts by the next flush unless the host is behind.
+    #[inline]
+    pub fn submit(&mut self, submission: Submission, deadline: Mono) {
+        let (admission, now) = (&mut self.shared.admission, self.shared.now.mono);
+        if admission.may_start(&submission, self.submitted.len(), now) {
+            self.let_in(submission, deadline);
+        } else if let Some(it) = admission.enqueue(submission, deadline, self.sessions.held(), now)
+        {
+            self.sessions.refuse(&it.submission, deadline, NotSent::Busy);
+        }
     }
 
     fn let_in(&mut self, submission: Submission, deadline: Mono) {
@@ -207,13 +179,46 @@ impl Sender {
         }
     }
 
+    /// Starts what the host's credit covers, and refuses what has waited for too long.
+    fn serve_queue(&mut self) {
+        let now = self.shared.now.mono;
+        self.shared.admission.on_received(self.sessions.out.stats.delivered);
+        if !self.shared.admission.has_queued() {
+            return;
+        }
+        for it in self.shared.admission.dequeue_expired(now) {
+            self.sessions.refuse(&it.submission, it.deadline, NotSent::Busy);
+        }
+        let mut serving = Serving::default();
+        while let Some(next) =
+            self.shared.admission.dequeue(&mut serving, self.submitted.len(), now)
+        {
+            match next {
+                Dequeued::Start(it) => self.let_in(it.submission, it.deadline),
+                Dequeued::Refuse(it) => {
+                    self.sessions.refuse(&it.submission, it.deadline, NotSent::Busy)
+                }
+            }
+        }
+        self.start_submitted();
+        self.shared.admission.end_serving(now);
+    }
+
+    /// Ends the messages in the admission queue that are `doomed`.
+    fn clear_queue(&mut self, why: NotSent, doomed: impl Fn(&Submission) -> bool) {
+        for it in self.shared.admission.dequeue_where(doomed) {
+            self.sessions.refuse(&it.submission, it.deadline, why.clone());
+        }
+    }
+
     /// Must precede anything that is to find the submitted messages under way.
     pub fn start_submitted(&mut self) {
         if !self.submitted.is_empty() {
             self.act_on_reports();
             self.take_turns();
             let mut submitted = std::mem::take(&mut self.submitted);
-            self.prefetch_flows(&submitted);
+            let flows = submitted.iter().filter_map(|(it, _)| self.flows.get(&(it.from, it.to)));
+            self.prefetcher().for_messages(flows.copied());
             let count = submitted.len();
             submitted
                 .drain(..)
@@ -228,53 +233,46 @@ impl Sender {
             (std::mem::take(&mut submission.body), std::mem::take(&mut submission.label));
         let Submission { from, to, tag, reserve, protected, is_call, yields, leads, .. } =
             submission;
-        let admit = |content: Content| match deadline > self.cx.now.mono {
+        let now = self.shared.now.mono;
+        let admit = |content: Content| match deadline > now {
             true => Ok((self.admit(from, to, Some((content.len(), leads)))?, content)),
             false => Err(NotSent::Late),
         };
         match Content::new(label, body, is_call).and_then(admit) {
             Ok((key, content)) => {
-                let mut message =
-                    Message::new(content, tag, [self.cx.now.mono, deadline], protected);
+                let mut message = Message::new(content, tag, [now, deadline], protected);
                 (message.leave_by, message.yields, message.leads) =
                     (deadline - reserve, yields, leads);
                 // A dead peer's messages would keep their credit until their deadlines.
-                if self.cx.credit.binds(self.cx.now.mono)
-                    && message.len() <= tuning::BULK
-                    && !self.peers[self.cx.sessions[key].peer].is_lost()
+                if self.shared.admission.needs_credit(now)
+                    && !self.peer_of(key).recovery().is_lost()
                 {
-                    self.cx.credit.on_start();
+                    self.shared.admission.spend_credit(message.len());
                 }
                 self.add(key, message);
             }
-            Err(why) => self.refuse(&submission, deadline, why),
+            Err(why) => self.sessions.refuse(&submission, deadline, why),
         }
     }
 
-    fn refuse(
-        &mut self,
-        &Submission { tag, from, to, .. }: &Submission,
-        deadline: Mono,
-        why: NotSent,
-    ) {
-        let (outcome, (reply, paths)) = (Outcome::NotSent(why), Default::default());
-        let settled = Settled { tag, from, to, outcome, reply, deadline, resent: false, paths };
-        self.cx.out.events.push_back(Event::Settled(settled));
+    #[inline]
+    fn peer_of(&self, session: SessionKey) -> &Peer {
+        &self.peers[self.sessions.all[session].peer]
     }
 
     pub fn connect(&mut self, from: EndpointId, to: Address, timeout: Duration) {
-        let now = self.cx.now.mono;
+        let now = self.shared.now.mono;
         let result = match self.admit(from, to, None) {
-            Ok(key) => match &mut self.cx.sessions[key].phase {
+            Ok(key) => match &mut self.sessions.all[key].phase {
                 Phase::Open(channel) => Ok(channel.id()),
                 Phase::Greeting(hello) => {
                     hello.connects.push(now + timeout);
-                    return self.cx.wake_by(key, now);
+                    return self.sessions.wake_by(key, now);
                 }
             },
             Err(why) => Err(why),
         };
-        self.cx.out.events.push_back(Event::Connected { from, to, result });
+        self.sessions.out.events.push_back(Event::Connected { from, to, result });
     }
 
     /// The session that a new `message` joins, given its length and whether it leads.
@@ -284,128 +282,130 @@ impl Sender {
         to: Address,
         message: Option<(usize, bool)>,
     ) -> Result<SessionKey, NotSent> {
-        let now = self.cx.now.mono;
+        let now = self.shared.now.mono;
         let key = match self.flows.get(&(from, to)) {
             Some(&key) if !self.is_worn(key) => key,
-            None if !self.cx.endpoints.contains_key(&from) => return Err(NotSent::Closed),
-            None if self.cx.sessions.len() >= MAX_SESSIONS => return Err(NotSent::Busy),
+            None if !self.endpoints.contains_key(&from) => return Err(NotSent::Closed),
+            None if self.sessions.all.len() >= MAX_SESSIONS => return Err(NotSent::Busy),
             _ => self.flow(from, to),
         };
-        let (cx, session) = (&self.cx, &self.cx.sessions[key]);
+        let (sessions, session) = (&self.sessions, &self.sessions.all[key]);
         let peer = &mut self.peers[session.peer];
-        if peer.current().is_none()
-            && let Some(lack) =
-                cx.routes.all[peer.route].lack.as_ref().filter(|it| !it.is_transient())
+        if peer.paths().current.is_none()
+            && let Some(lack) = &self.shared.paths.routes.all[peer.paths().route].lack
+            && !lack.is_transient()
         {
             return Err(NotSent::NoPaths(lack.clone()));
         }
-        peer.upkeep.want(now);
+        peer.on_wanted(now);
         let Some((len, leads)) = message else { return Ok(key) };
         // A session holds two of the largest messages, whose parts the receiver has room for.
         // Small ones have room of their own, here as there.
         let is_large = len > SMALL;
         let most = MAX_HOST_BYTES - if is_large { MAX_SESSION_BYTES } else { 0 };
         let is_full = session.held[usize::from(is_large)] + len > charge(MAX_SESSION_BYTES)
-            || peer.held + cx.held + charge(len) > most;
-        if is_full || !is_large && !leads && peer.is_backed_up(&mut self.cx) {
+            || peer.held() + sessions.held() + charge(len) > most;
+        let admission = &mut self.shared.admission;
+        if is_full || !is_large && !leads && peer.refuses_new(&sessions.messages, admission, now) {
             return Err(NotSent::Busy);
         }
         Ok(key)
     }
 
-    pub fn paths(&self, from: EndpointId, to: Address) -> Option<&Arc<[Path]>> {
-        let peer = &self.peers[self.cx.sessions[*self.flows.get(&(from, to))?].peer];
-        Some(&self.cx.routes.all[peer.route].paths)
-    }
-
-    pub fn next_request(&mut self) -> Option<Request> {
-        self.cx.routes.requests.pop_front()
-    }
-
-    fn sessions_where(&self, wanted: impl Fn(&Session) -> bool) -> Vec<SessionKey> {
-        self.cx.sessions.iter().filter(|(_, session)| wanted(session)).map(|(key, _)| key).collect()
-    }
-
-    /// Ends the sessions of the pairs that `doomed` picks.
-    pub fn end_where(&mut self, why: NotSent, doomed: impl Fn(EndpointId, Address) -> bool) {
-        self.clear_lobby(why.clone(), |it| doomed(it.from, it.to));
-        for key in self.sessions_where(|session| doomed(session.from, session.to)) {
-            self.end(key, why.clone());
+    /// Probes the idle peers whose leases are about to end, as far as so many new `messages` pay for it.
+    fn renew_leases(&mut self, messages: usize) {
+        let Sender { shared, sessions, peers, timers, .. } = self;
+        let paying = shared.liveness.on_messages(messages, shared.now.mono);
+        if paying == 0 {
+            return;
         }
-    }
-
-    /// Moves on what peers that have lost trust cannot have whole. Their sessions end with the rest.
-    pub fn leave_revoked(&mut self) {
-        let is_revoked = |it: &Session| {
-            !it.messages.is_empty() && matches!(&it.phase, Phase::Open(it) if it.is_revoked())
-        };
-        for key in self.sessions_where(is_revoked) {
-            let unfinished = self.take_back(self.select(key, |it| !it.is_in_doubt()));
-            self.start_again(key, unfinished);
-            self.cx.wake_by(key, self.cx.now.mono);
+        let due = peers.iter().filter_map(|(key, peer)| {
+            peer.renewal(shared, sessions).map(|(rtt, session)| (rtt, (key, session)))
+        });
+        for (key, session) in pick_renewals(due, paying) {
+            peers[key].renew(session, shared, sessions);
+            peers[key].schedule(timers, &mut sessions.out.stats);
         }
     }
 
     /// Acts on the deadlines that have passed.
     pub fn advance(&mut self) {
-        self.cx.observe_lag();
+        let now = self.shared.now.mono;
+        self.shared.admission.observe_lag(self.sessions.messages.len(), now);
         self.act_on_reports();
-        self.cx.congestion.age(self.cx.now.mono);
-        self.cx.links.age(self.cx.now.mono);
-        self.cx.routes.release_unused(self.cx.now.mono);
-        for key in self.cx.timers.take_due(self.cx.now.mono) {
-            self.peers[key].timer = None;
-            self.peers[key].on_timer(&mut self.cx);
+        self.shared.admission.age(now);
+        self.shared.paths.links.age(now);
+        self.shared.paths.routes.release_unused(now);
+        for key in self.timers.take_due(now) {
+            self.peers[key].on_timer(&mut self.shared, &mut self.sessions, &mut self.timers);
         }
-        self.cx.health.estimate.age(self.cx.now.mono);
+        self.shared.health.age(now);
         self.do_chores();
     }
 
+    #[inline]
     fn do_chores(&mut self) {
-        while let Some(&(_, key)) = self.cx.chores.first().filter(|it| it.0 <= self.cx.now.mono) {
-            self.prefetch_chore(key);
-            self.cx.chores.pop_first();
-            self.cx.sessions[key].wake = Mono::NEVER;
-            if !self.tend(key) {
-                self.end(key, NotSent::NoAnswer);
-            }
+        while let Some(key) = self.sessions.first_due(self.shared.now.mono) {
+            self.do_chore(key);
         }
     }
 
+    #[inline(never)]
+    fn do_chore(&mut self, key: SessionKey) {
+        self.prefetcher().for_chore(key);
+        self.sessions.pop_due();
+        if !self.tend(key) {
+            self.end(key, NotSent::NoAnswer);
+        }
+    }
+
+    #[inline]
     fn act_on_reports(&mut self) {
         if std::mem::take(&mut self.has_reports) {
-            for peer in self.peers.values_mut() {
-                peer.on_report(&mut self.cx);
-                peer.settle(&mut self.cx);
-            }
+            self.tell_peers_of_reports();
         }
+    }
+
+    #[cold]
+    fn tell_peers_of_reports(&mut self) {
+        for peer in self.peers.values_mut() {
+            peer.on_link_down(&mut self.shared, &mut self.sessions);
+            peer.schedule(&mut self.timers, &mut self.sessions.out.stats);
+        }
+    }
+
+    /// Shares out the tokens that have come.
+    #[inline]
+    fn take_turns(&mut self) {
+        let Sender { shared, sessions, peers, timers, turns, .. } = self;
+        turns.serve(shared.now.mono, |key| {
+            Some(peers.get_mut(key)?.take_turn(shared, sessions, timers))
+        });
     }
 
     /// Sends whatever has become possible or necessary.
     pub fn flush(&mut self) {
-        self.serve_lobby();
+        self.serve_queue();
         self.act_on_reports();
         self.do_chores();
-        let mut listed = std::mem::take(&mut self.cx.listed);
-        for key in listed.drain(..) {
-            if let Some(peer) = self.peers.get_mut(key) {
-                peer.serve(&mut self.cx);
+        let Sender { shared, sessions, peers, timers, turns, .. } = self;
+        timers.serve_listed(|key, timers| {
+            if let Some(at) = peers.get_mut(key).and_then(|it| it.serve(shared, sessions, timers)) {
+                turns.join(key, at);
             }
-        }
-        if self.cx.listed.is_empty() {
-            self.cx.listed = listed;
-        }
+        });
         self.take_turns();
     }
 
     pub fn deadline(&self) -> Mono {
-        let chore = self.cx.chores.first().map_or(Mono::NEVER, |&(at, _)| at);
-        self.cx
-            .timers
-            .deadline()
-            .min(chore)
-            .min(self.cx.routes.deadline())
-            .min(self.cx.turns.due)
-            .min(self.lobby_due())
+        let of_peers = self.timers.deadline().min(self.turns.due());
+        let of_host = self.shared.paths.routes.deadline().min(self.shared.admission.queue_due());
+        of_peers.min(of_host).min(self.sessions.due())
+    }
+
+    /// Lets `count` packet numbers go by at every peer.
+    #[cfg(test)]
+    pub fn skip_numbers(&mut self, count: u64) {
+        self.peers.values_mut().for_each(|peer| peer.skip_numbers(count));
     }
 }

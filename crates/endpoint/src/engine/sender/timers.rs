@@ -1,4 +1,4 @@
-//! One timer for each peer that waits for something.
+//! When each peer is next looked at: by its one timer, or by the next flush.
 
 use slotmap::{DenseSlotMap, new_key_type};
 use tessa_clock::Mono;
@@ -15,11 +15,13 @@ pub(super) struct Timers {
     armed: DenseSlotMap<TimerKey, (Mono, PeerKey)>,
     /// None is due before this.
     earliest: Mono,
+    /// The peers that the next flush serves.
+    listed: Vec<PeerKey>,
 }
 
 impl Timers {
     pub fn new() -> Timers {
-        Timers { armed: DenseSlotMap::default(), earliest: Mono::NEVER }
+        Timers { armed: DenseSlotMap::default(), earliest: Mono::NEVER, listed: Vec::new() }
     }
 
     /// Moves a peer's `timer` to `due`, or cancels it if that is never.
@@ -52,6 +54,21 @@ impl Timers {
             });
         }
         taken
+    }
+
+    /// Has the next flush serve a peer.
+    pub fn list(&mut self, peer: PeerKey) {
+        self.listed.push(peer);
+    }
+
+    /// Serves the listed peers. One that is listed meanwhile waits for the next flush.
+    #[inline]
+    pub fn serve_listed(&mut self, mut serve: impl FnMut(PeerKey, &mut Timers)) {
+        let mut listed = std::mem::take(&mut self.listed);
+        listed.drain(..).for_each(|peer| serve(peer, self));
+        if self.listed.is_empty() {
+            self.listed = listed;
+        }
     }
 
     pub fn deadline(&self) -> Mono {

@@ -1,0 +1,163 @@
+//! What holds one peer back, for all parts to read.
+
+use std::time::Duration;
+
+use tessa_clock::Mono;
+
+use super::congestion::{Hold, Places, Queues};
+use super::{Admission, HostAdmission};
+use crate::engine::sender::paths::{PathKey, Paths};
+use crate::engine::sender::recovery::Sent;
+use crate::engine::sender::tuning::{NOISE, PROMISE, RETRY, STRAINED};
+
+/// A peer's admission and its host's, lent to be read.
+#[derive(Clone, Copy)]
+pub struct Pressure<'a> {
+    pub(super) own: &'a Admission,
+    pub(super) host: &'a HostAdmission,
+}
+
+impl Pressure<'_> {
+    /// Whether no report and no guess can concern the peer.
+    #[inline]
+    pub(super) fn is_calm(self) -> bool {
+        !self.host.congestion.has_reports() && !self.own.symptoms.are_shown()
+    }
+
+    /// The queues that concern the peer's packets on `path`.
+    pub(super) fn queues<'p>(self, path: PathKey, paths: Paths<'p>) -> Queues<'p> {
+        let (state, mut queues) = (paths.state(path), Queues::default());
+        if let Some(place) = state.place.filter(|_| self.host.congestion.has_reports()) {
+            queues.reported = Places { parts: paths.route().queues(place), path: Some(path) };
+        }
+        if self.own.symptoms.are_shown() {
+            queues.guessed = Places::guessed(&state.links, Some(path));
+        }
+        queues
+    }
+
+    /// Whether any of the host's paths may have a limit.
+    #[inline]
+    pub fn has_limits(self) -> bool {
+        self.host.congestion.has_limits()
+    }
+
+    /// What the limits on a path mean for a new message.
+    #[inline]
+    pub(super) fn hold(self, path: PathKey, paths: Paths) -> Hold {
+        match self.has_limits() {
+            true => self.host.congestion.hold(self.queues(path, paths)),
+            false => Hold::NONE,
+        }
+    }
+
+    /// Whether the peer has met a queue itself, and `path` has a limit.
+    #[inline]
+    pub fn has_limited_queue(self, path: PathKey, paths: Paths) -> bool {
+        self.own.symptoms.are_shown() && self.hold(path, paths).is_limited()
+    }
+
+    /// When a trial may go on whose probe of this `size` has just taken `path`.
+    pub fn next_probe_at(self, path: PathKey, size: u16, paths: Paths) -> Mono {
+        self.hold(path, paths).after_probe(size, paths.now)
+    }
+
+    /// What its limits add to the cost of a candidate. One that has a token costs nothing, so only what a path
+    /// cannot carry goes elsewhere: to any path that has room, and is slower by less than a loss would cost.
+    pub fn toll(self, place: usize, paths: Paths) -> Duration {
+        if !self.has_limits() {
+            return Duration::ZERO;
+        }
+        let (route, path, congestion) = (paths.route(), paths.find(place), &self.host.congestion);
+        let guessed = match self.own.symptoms.are_shown() {
+            true => Places::guessed(route.links(place), path),
+            false => Places::default(),
+        };
+        let reported = Places { parts: route.queues(place), path };
+        let hold = congestion.hold(Queues { reported, guessed });
+        if !hold.is_limited() {
+            return Duration::ZERO;
+        }
+        // A guess falls on every link of a path, and only another path can tell them apart.
+        let avoidable = guessed.parts.chunks(1).filter(|it| !route.unavoidable.contains(&it[0]));
+        let queues =
+            avoidable.filter_map(|parts| congestion.guessed_wait(Places { parts, path: None }));
+        let wait = Some(hold.until - paths.now).filter(|it| !it.is_zero());
+        queues.max().map_or(Duration::ZERO, |it| it + 2 * NOISE)
+            + wait.map_or(Duration::ZERO, |it| it + RETRY)
+    }
+
+    /// Whether a packet met a queue that was reported to be too long.
+    pub fn met_a_queue(self, sent: &Sent, paths: Paths) -> bool {
+        self.host.congestion.was_full(self.queues(sent.path, paths), sent.at)
+    }
+
+    /// What a queue that nobody reports may add on a path. Until that has a limit it may be a link that
+    /// delays, so only what no other path escapes counts.
+    pub fn guessed_wait(self, path: PathKey, paths: Paths) -> Duration {
+        let (route, congestion) = (paths.route(), &self.host.congestion);
+        let wait = congestion.expected(self.queues(path, paths).guessed);
+        if wait.is_zero() || self.hold(path, paths).is_limited() {
+            return wait;
+        }
+        let all = (0..route.candidates.len()).map(|place| route.links(place));
+        let open = all.filter(|links| !paths.links().is_any_reported(links));
+        open.map(|links| congestion.expected(Places::guessed(links, Some(path))))
+            .fold(wait, Duration::min)
+    }
+
+    /// For how long the packets at hand have lain in the host's own socket.
+    pub fn unread(self) -> Duration {
+        self.host.unread
+    }
+
+    /// How long packets lie in the peer's socket and the host's own, if that is too long.
+    #[inline]
+    pub(super) fn strain(self, paths: Paths) -> Option<Duration> {
+        let wait = self.own.lag.latest(paths.now)
+            + self.host.lag.latest(paths.now)
+            + self.deep_queue(paths);
+        (wait > STRAINED).then_some(wait)
+    }
+
+    /// How much later an ack may come because either host is behind, unless that was a single stall.
+    #[inline]
+    pub fn lasting_strain(self, paths: Paths) -> Duration {
+        // The receivers of a crowded host may share its machine, and a sparse one says so late.
+        let least = if self.host.queue.is_crowded(paths.now) { RETRY } else { Duration::ZERO };
+        (2 * self.lasting_lag(paths.now).saturating_sub(STRAINED)).max(least)
+            + self.deep_queue(paths)
+    }
+
+    #[inline]
+    fn lasting_lag(self, now: Mono) -> Duration {
+        self.own.lag.lasting(now) + self.host.lag.lasting(now)
+    }
+
+    /// Whether either host keeps being short of its processor. It then also holds packets where it cannot
+    /// measure that, so their delay and loss say nothing of links.
+    pub(super) fn is_starved(self, now: Mono) -> bool {
+        self.lasting_lag(now) > STRAINED || self.host.credit.binds(now)
+    }
+
+    /// A queue of over a second that no path avoids is as bad as a receiver that is so far behind.
+    #[inline]
+    fn deep_queue(self, paths: Paths) -> Duration {
+        if !self.own.symptoms.are_shown() || !self.has_limits() {
+            return Duration::ZERO;
+        }
+        let unavoidable = Places { parts: &paths.route().unavoidable, path: None };
+        self.host
+            .congestion
+            .guessed_wait(unavoidable)
+            .filter(|&it| it > PROMISE)
+            .unwrap_or_default()
+    }
+
+    /// Whether a queue holds the peer back. Copies and probes would only take room from messages.
+    pub fn is_overloaded(self, paths: Paths) -> bool {
+        self.strain(paths).is_some()
+            || self.host.queue.is_crowded(paths.now)
+            || paths.current().is_some_and(|path| self.hold(path, paths).is_limited())
+    }
+}

@@ -1,0 +1,448 @@
+//! Which links lose a host's packets, by the losses and acks of all its peers.
+//!
+//! A loss does not say which part of its path is at fault. So the latest losses are kept, and their blame
+//! is shared out afresh as more becomes known: each part takes a share by its rate of loss, which follows
+//! from its shares. That is expectation maximisation. A sound link beside a hostile one is thus acquitted
+//! in hindsight, by its acks elsewhere. Shiryaev's test then turns a part's record into the odds that
+//! it has turned hostile.
+
+use smallvec::SmallVec;
+use tessa_clock::{Budget, Mono};
+
+use super::loss_score::LossScore;
+use crate::engine::sender::paths::{PartId, PathKey};
+use crate::engine::sender::tuning::{
+    AFTERMATH, CLEARED, FORGOTTEN, HEAVY, HEAVY_SCORE, ONSET, PROOF, STRAY, TOGETHER, WEIGHED,
+    WEIGHINGS,
+};
+
+/// The chance that a hostile part passes so many packets in a row.
+pub(super) fn luck(acks: u32) -> f32 {
+    if acks < PROOF { (1.0 - HEAVY).powi(acks as i32) } else { 0.0 }
+}
+
+/// Whether a packet of `size` shows that one as large as `lost` would pass. The same piece is up to
+/// eight hops' fields smaller on another path.
+pub(super) fn speaks_for(size: u16, lost: u16) -> bool {
+    size >= lost.saturating_sub(8 * 12)
+}
+
+/// How many acks bring down these odds.
+fn owed(odds: f32) -> u32 {
+    if odds > CLEARED { ((CLEARED / odds).log(1.0 - HEAVY).ceil() as u32).min(PROOF) } else { 0 }
+}
+
+fn slot(sent: Mono) -> u64 {
+    sent.0 / TOGETHER.as_nanos() as u64
+}
+
+/// The acked packets that have crossed a part. Those that left together count once.
+#[derive(Clone, Copy, Default)]
+struct Acks {
+    count: u32,
+    /// The slot in which the latest left, and a bit for that and each earlier slot that has had one.
+    latest: u64,
+    slots: u128,
+    /// The share of the latest that have not counted. As many of its losses must not.
+    skipped: f32,
+}
+
+impl Acks {
+    fn add(&mut self, sent: Mono) {
+        let ahead = slot(sent).saturating_sub(self.latest);
+        self.slots = self.slots.unbounded_shl(ahead.min(128) as u32);
+        self.latest += ahead;
+        let bit = 1u128.unbounded_shl((self.latest - slot(sent)).min(128) as u32);
+        let counts = bit & !self.slots != 0;
+        self.count = self.count.saturating_add(counts.into());
+        self.skipped =
+            (self.skipped + (f32::from(!counts) - self.skipped) / PROOF as f32).max(f32::EPSILON);
+        self.slots |= bit;
+    }
+
+    /// The count of those that left before a packet.
+    fn before(&self, sent: Mono) -> u32 {
+        let since = (self.latest + 1).saturating_sub(slot(sent)).min(128) as u32;
+        self.count - (self.slots & !u128::MAX.unbounded_shl(since)).count_ones()
+    }
+}
+
+/// What is known of one part.
+#[derive(Clone, Copy, Default)]
+struct Account {
+    acks: Acks,
+    loss_score: LossScore,
+    /// The smallest of its lost packets, and when the latest left.
+    size: u16,
+    lost_at: Mono,
+    /// That it is hostile, or some part that no packet has told from it.
+    odds: f32,
+    owed: u32,
+    /// Its largest share of any loss.
+    share: f32,
+    convicted_at: Option<Mono>,
+    /// It stands for several links, and fails whole or not at all. So each ack counts eight times.
+    is_whole: bool,
+    /// While the losses are gone through: a running sum, and its acks before the last of them.
+    sum: f32,
+    mark: u32,
+}
+
+struct Loss {
+    path: PathKey,
+    sent: Mono,
+    size: u16,
+    /// What it has added to the strays.
+    surprise: f32,
+    blames: SmallVec<[Blame; 12]>,
+}
+
+struct Blame {
+    part: PartId,
+    /// The part's acks before the loss.
+    acks: u32,
+    share: f32,
+    /// The odds that it has been hostile ever since.
+    odds: f32,
+    weight: f32,
+}
+
+/// One host's estimate.
+pub(super) struct Estimate {
+    /// In the order in which they left. Neither one path nor one culprit can crowd out the rest.
+    losses: Vec<Loss>,
+    /// Both by part. Acks are counted only for those that are watched, since they have had a loss.
+    accounts: Vec<Account>,
+    is_watched: Vec<bool>,
+    /// The share of the latest packets that were lost with no known cause.
+    strays: f32,
+    /// When the blame was last shared out, unless the losses have changed since.
+    weighed_at: Option<Mono>,
+    /// The parts that had losses then.
+    accused: Vec<PartId>,
+    work: Budget,
+    swept_at: Mono,
+    /// How often a part has been convicted. A peer that has not seen the latest looks at its path.
+    pub convictions: u32,
+}
+
+impl Default for Estimate {
+    fn default() -> Estimate {
+        let (losses, accounts, is_watched, strays, weighed_at, accused, swept_at, convictions) =
+            Default::default();
+        Estimate {
+            losses,
+            accounts,
+            is_watched,
+            strays,
+            weighed_at,
+            accused,
+            work: WEIGHINGS,
+            swept_at,
+            convictions,
+        }
+    }
+}
+
+impl Estimate {
+    /// A packet has been lost on one of these `parts`. Returns whether it counts: those that leave
+    /// together on one path do so once.
+    pub fn blame(&mut self, path: PathKey, parts: &[PartId], sent: Mono, size: u16) -> bool {
+        let on_path = || self.losses.iter().enumerate().filter(|it| it.1.path == path);
+        if on_path().any(|it| slot(it.1.sent) == slot(sent)) {
+            return false;
+        }
+        let oldest = on_path().rev().nth(WEIGHED / 16).map(|it| it.0);
+        if let Some(place) = oldest.or_else(|| self.least_needed()) {
+            self.remove(place);
+        }
+        let known: f32 = parts.iter().map(|&id| self.guilt(id)).sum();
+        let surprise = (1.0 - known).max(0.0) * STRAY.0 / 2.0;
+        self.strays += surprise;
+        let misses = parts.iter().map(|&id| self.loss_score(id).misses).max().unwrap_or(0);
+        let blame = |&part: &PartId| {
+            let account = self.watch(part);
+            // Beside a part that passes nothing, a loss says nothing.
+            account
+                .loss_score
+                .miss(sent, misses.saturating_sub(account.loss_score.misses) >= HEAVY_SCORE);
+            account.lost_at = account.lost_at.max(sent);
+            account.convicted_at.take_if(|_| account.odds < ONSET);
+            Blame { part, acks: account.acks.before(sent), share: 0.0, odds: ONSET, weight: 1.0 }
+        };
+        let loss = Loss { path, sent, size, surprise, blames: parts.iter().map(blame).collect() };
+        self.losses.insert(self.losses.partition_point(|it| it.sent <= sent), loss);
+        self.weighed_at = None;
+        true
+    }
+
+    /// Takes a part for a router, a network or a border. Else it would be the simplest explanation of
+    /// any two of its links that lose packets, and its sound ones would be left too.
+    pub fn fails_whole(&mut self, part: PartId) {
+        self.watch(part).is_whole = true;
+    }
+
+    /// If no more losses fit: the oldest of the part that takes the blame for most.
+    fn least_needed(&self) -> Option<usize> {
+        if self.losses.len() < WEIGHED {
+            return None;
+        }
+        let culprit =
+            |loss: &Loss| loss.blames.iter().max_by_key(|it| it.share.to_bits()).map(|it| it.part);
+        let mut culprits = Vec::from_iter(self.losses.iter().map(culprit).zip(0..));
+        culprits.sort_unstable();
+        let groups = culprits.chunk_by(|a, b| a.0 == b.0);
+        groups.min_by_key(|it| (WEIGHED - it.len(), it[0].1)).map(|it| it[0].1)
+    }
+
+    fn watch(&mut self, part: PartId) -> &mut Account {
+        let len = self.accounts.len().max(part as usize + 1);
+        self.accounts.resize(len, Account::default());
+        self.is_watched.resize(len, false);
+        self.is_watched[part as usize] = true;
+        &mut self.accounts[part as usize]
+    }
+
+    fn remove(&mut self, place: usize) -> Loss {
+        self.weighed_at = None;
+        self.losses.remove(place)
+    }
+
+    /// Takes back the losses that `is_false` picks by their path and time.
+    pub fn withdraw(&mut self, is_false: impl Fn(PathKey, Mono) -> bool) {
+        while let Some(place) = self.losses.iter().rposition(|it| is_false(it.path, it.sent)) {
+            let loss = self.remove(place);
+            self.strays = (self.strays - loss.surprise).max(0.0);
+            loss.blames.iter().for_each(|it| self.accounts[it.part as usize].loss_score.remit());
+        }
+    }
+
+    /// A part has been reported down, so it alone takes the blame for what it has lately lost.
+    pub fn explain(&mut self, part: PartId, now: Mono) {
+        for loss in self.losses.iter_mut().filter(|it| now - it.sent < AFTERMATH && it.has(part)) {
+            let others = loss.blames.iter().filter(|it| it.part != part);
+            others.for_each(|it| self.accounts[it.part as usize].loss_score.remit());
+            loss.blames.retain(|it| it.part == part);
+            self.weighed_at = None;
+        }
+    }
+
+    /// A part has been signed up again, which is as good as a proof.
+    pub fn clear(&mut self, part: PartId) {
+        if let Some(account) = self.accounts.get_mut(part as usize) {
+            account.acks.count = account.acks.count.saturating_add(PROOF);
+            account.loss_score = LossScore::default();
+            self.weighed_at = None;
+        }
+    }
+
+    /// A packet has crossed all these `parts`.
+    #[inline]
+    pub fn credit(&mut self, parts: &[PartId], sent: Mono, size: u16) {
+        // Numbers that fade without end become slow to compute with.
+        self.strays = (self.strays * (1.0 - STRAY.0 / 2.0)).max(f32::EPSILON);
+        for &part in parts {
+            if self.account(part).is_some_and(|it| speaks_for(size, it.size)) {
+                self.accounts[part as usize].acks.add(sent);
+            }
+        }
+    }
+
+    /// Takes an ack off the loss scores of these `parts`. They count every loss, so also acks that come together.
+    #[inline]
+    pub fn repay(&mut self, parts: &[PartId], sent: Mono, size: u16) {
+        for &part in parts {
+            let counts = |it: &Account| {
+                speaks_for(size, it.size) && slot(sent) != slot(it.loss_score.passed)
+            };
+            if self.account(part).is_some_and(counts) {
+                self.accounts[part as usize].loss_score.pass(sent);
+            }
+        }
+    }
+
+    /// Forgets what is old.
+    pub fn age(&mut self, now: Mono) {
+        if now - self.swept_at < AFTERMATH {
+            return;
+        }
+        self.swept_at = now;
+        while self.losses.first().is_some_and(|it| now - it.sent > FORGOTTEN) {
+            self.remove(0);
+        }
+        for (is_watched, account) in self.is_watched.iter_mut().zip(&mut self.accounts) {
+            if *is_watched && now - account.lost_at > FORGOTTEN {
+                (*is_watched, *account) = Default::default();
+            }
+        }
+    }
+
+    /// Brings the estimate up to date, unless a storm of timeouts has used up the time for that.
+    pub fn weigh(&mut self, now: Mono) {
+        if self.weighed_at.is_some_and(|at| now - at < TOGETHER)
+            || self.work.ready_at(self.losses.len()) > now
+        {
+            return;
+        }
+        self.work.spend(self.losses.len(), now);
+        let is_cleared = |it: &Blame, all: &[Account]| all[it.part as usize].since(it) >= PROOF;
+        while let Some(place) = (self.losses.iter())
+            .position(|loss| loss.blames.iter().all(|it| is_cleared(it, &self.accounts)))
+        {
+            self.remove(place);
+        }
+        self.weighed_at = Some(now);
+        self.accused.iter().for_each(|&id| self.accounts[id as usize].reset());
+        self.accused.clear();
+        for blame in self.losses.iter().flat_map(|it| &it.blames) {
+            if std::mem::replace(&mut self.accounts[blame.part as usize].size, u16::MAX) == 0 {
+                self.accused.push(blame.part);
+            }
+        }
+        for loss in &mut self.losses {
+            let equal = 1.0 / loss.blames.len() as f32;
+            loss.blames.iter_mut().for_each(|it| it.share = equal);
+        }
+        // So many rounds acquit a part about as fast as Bayes's rule would (journal/link-health.md).
+        (0..4).for_each(|_| self.share_out());
+        self.test(now);
+    }
+
+    /// Shares out each loss by its parts' rates of loss. Nobody knows when a part turned hostile, so its
+    /// rate is the highest over any time from this loss or an earlier one until now.
+    fn share_out(&mut self) {
+        let Estimate { losses, accounts, accused, .. } = self;
+        for blame in losses.iter_mut().rev().flat_map(|it| &mut it.blames) {
+            let account = &mut accounts[blame.part as usize];
+            account.sum += blame.share;
+            let acks = account.since(blame) as f32 * if account.is_whole { 8.0 } else { 1.0 };
+            blame.share = account.sum / (acks + 1.0 / HEAVY);
+        }
+        accused.iter().for_each(|&id| accounts[id as usize].sum = 0.0);
+        for loss in losses.iter_mut() {
+            let mut all = f32::MIN_POSITIVE;
+            for blame in &mut loss.blames {
+                let highest = &mut accounts[blame.part as usize].sum;
+                *highest = highest.max(blame.share);
+                (blame.share, all) = (*highest, all + *highest);
+            }
+            loss.blames.iter_mut().for_each(|it| it.share /= all);
+        }
+        accused.iter().for_each(|&id| accounts[id as usize].sum = 0.0);
+    }
+
+    /// Whether packets are lost by chance so often that one loss says little.
+    pub fn is_noisy(&self) -> bool {
+        self.strays > 2.0 * STRAY.0
+    }
+
+    /// How much likelier a loss is on a hostile part than by chance.
+    pub fn weight(&self) -> f32 {
+        HEAVY / self.strays.clamp(STRAY.0, STRAY.1)
+    }
+
+    /// Works out each part's odds. A loss counts in full against those with the largest share of it.
+    fn test(&mut self, now: Mono) {
+        let weight = self.weight();
+        let Estimate { losses, accounts, accused, convictions, .. } = self;
+        for loss in losses.iter_mut() {
+            let largest = loss.blames.iter().map(|it| it.share).fold(f32::MIN_POSITIVE, f32::max);
+            for blame in &mut loss.blames {
+                let (it, part) = (&mut accounts[blame.part as usize], blame.share / largest);
+                let weight = weight.powf(part * (1.0 - it.acks.skipped));
+                blame.weight = weight * luck(blame.acks.saturating_sub(it.mark));
+                // No odds are so long that a proof would leave them standing.
+                it.odds = (it.odds * blame.weight + ONSET * part * weight).min(1.0 / CLEARED);
+                blame.odds = it.odds;
+                (it.mark, it.share) = (blame.acks, it.share.max(blame.share));
+                it.size = it.size.min(loss.size);
+            }
+        }
+        for &id in accused.iter() {
+            let it = &mut accounts[id as usize];
+            it.sum = luck(it.acks.count - it.mark);
+            it.odds *= it.sum;
+            it.owed = owed(it.odds);
+            if it.odds > 1.0 / HEAVY && it.convicted_at.is_none() {
+                (it.convicted_at, *convictions) = (Some(now), convictions.wrapping_add(1));
+            }
+            it.convicted_at.take_if(|_| it.odds < ONSET);
+        }
+        for blame in losses.iter_mut().rev().flat_map(|it| &mut it.blames) {
+            let it = &mut accounts[blame.part as usize];
+            blame.odds = (blame.odds * it.sum).min(it.odds);
+            it.sum = (it.sum * blame.weight).min(1.0 / f32::EPSILON);
+        }
+    }
+
+    #[inline]
+    fn account(&self, part: PartId) -> Option<&Account> {
+        self.is_watched.get(part as usize)?.then(|| &self.accounts[part as usize])
+    }
+
+    /// Whether a part has had a loss of late.
+    #[inline]
+    pub fn is_watched(&self, part: PartId) -> bool {
+        self.account(part).is_some()
+    }
+
+    /// The chance that a part is hostile. Those that no packet has told apart share it.
+    #[inline]
+    pub fn guilt(&self, part: PartId) -> f32 {
+        self.account(part).map_or(0.0, |it| it.share * it.odds / (1.0 + it.odds))
+    }
+
+    /// How many more acks it takes until nothing speaks against a part.
+    #[inline]
+    pub fn owed(&self, part: PartId) -> u32 {
+        self.account(part).map_or(0, |it| it.owed)
+    }
+
+    /// A part's guilt and owed acks, for its having been hostile ever since it lost a packet that left at `sent`.
+    pub fn since(&self, part: PartId, sent: Mono) -> (f32, u32) {
+        let Some(account) = self.account(part).filter(|it| it.odds > CLEARED) else {
+            return (0.0, 0);
+        };
+        let later = &self.losses[self.losses.partition_point(|it| slot(it.sent) < slot(sent))..];
+        let blame = later.iter().flat_map(|it| &it.blames).find(|it| it.part == part);
+        blame.map_or((0.0, 0), |it| (account.share * it.odds / (1.0 + it.odds), owed(it.odds)))
+    }
+
+    pub fn loss_score(&self, part: PartId) -> LossScore {
+        self.account(part).map(|it| it.loss_score).unwrap_or_default()
+    }
+
+    /// A count of a part's acks, which runs for as long as any loss on it is remembered.
+    pub fn acks(&self, part: PartId) -> u32 {
+        self.account(part).map_or(0, |it| it.acks.count)
+    }
+
+    /// The size that a packet needs to speak for all these `parts`.
+    pub fn size(&self, parts: &[PartId]) -> u16 {
+        parts.iter().filter_map(|&id| self.account(id)).map(|it| it.size).max().unwrap_or(0)
+    }
+
+    /// Since when a part has been taken for hostile. One loss is not enough for that.
+    pub fn convicted_at(&self, part: PartId) -> Option<Mono> {
+        self.account(part).filter(|it| it.odds >= ONSET)?.convicted_at
+    }
+}
+
+impl Account {
+    fn since(&self, blame: &Blame) -> u32 {
+        self.acks.count - blame.acks
+    }
+
+    fn reset(&mut self) {
+        (self.odds, self.owed, self.share, self.size, self.sum) = Default::default();
+    }
+}
+
+impl Loss {
+    fn has(&self, part: PartId) -> bool {
+        self.blames.iter().any(|it| it.part == part)
+    }
+}
+
+#[cfg(test)]
+mod tests;
