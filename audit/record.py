@@ -104,7 +104,7 @@ class Booking:
 
 @dataclass(slots=True)
 class Logged:
-    """A line of `tessa gateway audit`, or of its copy in the audit file."""
+    """A line of `tessa gateway audit`, or its copy at a follower."""
 
     gateway: str
     id: str

@@ -16,6 +16,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [The peak on many machines, with the new sender](the-peak-on-many-machines.md)
 - [Circles of imports, and what stays hand-written](the-tree.md)
 - [Keys that settle](keys-that-settle.md)
+- [The log is the only audit record](following-the-log.md)
 - [A key's name, and a request's terms](terms.md)
 - [What `not_sent` rests on, and how long a reply holds](proofs-of-not-sent.md)
 - [Names and instances](names.md)

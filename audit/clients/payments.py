@@ -25,7 +25,7 @@ _STOP_S = 30
 
 
 class _Gateway:
-    """Keeps its address, its log and its audit file across restarts."""
+    """Keeps its address and its log across restarts, and has a follower of that log."""
 
     def __init__(self, bench: Bench, network: str, number: int, options: list[str]) -> None:
         self._bench, self._network, self._options = bench, network, options
@@ -34,6 +34,7 @@ class _Gateway:
         self._state = bench.folder / f"gateway-{number}.state"
         self._start()
         self.log = gateway.log_header(self.listen)
+        self._follower = self._follow()
         self.keys: list[str] = []
 
     def harm(self, kinds: list[str], rng: random.Random) -> None:
@@ -41,11 +42,10 @@ class _Gateway:
             start, do = time.time(), rng.choice(kinds)
             if do == "pause":
                 self._bench.pause(self.name, rng.choice([1, 3, 9]))
-            elif do == "rotate":
-                # A gateway makes the file anew only when it gets to the signal.
-                with contextlib.suppress(FileNotFoundError):
-                    self._file.rename(f"{self._file}.{int(start)}")
-                self._bench.processes[self.name].send_signal(signal.SIGHUP)
+            elif do == "follower":
+                self._follower.kill()
+                self._follower.wait()
+                self._follower = self._follow()
             else:
                 self._end(planned=do == "stop")
                 time.sleep(rng.choice([0, 0.5, 3]))
@@ -54,19 +54,31 @@ class _Gateway:
 
     def close(self) -> None:
         self._end(planned=True)
-        command = [str(self._bench.lab.binary), "gateway", "audit", "--state", str(self._state)]
-        texts = [(subprocess.check_output(command, text=True), False)]
-        copies = [self._file, *self._file.parent.glob(f"{self._file.name}.[0-9]*")]
-        texts += [(file.read_text(), True) for file in copies if file.exists()]
+        self._follower.kill()
+        self._follower.wait()
+        self._follow(until_now=True).wait()
+        texts = [(subprocess.check_output(self._audit(), text=True), False)]
+        texts += [(self._file.read_text(), True)]
         keys = "id", "direction", "key", "digest", "bytes", "outcome", "networks"
         for text, is_copy in texts:
             for line in map(json.loads, text.splitlines()):
                 logged = Logged(self.name, *(line.get(key) for key in keys))
                 self._bench.recorder.add(replace(logged, is_copy=is_copy))
 
+    def _audit(self) -> list[str]:
+        return [str(self._bench.lab.binary), "gateway", "audit", "--state", str(self._state)]
+
+    def _follow(self, until_now: bool = False) -> "subprocess.Popen[bytes]":
+        """Goes on after the file's last whole line."""
+        with self._file.open("ab") as file:
+            *lines, torn = self._file.read_bytes().split(b"\n")
+            file.truncate(file.tell() - len(torn))
+            after = json.loads(lines[-1])["position"] if lines else "start"
+            options = ["--after", after] + ([] if until_now else ["--follow"])
+            return subprocess.Popen(self._audit() + options, stdout=file)
+
     def _start(self) -> None:
-        arguments = ["gateway", "--listen", "127.0.0.1:0", "--audit", str(self._file)]
-        arguments += ["--state", str(self._state)]
+        arguments = ["gateway", "--listen", "127.0.0.1:0", "--state", str(self._state)]
         arguments += ["--bind", socket_of(self.address)] if self.address else ["--new-log"]
         self.address = self._bench.serve(self.name, self._network, *arguments, *self._options)
         self.listen = next_line(self._bench.processes[self.name])
@@ -97,8 +109,8 @@ class Payments:
     def clients(self) -> list[Callable[[random.Random], None]]:
         clients: list[Callable[[random.Random], None]] = []
         for mortal, lasting in (self._senders, self._instances):
-            clients += [partial(mortal.harm, ["kill", "stop", "stop", "pause", "rotate"])]
-            clients += [partial(lasting.harm, ["pause", "rotate", "rotate", "rotate"])]
+            clients += [partial(mortal.harm, ["kill", "stop", "stop", "pause", "follower"])]
+            clients += [partial(lasting.harm, ["pause", "follower", "follower", "follower"])]
         return clients + [partial(self._pay, sender) for sender in self._senders] * _PAYERS
 
     def close(self) -> None:

@@ -1,4 +1,4 @@
-"""The gateway: its replies, what its application gets, and its audit file."""
+"""The gateway: its replies, what its application gets, and its audit record."""
 
 from collections import Counter, defaultdict
 from dataclasses import replace
@@ -163,7 +163,7 @@ def payments_get_through(case: Case) -> Findings:
 
 
 def audit_files_are_whole(case: Case) -> Findings:
-    """One true line at each end, through crashes and rotations, and one copy of it."""
+    """One true line at each end, through crashes, and one copy of it at a follower."""
     findings = Findings()
     bookings, lines = _bookings(case), defaultdict(list)
     record = [line for line in case.record.all(Logged) if not line.is_copy]

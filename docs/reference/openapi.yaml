@@ -220,7 +220,7 @@ components:
         name: {type: string, description: The SERVICE@BIC that it was sent to.}
         paths: {type: array, items: {type: string}}
         networks: {$ref: "#/components/schemas/Networks"}
-        estimated: {type: boolean, description: The paths are those that were logged before a crash.}
+        estimated: {type: boolean, description: The message may have taken further paths.}
         stored: {type: boolean, description: It is in the outbox.}
         answer:
           description: The body of the application's reply.

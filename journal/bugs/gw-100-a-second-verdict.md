@@ -7,3 +7,4 @@
 - **Test.** `a_void_of_a_paid_key_is_told_so_and_adds_no_record`, which failed before. The tester's run was not repeated.
 - **Left.** Another instance of the same ledger, or one that has forgotten the key, has no record to compare with, and writes a line.
   It cannot know whether the first instance lived to write one, so leaving its own out could leave a verdict with none. `known_issue_two_instances_of_a_ledger_have_one_line_between_them` shows it.
+- **Closed** by [following the log](../following-the-log.md). That line stays, and says `second_hand`. `of_the_instances_of_a_ledger_only_the_first_has_the_verdict_at_first_hand` replaces the expected failure.

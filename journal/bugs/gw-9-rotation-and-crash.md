@@ -28,3 +28,4 @@
 - **The proof above has one gap, which does not help.** `sendfile`, `splice` and `copy_file_range` advance an offset in memory within the call that writes, and that memory
   could be a mapping of the mark. All three refuse a file that is open for appending (tried: `EINVAL`, `EINVAL`, `EBADF`). Without that flag an append-only file cannot be opened,
   and `copytruncate` leaves a hole. Nor would it cover a power cut.
+- **Closed** by [following the log](../following-the-log.md). The gateway writes no copy, and a reader goes on from the last line that it has. `test_follower_has_each_line_once.py` replaces these tests.

@@ -26,3 +26,4 @@
   A mapped file beside the log waits for the disk whenever its page has been written back, and would stop a failover.
 - **Left.** A path that is new for its receiver, and is taken within one commit of a crash, can be missing from an `estimated` line.
 - **Not built.** The receiver could record the path that brought a message, and return it as it does the networks. That changes the wire and every received record, and still misses a path on which the message was lost.
+- **Closed** by [following the log](../following-the-log.md). No guess is logged any more. The line may lack a path, and says so. The test is `test_line_after_a_kill_has_only_paths_that_were_taken.py`.

@@ -1,4 +1,4 @@
-# OR-3: After a restore, the audit file has two lines for one verdict (open; its fix was taken back)
+# OR-3: After a restore, the audit file has two lines for one verdict
 
 - **Found by** a model tester.
 - **Shows as** two `acknowledged` lines with two ids, for a key that was open in the backup and had ended since.
@@ -7,3 +7,4 @@
 - **Why it stays.** The restored log's record has a new id, and the file is only appended to. So it has either every line of the log, or each verdict once. A narrower filter would still leave out an id that `gateway audit` prints. And once the file is rotated away, nothing tells whether the original lived to write its line.
 - **Not chosen.** An id that follows from the key and the try would let readers drop it. But the original may have paid in a later try, and a key that was forgotten may be used again.
 - **Test.** `gateway_log/test_restore_gives_no_payment_a_second_audit_line.py`, expected to fail.
+- **Closed** by [following the log](../following-the-log.md). A follower stops at a restore, and the restored log's line says `second_hand`. The test is now in `test_follower_refuses_what_it_cannot_continue.py`.

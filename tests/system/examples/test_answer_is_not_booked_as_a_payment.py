@@ -11,7 +11,7 @@ import time
 import pytest
 
 from harness.applications import example
-from harness.gateways import Gateway, audit_lines, start_network
+from harness.gateways import Gateway, logged, start_network
 from harness.setting import BIN, CONTROL, PORTS, WORK
 from harness.timing import wait_for
 from harness.verdict import judge, need
@@ -20,11 +20,11 @@ PAYMENT = (BIN / "checkout" / "examples" / "payment-0001.xml").read_bytes()
 
 
 def member(language, name):
-    port, ledger, audit = next(PORTS), WORK / f"{language}-{name}", WORK / f"{language}-{name}.audit"
-    gateway = Gateway(name, port, audit=audit, ledger=True)
+    port, ledger, state = next(PORTS), WORK / f"{language}-{name}", WORK / f"{language}-{name}.log"
+    gateway = Gateway(name, port, state=state, ledger=True)
     example(language, "init", ledger)
     program = example(language, "receive", f"127.0.0.1:{port}", ledger)
-    return gateway, ledger, audit, program
+    return gateway, ledger, state, program
 
 
 def booked(ledger):
@@ -37,7 +37,7 @@ def pay(sender, receiver):
 
 
 def faults_of(language):
-    alice, alices, audit, first = member(language, "alice")
+    alice, alices, state, first = member(language, "alice")
     bob, bobs, _, second = member(language, "bob")
     faults = []
     if not CONTROL:
@@ -45,7 +45,7 @@ def faults_of(language):
         time.sleep(3)
         if booked(alices):
             faults.append("Bob's pacs.002 is booked as a payment to Alice")
-        if (messages := len(audit_lines(audit))) > 10:
+        if (messages := len(logged(state))) > 10:
             faults.append(f"one payment caused {messages} messages in 3 s")
     reply = pay(Gateway("bob") if CONTROL else bob, alice)
     if not wait_for(lambda: PAYMENT in booked(alices), 3):

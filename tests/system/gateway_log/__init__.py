@@ -1,1 +1,1 @@
-"""A gateway's log, audit file and standard error, on disks and pipes that fail."""
+"""A gateway's log, its followers and its standard error, on disks and pipes that fail."""

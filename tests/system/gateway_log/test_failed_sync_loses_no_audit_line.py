@@ -1,7 +1,8 @@
 """A failed sync loses no audit line.
 
-The log and the audit file are on ext4 on a thin volume, whose pool is full for a moment, so that a sync fails. After a
-clean stop and a remount, every acknowledged payment must have its line in both. Control: the pool never fills.
+The log is on ext4 on a thin volume, whose pool is full for a moment, so that a sync fails. After a
+clean stop and a remount, every acknowledged payment must have its line there, and one at a follower that ran throughout.
+Control: the pool never fills.
 """
 
 import subprocess
@@ -10,7 +11,7 @@ import time
 from harness.applications import Application
 from harness.commands import run
 from harness.disks import thin_volume
-from harness.gateways import Gateway, logged, start_network
+from harness.gateways import Follower, Gateway, logged, start_network
 from harness.setting import CONTROL
 from harness.timing import wait_for
 from harness.verdict import judge, need
@@ -20,8 +21,9 @@ def test_failed_sync_loses_no_audit_line() -> None:
     start_network()
     pool, mounted = thin_volume()
 
-    audit, state = mounted / "audit", mounted / "state"
-    bob, alice = Gateway("bob", Application()), Gateway("alice", audit=audit, state=state)
+    state = mounted / "state"
+    bob, alice = Gateway("bob", Application()), Gateway("alice", state=state)
+    follower = Follower(state)
     keys = [f"k{number}" for number in range(100)]
     for key in keys:
         alice.pay(bob, key)
@@ -42,13 +44,15 @@ def test_failed_sync_loses_no_audit_line() -> None:
     time.sleep(3)
     alice.pay(bob, "after")
     alice.stop()
+    wait_for(lambda: "after" in follower.keys(), 10)
+    follower.stop()
 
     run("umount", mounted)
     run("mount", "-o", "loop", pool / "image", mounted)
-    alice.start()  # It may fill in lines from its log.
+    alice.start()
     alice.stop()
-    text = audit.read_bytes()
+    followed = [it["key"] for it in follower.lines() if it["outcome"] == "acknowledged"]
     recorded = {it["key"] for it in logged(state) if it["outcome"] == "acknowledged"}
     run("umount", mounted)
-    lost = [key for key in keys if f'"{key}"'.encode() not in text or key not in recorded]
+    lost = [key for key in keys if followed.count(key) != 1 or key not in recorded]
     judge(bool(lost), f"{len(lost)} of {len(keys)} acknowledged payments have no line on the disk")

@@ -14,7 +14,7 @@ LIMITED = ["env", *["--ignore-signal=XFSZ"] * CONTROL, "prlimit", "--fsize=50000
 
 
 def fault_of_gateway():
-    alice, bob = Gateway("alice", audit=WORK / "audit", start=False), Gateway("bob", Application())
+    alice, bob = Gateway("alice", start=False), Gateway("bob", Application())
     alice.command = LIMITED + alice.command
     alice.start()
     replies = (alice.post(bob, f"payment-{n}") for n in range(3000))

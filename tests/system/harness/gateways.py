@@ -5,6 +5,7 @@ core1 and core2 are linked. alice and bob are children of both, and carol of cor
 
 import http.client
 import json
+import os
 import socket
 import subprocess
 import threading
@@ -25,7 +26,7 @@ from .domains import Member, Network
 from .pages import fetch, log_header
 from .process import Process
 from .setting import PORTS, TESSA, WORK
-from .timing import wait
+from .timing import wait, wait_for
 from .verdict import need
 
 MEMBERS = {
@@ -92,7 +93,6 @@ class Gateway(Process):
         member: str,
         application: Application | int | None = None,
         *,
-        audit: Path | None = None,
         policy: Path | None = None,
         log: Path | int | None = None,
         state: Path | None = None,
@@ -110,7 +110,6 @@ class Gateway(Process):
         for option, value in (
             ("--bind", f"127.0.0.1:{bind}"),
             ("--deliver-to", url),
-            ("--audit", audit),
             ("--policy", policy),
             ("--state", state),
             ("--ledger", ledger and "books"),
@@ -261,3 +260,33 @@ def audit_lines(*files: Path) -> list[Any]:
     """What follows a file's last line end is no line."""
     texts = (file.read_text() for file in files if file.exists())
     return [json.loads(line) for text in texts for line in text.split("\n")[:-1] if line.strip()]
+
+
+class Follower(Process):
+    """Appends a log's lines to a file. Each start goes on after the file's last whole line, as the manual says."""
+
+    def __init__(self, state: Path, file: Path | None = None) -> None:
+        self.state, self.file = state, file or WORK / f"audit-{next(PORTS)}"
+        self.errors = WORK / f"follower-{next(PORTS)}.log"
+        self.file.touch()
+        self.start()
+
+    def start(self) -> None:
+        if (text := self.file.read_bytes()) and not text.endswith(b"\n"):
+            os.truncate(self.file, text.rfind(b"\n") + 1)
+        last = text.split(b"\n")[-2:-1]
+        after = json.loads(last[0])["position"] if last else "start"
+        command = TESSA, "gateway", "audit", "--state", self.state, "--follow", "--after", after
+        self.launch(*command, stdout=self.file, stderr=self.errors)
+
+    def lines(self) -> list[Any]:
+        """Without their positions, as `logged` gives them."""
+        return [{key: it for key, it in line.items() if key != "position"} for line in audit_lines(self.file)]
+
+    def keys(self) -> list[str]:
+        return [it["key"] for it in self.lines()]
+
+    def refusal(self) -> str:
+        """What it said last, if it fails within 10 s."""
+        has_failed = wait_for(lambda: self.process.poll() == 2, 10)
+        return self.errors.read_text().splitlines()[-1] if has_failed else ""

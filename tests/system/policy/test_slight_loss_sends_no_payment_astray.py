@@ -8,7 +8,7 @@ import asyncio
 import time
 
 from harness.commands import run
-from harness.gateways import MEMBERS, Gateway, audit_lines
+from harness.gateways import MEMBERS, Gateway, logged
 from harness.payer import Payer, at_rate, numbered
 from harness.setting import CONTROL, PORTS, TESSA, WORK
 from harness.verdict import judge, need
@@ -23,8 +23,8 @@ def test_slight_loss_sends_no_payment_astray() -> None:
         link, port = start_far_lab(), next(PORTS)
         await asyncio.start_server(answering(1000), "127.0.0.1", port, backlog=1024)
         await asyncio.sleep(3)
-        tap, audit = Tap(link), WORK / "audit"
-        payer = Payer(Gateway("alice", audit=audit), gateway("bob", MEMBERS["core1"], port))
+        tap, state = Tap(link), WORK / "state"
+        payer = Payer(Gateway("alice", state=state), gateway("bob", MEMBERS["core1"], port))
         for key in "first", "second":
             await payer.post(key)
         await asyncio.sleep(2)
@@ -35,7 +35,7 @@ def test_slight_loss_sends_no_payment_astray() -> None:
         began = time.monotonic()
         await asyncio.gather(*(await at_rate(RATE, numbered(RATE * SECONDS), payer.post)).values())
         await asyncio.sleep(1)
-        lines = audit_lines(audit)[2:]
+        lines = logged(state)[2:]
         words = (
             f"the audit record has {sum(MEMBERS['core1'] in it['networks'] for it in lines)} of {len(lines)} payments on the "
             f"carrier that Bob forbids; the tap there saw {describe(tap.since(began))}"

@@ -17,7 +17,7 @@ SLACK_S = 0.4
 # A flow that has lost every path waits for a lookup, which has so long after the last fault (L6).
 LOOKUP_S = 5
 POLICIES = {"policy", "policies"}
-HARMLESS = {"rotate", *POLICIES}
+HARMLESS = {"follower", *POLICIES}
 NETWORK = {"kill_node", "pause_node", "cut", "lossy", "degrade", "shuffle"}
 # These hit every path. Any other fault alone leaves one (F1), or ends with the host at work again (M9).
 EVERY_PATH = {"degrade", "shuffle", "isolate"}
@@ -32,6 +32,7 @@ def copy_flaws(lines, copies):
     """Each line has one copy. A try that settled late may have one more, from the time when it was unknown."""
     by_try = defaultdict(list)
     for it in copies:
+        del it["position"]
         by_try[it["direction"], it["key"]].append(it)
     for line in lines:
         ours = by_try.pop((line["direction"], line["key"]), [])
@@ -53,7 +54,7 @@ class Record:
         self.audit_ids, self.copy_flaws = Counter(), []
         for file in folder.glob("*.lines"):
             lines = read_lines(file)
-            self.copy_flaws += copy_flaws(lines, read_lines(*folder.glob(f"{file.stem}.audit*")))
+            self.copy_flaws += copy_flaws(lines, read_lines(file.with_suffix(".audit")))
             for line in lines:
                 self.audit_ids[line["id"]] += 1
                 self.by_id[int(line["key"].split("-")[0])]["audit_" + line["direction"]].append(line)
@@ -235,7 +236,7 @@ def whole(record):
         if times > 1:
             yield "G9 two lines have one id", name
     for it in record.copy_flaws:
-        yield "G9 G10 the audit file has not exactly one true copy", it
+        yield "G9 G10 the follower has not exactly one true copy", it
     for it in record.events["got"]:
         if it["id"] and not record.by_id[it["id"]]["sent"]:
             yield "M6 a message that nobody sent", it

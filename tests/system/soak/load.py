@@ -17,6 +17,7 @@ from itertools import count
 from pathlib import Path
 from urllib.parse import urlencode
 
+from harness.gateways import Follower
 from harness.lab import ALICE, ALLOW_ALL, BOB, NORTH, SOUTH, Network, avoiding
 from harness.pages import log_header
 from harness.segments import isd_as_number
@@ -122,16 +123,17 @@ class Host:
 class Gateway(Host):
     def __init__(self, name, member, policy=ALLOW_ALL):
         self.listen, self.inbox, self.policy = next(PORTS), next(PORTS), write(f"{name}.yaml", policy)
-        self.audit, self.pool, self.talks = RECORD / f"{name}.audit", [], set()
+        self.follower, self.pool, self.talks = None, [], set()
         self.log = None
         options = ["--listen", f"127.0.0.1:{self.listen}", "--deliver-to", f"http://127.0.0.1:{self.inbox}/"]
         options += ["--state", RECORD / f"{name}.state"]
-        super().__init__(name, member, "gateway", *options, "--audit", self.audit, "--policy", self.policy)
+        super().__init__(name, member, "gateway", *options, "--policy", self.policy)
 
     async def start(self):
         usual, self.command = self.command, self.command + ["--new-log"] * (self.log is None)
         await super().start()
         self.command = usual
+        self.follower = self.follower or Follower(RECORD / f"{self.name}.state", RECORD / f"{self.name}.audit")
         if self.log is None:
             self.log = (await asyncio.to_thread(log_header, ("127.0.0.1", self.listen)))["Tessa-Log"]
 
@@ -334,7 +336,7 @@ class Faults:
             "pause": hosts,
             "isolate": hosts,
             "application": gateways,
-            "rotate": gateways,
+            "follower": gateways,
             "policy": [it for it in gateways if it.name == "a1"],
             "policies": [it for it in hosts if isinstance(it, Library)],
             "kill_node": nodes,
@@ -422,10 +424,11 @@ class Faults:
         await asyncio.sleep(seconds)
         await gateway.open_application()
 
-    async def play_rotate(self, gateway, seconds, dice):
-        gateway.audit.rename(f"{gateway.audit}.{next(IDS)}")
-        gateway.signal(signal.SIGHUP)
+    async def play_follower(self, gateway, seconds, dice):
+        gateway.follower.signal("KILL")
         await asyncio.sleep(0.5)
+        gateway.follower.wait()
+        gateway.follower.start()
 
     async def play_policy(self, gateway, seconds, dice):
         gateway.policy.write_text(avoiding(NORTH))
@@ -501,6 +504,7 @@ async def main():
     await asyncio.gather(*requests)
     await asyncio.sleep(6)
     await asyncio.gather(*(it.stop(signal.SIGTERM) for it in hosts))
+    await asyncio.sleep(1)
     for name in (it.name for it in gateways):
         lines = await shell(TESSA, "gateway", "audit", "--state", str(RECORD / f"{name}.state"))
         (RECORD / f"{name}.lines").write_text(lines)

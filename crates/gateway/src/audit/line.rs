@@ -1,4 +1,4 @@
-//! What a line says. The same record always gives the same bytes, on which the copy relies.
+//! What a line says.
 
 use std::io::{self, Write};
 use std::time::SystemTime;
@@ -7,7 +7,7 @@ use serde::Serialize;
 use tessa_endpoint::{Address, IsdAs};
 
 use super::AuditError;
-use crate::log::{Entry, LogId, Seq};
+use crate::log::{Entry, LogId, Position, Seq};
 use crate::meter::Outcome;
 use crate::settle::{Key, Record, deadline_text, system_time};
 
@@ -28,7 +28,7 @@ struct Line<'a> {
     bytes: Option<u32>,
     outcome: Outcome,
     reason: Option<&'a str>,
-    /// `None` while the try is open, and if a crash has left them unknown.
+    /// `None` if none is known, although the message may have left.
     networks: Option<&'a [IsdAs]>,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     paths: &'a [String],
@@ -36,13 +36,11 @@ struct Line<'a> {
     estimated: bool,
     deadline: String,
     status: Option<u16>,
-}
-
-/// The log and the record that a line's `id` names.
-pub(super) fn origin(line: &[u8]) -> Option<(LogId, Seq)> {
-    let line: serde_json::Value = serde_json::from_slice(line).ok()?;
-    let (log, seq) = line.get("id")?.as_str()?.split_once('-')?;
-    log.parse().ok().zip(seq.parse().ok())
+    /// Another log may have had a line for this verdict first.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    second_hand: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    position: Option<String>,
 }
 
 /// What entry `seq` says of its key.
@@ -56,6 +54,7 @@ pub(super) fn write(
     log: LogId,
     seq: Seq,
     entry: &Entry,
+    position: Option<Position>,
     out: &mut impl Write,
 ) -> Result<(), AuditError> {
     let record = record_of(seq, entry)?;
@@ -64,6 +63,10 @@ pub(super) fn write(
         Some((to, _)) if outcome != Outcome::NotSent => to.to_string(),
         _ => record.to.iter().map(Address::to_string).collect::<Vec<_>>().join(" "),
     };
+    let known = record.route.as_ref().filter(|it| !(it.is_estimate && it.networks().is_empty()));
+    // Before records had the mark, only a void's verdict showed it, by its lack of content.
+    let marks = record.marks;
+    let is_relayed = marks.is_second_hand || marks.is_inherited || record.content.is_none();
     let line = Line {
         time: system_time(record.time),
         id: format!("{log}-{seq}"),
@@ -76,12 +79,17 @@ pub(super) fn write(
         bytes: record.content.map(|it| it.bytes),
         outcome,
         reason: record.reason.as_deref(),
-        networks: record.route.as_ref().map(|route| route.networks()),
+        networks: known.map(|route| route.networks()),
         paths: record.route.as_ref().map_or(&[], |route| route.paths()),
         estimated: record.route.as_ref().is_some_and(|route| route.is_estimate),
         deadline: deadline_text(record.covers()),
         status: record.state.status(),
+        second_hand: record.state.is_verdict() && is_relayed,
+        position: position.map(|it| it.to_string()),
     };
-    serde_json::to_writer(&mut *out, &line).map_err(io::Error::from)?;
-    Ok(out.write_all(b"\n")?)
+    // In one piece, so that a buffer passes on only whole lines.
+    let mut text = Vec::with_capacity(1024);
+    serde_json::to_writer(&mut text, &line).map_err(io::Error::from)?;
+    text.push(b'\n');
+    Ok(out.write_all(&text)?)
 }

@@ -1,29 +1,42 @@
 //! The log as lines of JSON, one for each try.
 
-mod copy;
+mod follow;
 mod line;
-mod mark;
 pub(crate) mod release_0_3;
-mod target;
 #[cfg(test)]
 mod tests;
-mod thread;
 
 use std::collections::HashMap;
 use std::io::{self, Write};
 use std::ops::Range;
 
+pub use self::follow::Follower;
 pub(crate) use self::line::record_of;
-pub use self::thread::AuditFile;
-use crate::log::{History, Item, LogError, LogId, Seq, Stage};
+pub use self::release_0_3::print_file;
+use crate::log::{History, Item, LogError, LogId, Position, Seq, Stage};
 
-/// Why lines could not be printed or copied.
+/// Why lines could not be printed.
 #[derive(Debug, thiserror::Error)]
 pub enum AuditError {
     #[error(transparent)]
     Log(#[from] LogError),
     #[error("record {0} of the log is from a later release; run that one")]
     Unreadable(u64),
+    #[error(
+        "the position is from before the log was restored, so the log may lack lines that its original had \
+         after it; to go on all the same, give --after {0}"
+    )]
+    Restored(Position),
+    #[error(
+        "the log does not have the record of this position, so it is another log, or was restored, or its \
+         disk went back; it may lack lines that you have, so read it anew with --after start"
+    )]
+    Diverged,
+    #[error(
+        "records {from} to {to} have been moved out of the log's folder, so lines could be missed; put \
+         their *.audit files back"
+    )]
+    MovedAway { from: Seq, to: Seq },
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -43,14 +56,14 @@ pub fn print_tries(logs: Vec<History>, out: &mut impl Write) -> Result<(), Audit
                     open.insert(entry.key.clone(), id);
                     still_open.extend(is_new.then_some((id, entry)));
                 }
-                Stage::Ended if is_new => line::write(log, stored.seq, &entry, out)?,
+                Stage::Ended if is_new => line::write(log, stored.seq, &entry, None, out)?,
                 Stage::Ended | Stage::Noted => {}
             }
         }
     }
     let mut open = Vec::from_iter(still_open);
     open.sort_unstable_by_key(|((seq, log), _)| (*seq, log.0));
-    open.iter().try_for_each(|((seq, log), entry)| line::write(*log, *seq, entry, out))
+    open.iter().try_for_each(|((seq, log), entry)| line::write(*log, *seq, entry, None, out))
 }
 
 /// Prints how many requests were refused with each status, and by when.

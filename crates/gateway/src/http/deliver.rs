@@ -156,6 +156,7 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
             content,
             route: Route::new(Vec::new(), networks.to_vec()),
             is_bulk,
+            is_doubted: false,
             stray: None,
         }
     };
@@ -186,10 +187,10 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
     let (about, fingerprint, message) = match Question::parse(label) {
         None => return Err("its label is not a gateway's".to_owned()),
         Some(Question::Describe) => return Ok(None),
-        Some(Question::Offer { about, kind, is_bulk, listed_as }) => {
+        Some(Question::Offer { about, kind, is_bulk, listed_as, is_doubted }) => {
             let named = about.name.as_ref().zip(listed_as);
             let stray = named.and_then(|(name, to)| super::names::check(gateway, name, to).err());
-            (about, None, Some(Offered { stray, ..offered(kind, is_bulk) }))
+            (about, None, Some(Offered { stray, is_doubted, ..offered(kind, is_bulk) }))
         }
         Some(Question::Void { about, fingerprint }) => (about, fingerprint, None),
     };

@@ -59,7 +59,6 @@ pub use self::site::{BadSite, Site};
 use self::threads::{Requests, Threads};
 pub use self::tls::{Identity, ServerTls, TlsError};
 use crate::Station;
-use crate::audit::AuditFile;
 use crate::log::{Log, LogError, LogId};
 use crate::meter::Meter;
 use crate::settle::{Book, ledger_id};
@@ -92,8 +91,6 @@ pub struct Options {
     pub log: Log,
     /// Other logs of its member that are lost for good, for whose keys it asks the receivers' ledgers.
     pub lost_logs: Vec<LogId>,
-    /// Where the log's lines are copied.
-    pub audit: Option<AuditFile>,
 }
 
 /// Why a gateway did not stop in order.
@@ -105,9 +102,6 @@ pub enum RunError {
     /// Its log could not be completed.
     #[error(transparent)]
     Log(#[from] LogError),
-    /// Its audit file could not be.
-    #[error(transparent)]
-    Audit(io::Error),
 }
 
 /// Sends what local programs POST, and POSTs what arrives.
@@ -240,13 +234,7 @@ impl Gateway {
     /// Closes its endpoint and its files, as [`run`](Self::run) does at its end.
     pub async fn close(&self) -> Result<(), RunError> {
         self.station.endpoint.close().await;
-        let closed = self.options.log.close().await;
-        let copied = match &self.options.audit {
-            Some(audit) => audit.close().await,
-            None => Ok(()),
-        };
-        closed?;
-        copied.map_err(RunError::Audit)
+        Ok(self.options.log.close().await?)
     }
 
     /// Its metrics and alarms.
@@ -283,11 +271,6 @@ impl Gateway {
         if let Some(application) = &self.options.application {
             application.trouble().await.into_iter().for_each(|text| snapshot.alarm(text));
         }
-        self.options
-            .audit
-            .iter()
-            .flat_map(AuditFile::trouble)
-            .for_each(|text| snapshot.alarm(text));
         snapshot
     }
 }

@@ -1,6 +1,7 @@
 //! Reads records in order, across segments.
 
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use super::disk::Disk;
@@ -28,17 +29,37 @@ pub struct History {
 impl History {
     /// All that the folder has. A gateway may be running on it.
     pub fn of_folder(disk: impl Disk) -> Result<History, LogError> {
-        let (head, files) = (Head::read(&disk)?, segment::list(&disk)?);
         // Segments that were moved away can be read without their head.
-        if head.is_none() && files.is_empty() {
-            return Err(LogError::NoLog(disk.path().to_owned()));
-        }
+        let at_least = match Head::read(&disk)? {
+            None if segment::list(&disk)?.is_empty() => {
+                return Err(LogError::NoLog(disk.path().to_owned()));
+            }
+            head => head.map_or(0, |head| head.durable),
+        };
+        History::of_folder_from(disk, 0, at_least)
+    }
+
+    /// What the folder has from record `from` on. It must reach record `at_least`.
+    pub fn of_folder_from(disk: impl Disk, from: Seq, at_least: Seq) -> Result<History, LogError> {
+        let files = segment::list(&disk)?;
         if let Some(pair) = files.windows(2).find(|it| it[0].number == it[1].number) {
             let names = [pair[0].name.clone(), pair[1].name.clone()];
             return Err(LogError::Mixed { folder: disk.path().to_owned(), names });
         }
-        let at_least = head.map_or(0, |head| head.durable);
-        Ok(History { at_least, ..History::new(Arc::new(disk), files, 0, None)? })
+        let files = files_from(&disk, files, from);
+        Ok(History { at_least, ..History::new(Arc::new(disk), files, from, None)? })
+    }
+
+    /// The id of the log in a folder, and the last record that no crash can take back.
+    pub fn end_of(disk: &dyn Disk) -> Result<(LogId, Seq), LogError> {
+        let head = Head::read(disk)?.ok_or_else(|| LogError::NoLog(disk.path().to_owned()))?;
+        loop {
+            match head.reached(disk) {
+                // Its gateway has just renamed the tag.
+                Err(LogError::Io { cause, .. }) if cause.kind() == ErrorKind::NotFound => {}
+                reached => return Ok((head.id, reached?)),
+            }
+        }
     }
 
     /// What is durable after record `after`, or as much of it as is still in the folder.
@@ -55,11 +76,7 @@ impl History {
             None => {
                 let mut files = segment::list(&**disk)?;
                 files.retain(|it| it.number <= last);
-                // One that cannot be read fails the history, which starts no later.
-                let is_before =
-                    |it: &Listed| Scan::open(&**disk, it).is_ok_and(|it| it.header.first <= from);
-                let later = files.partition_point(is_before);
-                files.split_off(later.saturating_sub(1))
+                files_from(&**disk, files, from)
             }
         };
         History::new(Arc::clone(disk), files, from, Some(until))
@@ -122,4 +139,11 @@ impl History {
             _ => Ok(None),
         }
     }
+}
+
+/// Those from the one that has record `from`. One that cannot be read fails the history, which starts no later.
+fn files_from(disk: &dyn Disk, mut files: Vec<Listed>, from: Seq) -> Vec<Listed> {
+    let is_before = |it: &Listed| Scan::open(disk, it).is_ok_and(|it| it.header.first <= from);
+    let later = files.partition_point(is_before);
+    files.split_off(later.saturating_sub(1))
 }

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::disk::if_found;
@@ -11,7 +10,7 @@ use super::head::Head;
 use super::index::{KeyId, Place};
 use super::segment::{self, Header, Scan};
 use super::summary::{self, Summary};
-use super::{LogError, Now, Seq, Shared};
+use super::{LogError, Now, Shared};
 
 /// How often the head of a log in use is written.
 const HEAD_PERIOD: Duration = Duration::from_secs(5);
@@ -22,8 +21,8 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(2);
 /// Keys that are forgotten at one go, which holds payments up for about 0.1 ms.
 const CHUNK: usize = 1024;
 
-/// The segments whose keys are forgotten, and which are yet to be renamed, each with its last record.
-pub(super) type Forgotten = VecDeque<(u64, Seq)>;
+/// The segments whose keys are forgotten, and which are yet to be renamed.
+pub(super) type Forgotten = VecDeque<u64>;
 
 pub(super) struct Keeper {
     shared: Arc<Shared>,
@@ -151,7 +150,7 @@ impl Keeper {
             }
             table.segments.pop_front();
             drop(table);
-            self.forgotten.push_back((oldest.number, next.first - 1));
+            self.forgotten.push_back(oldest.number);
         }
         Ok(())
     }
@@ -163,8 +162,8 @@ impl Keeper {
 
     /// Gives the segments that nothing needs any more the names that let their operator move them away.
     fn retire(&mut self) -> Result<(), LogError> {
-        let (disk, copied) = (&*self.shared.disk, self.shared.copied.load(Relaxed));
-        while let Some(&(number, _)) = self.forgotten.front().filter(|(_, last)| *last <= copied) {
+        let disk = &*self.shared.disk;
+        while let Some(&number) = self.forgotten.front() {
             let (name, summary) = (segment::name(number), summary::name(number));
             if_found(disk.remove(&summary)).map_err(disk.failed(&summary))?;
             let retired = segment::retired_name(number, self.shared.id);

@@ -21,6 +21,7 @@ mod index;
 mod keeper;
 mod limits;
 mod place;
+mod position;
 mod recover;
 mod segment;
 #[cfg(any(test, feature = "testing"))]
@@ -38,8 +39,6 @@ mod writer;
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
@@ -57,6 +56,7 @@ use self::keeper::Keeper;
 pub(crate) use self::limits::Shares;
 pub use self::limits::{Limits, NoRoom};
 pub use self::place::{Place, known_folders};
+pub use self::position::Position;
 use self::recover::{Recovered, recover};
 use self::segment::Scan;
 use self::table::{Known, Table};
@@ -190,8 +190,6 @@ struct Shared {
     limits: Limits,
     /// For how long gateways had run on it before.
     age: Duration,
-    /// The audit file needs no record up to this one.
-    copied: AtomicU64,
     table: Mutex<Table>,
     /// Wakes the writer.
     work: Condvar,
@@ -249,7 +247,6 @@ impl Log {
             inherited: head.inherited,
             limits: setup.limits,
             age,
-            copied: Seq::MAX.into(),
             waiters: Waiters::new(table.durable),
             table: Mutex::new(table),
             work: Condvar::new(),
@@ -278,11 +275,6 @@ impl Log {
 
     pub(crate) fn disk(&self) -> &dyn Disk {
         &*self.0.disk
-    }
-
-    /// Keeps the records after this one under names that nobody moves away, for the audit file.
-    pub fn keep_for_copy(&self, after: Seq) {
-        self.0.copied.store(after, Relaxed);
     }
 
     /// The records up to this one came with a copy, and may be outdated. 0 if there are none.

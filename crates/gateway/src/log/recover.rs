@@ -54,7 +54,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         files.iter().filter(|it| !it.is_retired).map(|it| Ok(Scan::open(disk, it)?.header));
     let mut headers = headers.collect::<Result<Vec<_>, LogError>>()?;
     let forgotten = headers.windows(2).take_while(|it| it[0].first < head.remembered_from);
-    let forgotten: Forgotten = forgotten.map(|it| (it[0].number, it[1].first - 1)).collect();
+    let forgotten: Forgotten = forgotten.map(|it| it[0].number).collect();
     headers.drain(..forgotten.len());
     let missing = |from| LogError::Missing { folder: disk.path().to_owned(), from };
     if headers.first().map_or(1, |first| first.first) != head.remembered_from {
@@ -121,6 +121,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
             }
             Item::Refusals(counts) => table.enqueue_refusals(counts),
         }
+        table.queue.back_mut().expect("it has just been queued").written = Some(stored.written);
     }
 
     let noted = Head {
@@ -218,9 +219,8 @@ fn write_again(disk: &dyn Disk, number: u64, bytes: Range<u64>) -> Result<(), Lo
 
 /// Whatever copied the files may have left them in the page cache, and new records will rest on them.
 fn sync_all(disk: &dyn Disk) -> Result<(), LogError> {
-    let is_own = |name: &String| {
-        [".log", ".audit", ".outbox", "owner", "copied"].iter().any(|it| name.ends_with(it))
-    };
+    let is_own =
+        |name: &String| [".log", ".audit", ".outbox", "owner"].iter().any(|it| name.ends_with(it));
     for name in disk.list().map_err(disk.failed(""))?.into_iter().filter(is_own) {
         disk.open(&name, Access::Read).and_then(|file| file.sync()).map_err(disk.failed(&name))?;
     }

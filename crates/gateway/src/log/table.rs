@@ -28,6 +28,8 @@ pub(super) struct Queued {
     pub seq: Seq,
     pub id: Option<KeyId>,
     pub item: Item,
+    /// When it was first written, which stays if it is written again, since a reader may have its [position](super::Position).
+    pub written: Option<SystemTime>,
 }
 
 /// The last record of a key that is open, or is not on the disk yet.
@@ -216,13 +218,18 @@ impl Table {
         self.last += 1;
         self.hold(id, entry.clone(), self.last, overdue);
         let item = Item::Entry(entry, overdue);
-        self.queue.push_back(Queued { seq: self.last, id: Some(id), item });
+        self.queue.push_back(Queued { seq: self.last, id: Some(id), item, written: None });
         self.last
     }
 
     pub fn enqueue_refusals(&mut self, counts: Vec<(u16, u64)>) {
         self.last += 1;
-        self.queue.push_back(Queued { seq: self.last, id: None, item: Item::Refusals(counts) });
+        self.queue.push_back(Queued {
+            seq: self.last,
+            id: None,
+            item: Item::Refusals(counts),
+            written: None,
+        });
     }
 
     /// Keeps a key's last record in memory.
@@ -242,7 +249,7 @@ impl Table {
     }
 
     /// The next record has reached the disk, at `offset` of the last segment.
-    pub fn written(&mut self, Queued { seq, id, item }: &Queued, offset: u64) {
+    pub fn written(&mut self, Queued { seq, id, item, .. }: &Queued, offset: u64) {
         assert_eq!(*seq, self.durable + 1, "records reach the disk in order");
         self.durable = *seq;
         let (Some(id), Item::Entry(entry, _)) = (id, item) else { return };

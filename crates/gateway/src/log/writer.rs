@@ -64,7 +64,7 @@ impl Committer {
         let mut table = self.shared.table();
         while let Some(queued) = table.queue.pop_front_if(|_| bytes < GROUP_BYTES) {
             bytes += queued.item.most_bytes();
-            self.group.push(queued);
+            self.group.push(Queued { written: queued.written.or(Some(now.wall)), ..queued });
         }
         let (next, needed) = (table.durable + 1, table.room_needed());
         drop(table);
@@ -206,9 +206,9 @@ impl Committer {
 impl Active {
     fn append(&mut self, group: &[Queued], now: Now) -> io::Result<Vec<u64>> {
         let mut bytes = Vec::with_capacity(group.iter().map(|it| it.item.most_bytes()).sum());
-        let frame = |Queued { seq, item, .. }: &Queued| {
+        let frame = |Queued { seq, item, written, .. }: &Queued| {
             let at = self.len + bytes.len() as u64;
-            self.header.frame(*seq, Some((item, now.wall)), &mut bytes);
+            self.header.frame(*seq, Some((item, written.unwrap_or(now.wall))), &mut bytes);
             at
         };
         let offsets = group.iter().map(frame).collect();

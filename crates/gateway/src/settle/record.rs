@@ -200,6 +200,8 @@ pub(crate) struct Marks {
     pub settled: Wall,
     /// Receiver: the record's state is the operator's word.
     pub is_operators: bool,
+    /// Receiver: its ledger may have had the message through another instance first.
+    pub is_second_hand: bool,
     /// Sender: the try was open in a backup, so nothing tells where the original log went on to offer it.
     pub is_inherited: bool,
 }

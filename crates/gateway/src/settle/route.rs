@@ -1,7 +1,8 @@
 //! Where a message went.
 //!
-//! A failover cannot wait for a disk. So the record that precedes an offer has the paths that its receiver's
-//! last message took, and only a path beyond those needs a record of its own.
+//! A failover cannot wait for a disk. So a record that is written while a message is offered may lack a path, and says
+//! so. It never has one that was not taken. A path that the receiver's last message took is recorded with the outcome,
+//! and any other at once.
 
 use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -14,7 +15,7 @@ use tokio::sync::Notify;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Route {
     lists: Option<Arc<Lists>>,
-    /// It was recorded ahead of the message, which may have taken fewer paths, or a further one.
+    /// The message may have taken further paths.
     pub is_estimate: bool,
 }
 
@@ -29,8 +30,8 @@ struct Lists {
 /// The paths of an offer, as the host takes them.
 #[derive(Debug, Default)]
 pub(crate) struct Trail {
-    /// What the log had as the offer began.
-    recorded: Route,
+    /// The paths that need no record of their own.
+    expected: Route,
     paths: Mutex<Vec<SharedPath>>,
     strayed: Notify,
     withdrawn: Notify,
@@ -81,17 +82,17 @@ impl Route {
 }
 
 impl Trail {
-    pub fn after(recorded: Route) -> Trail {
-        Trail { recorded, ..Trail::default() }
+    pub fn expecting(expected: Route) -> Trail {
+        Trail { expected, ..Trail::default() }
     }
 
     /// Where the offer has gone so far.
     pub fn route(&self) -> Route {
         let paths = self.paths();
-        if paths.iter().map(hash).eq(self.recorded.hashes().iter().copied())
-            && paths.len() == self.recorded.paths().len()
+        if paths.iter().map(hash).eq(self.expected.hashes().iter().copied())
+            && paths.len() == self.expected.paths().len()
         {
-            return self.recorded.clone().estimated(false);
+            return self.expected.clone().estimated(false);
         }
         let mut lists = Lists::default();
         add_new(&mut lists.paths, paths.iter().map(|path| path.to_string()));
@@ -104,7 +105,7 @@ impl Trail {
         !self.paths().is_empty()
     }
 
-    /// Waits until it has taken a path that the log may lack.
+    /// Waits until it has taken a path that was not expected.
     pub async fn strayed(&self) {
         self.strayed.notified().await;
     }
@@ -127,8 +128,8 @@ impl Witness for Trail {
     fn before(&self, path: &SharedPath) {
         let mut paths = self.paths();
         paths.push(path.clone());
-        // The first stray's record replaces the estimate, so every path after it needs one too.
-        if paths.iter().any(|path| !self.recorded.hashes().contains(&hash(path))) {
+        // Once it has strayed, each further path is recorded.
+        if paths.iter().any(|path| !self.expected.hashes().contains(&hash(path))) {
             self.strayed.notify_one();
         }
     }

@@ -30,6 +30,8 @@ struct Extra {
     added: Vec<Vec<u8>>,
     #[prost(string, optional, tag = "2")]
     key_name: Option<String>,
+    #[prost(bool, tag = "3")]
+    is_second_hand: bool,
 }
 
 impl Extra {
@@ -43,10 +45,12 @@ impl Extra {
         Extra {
             added: record.added().iter().map(written).collect(),
             key_name: key_name.map(ToString::to_string),
+            is_second_hand: record.marks.is_second_hand,
         }
     }
 
     fn fill(self, record: &mut Record) -> Option<()> {
+        record.marks.is_second_hand = self.is_second_hand;
         for bytes in self.added {
             record.plan.as_mut()?.added.push(address(&mut &*bytes)?);
         }
@@ -94,7 +98,7 @@ impl Record {
         }
         put_option(&mut out, &self.plan, |out, plan| Plan::put(out, plan));
         put_option(&mut out, &self.answer, |out, answer| answer.write(out));
-        let Marks { latest, horizon, settled, is_operators, is_inherited } = self.marks;
+        let Marks { latest, horizon, settled, is_operators, is_inherited, .. } = self.marks;
         for time in [latest, horizon, settled] {
             out.put_u64(time.0);
         }
@@ -138,6 +142,10 @@ impl Record {
         if version == 1 {
             record.marks = record.marks_of_version_1();
         }
+        // Such an estimate has guesses among its paths.
+        if version < 4 && record.route.as_ref().is_some_and(|route| route.is_estimate) {
+            record.route = Some(Route::default().estimated(true));
+        }
         if version > 3 {
             Extra::decode(&mut *bytes).ok()?.fill(&mut record)?;
         } else if version > 1 && !bytes.is_empty() {
@@ -166,7 +174,7 @@ impl Record {
 fn marks(bytes: &mut &[u8]) -> Option<Marks> {
     let (latest, horizon, settled) = (wall(bytes)?, wall(bytes)?, wall(bytes)?);
     let origin = bytes.try_get_u8().ok().filter(|&it| it <= 3)?;
-    Some(Marks { latest, horizon, settled, is_operators: false, is_inherited: origin > 0 })
+    Some(Marks { latest, horizon, settled, is_inherited: origin > 0, ..Marks::default() })
 }
 
 pub(super) fn flag(bytes: &mut &[u8]) -> Option<bool> {

@@ -25,8 +25,14 @@ pub(crate) enum Question {
     /// Who decides the keys that come here?
     Describe,
     /// Take this try. The call's body is the message, and `kind` its type. If the key's name has led here,
-    /// `listed_as` is the instance as that lists it.
-    Offer { about: About, kind: String, is_bulk: bool, listed_as: Option<Address> },
+    /// `listed_as` is the instance as that lists it. If it `is_doubted`, an earlier offer may have been taken.
+    Offer {
+        about: About,
+        kind: String,
+        is_bulk: bool,
+        listed_as: Option<Address>,
+        is_doubted: bool,
+    },
     /// Take no try up to this one. The fingerprint is missing if the caller's log never had the key.
     Void { about: About, fingerprint: Option<Fingerprint> },
 }
@@ -118,7 +124,7 @@ impl Question {
         let put_name = |out: &mut Vec<u8>, name: &Name| put_text(out, &name.to_string());
         match self {
             Question::Describe => out.extend([VERSION, 0]),
-            Question::Offer { about, kind, is_bulk, listed_as } => {
+            Question::Offer { about, kind, is_bulk, listed_as, is_doubted } => {
                 begin(1, about);
                 put_text(&mut out, kind);
                 out.put_u8((*is_bulk).into());
@@ -131,6 +137,7 @@ impl Question {
                 if listed.is_none() {
                     put_option(&mut out, &about.name, put_name);
                 }
+                out.put_u8((*is_doubted).into());
             }
             Question::Void { about, fingerprint } => {
                 begin(2, about);
@@ -164,7 +171,8 @@ impl Question {
                     Some((name, instance)) => (Some(name), Some(instance)),
                     None => (later(bytes, name)?, None),
                 };
-                Some(Question::Offer { about: About { name, ..about }, kind, is_bulk, listed_as })
+                let (about, is_doubted) = (About { name, ..about }, bytes.try_get_u8() == Ok(1));
+                Some(Question::Offer { about, kind, is_bulk, listed_as, is_doubted })
             }
             [VERSION, 2] => {
                 let (about, fingerprint) = (about(bytes)?, option(bytes, array)?);
@@ -268,21 +276,22 @@ mod tests {
         let (name, instance) =
             ("000a 6140 42414e4b44454646", "0001000000000002 04 0a000007 0003 0004");
         let named = About { name: "a@BANKDEFF".parse().ok(), ..about("k") };
-        let offer = |about, listed_as| Question::Offer {
+        let offer = |about, listed_as: Option<Address>| Question::Offer {
             about,
             kind: "t".into(),
             is_bulk: true,
             listed_as,
+            is_doubted: listed_as.is_some(),
         };
         let void = |about, fingerprint| Question::Void { about, fingerprint };
         let (offered, until) = (format!("0201{about_k}000174 01"), "0000000000000003");
         for (question, text) in [
             (Question::Describe, "0200".to_owned()),
-            (offer(about("k"), None), format!("{offered} {until} 00 00")),
-            (offer(named.clone(), None), format!("{offered} {until} 00 01 {name}")),
+            (offer(about("k"), None), format!("{offered} {until} 00 00 00")),
+            (offer(named.clone(), None), format!("{offered} {until} 00 01 {name} 00")),
             (
                 offer(named.clone(), "1-2,10.0.0.7:3/4".parse().ok()),
-                format!("{offered} {until} 01 {name} {instance}"),
+                format!("{offered} {until} 01 {name} {instance} 01"),
             ),
             (void(about("k"), None), format!("0202{about_k}00 {until} 00")),
             (
@@ -332,6 +341,7 @@ mod tests {
                 kind: String::new(),
                 is_bulk: false,
                 listed_as: None,
+                is_doubted: false,
             }
             .to_bytes();
             assert_eq!(Question::parse(&label), None, "{key:?}");

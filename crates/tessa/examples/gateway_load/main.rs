@@ -53,9 +53,6 @@ struct Args {
     /// Each of the two links' delay, one way.
     #[arg(long, default_value_t = 0)]
     latency_ms: u32,
-    /// Give both gateways an audit file.
-    #[arg(long)]
-    audit: bool,
     /// In place of the load: so many payments as fast as they are taken, with single ones timed beside them.
     #[arg(long)]
     batch: Option<u64>,
@@ -79,8 +76,8 @@ fn main() -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(6).enable_all().build()?.block_on(async {
         let (ledger, url) = Ledger::serve(args.answer_bytes, application).await?;
-        let payee = network.gateway(1, PAYEE, args.audit, &["--deliver-to", &url])?;
-        let payer = network.gateway(0, PAYER, args.audit, &[])?;
+        let payee = network.gateway(1, PAYEE, &["--deliver-to", &url])?;
+        let payer = network.gateway(0, PAYER, &[])?;
         let new_client = |of| {
             Arc::new(Client::new(
                 payer.listen,

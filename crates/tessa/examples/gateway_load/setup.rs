@@ -28,18 +28,9 @@ pub fn network(cores: usize, latency_ms: u32) -> Result<Network> {
 
 impl Network {
     /// Starts the gateway at `place`, 0 or 1, on its own cores.
-    pub fn gateway(
-        &self,
-        place: usize,
-        member: &str,
-        audit: bool,
-        more: &[&str],
-    ) -> Result<Gateway> {
+    pub fn gateway(&self, place: usize, member: &str, more: &[&str]) -> Result<Gateway> {
         let mut command = tessa()?;
         command.args(["gateway", "--listen", "127.0.0.1:0", "--net"]).arg(self.folder(member));
-        if audit {
-            command.arg("--audit").arg(self.dir.path().join(format!("{member}.jsonl")));
-        }
         command.args(more).env("TESSA_LOG", "error");
         let mut process = self.on_cores(place, || Ok(command.spawn()?))?;
         let mut lines = lines(&mut process)?;

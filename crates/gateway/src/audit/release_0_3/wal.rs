@@ -1,6 +1,6 @@
 //! The write-ahead log, `FILE.wal`, of releases 0.2 and 0.3.
 //!
-//! It starts with a [`Mark`]. Then come the records of messages that are about to move, their final
+//! It starts with a mark. Then come the records of messages that are about to move, their final
 //! lines after [`FINAL`], and further marks. Zeros follow, in the room that is set aside.
 //!
 //! Version 1 has one mark, no sign before final lines, and no zeros.
@@ -12,18 +12,9 @@ use serde::Deserialize;
 const VERSION: u32 = 2;
 const FINAL: u8 = b'=';
 
-/// The end of what is known to be on disk in the audit file. Whatever comes after that, the log has.
-#[derive(Clone, Copy, Deserialize)]
-pub(crate) struct Mark {
-    pub inode: u64,
-    pub len: u64,
-}
-
 #[derive(Deserialize)]
-struct MarkLine {
+struct Mark {
     version: u32,
-    #[serde(flatten)]
-    mark: Mark,
     /// Every final line in so many bytes of the log is on disk in an audit file. Each mark says it, since
     /// a power cut may keep a later one alone.
     #[serde(default)]
@@ -35,13 +26,13 @@ struct Named {
     id: String,
 }
 
-/// The last mark of a log, and the last line of each message that no audit file is known to have.
+/// The last line of each message that no audit file is known to have.
 /// `None` if it is no log of a version that this release knows.
-pub(crate) fn read(text: &[u8]) -> Option<(Mark, Vec<&[u8]>)> {
+pub(crate) fn read(text: &[u8]) -> Option<Vec<&[u8]>> {
     // A torn line was never synced, so nothing was done on the strength of it.
     let mut lines = pieces(text);
-    let first: MarkLine = serde_json::from_slice(lines.next()?).ok()?;
-    let mut mark = Some(first.mark).filter(|_| (1..=VERSION).contains(&first.version))?;
+    let first: Mark = serde_json::from_slice(lines.next()?).ok()?;
+    (1..=VERSION).contains(&first.version).then_some(())?;
     let (mut unsettled, mut finals) = (HashMap::new(), HashMap::new());
     for entry in lines {
         let at = (entry.as_ptr().addr() - text.as_ptr().addr()) as u64;
@@ -50,14 +41,13 @@ pub(crate) fn read(text: &[u8]) -> Option<(Mark, Vec<&[u8]>)> {
             unsettled.remove(&id);
             let kind = if entry[0] == FINAL { &mut finals } else { &mut unsettled };
             kind.insert(id, (at, line));
-        } else if let Ok(later) = serde_json::from_slice::<MarkLine>(entry) {
-            mark = later.mark;
+        } else if let Ok(later) = serde_json::from_slice::<Mark>(entry) {
             finals.retain(|_, (at, _)| *at >= later.taken);
         }
     }
     let mut lines: Vec<_> = unsettled.into_values().chain(finals.into_values()).collect();
     lines.sort_unstable();
-    Some((mark, lines.into_iter().map(|(_, line)| line).collect()))
+    Some(lines.into_iter().map(|(_, line)| line).collect())
 }
 
 /// The lines of a text, and the parts of lines. Zeros stand where the disk was not written.

@@ -101,21 +101,6 @@ fn an_option_that_was_left_in_gives_no_second_new_id() {
 }
 
 #[test]
-fn no_segment_can_be_moved_away_before_the_audit_file_has_it() {
-    let (disk, limits) = (SimDisk::new(1), Limits { keep: 10 * MINUTE, ..Limits::tiny() });
-    let has_retired = || disk.list().unwrap().iter().any(|it| it.ends_with(".audit"));
-    Rig::with(&disk, limits.clone()).pay(0..12);
-    for copied in [1, 1, 24] {
-        let (log, writer) =
-            Log::open(disk.clone(), Setup { limits: limits.clone(), ..Setup::seeded(1) }).unwrap();
-        log.keep_for_copy(copied);
-        let mut rig = Rig { log, writer, now: Now { running: Duration::ZERO, wall: epoch() } };
-        rig.run_for(60 * MINUTE);
-        assert_eq!((rig.stage(0), has_retired()), (None, copied == 24));
-    }
-}
-
-#[test]
 fn a_copy_with_a_hole_goes_on_from_there_once_it_is_named() {
     let disk = SimDisk::new(1);
     let mut rig = Rig::on(&disk);

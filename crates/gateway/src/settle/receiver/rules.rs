@@ -38,6 +38,8 @@ pub(crate) struct Offered {
     pub content: Content,
     pub route: Route,
     pub is_bulk: bool,
+    /// Its sender says that an earlier offer may have been taken.
+    pub is_doubted: bool,
     /// Why the name that it was sent to is not known to lead here.
     pub stray: Option<String>,
 }
@@ -143,6 +145,8 @@ impl Request {
         let (voided, same) =
             (last.map(|it| self.voided_in(it)).unwrap_or_default(), last.filter(is_same));
         let route = |it: &Offered| it.route.clone();
+        let was_first = self.message.as_ref().is_some_and(|it| !it.is_doubted)
+            || same.is_some_and(|it| it.state == State::Handed && !it.marks.is_second_hand);
         Record {
             key: self.key.clone(),
             state,
@@ -165,6 +169,7 @@ impl Request {
             marks: Marks {
                 latest: self.until,
                 is_operators: false,
+                is_second_hand: self.is_for_ledger() && !was_first,
                 ..last.map(|it| it.marks).unwrap_or_default()
             },
         }

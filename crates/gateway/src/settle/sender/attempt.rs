@@ -48,6 +48,8 @@ pub(super) struct Attempt {
     void_pause: Duration,
     /// Where its offers are known to have gone.
     route: Route,
+    /// Where the last message to the bound instance went.
+    pub usual_route: Route,
     /// That of the offer that is under way.
     trail: Option<Arc<Trail>>,
     /// Those of offers that were given up, by call, until their ends come.
@@ -149,6 +151,7 @@ impl Attempt {
             void_at: Mono::default(),
             void_pause: VOID_PAUSES.0,
             route: Route::default(),
+            usual_route: Route::default(),
             trail: None,
             given_up: Vec::new(),
         }
@@ -255,19 +258,18 @@ impl Attempt {
         }
     }
 
-    /// Where its offers went, unless one may have left of which nothing is known.
+    /// Where its offers went, unless one is under way of which nothing is known yet.
     pub fn route(&self) -> Option<Route> {
         let mut route = self.route.clone();
         let given_up = self.given_up.iter().map(|(_, trail)| trail);
         self.trail.iter().chain(given_up).for_each(|trail| route.add(&trail.route()));
         route.is_estimate |= !self.given_up.is_empty();
-        (!self.may_lack_route() || !route.networks().is_empty()).then_some(route)
+        (route.is_estimate || self.trail.is_none() || !route.networks().is_empty()).then_some(route)
     }
 
-    /// What the log should have of that, if the next offer is `expected` to go that way.
-    pub fn route_to_record(&self, expected: Option<&Route>) -> Option<Route> {
+    /// What the log should have of that.
+    pub fn route_to_record(&self) -> Option<Route> {
         let mut route = self.route.clone();
-        expected.iter().for_each(|expected| route.add(expected));
         route.is_estimate |= self.is_offering();
         Some(route).filter(|route| !route.networks().is_empty())
     }
@@ -323,7 +325,7 @@ impl Attempt {
         }
         let is_recorded = match self.is_offering() {
             true => record.route.as_ref().unwrap_or(&Route::default()).covers(&self.route),
-            false => !self.is_in_doubt || record.route == self.route_to_record(None),
+            false => !self.is_in_doubt || record.route == self.route_to_record(),
         };
         if !is_recorded {
             return Step::KeepRoute;
@@ -439,7 +441,7 @@ impl Attempt {
                 };
                 message.offers -= 1;
                 let about = about(record, arbiter);
-                let listed_as = name.is_some().then_some(to);
+                let (listed_as, is_doubted) = (name.is_some().then_some(to), self.is_in_doubt);
                 match arbiter {
                     // A stop waits for this one, since nobody could be asked afterwards.
                     Arbiter::Nobody => (
@@ -448,7 +450,10 @@ impl Attempt {
                     ),
                     _ => (
                         self.ends,
-                        Sent::Call(Question::Offer { about, kind, is_bulk, listed_as }, body),
+                        Sent::Call(
+                            Question::Offer { about, kind, is_bulk, listed_as, is_doubted },
+                            body,
+                        ),
                     ),
                 }
             }
@@ -456,8 +461,9 @@ impl Attempt {
         self.offering =
             Some(UnderWay { id, to, began: now, leave_by, is_describe: arbiter.is_none() });
         let key = record.key.clone();
-        let trail =
-            arbiter.map(|_| Arc::new(Trail::after(record.route.clone().unwrap_or_default())));
+        let mut expected = self.route.clone();
+        expected.add(&self.usual_route);
+        let trail = arbiter.map(|_| Arc::new(Trail::expecting(expected)));
         (self.trail, self.check_at) = (trail.clone(), now + PROBE_AFTER);
         let call = Call { id, key, to, sent, deadline, leave_by, protected, is_bulk, trail, name };
         Some(Step::Call(Box::new(call)))

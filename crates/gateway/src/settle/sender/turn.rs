@@ -134,7 +134,8 @@ impl<W> Shared<W> {
                     return until;
                 }
                 Step::Bind(to, arbiter) => {
-                    let next = (Some((to, arbiter)), attempt.route_to_record(self.routes.get(&to)));
+                    attempt.usual_route = self.routes.get(&to).cloned().unwrap_or_default();
+                    let next = (Some((to, arbiter)), attempt.route_to_record());
                     let lasts = attempt.ends() - now.mono;
                     payment.seat.iter_mut().for_each(|seat| seat.set_out(now.mono));
                     self.put(payment, Stage::Open, |record| {
@@ -146,7 +147,7 @@ impl<W> Shared<W> {
                 }
                 Step::Load => self.actions.push(Action::Load(Arc::clone(&payment.record))),
                 Step::KeepRoute => {
-                    let route = attempt.route_to_record(None);
+                    let route = attempt.route_to_record();
                     self.put(payment, Stage::Open, |record| record.route = route);
                 }
                 Step::Call(call) => self.place(call, attempt, now.mono),
@@ -254,11 +255,11 @@ impl<W> Shared<W> {
         record.take_body(&order);
         let may_wait = order.wishes.is_bulk || record.awaited().is_some();
         let attempt = || Box::new(Attempt::new(order, ends, &self.watch.roll, now.mono));
-        let attempt = record.kept().is_none().then(attempt);
-        if let Some(attempt) = attempt.as_ref().filter(|_| !may_wait) {
+        let mut attempt = record.kept().is_none().then(attempt);
+        if let Some(attempt) = attempt.as_mut().filter(|_| !may_wait) {
             record.bound = attempt.first_choice(now.mono);
-            record.route =
-                record.bound.and_then(|(to, _)| attempt.route_to_record(self.routes.get(&to)));
+            let usual = record.bound.and_then(|(to, _)| self.routes.get(&to));
+            attempt.usual_route = usual.cloned().unwrap_or_default();
         }
         let seq = self.book.put(&record, Stage::Open);
         self.open_tries.add(Mark::of(&record));

@@ -43,6 +43,7 @@ fn all_are_acknowledged(workers: usize, service: Duration, timeout: Duration) {
             until: start.wall,
             message: Some(Offered {
                 stray: None,
+                is_doubted: false,
                 kind,
                 body,
                 content: Content::of("", b""),

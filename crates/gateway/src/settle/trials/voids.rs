@@ -31,7 +31,15 @@ fn set_up() -> (Node<Receiver<CallId>>, [Request; 2]) {
         fingerprint: Some(content.fingerprint),
         name: None,
         until: start.wall + second,
-        message: Some(Offered { stray: None, kind, body, content, route, is_bulk: false }),
+        message: Some(Offered {
+            stray: None,
+            kind,
+            body,
+            content,
+            route,
+            is_bulk: false,
+            is_doubted: false,
+        }),
     };
     let void = Request { deadline: EVERY_TRY, fingerprint: None, message: None, ..offer.clone() };
     (node, [offer, void])
@@ -178,15 +186,32 @@ fn lines(node: &Node<Receiver<CallId>>) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "each has a line")]
-fn known_issue_two_instances_of_a_ledger_have_one_line_between_them() {
-    let ((mut first, [offer, void]), (mut second, _)) = (set_up(), set_up());
-    assert_eq!(
-        [ask(&mut first, &offer, PAID).0, ask(&mut second, &void, PAID).0],
-        [ACKNOWLEDGED; 2]
-    );
-    assert_eq!(lines(&first), 1);
-    assert!(lines(&second) == 0, "each has a line");
+fn of_the_instances_of_a_ledger_only_the_first_has_the_verdict_at_first_hand() {
+    let (_, [offer, delete]) = set_up();
+    let void = Request { message: None, ..offer.clone() };
+    let message = offer.message.clone().map(|it| Offered { is_doubted: true, ..it });
+    let again = Request { message, ..offer.clone() };
+    let unanswered = Answer::Unanswered("500".to_owned());
+    let unseen = Answer::NotTaken(Why::Unreachable, "refused".to_owned());
+    for (earlier, last, is_second_hand) in [
+        (None, &offer, false),
+        (Some((&offer, &unanswered)), &again, false),
+        (Some((&offer, &unanswered)), &void, false),
+        (None, &again, true),
+        (None, &void, true),
+        (None, &delete, true),
+        (Some((&again, &unanswered)), &void, true),
+        (Some((&offer, &unseen)), &void, true),
+    ] {
+        let mut node = set_up().0;
+        earlier.map(|(request, answer)| ask(&mut node, request, answer.clone()));
+        assert_eq!(ask(&mut node, last, PAID).0, ACKNOWLEDGED);
+        let (mut text, log) = (Vec::new(), History::of_folder(node.disk.clone()).unwrap());
+        crate::audit::print_tries(vec![log], &mut text).unwrap();
+        let line = String::from_utf8(text).unwrap().lines().last().unwrap().to_owned();
+        assert!(line.contains("acknowledged"), "{line}");
+        assert_eq!(line.contains(r#""second_hand":true"#), is_second_hand, "{earlier:?} {last:?}");
+    }
 }
 
 /// A ledger may take longer than any void waits.

@@ -394,10 +394,17 @@ impl World {
         let (about, fingerprint, message) = match Question::parse(&question.to_bytes()).unwrap() {
             Question::Describe => return self.reply(id, process.machine.describe()),
             Question::Void { about, fingerprint } => (about, fingerprint, None),
-            Question::Offer { about, kind, is_bulk, .. } => {
+            Question::Offer { about, kind, is_bulk, is_doubted, .. } => {
                 let content = Content::of(&kind, &body);
-                let message =
-                    Offered { kind, body, content, route: Route::default(), is_bulk, stray: None };
+                let message = Offered {
+                    kind,
+                    body,
+                    content,
+                    route: Route::default(),
+                    is_bulk,
+                    is_doubted,
+                    stray: None,
+                };
                 (about, Some(content.fingerprint), Some(message))
             }
         };

@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
 use tessa_endpoint::{EndpointOptions, Host, HostOptions, IsdAs};
-use tessa_gateway::audit::AuditFile;
 use tessa_gateway::log::{Limits, Log, LogError, LogId, Place, Setup};
 use tessa_gateway::{Gateway, Options, Station, Token};
 
@@ -83,8 +82,7 @@ pub struct Serve {
     /// How long a final key is remembered past its deadline, 10m or more [default: 5d].
     #[arg(long, value_name = "DURATION", value_parser = tessa_clock::parse_duration)]
     keep: Option<Duration>,
-    /// Append a JSON line for each try, as a copy of the log. SIGHUP opens the file again.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", hide = true)]
     audit: Option<PathBuf>,
     /// Serve only clients that show the token in this file, as `Authorization: Bearer TOKEN`.
     #[arg(long, value_name = "FILE")]
@@ -108,6 +106,10 @@ impl Serve {
         ensure!(
             listen.ip().is_loopback() || self.token_file.is_some() || self.tls.checks_clients(),
             "{listen} is not loopback, and whoever reaches it could pay; give a token with --token-file, or --tls-client-ca"
+        );
+        ensure!(
+            self.audit.is_none(),
+            "--audit is gone, since the log is the audit record; run `tessa gateway audit --state DIR --follow` beside the gateway"
         );
         let token = self.token_file.as_deref().map(read_token).transpose()?;
         let mut limits = Limits::default();
@@ -149,18 +151,10 @@ impl Serve {
             };
             let (log, writer) = Log::open(folder, setup)?;
             place.claim(station.address().host).map_err(|error| self.advise(error))?;
-            if self.audit.is_some() {
-                log.keep_for_copy(0);
-            }
             writer.start()?;
             tracing::info!(log = %log.id(), folder = %place.folder().display(), "opened the log");
-            let open = |file: &PathBuf| {
-                AuditFile::open(&log, file).with_context(|| file.display().to_string())
-            };
-            let audit = self.audit.as_ref().map(open).transpose()?;
             let (ledger, lost_logs) = (self.ledger.clone(), self.lost_log.clone());
-            let options =
-                Options { application, token, tls, ledger, log, lost_logs, audit: audit.clone() };
+            let options = Options { application, token, tls, ledger, log, lost_logs };
             let gateway = Gateway::new(station, options).await?;
             let addresses = [gateway.station().address().to_string(), listen.to_string()];
             let snapshot = |it: Arc<Gateway>| async move { it.snapshot().await };
@@ -172,7 +166,6 @@ impl Serve {
             let stop = signals.until_stop(move || {
                 reloaded.reload(read_policy());
                 reloaded.reload_tls();
-                audit.iter().for_each(AuditFile::reopen);
             });
             gateway.run(listener, descriptors, stop).await?;
             Ok(ExitCode::SUCCESS)

@@ -3,15 +3,19 @@
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tessa_endpoint::IsdAs;
-use tessa_gateway::audit::{AuditError, print_refusals, print_tries};
-use tessa_gateway::log::{Folder, History, LogError, known_folders};
+use tessa_gateway::audit::{AuditError, Follower, print_file, print_refusals, print_tries};
+use tessa_gateway::log::{Folder, History, LogError, Position, known_folders};
 use tessa_gateway::{Site, resend_held, settle_key};
 
 use super::tls::identity;
 use crate::commands::host::block_on;
+
+/// From one look at a log that is followed to the next.
+const FOLLOW_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -29,7 +33,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Audit {
     /// Print each log in this host's folder, and each that --state has named there.
-    #[arg(long, value_name = "NETDIR", required_unless_present = "state")]
+    #[arg(long, value_name = "NETDIR", required_unless_present_any = ["state", "file"])]
     net: Option<PathBuf>,
     /// Print the log in this folder instead.
     #[arg(long, value_name = "DIR")]
@@ -37,6 +41,22 @@ pub struct Audit {
     /// Print how many requests were refused with each status, instead of the tries.
     #[arg(long)]
     refused: bool,
+    /// Print only what follows the line with this `position`, or `start`. Each line then has its position.
+    #[arg(long, value_name = "POSITION", value_parser = position, requires = "state", conflicts_with = "refused")]
+    after: Option<After>,
+    /// Go on printing lines as they come [default position: start].
+    #[arg(long, requires = "state", conflicts_with = "refused")]
+    follow: bool,
+    /// Print an earlier release's --audit FILE instead, with the lines that a crash has left in FILE.wal.
+    #[arg(long, value_name = "FILE", exclusive = true)]
+    file: Option<PathBuf>,
+}
+
+#[derive(Clone, Default)]
+struct After(Option<Position>);
+
+fn position(text: &str) -> Result<After, &'static str> {
+    (text != "start").then(|| text.parse()).transpose().map(After)
 }
 
 #[derive(clap::Args)]
@@ -111,17 +131,51 @@ pub fn run(command: Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn audit(Audit { net, state, refused }: Audit) -> Result<()> {
-    let logs = match state {
-        Some(state) => vec![History::of_folder(Folder::unlocked(&state)?)?],
-        None => logs_of(&net.unwrap_or_default())?,
-    };
-    let mut out = BufWriter::new(tessa_ops::stdout());
+fn audit(Audit { net, state, refused, after, follow, file }: Audit) -> Result<()> {
+    let mut out = BufWriter::with_capacity(64 << 10, tessa_ops::stdout());
     let print = if refused { print_refusals } else { print_tries };
-    match print(logs, &mut out).and(out.flush().map_err(AuditError::Io)) {
+    let printed = match (file, state) {
+        (Some(file), _) => print_file(&file, &mut out).map_err(|error| {
+            io::Error::new(error.kind(), format!("{}: {error}", file.display())).into()
+        }),
+        (_, Some(state)) if follow || after.is_some() => {
+            print_after(&state, after.unwrap_or_default(), follow, &mut out)
+        }
+        (_, Some(state)) => print(vec![History::of_folder(Folder::unlocked(&state)?)?], &mut out),
+        (_, None) => print(logs_of(&net.unwrap_or_default())?, &mut out),
+    };
+    match printed.and(out.flush().map_err(AuditError::Io)) {
         // The reader may want only the start.
         Err(AuditError::Io(error)) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         printed => Ok(printed?),
+    }
+}
+
+fn print_after(
+    state: &Path,
+    after: After,
+    follow: bool,
+    out: &mut impl Write,
+) -> Result<(), AuditError> {
+    let mut follower = Follower::after(after.0);
+    let mut print = |out: &mut _| follower.print(Folder::unlocked(state)?, out);
+    loop {
+        let left_out = match print(out) {
+            // A listing of the folder can miss a segment that is being renamed, or show it twice.
+            Err(AuditError::Log(_)) => print(out),
+            printed => printed,
+        }?;
+        if left_out > 0 {
+            writeln!(
+                io::stderr(),
+                "tessa: records 1 to {left_out} have been moved away, so their lines are left out"
+            )?;
+        }
+        out.flush()?;
+        if !follow {
+            return Ok(());
+        }
+        std::thread::sleep(FOLLOW_PAUSE);
     }
 }
 

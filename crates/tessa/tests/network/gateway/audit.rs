@@ -1,16 +1,15 @@
-//! The audit record in the log, and its copy in `--audit FILE`.
+//! The audit record in the log, and the command that follows it.
 
 use std::fs;
-use std::path::PathBuf;
+use std::process::Command;
 
-use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use super::{after, bob, fixed_socket, holding};
 use crate::harness::http::{Application, Gateway, new_key};
-use crate::harness::{ALICE, BOB, Lab, Run, SMALL, eventually, tessa};
+use crate::harness::{ALICE, BOB, Background, Lab, Run, SMALL, eventually, tessa};
 
-/// A gateway's log and audit file.
+/// A gateway's log, and the file to which a follower appends.
 struct Files {
     state: String,
     copy: String,
@@ -18,13 +17,25 @@ struct Files {
 
 impl Files {
     fn new(lab: &Lab, name: &str) -> Files {
-        fs::create_dir(lab.scratch(name)).unwrap();
         let path = |it| lab.scratch(&format!("{name}{it}")).display().to_string();
-        Files { state: path("-state"), copy: path("/audit") }
+        Files { state: path("-state"), copy: path("-audit") }
     }
 
-    fn args(&self) -> [&str; 4] {
-        ["--state", &self.state, "--audit", &self.copy]
+    fn args(&self) -> [&str; 2] {
+        ["--state", &self.state]
+    }
+
+    /// Goes on after the file's last line.
+    fn follow(&self) -> Background {
+        let last = lines(&fs::read_to_string(&self.copy).unwrap_or_default()).pop();
+        let after = last.as_ref().map_or("start", |it| it["position"].as_str().unwrap());
+        let script = r#"exec "$0" gateway audit --state "$1" --follow --after "$2" >> "$3""#;
+        let program = tessa(&[]).get_program().to_owned();
+        Command::new("sh")
+            .args(["-c", script])
+            .arg(program)
+            .args([&self.state, after, &self.copy])
+            .background()
     }
 
     fn printed(&self) -> Vec<Value> {
@@ -40,19 +51,13 @@ impl Files {
         find().unwrap()
     }
 
-    /// Waits until the audit file has just these keys and outcomes.
+    /// Waits until the follower's file has just these keys and outcomes.
     #[track_caller]
     fn copied(&self, expected: &[&str]) -> Vec<Value> {
         let read = || lines(&fs::read_to_string(&self.copy).unwrap_or_default());
         eventually(10, &format!("{expected:?} are copied"), || read().len() >= expected.len());
         assert_eq!(outcomes(&read()), expected);
         read()
-    }
-
-    fn rotate(&self) -> PathBuf {
-        let rotated = PathBuf::from(format!("{}.1", self.copy));
-        fs::rename(&self.copy, &rotated).unwrap();
-        rotated
     }
 }
 
@@ -82,6 +87,7 @@ fn each_try_has_one_line_at_each_end_even_after_a_crash() {
         || bob(&lab, &application, &[&received.args()[..], &["--bind", &socket]].concat());
     let ((bob, to), alice) = (start_bob(), Gateway::start(&lab, ALICE, &sent.args()));
 
+    let _followers = [&sent, &received].map(Files::follow);
     let key = r#""}\n{"#;
     let post = || alice.post(&to, &[&format!("Idempotency-Key: {key}")], b"abc").1;
     let (reply, _repeat) = (post(), post());
@@ -106,9 +112,6 @@ fn each_try_has_one_line_at_each_end_even_after_a_crash() {
     assert_eq!(alice.pay("again", &format!("{to}&deadline={}", after(30.0))).0, 200);
     let so_far = [&*first, "again acknowledged", "again not_sent"];
     sent.copied(&so_far);
-    let rotated = sent.rotate();
-    alice.process.signal(Signal::SIGHUP);
-    eventually(5, "the file is made again", || fs::exists(&sent.copy).unwrap());
 
     let _held = hold.write();
     assert_eq!(alice.pay("hold", &format!("{to}&protected=true&wait=0")).0, 202);
@@ -122,9 +125,8 @@ fn each_try_has_one_line_at_each_end_even_after_a_crash() {
     let since = ["hold unknown", "later acknowledged"];
     assert_eq!(outcomes(&sent.printed()), [&so_far[..], &since].concat());
     assert_eq!(outcomes(&received.printed()), [&so_far[..2], &since].concat());
-    sent.copied(&since);
+    sent.copied(&[&so_far[..], &since].concat());
     received.copied(&[&so_far[..2], &since].concat());
-    assert_eq!(outcomes(&lines(&fs::read_to_string(rotated).unwrap())), so_far);
     let [sent, received] = [&sent, &received].map(|files| files.line("hold", "unknown"));
     let came_by = networks(&received);
     assert!(came_by[0] == ALICE && came_by.contains(&json!(BOB)), "{received}");
@@ -161,52 +163,44 @@ fn a_refused_request_is_counted_and_has_no_line_that_could_pass_for_an_outcome()
     let sound =
         ["Transfer-Encoding: Chunked", "Content-Encoding: Identity", "Idempotency-Key: key"];
     assert_eq!(alice.ask(&post, &sound, chunks).unwrap().0, 200);
+    let _follower = files.follow();
     files.copied(&["key acknowledged"]);
     assert_eq!(application.texts(), ["pay"]);
 }
 
 #[test]
-fn a_copy_that_cannot_be_written_raises_an_alarm_and_is_completed_later() {
+fn a_follower_goes_on_from_its_last_line_and_refuses_what_is_no_position() {
     let (lab, application) = (Lab::up(SMALL), Application::willing());
     let ((_bob, to), files) = (bob(&lab, &application, &[]), Files::new(&lab, "alice"));
-    let alice = Gateway::start(&lab, ALICE, &files.args());
-    fs::rename(lab.scratch("alice"), lab.scratch("away")).unwrap();
-    alice.process.signal(Signal::SIGHUP);
-    eventually(5, "an alarm", || alice.page("/health").1.contains("audit"));
-    assert_eq!(alice.pay("meanwhile", &to).0, 200);
-    files.line("meanwhile", "acknowledged");
-    fs::rename(lab.scratch("away"), lab.scratch("alice")).unwrap();
-    eventually(5, "the alarm ends", || alice.page("/health").0 == 200);
-    files.copied(&["meanwhile acknowledged"]);
-}
-
-#[test]
-fn a_rotation_that_a_second_start_and_a_crash_interrupt_leaves_one_line_a_message() {
-    let (lab, application) = (Lab::up(SMALL), Application::willing());
-    let ((_bob, to), files) = (bob(&lab, &application, &[]), Files::new(&lab, "alice"));
-    let alice = Gateway::start(&lab, ALICE, &files.args());
+    let expected = ["before", "between", "later"].map(|key| format!("{key} acknowledged"));
+    let expected = expected.each_ref().map(String::as_str);
+    let (alice, follower) = (Gateway::start(&lab, ALICE, &files.args()), files.follow());
     assert_eq!(alice.pay("before", &to).0, 200);
-    files.copied(&["before acknowledged"]);
-    let rotated = files.rotate();
-    for listen in [&alice.listen.to_string(), "127.0.0.1:0"] {
-        let (mut second, said) =
-            (lab.at(ALICE, &["gateway", "--listen", listen]), lab.scratch("said"));
-        let mut second =
-            second.args(files.args()).stderr(fs::File::create(&said).unwrap()).background();
-        eventually(30, "it waits", || fs::read_to_string(&said).unwrap().contains("waiting for"));
-        second.signal(Signal::SIGTERM);
-        assert_eq!(second.finish().1, "");
-    }
+    let first = files.copied(&expected[..1]).remove(0);
+    drop(follower);
     assert_eq!(alice.pay("between", &to).0, 200);
     drop(alice);
-    let mut alice = Gateway::start(&lab, ALICE, &files.args());
-    assert_eq!(alice.pay("between", &to).0, 200);
-    assert_eq!(alice.pay("later", &to).0, 200);
-    alice.process.signal(Signal::SIGTERM);
-    assert!(alice.process.finish().0.success());
-    let both = [rotated, files.copy.into()].map(|file| fs::read_to_string(file).unwrap()).concat();
-    let expected = ["before", "between", "later"].map(|key| format!("{key} acknowledged"));
-    assert_eq!(outcomes(&lines(&both)), expected);
+    let _follower = files.follow();
+    files.copied(&expected[..2]);
+    let alice = Gateway::start(&lab, ALICE, &files.args());
+    assert_eq!(["between", "later"].map(|key| alice.pay(key, &to).0), [200; 2]);
+    let copied = files.copied(&expected);
+
+    let after = |key: &str| {
+        tessa(&[
+            "gateway",
+            "audit",
+            "--state",
+            &files.state,
+            "--after",
+            first[key].as_str().unwrap(),
+        ])
+    };
+    assert_eq!(lines(&after("position").succeeds()), copied[1..]);
+    assert!(after("id").fails(2).contains("not the `position` of a line"));
+    assert_eq!(lines(&tessa(&["gateway", "audit", "--file", &files.copy]).succeeds()), copied);
+    let mut former = lab.at(ALICE, &["gateway", "--listen", "127.0.0.1:0", "--audit", &files.copy]);
+    assert!(former.fails(2).contains("--follow"));
 }
 
 #[test]
@@ -229,25 +223,14 @@ fn a_line_names_the_networks_of_attempts_that_were_declined() {
 }
 
 #[test]
-fn a_start_that_fails_leaves_no_files_for_an_earlier_release_to_refuse() {
-    let (lab, taken) = (Lab::up(SMALL), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let (files, taken) = (Files::new(&lab, "alice"), taken.local_addr().unwrap().to_string());
-    for mistake in [["--policy", "missing"], ["--metrics", &taken]] {
-        let args = ["gateway", "--listen", "127.0.0.1:0"];
-        lab.at(ALICE, &args).args(files.args()).args(mistake).fails(2);
-        assert!(!fs::exists(format!("{}.wal", files.copy)).unwrap(), "{mistake:?}");
-    }
-}
-
-#[test]
 fn a_copied_log_is_refused_until_it_takes_a_new_id() {
     let (lab, application) = (Lab::up(SMALL), Application::willing());
     let ((_bob, to), files) = (bob(&lab, &application, &[]), Files::new(&lab, "alice"));
-    let alice = Gateway::start(&lab, ALICE, &files.args()[..2]);
+    let alice = Gateway::start(&lab, ALICE, &files.args());
     let (log, backup) = (alice.log_header(), lab.scratch("backup").display().to_string());
     assert_eq!(alice.pay("before", &to).0, 200);
     files.line("before", "acknowledged");
-    std::process::Command::new("cp").args(["-a", &files.state, &backup]).succeeds();
+    Command::new("cp").args(["-a", &files.state, &backup]).succeeds();
     assert_eq!(alice.pay("since", &to).0, 200);
     drop(alice);
     let said = lab.at(ALICE, &["gateway", "--listen", "127.0.0.1:0", "--state", &backup]).fails(2);

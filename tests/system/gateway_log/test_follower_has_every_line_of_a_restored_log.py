@@ -1,22 +1,22 @@
-"""The audit file gets each line of a restored log, also for a key whose verdict the original has written there.
+"""A follower gets each line of a restored log, also for a key whose verdict the original has had.
 
-The key is open in the backup. Control: the restored log begins a new file.
+The key is open in the backup.
 """
 
 import time
 
 from harness.applications import Application
 from harness.commands import shell, tessa
-from harness.gateways import Gateway, audit_lines, logged, start_network
-from harness.setting import CONTROL, WORK
-from harness.timing import wait
+from harness.gateways import Follower, Gateway, logged, start_network
+from harness.setting import WORK
+from harness.timing import wait, wait_for
 from harness.verdict import judge, need
 
 
 def test_payment_that_a_restored_log_made_again_has_a_line() -> None:
     start_network()
     books = Application()
-    alice = Gateway("alice", audit=WORK / "audit", state=WORK / "log")
+    alice = Gateway("alice", state=WORK / "log")
     bob = Gateway("bob", books, state=WORK / "payee", start=False)
     target = alice.target(bob, deadline=time.time() + 86400, wait="0")
     need(alice.ask("POST", target, {"Idempotency-Key": "stored"}).body.get("stored"), "it was not stored")
@@ -27,7 +27,7 @@ def test_payment_that_a_restored_log_made_again_has_a_line() -> None:
     need(alice.outcome("stored", wait=30) == "acknowledged", "it was not paid")
     alice.stop()
     bob.stop()
-    shell("mv log damaged && cp -a backup log" + " && gzip audit" * CONTROL)
+    shell("mv log damaged && cp -a backup log")
     alice.command.append("--new-id")
     alice.start()
     shell("rm -r payee")
@@ -37,14 +37,15 @@ def test_payment_that_a_restored_log_made_again_has_a_line() -> None:
     need(alice.outcome("stored", wait=30) == "acknowledged", "it was not sent again")
     alice.stop()
     need(len(books.deliveries) == 2, "the operator's word did not have it paid again")
-    lost = [it for it in logged(WORK / "log") if it not in audit_lines(WORK / "audit")]
-    judge(bool(lost), f"it was paid twice, and the file lacks {lost}")
+    lines, follower = logged(WORK / "log"), Follower(WORK / "log")
+    is_whole = wait_for(lambda: all(it in follower.lines() for it in lines), 10)
+    judge(not is_whole, f"it was paid twice, the log has {lines}, and the follower {follower.lines()}")
 
 
 def test_verdict_follows_the_unknown_line_of_a_restored_log() -> None:
     start_network()
-    audit, books = WORK / "audit", Application()
-    alice, bob = Gateway("alice", audit=audit, state=WORK / "log"), Gateway("bob", books)
+    books = Application()
+    alice, bob = Gateway("alice", state=WORK / "log"), Gateway("bob", books)
     alice.warm(bob)
     books.answer = lambda _: alice.signal("KILL") or 204
     alice.post(bob, "open", timeout=5)
@@ -54,15 +55,16 @@ def test_verdict_follows_the_unknown_line_of_a_restored_log() -> None:
     need(alice.outcome("open", wait=30) == "acknowledged", "it was not paid")
     alice.stop()
     bob.stop()
-    shell("mv log damaged && cp -a backup log" + " && gzip audit" * CONTROL)
+    shell("mv log damaged && cp -a backup log")
     alice.command.append("--new-id")
     alice.start()
+    follower = Follower(WORK / "log")
 
     def outcomes():
-        return [it["outcome"] for it in audit_lines(audit) if it["key"] == "open"]
+        return [it["outcome"] for it in follower.lines() if it["key"] == "open"]
 
     wait("the overdue try's line", lambda: outcomes()[-1:] == ["unknown"], 60)
     bob.start()
     need(alice.outcome("open", wait=30) == "acknowledged", "its verdict did not come")
     alice.stop()
-    judge(outcomes()[-1] != "acknowledged", f"the file says {outcomes()}")
+    judge(not wait_for(lambda: outcomes()[-1] == "acknowledged", 10), f"the follower says {outcomes()}")

@@ -1,7 +1,7 @@
-"""A kill leaves the paths of the last payments in the record.
+"""A kill leaves the networks of the last payments in the record.
 
 A sending gateway is killed at the moment that a payment reaches the application, five times. Each of those payments
-must have a line with its path. Control: the kill comes half a second later.
+must have a line with its networks. Control: the kill comes half a second later.
 """
 
 import time
@@ -14,7 +14,7 @@ from harness.verdict import judge, need
 ROUNDS = 5
 
 
-def test_kill_keeps_the_paths_of_the_last_payments() -> None:
+def test_kill_keeps_the_networks_of_the_last_payments() -> None:
     start_network()
 
     def book(delivery):
@@ -33,5 +33,5 @@ def test_kill_keeps_the_paths_of_the_last_payments() -> None:
         need(alice.outcome(f"last-{turn}", 10) == "acknowledged", "a payment did not settle")
     alice.stop()
     lines = [it for it in logged(WORK / "state") if it["key"].startswith("last")]
-    traced = sum(any(MEMBERS["bob"] in path for path in it.get("paths", [])) for it in lines)
-    judge(traced != ROUNDS, f"{traced} of {ROUNDS} payments that were under way have their path")
+    traced = sum(MEMBERS["bob"] in (it["networks"] or []) for it in lines)
+    judge(traced != ROUNDS, f"{traced} of {ROUNDS} payments that were under way have their networks")
