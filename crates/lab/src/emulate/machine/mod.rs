@@ -95,8 +95,13 @@ impl Port {
             return true;
         }
         let now = Instant::now();
-        // A train passes whole or not at all, so its datagrams come out of `take` one by one.
-        for datagram in train.datagrams() {
+        let mut rest = train.datagrams();
+        let is_stopped = |it: &[u8]| !self.offer(route, Direction::In, [&[], it], now, true);
+        let Some(through) = rest.position(is_stopped) else { return true };
+        // A train passes whole or not at all, so these come out of `take`, one by one.
+        let through = train.datagrams().take(through).map(|it| (route, it.into()));
+        self.passed[Direction::In as usize].extend(through);
+        for datagram in rest {
             self.offer(route, Direction::In, [&[], datagram], now, false);
         }
         false

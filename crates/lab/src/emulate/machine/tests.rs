@@ -96,14 +96,28 @@ fn what_is_queued_leaves_as_soon_as_the_line_is_fast_again() {
 fn a_router_charges_only_what_it_gets_from_hosts_on_other_machines() {
     let (table, [mut port, _]) = lab(0.0);
     let train = Train { bytes: &mut [0; 2 * LEN], step: LEN };
-    assert_eq!([1, 10, 11].map(|from| port.admit(route(from), &train)), [true, true, false]);
-    assert_eq!(port.take(Direction::In, Instant::now()).len(), 2);
+    assert!([1, 10, 11].iter().all(|from| port.admit(route(*from), &train)));
+    assert_eq!(port.next_due(), None);
     let datagrams: Vec<_> = table.carried().iter().map(|it| it.map(|it| it.datagrams)).collect();
     assert_eq!(datagrams, [[0, 2], [2, 0], [0, 0]]);
     assert_eq!(
         [0, 10, 1, 99].map(|to| port.is_apart(route(to).remote)),
         [false, false, true, true]
     );
+}
+
+#[test]
+fn a_hosts_train_that_meets_a_queue_half_way_arrives_whole_and_in_order() {
+    let (table, [mut port, _]) = lab(25.0);
+    table.set_line(1, Direction::Out, line(None, Some(100.0)));
+    let mut bytes = [0, 1, 2, 3, 4];
+    assert!(!port.admit(route(11), &Train { bytes: &mut bytes, step: 1 }));
+    let mut take = |after| {
+        let taken = port.take(Direction::In, port.anchor.0 + after);
+        Vec::from_iter(taken.iter().map(|(_, datagram)| datagram[0]))
+    };
+    assert_eq!(take(Duration::ZERO), [0, 1]);
+    assert_eq!(take(60_000 * MS), [2, 3, 4]);
 }
 
 #[test]
