@@ -71,6 +71,8 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [The independent audit](audit.md)
 - [Lookup answers of a fixed size, and work by need](bounded-answers.md)
 - [New keys, counted by cause](new-keys-by-cause.md)
+- [The storms, counted by cause](storms-by-cause.md)
+- [What to remove from the storms, in order](storms-cures.md)
 - [A planned rollover signs nothing at once](planned-rollover.md)
 - [An emergency rollover within 10 s](emergency-rollover.md)
 - [Every chain everywhere, or only those that a member needs](chains-on-need.md)
