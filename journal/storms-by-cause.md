@@ -19,6 +19,7 @@ There were 14 runs, on two quiet 32-core machines without AVX-512. **A figure is
 so 1 core-second is 47 samples or more. Small counts were not printed: "none" means under about 1% of the largest of its kind for repeats, and 5% for the rest.
 A *quiet* run plays the same faults at 2,000 messages a second, which shows the control plane without the senders' answer to it.
 
+Files and functions are named as in 7ac72b3e; the sender has been split since.
 Tables are **measured**, in core-seconds unless they say otherwise. *Cores'* and *members'* are replicas. What is **inferred** says so, and so is every "least".
 A signature check took 94 µs: 533 core-seconds for the 5.7 million of a start.
 
@@ -27,7 +28,7 @@ A signature check took 94 µs: 533 core-seconds for the 5.7 million of a start.
 1. **Next to nothing is verified or combined twice in one process.** The waste is in wake-ups, messages, refused lookups and the senders' plans.
 2. **The control plane only lights the fire.** `transit-rollover` refused 762,000 and 666,000 of 4 million, and 18 of 80,000 when quiet. `carrier-outage` refused 397,000, and none when quiet.
 3. **But new keys alone fill the machine:** 430 core-seconds, where first paths need about 30.
-4. **A calm network pays for waking up.** Signatures are 1% of it on `tessaline`.
+4. **A calm network pays for waking up.** Signatures are under 1% of it on `tessaline`.
 
 ## At rest
 
@@ -116,7 +117,7 @@ The stampede's 69,000 lookups had hosts check 113,000 signatures and their repli
 In the next 8 s, with 98 lookups for a route without a path, hosts sent 622,000 such probes and made 400,000 plans.
 
 **`Peer::judge` (`sender/choice.rs`) is the largest function of the storm:** 48 core-seconds in the 20 s after new keys, and `Peer::plan` 11 more. All P-256 in hosts took 30. It judges every part of every candidate anew, in about 25 µs,
-for each peer that has news or whose `plan_at` has passed (`steering.rs`: `path`, `take_news`). The peers of one route share those candidates. Meanwhile hosts verified a ninth of what they did when quiet.
+for each peer that has news or whose `plan_at` has passed (`steering.rs`: `path`, `take_news`). The peers of one route share those candidates. In the first 10 s, hosts verified a ninth of what they did when quiet.
 
 **New keys,** quiet, cost 430 core-seconds above calm in 22 s, and not every flow had a new path by the last message.
 
@@ -182,7 +183,7 @@ It refused 1,900 and broke `busy_when_overloaded` 327 times. In the 10 s after t
 | Checks of TRCs, certificates, rosters and decisions | **184,000** | None |
 | Checks for lookups; for ways, with their siblings' | 5,100; none | 150,000; 123,000 |
 
-The cores' replicas took 24 and 33. The scenario's lookups took up to 11 s (99%), of which 5 had no replica. Each replica checks 158 signatures that it had checked before it died: `Checks::restore` (`store/src/record.rs`)
+The cores' replicas took 24 and 33. The scenario's lookups took up to 11 s (99%), counting the 5 s with no replica. Each replica checks 158 signatures that it had checked before it died: `Checks::restore` (`store/src/record.rs`)
 spares only chains, and `Credentials::load` verifies the folder's TRCs. The least is no check at all, and one handshake for each connection.
 
 ## `flood`
@@ -203,7 +204,7 @@ Every promise held, 50,000 segments a second arrived, and all 6,100 lookups were
 | All, with the lab | 1,440 | 1,890 |
 | P-256; hosts' X25519; their directories | 533; 61; 71 | 795; 59; 81 |
 | Checks: lookups, at hosts; at replicas | 2.0; 1.9 million | 2.7; 2.6 million |
-| Checks: in batches, which we take for siblings' | 680,000 | 1.6 million |
+| Checks: of what siblings send | 680,000 | 1.6 million |
 | Checks: certificates at replicas; beacons | 540,000; 110,000 | 580,000; 350,000 |
 
 That `tessaline` run was its machine's first, with 100 core-seconds of page faults; later ones were ready after 50 to 62 s. Thirty seconds are 960 core-seconds, so **`transit` cannot make it without fewer checks.**
@@ -222,4 +223,4 @@ On `trunks.topo`, 66,000 of 148,000 lookups were told "busy", and senders made 4
 - **"Hosts verify and combine the same again and again."** They do so once. They *judge* again and again.
 - **"Flows that look for paths load the stampede's replicas."** The scenario's own 1,000 lookups a second do.
 - **"Ten ways make a link state dear."** Its copies cost no check.
-- **"The rollover is short of signatures' time."** P-256 is under a third of the quiet storm, and an eighth of the loaded one.
+- **"The rollover is short of signatures' time."** P-256 is under a third of the quiet storm, and a seventh of the loaded one.

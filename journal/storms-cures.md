@@ -1,11 +1,11 @@
 # What to remove from the storms, in order
 
 [The counts](storms-by-cause.md) say what the work is. **None of these cures is built, and every gain is an estimate** from those counts, for 32 cores without AVX-512.
-The order is by broken promises first, and then by cores. A test counts work, and should fail today; the workload beside it shows the gain.
+The order is by broken promises first, and then by cores. A test counts work, and should fail today; the workload beside it shows the gain. Files are named as in 7ac72b3e.
 
 | | The rule | Where | Gain | Test |
 | --- | --- | --- | --- | --- |
-| 1 | **A delay that all of a host's peers share starts no search and no trial.** It is evidence about the machine, and none about a path | `sender/search.rs`, `note_resends` and `climb`; `sender/trial.rs`, `pick_trials` | 60,000 to 70,000 probes a second in `transit-rollover` and `carrier-outage`, and the plans that their answers cause. Quiet runs refuse next to nothing, so this is most of the refusals | In the endpoint's simulator, delay every path by 500 ms for 2 s: probes stay under twice the calm count, and a real cut meanwhile is still left in 1 s. Then the rollover that keeps its keys refuses none |
+| 1 | **A delay that all of a host's peers share starts no search and no trial.** It is evidence about the machine, and none about a path | `sender/search.rs`, `note_resends` and `climb`; `sender/trial.rs`, `pick_trials` | 55,000 to 80,000 probes a second in `transit-rollover` and `carrier-outage`, and the plans that their answers cause. Quiet runs refuse next to nothing, so this is most of the refusals | In the endpoint's simulator, delay every path by 500 ms for 2 s: probes stay under twice the calm count, and a real cut meanwhile is still left in 1 s. Then the rollover that keeps its keys refuses none |
 | 2 | **A route's candidates are judged once for each change of evidence,** and not once for each peer and answer. A peer plans again only if the news concerns a path that it uses or wants | `sender/choice.rs`, `judge`; `sender/steering.rs`, `path` and `take_news` | Up to 3 cores in `transit-rollover`, 1.7 in `carrier-outage`, if 1 leaves them. A peer's own suspects must stay apart | 100 peers on one route, one link's news: its parts are judged once. The simulator's choices are the same, seed for seed |
 | 3 | **After new keys a route gets one path, and nothing more until the old ones have ended.** No spare, no top-up and no far ways before that | `directory/answer.rs`, `next_step` and `FEW_PATHS`; `Breadth::Few` in `path/src/set` | 485,000 checks in the first 10 s become about 200,000: 27 core-seconds, and as much again in combining and judging. The rest comes later, and is no less | `transit-rollover --rate 2000`: all flows have a new path in 9 s, and under 250,000 segments' checks by then |
 | 4 | **A question that was admitted is not asked again.** "Busy" within the deadline stays, but the server keeps the question, and sends the answer when it has it | `lookup/deadlines.rs`; `directory/route.rs`, `on_failure` | 57% of routes' lookups after new keys, and 45% at a start. It could replace `first_try`, `turned_away` and `failed_since` | In the simulator, a source that takes 3 s: one question for each set crosses each connection |
@@ -26,6 +26,6 @@ The order is by broken promises first, and then by cores. A test counts work, an
 ## Smaller things
 
 - Trace the route that keeps `trunks.topo` from settling. It is 30 s of every run, and may be a bug.
-- Of a link state's ways, try first without the second core's turn and without the hand-up to the cores: 2 to 10% of what they carry is news.
+- Of a link state's ways, try first without the second core's turn and without the hand-up to the cores: under 10% of what they carry is news.
   A host needs it from one replica only.
 - Keys that are certified ahead would move cure 3's work before the rollover, but not the new root, which tips the senders by itself. So weigh them after 1 and 5.
