@@ -51,4 +51,4 @@ The times on 32 cores are worked out from the tables.
 Thirteen system tests of 45 s or more lacked the mark `long`, and now start early. CI prints the slowest tests of both kinds, and each system test's seconds of CPU.
 The last release, which the [upgrade tests](upgrades.md) need, adds one build, once for each machine.
 
-No test was dropped, and no limit changed. The Rust tests are divided by target and by the filter `sim::`, once with it and once skipping it, so a new test always falls into exactly one step.
+No test was dropped, and no limit changed. The Rust tests are divided by target and by the filter `sim::`, once with it and once skipping it, so a new test always falls into exactly one step. The steps list 1,913 tests, as does `cargo test`.

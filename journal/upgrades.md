@@ -19,7 +19,8 @@ The code served peers of 0.1, 0.3 and the build 4f7809c1, in some twenty places.
 `test_rolling_upgrade_loses_nothing` upgrades 15 routers and replicas, two hosts and four gateways in turn, under 160 payments a second and three open tunnels. A run books about 8,300 payments.
 `test_all_that_the_last_release_stored_opens_whole` kills everything and starts this release on what is left. Of the 14 old tests, 13 now run against 0.4. That of 0.1 went, with OP-18.
 
-- One of them failed 2 runs of 12 on its even split, once with all 40 payments at one instance. Its set-up waited for the payer to know a name, but not for the instances, and one that has yet to hear it is passed over for a second. It now waits for all.
+- The rolling upgrade held in 9 runs of 9. A build that demands one field which 0.4 does not send failed it, with 711 payments `not_sent`.
+- One of the old tests failed 2 runs of 12 on its even split, once with all 40 payments at one instance. Its set-up waited for the payer to know a name, but not for the instances, and one that has yet to hear it is passed over for a second. It now waits for all.
 - XT-3's expected failure holds with 0.4, whose grants leave the note that 4f7809c1's did not.
 
 ## What went
