@@ -19,6 +19,8 @@ The id in a position is the log's at the time of reading, not the record's. So a
 
 The follower reads only as far as the tag calls durable. It keeps no file open, and finds its last record again at each look, so it notices a folder that is replaced under it.
 
+`GET /v1/outcomes` followed the log by number, with the same fault. It now gives and takes a position too. A number stays allowed, since 0.4 documents it.
+
 ## What it costs
 
 The gateway no longer keeps a segment under its name until it is copied. A follower that is behind by over `--keep` can find its files moved away, and stops with their numbers. One that is started anew needs the file of its last line too, since that is its evidence.

@@ -115,7 +115,7 @@ paths:
       summary: Lists final outcomes in the log's order.
       parameters:
         - $ref: "#/components/parameters/Log"
-        - {name: after, in: query, description: "0 at first, and then the last reply's `next`.", schema: {type: integer, format: int64, minimum: 0}}
+        - {name: after, in: query, description: "0 at first, and then the last reply's `position`. A number such as `next` works too.", schema: {type: string}}
         - $ref: "#/components/parameters/Wait"
       responses:
         "200":
@@ -124,11 +124,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [log, outcomes, next]
+                required: [log, outcomes, next, position]
                 properties:
                   log: {type: string}
                   outcomes: {type: array, items: {$ref: "#/components/schemas/Outcome"}, maxItems: 1000}
                   next: {type: integer, format: int64}
+                  position: {type: [string, "null"]}
         "4XX": {$ref: "#/components/responses/Refusal"}
         "500": {$ref: "#/components/responses/Refusal", description: The log cannot be read.}
 

@@ -45,7 +45,7 @@ def test_restore_gives_no_verdict_a_second_line() -> None:
 
 
 def test_disk_that_went_back_is_refused_though_its_log_has_grown() -> None:
-    """The gateway notices nothing, and keeps the log's id. Control: the disk is only mounted again."""
+    """So is `/v1/outcomes`. The gateway keeps the log's id. Control: the disk is only mounted again."""
     start_network()
     volume, snapshot = Volume(128), WORK / "snapshot"
     state = volume.path / "log"
@@ -65,13 +65,17 @@ def test_disk_that_went_back_is_refused_though_its_log_has_grown() -> None:
     follower = Follower(state)
     wait("both lines", lambda: len(follower.keys()) == 2, 10)
     follower.stop()
+    listed = alice.ask("GET", "/v1/outcomes?after=0").body["position"]
     remount(*[snapshot, volume.image] * (not CONTROL))
     later = [f"later-{n}" for n in range(10)]
     for key in later:
         alice.pay(bob, key, timeout=20)
     follower.start()
     said, keys = follower.refusal(), follower.keys()[2:]
-    judge(keys != later if CONTROL else keys or "went back" not in said, f"it said {said!r}, and printed {keys}")
+    page = alice.ask("GET", f"/v1/outcomes?after={listed}")
+    is_continued = keys == later == [it["key"] for it in page.body.get("outcomes", [])]
+    is_refused = not keys and "went back" in said and page.status == 400
+    judge(not (is_continued if CONTROL else is_refused), f"it said {said!r}, and printed {keys}; the list: {page}")
 
 
 def test_segments_that_were_moved_away_are_named_and_can_be_put_back() -> None:

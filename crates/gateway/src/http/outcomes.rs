@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use super::reply::{Refusal, Reply, Told, json};
 use super::server::Call;
 use crate::audit::record_of;
-use crate::log::{History, Item, Log, LogError, LogId, Seq, Stage};
+use crate::log::{History, Item, Log, LogError, LogId, Position, Seq, Stage};
 use crate::settle::Record;
 
 /// The most outcomes in a reply, which then has about half a megabyte.
@@ -27,16 +27,25 @@ struct Page<'a> {
     log: LogId,
     outcomes: Vec<Told<'a>>,
     next: Seq,
+    /// That of record `next`, unless the folder has none.
+    position: Option<String>,
 }
 
 pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
     let (query, log) = (call.query(&["after", "wait"])?, &call.gateway.options.log);
-    let mut next = query.after_record().map_err(Refusal::bad)?;
+    let (mut next, given) = query.after_record().map_err(Refusal::bad)?;
     let until = call.began + query.wait.unwrap_or_default();
     // An empty list means that there was nothing up to here.
     let end = log.durable();
     if next > end {
         return Err(Refusal::bad(format!("after is {next}, and this log ends at {end}")));
+    }
+    if let Some(given) = given
+        && position(log, given.seq).await?.map_or(given.log != log.id(), |it| it != given)
+    {
+        return Err(Refusal::bad(
+            "after is no position of this log, which is another, or was restored, or its disk went back; start with 0",
+        ));
     }
     loop {
         let found;
@@ -44,8 +53,13 @@ pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
         (found, next) = spawn_blocking(move || read(&its, next)).await.map_err(unreadable)??;
         let is_over = next >= end && until.has_passed();
         if !found.is_empty() || is_over || call.seat.must_leave() {
+            let position = match given.filter(|it| it.seq == next) {
+                None => position(log, next).await?,
+                given => given,
+            };
+            let position = position.map(|it| it.to_string());
             let outcomes = found.iter().map(|(n, record)| Told::of(record, log.id()).numbered(*n));
-            let page = Page { log: log.id(), outcomes: outcomes.collect(), next };
+            let page = Page { log: log.id(), outcomes: outcomes.collect(), next, position };
             return Ok(json(StatusCode::OK, &page));
         }
         let more = async {
@@ -57,6 +71,17 @@ pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
             _ = call.seat.left() => {}
         }
     }
+}
+
+/// That of record `seq`, unless it has been moved away.
+async fn position(log: &Log, seq: Seq) -> Result<Option<Position>, Refusal> {
+    let log = log.clone();
+    let find = move || match History::after(&log, seq.saturating_sub(1))?.read() {
+        Ok(Some((_, it))) if it.seq == seq => Ok(Some(Position::of(log.id(), &it))),
+        Ok(_) | Err(LogError::Missing { .. }) => Ok(None),
+        Err(error) => Err(error),
+    };
+    spawn_blocking(find).await.map_err(unreadable)?.map_err(unreadable)
 }
 
 /// Some outcomes of sent tries after record `after`, and the last record that was looked at.

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use tessa_clock::Wall;
 use tessa_endpoint::{Address, DEFAULT_TIMEOUT, Deadline, IsdAs, Name};
 
-use crate::log::Seq;
+use crate::log::{Position, Seq};
 use crate::settle::wire::is_header_value;
 use crate::settle::{Key, MAX_OFFERING, State, deadline_at, system_time};
 
@@ -94,8 +94,14 @@ impl Query {
         }
     }
 
-    pub fn after_record(&self) -> Result<Seq, String> {
-        self.after.as_deref().map_or(Ok(0), str::parse).map_err(|error| format!("after: {error}"))
+    /// A record's number, and its position if the request gives that.
+    pub fn after_record(&self) -> Result<(Seq, Option<Position>), String> {
+        let after = self.after.as_deref().unwrap_or("0");
+        match (after.parse::<Position>(), after.parse()) {
+            (Ok(position), _) => Ok((position.seq, Some(position))),
+            (_, Ok(seq)) => Ok((seq, None)),
+            _ => Err(format!("after is {after:?}; give 0, or the last reply's position")),
+        }
     }
 
     /// What the message with the key `own` follows, if the request says. An empty `after` names none.

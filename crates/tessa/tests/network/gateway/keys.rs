@@ -234,6 +234,11 @@ fn outcomes_outlive_a_crash_of_both_gateways_and_can_be_followed() {
     let (_bob, alice) = (start_bob(), start_alice());
     assert_eq!(alice.log_header(), log);
     let news = alice.json(&format!("GET /v1/outcomes?after={}&wait=30", before["next"]), &[]).1;
+    let position = before["position"].as_str().unwrap();
+    assert_eq!(
+        alice.json(&format!("GET /v1/outcomes?after={position}"), &[]).1["outcomes"],
+        news["outcomes"]
+    );
     let all = alice.json("GET /v1/outcomes?after=0", &[]).1;
     let by_key = |page: &Value| -> Value {
         let entry = |it: &Value| (it["key"].as_str().unwrap().to_owned(), it["outcome"].clone());
