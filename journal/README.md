@@ -8,6 +8,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 ## Entries that describe the product
 
 - [Every request names its log](naming-the-log.md)
+- [A disk that went back](a-disk-that-went-back.md)
 - [One default place for a log, and no guessing](one-place-for-a-log.md)
 - [CI in half the time](quick-ci.md)
 - [What a release keeps of earlier ones, and how CI shows it](upgrades.md)

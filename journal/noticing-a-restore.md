@@ -20,4 +20,4 @@ A backup that lacks the tag is noticed too.
 **Cost.** Each commit has two syncs in place of one. The median of 200 payments, one at a time, with both logs on one disk of a machine that was busy with builds,
 in alternate runs: 5.7, 9.9 and 9.5 ms before; 13.3, 15.0 and 13.1 ms after. Throughput was not measured. Groups grow as commits slow down.
 
-**Left.** A snapshot of the whole file system that is rolled back. And, by reading, a restore that deletes and writes in place, on a file system that has no birth times and reuses the inode.
+**Left.** A snapshot of the whole file system that is rolled back, which [a payer now outlasts](a-disk-that-went-back.md). And, by reading, a restore that deletes and writes in place, on a file system that has no birth times and reuses the inode.

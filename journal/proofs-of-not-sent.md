@@ -17,6 +17,7 @@ an instance, an operator amid the faults, and a payer that forgets under a wrong
 
 - **A try ends by a `Proof`** (`sender/turn.rs`): untaken, the arbiter's record, or the operator's word. The one function that ends a try
   asserts that the first has no doubt, and that a try from a backup is voided by the last alone.
+- **The first two count only within the run that first heard of the key.** Otherwise [its instances are asked](a-disk-that-went-back.md), as they now are for every withdrawal.
 - **A deadline gets an outcome only from a log that is complete for it** (`Book::check_complete`), **and is recorded first** (`cover`, in
   `sender/requests.rs`). Forgetting goes by that mark.
 - **A stored message ends only by its deadline, its client, its receiver, a failed lead or a damaged body.**

@@ -73,7 +73,7 @@ paths:
         - $ref: "#/components/parameters/RequiredLog"
         - name: to
           in: query
-          description: Further instances of the receiver. With the id of a log that is declared lost, their ledger is asked.
+          description: The payment's receiver, which is asked after a restart. With the id of a log that is declared lost, their ledger is asked.
           schema: {type: array, items: {type: string}, maxItems: 8}
         - {name: deadline, in: query, description: "The payment's own, if the key may be forgotten.", schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/Wait"
@@ -167,7 +167,7 @@ paths:
   /v1/log:
     get:
       operationId: log
-      summary: Gives the log's id. Store it with each payment.
+      summary: Gives the log's id, which changes at each start. Store it with each new payment.
       responses:
         "200":
           description: The id.

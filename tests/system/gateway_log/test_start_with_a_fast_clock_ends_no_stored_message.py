@@ -39,8 +39,9 @@ def test_start_with_a_fast_clock_ends_no_stored_message() -> None:
 
 @pytest.mark.long
 def test_message_that_expired_during_a_stop_ends_at_the_start() -> None:
-    alice, _, deadline = store_and_stop(65)
+    alice, bob, deadline = store_and_stop(65)
     sleep_until_wall(deadline)
+    bob.start()
     alice.start()
     told = alice.outcome("k", 20)
     judge(told != "not_sent", f"the expired message is {told}")

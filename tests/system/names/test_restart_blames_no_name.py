@@ -16,13 +16,14 @@ from names.named import NAME, publish
 def test_restart_blames_no_name() -> None:
     start_network()
     alice = Gateway("alice")
-    publish([Gateway("bob", Application(), start=False)], alice)
+    publish([bob := Gateway("bob", Application(), start=False)], alice)
     Later(alice.post, NAME, "key", timeout=10)
     wait("the try", lambda: alice.outcome("key") == "unknown")
     time.sleep(1)
     if not CONTROL:
         alice.kill()
         alice.start()
+        bob.start()
     reply = alice.ask("GET", "/v1/messages/key?wait=20")
     need(reply.outcome == "not_sent", str(reply))
     judge("no member" in reply.body["reason"], str(reply))

@@ -28,9 +28,9 @@ def check(change):
     publish([first], alice)
     for key in KEYS:
         store(alice, NAME, key, time.time() + 3600)
-    alice.stop()
+    alice.signal("STOP")
     run("cp", "-a", state, backup)
-    alice.start()
+    alice.signal("CONT")
     publish([first, added], alice)
     need({alice.outcome(key, 60) for key in KEYS} == {"acknowledged"}, "the added instance was not paid")
     alice.stop()

@@ -39,8 +39,10 @@ def test_after_of_a_waiting_try_outlasts_a_crash() -> None:
     if not CONTROL:
         alice.kill()
         alice.start()
-    need(alice.outcome("k", wait=10) == "not_sent", "its tries have not ended")
+    else:
+        alice.outcome("k", wait=10)
     bob.start()
+    need(alice.outcome("k", wait=10) == "not_sent", "its tries have not ended")
     alice.warm(bob)
     reply = submit(alice, bob, "k", time.time() + 6, wait="8")
     judge(application.has("k"), f"the third try gets {reply}")

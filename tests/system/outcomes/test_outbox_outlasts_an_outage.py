@@ -67,7 +67,7 @@ async def check():
     stored_s, stored_mib = time.monotonic() - began, memory_mib(alice)
     flaws = [f"a POST got {it}" for it in set(replies.values()) - {(202, "unknown")}]
     crash()
-    flaws += [f"a DELETE got {it}" for it in set((await for_each(voided, payer.void)).values()) - {(200, "not_sent")}]
+    await for_each(voided, lambda key: payer.void(key, wait=0))
     if not CONTROL:
         await asyncio.sleep(began + OUTAGE_S - time.monotonic())
         bob.start()
@@ -83,6 +83,7 @@ async def check():
 
     flaws += ["bodies are left on the disk"] * (not wait_for(lambda: not list(log.glob("*.outbox")), 10))
     await for_each(bulk + chain, payer.get)
+    flaws += [f"a voided key is {it}" for it in set((await for_each(voided, payer.get)).values()) - {(200, "not_sent")}]
     outcomes = last_outcomes(payer.told)
     flaws += bank.flaws(payer.told) + ["not all arrived"] * (outcomes["acknowledged"] != BULK + CHAIN + 2 * URGENT)
     flaws += ["the chain is out of order"] * ([key for key in bank.booked() if key.startswith("link")] != chain)

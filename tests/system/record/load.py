@@ -103,6 +103,10 @@ async def shell(*command, text=""):
     return process.returncode, out.decode(), err.decode()[-300:]
 
 
+def log_of(run_id):
+    return run_id[:16]
+
+
 class Gateway:
     """With its application. `ledger` is the table that its instances share."""
 
@@ -243,11 +247,11 @@ class Payment:
         self.size = pick.randint(0, pick.choices([1, 3000, 70_000, 2 << 20], [20, 950, 28, 2])[0])
         self.log, self.terms, self.more, self.heard = self.payer.log, {}, {}, set()
         self.renew(pick.choice(["timeout", "deadline", "deadline", "both", "stored"]))
-        leads = [it for it in earlier[-12:] if it.payer is self.payer and it.log == self.log]
+        leads = [it for it in earlier[-12:] if it.payer is self.payer and log_of(it.log) == log_of(self.log)]
         for option, value in ("priority", "bulk"), ("protected", "true"), ("after", leads and pick.choice(leads).key):
             if value and pick.random() < 0.1:
                 self.more[option] = value
-        note("key", key=self.key, route=self.route, digest=digest(self.body()), log=self.log, **self.more)
+        note("key", key=self.key, route=self.route, digest=digest(self.body()), log=log_of(self.log), **self.more)
 
     def body(self):
         return NOISE[self.number : self.number + self.size]
@@ -275,8 +279,8 @@ class Payment:
             gateway, query["to"] = self.other, self.to
         elif op == "inherited":
             log = gateway.log
-        elif op == "delete" and "deadline" in self.terms:
-            query["deadline"] = self.terms["deadline"]
+        elif op == "delete":
+            query |= {"to": self.to} | {name: it for name, it in self.terms.items() if name == "deadline"}
         headers = [f"Tessa-Log: {log}"] + [f"Idempotency-Key: {self.key}"] * (method == "POST")
         began = time.time()
         status, reply = await gateway.ask(method, f"{path}?{urlencode(query, True)}", headers, body)
@@ -449,13 +453,18 @@ async def watch_name(payer):
 
 
 async def follow(payer):
-    log, after = None, 0
+    log, after = "", 0
     while True:
-        if log != payer.log:
+        if log_of(log) != log_of(payer.log):
             log, after = payer.log, 0
         status, page = await payer.ask("GET", f"/v1/outcomes?after={after}&wait=1", [f"Tessa-Log: {log}"])
         for it in page["outcomes"] if status == 200 else []:
-            note("listed", host=payer.name, **{name: it[name] for name in ("n", "key", "log", "outcome", "deadline")})
+            note(
+                "listed",
+                host=payer.name,
+                log=log_of(it["log"]),
+                **{name: it[name] for name in ("n", "key", "outcome", "deadline")},
+            )
         after = page.get("next", after)
         await asyncio.sleep(0.1)
 

@@ -21,7 +21,7 @@ from names.named import NAME, publish
 from names.stored import store, submit
 
 OLD = TESSA if CONTROL else LAST_RELEASE
-FIELDS = "outcome", "status", "deadline", "log", "stored", "answer", "name"
+FIELDS = "outcome", "status", "deadline", "stored", "answer", "name"
 
 
 def answer(delivery):
@@ -56,6 +56,10 @@ def test_all_that_the_last_release_stored_opens_whole() -> None:
         more = [{}, {"protected": "true"}, {"priority": "bulk"}, {"after": f"stored-{n - 1}"}][n % 4]
         store(alice, NAME if n % 3 else away, key, time.time() + 86400 * (1 + n), body=body, **more)
 
+    # Every later request names the log as the last release did.
+    log = alice.log_header()
+    alice.log_header = lambda: log
+
     def outcomes():
         replies = {key: alice.ask("GET", f"/v1/messages/{key}").body for key in [*posts, *bodies, "voided"]}
         return {key: {name: reply.get(name) for name in FIELDS} for key, reply in replies.items()}
@@ -87,6 +91,9 @@ def test_all_that_the_last_release_stored_opens_whole() -> None:
     for key, (to, deadline) in posts.items():
         repeat = submit(alice, to, key, deadline)
         faults += [repeat.outcome != before[key]["outcome"] and f"a repeat of {key} is {repeat}"]
+    faults += [
+        submit(alice, with_ledger, "new", time.time() + 30, wait="30").status != 200 and "the old id pays nothing"
+    ]
     # Only the receiver's log knows these.
     second = Gateway("alice", state=WORK / "second")
     for key in "paid-1", "rejected-1", "ledger-1":

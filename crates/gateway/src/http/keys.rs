@@ -13,7 +13,7 @@ use super::reply::{Refusal, Reply, Told, json};
 use super::seats::Doing;
 use super::server::Call;
 use crate::settle::foreign::Inquiry;
-use crate::settle::{Key, NoOutcome, Record, Ruling};
+use crate::settle::{Deletion, Key, NoOutcome, Record, Ruling};
 
 /// How long a DELETE waits unless it says otherwise: as long as a POST is offered.
 const DELETE_WAIT: Duration = tessa_endpoint::DEFAULT_TIMEOUT;
@@ -49,8 +49,13 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
         Ok(()) => {
             check_quotes(call, &key).await?;
             check_no_quoted_twin(call, &key).await?;
-            call.waiting(wait, |wait| gateway.void(key.clone(), &query.to, query.deadline, wait))
-                .await
+            let (deadline, is_of_earlier_run) = (query.deadline, call.names_earlier_run());
+            let to = match query.name.filter(|_| is_of_earlier_run) {
+                Some(name) => super::names::instances(call, &name, &key).await.unwrap_or_default(),
+                None => query.to,
+            };
+            let deletion = Deletion { to, deadline, is_of_earlier_run };
+            call.waiting(wait, |wait| gateway.void(key.clone(), &deletion, wait)).await
         }
         Err(mut refusal) if !call.names_lost_log() => {
             refusal.reason += "; ask that log's gateway, or if the log is lost, have the operator start this \
@@ -122,5 +127,5 @@ pub(super) fn key_in(escaped: &str) -> Result<Key, Refusal> {
 }
 
 pub(super) fn tell(call: &Call, record: &Record) -> Reply {
-    json(StatusCode::OK, &Told::of(record, call.gateway.options.log.id()))
+    json(StatusCode::OK, &Told::of(record, call.gateway.options.log.run_id()))
 }

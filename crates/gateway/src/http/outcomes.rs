@@ -58,8 +58,9 @@ pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
                 given => given,
             };
             let position = position.map(|it| it.to_string());
-            let outcomes = found.iter().map(|(n, record)| Told::of(record, log.id()).numbered(*n));
-            let page = Page { log: log.id(), outcomes: outcomes.collect(), next, position };
+            let outcomes =
+                found.iter().map(|(n, record)| Told::of(record, log.run_id()).numbered(*n));
+            let page = Page { log: log.run_id(), outcomes: outcomes.collect(), next, position };
             return Ok(json(StatusCode::OK, &page));
         }
         let more = async {

@@ -62,7 +62,19 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
     }
     let Query { to, name, deadline, protected, wait, .. } = query;
     let (protected, kind) = (protected.unwrap_or(false), label.kind().to_owned());
-    let order = Order { key, to, name, deadline, protected, kind, content, body, wishes };
+    let is_of_earlier_run = call.names_earlier_run();
+    let order = Order {
+        key,
+        to,
+        name,
+        deadline,
+        protected,
+        kind,
+        content,
+        body,
+        wishes,
+        is_of_earlier_run,
+    };
     let mut record =
         call.waiting(wait, |wait| call.gateway.offer(order.clone(), ends, wait)).await?;
     // The request that opened the try has just had its turn.
@@ -100,13 +112,18 @@ async fn read_head(call: &Call<'_>) -> Result<(Query, Label, Key, Wishes), Refus
 fn tell(call: &Call, record: &Record, wait: Option<Duration>) -> Result<Reply, Refusal> {
     let status = match record.state.outcome() {
         _ if record.state == State::Conflict => return Err(NoOutcome::Conflict.into()),
+        _ if record.hides_message() => {
+            return Err(without_outcome(Refusal::bad(
+                "it lacks the message to compare this one with",
+            )));
+        }
         Outcome::Acknowledged => StatusCode::OK,
         Outcome::Rejected => StatusCode::FAILED_DEPENDENCY,
         Outcome::NotSent => StatusCode::SERVICE_UNAVAILABLE,
         Outcome::Unknown if wait == Some(Duration::ZERO) => StatusCode::ACCEPTED,
         Outcome::Unknown => StatusCode::GATEWAY_TIMEOUT,
     };
-    Ok(json(status, &Told::of(record, call.gateway.options.log.id())))
+    Ok(json(status, &Told::of(record, call.gateway.options.log.run_id())))
 }
 
 /// Answers a POST whose head has earned a `refusal`. Clients take a 4xx for "not sent", which is false

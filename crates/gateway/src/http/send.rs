@@ -24,7 +24,9 @@ use super::threads::Threads;
 use crate::settle::foreign::{self, Inquiry};
 use crate::settle::sender::{self, Action, Call, Claim, Claims, Heard, Outbox, Roll, Sent};
 use crate::settle::wire::{Enclosed, Question, Word};
-use crate::settle::{Arbiter, Book, Census, Key, NoOutcome, Order, Record, Ruling, State, Told};
+use crate::settle::{
+    Arbiter, Book, Census, Deletion, Key, NoOutcome, Order, Record, Ruling, State, Told,
+};
 
 /// The most keys that a thread wakes for each sync, so that very many which follow one key hold no payment up.
 const MAX_WAKES: usize = 64;
@@ -149,19 +151,10 @@ impl Gateway {
         self.request(key, |sender, who, now| sender.read(who, key, deadline, now.mono, now)).await
     }
 
-    /// A DELETE. `deadline` is the payment's own, if the client says.
-    pub(super) async fn void(
-        self: &Arc<Self>,
-        key: Key,
-        to: &[Address],
-        deadline: Option<Wall>,
-        wait: Duration,
-    ) -> Told {
-        self.request(&key, |sender, who, now| {
-            sender.widen(&key, to, now);
-            sender.void(who, &key, deadline, now.mono + wait, now);
-        })
-        .await
+    /// A DELETE.
+    pub(super) async fn void(self: &Arc<Self>, key: Key, it: &Deletion, wait: Duration) -> Told {
+        self.request(&key, |sender, who, now| sender.void(who, &key, it, now.mono + wait, now))
+            .await
     }
 
     /// The operator's word, for a key that was sent or received.

@@ -70,7 +70,7 @@ pub(super) async fn answer(
             seat.set(Doing::Busy(None), call.began);
             let answered = route(&call, &mut body).await;
             seat.set(Doing::Idle, Deadline::now());
-            (answered, Some(gateway.options.log.id()))
+            (answered, Some(gateway.options.log.run_id()))
         }
         Err(refusal) => (Err(refusal), None),
     };
@@ -134,7 +134,7 @@ async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
         ("/v1/outcomes", _) if is_get => return Box::pin(outcomes::get(call)).await,
         ("/v1/log", _) if is_get => {
             call.query(&[])?;
-            let log = call.gateway.options.log.id();
+            let log = call.gateway.options.log.run_id();
             return Ok(json(StatusCode::OK, &serde_json::json!({ "log": log })));
         }
         _ if let Some(name) = name.filter(|_| is_get) => {
@@ -182,13 +182,19 @@ impl Call<'_> {
     /// Whether the operator has said that the log which it names will never pay again.
     pub fn names_lost_log(&self) -> bool {
         let Options { log, lost_logs, .. } = &self.gateway.options;
-        let is_lost = |id| lost_logs.contains(&id) || log.former_ids().contains(&id);
+        let is_lost = |id| lost_logs.iter().chain(log.former_ids()).any(|it| it.is_same_log(id));
         self.named_logs().all(|id| id.is_some_and(is_lost))
+    }
+
+    /// Whether its payment began before this start, so that the log may have lost it.
+    pub fn names_earlier_run(&self) -> bool {
+        self.named_logs().any(|id| id != Some(self.gateway.options.log.run_id()))
     }
 
     /// Refuses a request that is meant for another log.
     pub fn check_log(&self) -> Result<(), Refusal> {
-        if self.named_logs().all(|id| id == Some(self.gateway.options.log.id())) {
+        let own = self.gateway.options.log.id();
+        if self.named_logs().all(|id| id.is_some_and(|it| it.is_same_log(own))) {
             return Ok(());
         }
         let why =

@@ -33,6 +33,18 @@ impl FromStr for LogId {
     }
 }
 
+impl LogId {
+    /// Whether both name one log. Clients get the first half of its id, and then a number for the run that gives it out.
+    pub fn is_same_log(self, other: LogId) -> bool {
+        self.0[..8] == other.0[..8]
+    }
+
+    pub(super) fn with_run(mut self, run: u64) -> LogId {
+        self.0[8..].copy_from_slice(&run.to_be_bytes());
+        self
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Head {
     pub version: u32,

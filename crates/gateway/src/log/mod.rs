@@ -89,7 +89,7 @@ pub struct Setup {
     pub replaces_lost: bool,
     /// When it is opened.
     pub now: SystemTime,
-    /// The id and the secret, if new ones are needed.
+    /// The id and the secret, if new ones are needed. The first also names the run.
     pub random: [[u8; 16]; 2],
 }
 
@@ -183,6 +183,7 @@ pub enum LogError {
 struct Shared {
     disk: Arc<dyn Disk>,
     id: LogId,
+    run: u64,
     former_ids: Vec<LogId>,
     has_predecessor: bool,
     secret: [u8; 16],
@@ -241,6 +242,7 @@ impl Log {
         let shared = Arc::new(Shared {
             disk: Arc::new(disk),
             id: head.id,
+            run: (u128::from_be_bytes(setup.random[0]) as u64).max(1),
             former_ids: head.replaces.clone(),
             has_predecessor: head.has_predecessor(),
             secret: head.secret,
@@ -261,6 +263,16 @@ impl Log {
 
     pub fn id(&self) -> LogId {
         self.0.id
+    }
+
+    /// A random number for this start, which a disk that goes back cannot repeat. It is never zero.
+    pub fn run(&self) -> u64 {
+        self.0.run
+    }
+
+    /// The id that clients get. It also names this run.
+    pub fn run_id(&self) -> LogId {
+        self.0.id.with_run(self.0.run)
     }
 
     /// Those that `--new-id` has replaced.

@@ -135,7 +135,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
     if setup.new_id {
         if hole.is_some() || table.last < head.reached(disk)? {
             let (folder, from) = (disk.path().to_owned(), table.last + 1);
-            if setup.old_id != Some(head.id) {
+            if !setup.old_id.is_some_and(|old| old.is_same_log(head.id)) {
                 return Err(LogError::CutShort { folder, from, id: head.id });
             }
             tracing::warn!(from, "going on without the records that this copy lacks");
@@ -178,7 +178,7 @@ fn admit(disk: &dyn Disk, head: &Head, setup: &Setup) -> Result<(), LogError> {
     let is_original = head.is_original(disk)? && head.tagged(disk)?.is_some();
     let other_member = head.member.filter(|&it| setup.member.is_some_and(|own| own != it));
     let is_left_over = match setup.old_id {
-        Some(old) => old != id && is_original,
+        Some(old) => !old.is_same_log(id) && is_original,
         None => head.is_renamed && is_original && other_member.is_none(),
     };
     match other_member {

@@ -116,6 +116,14 @@ impl SimDisk {
         SimDisk(Arc::new(Mutex::new(copy)))
     }
 
+    /// The same disk as it is now, for a later time. Nothing tells it from one whose power was cut.
+    pub fn snapshot(&self) -> SimDisk {
+        let image = State { size: None, failing_syncs: 0, ..self.state().clone() };
+        let image = SimDisk(Arc::new(Mutex::new(image)));
+        image.power_cut();
+        image
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("nothing panics while it holds the disk")
     }

@@ -86,6 +86,15 @@ impl Book {
         seq <= self.0.inherited()
     }
 
+    pub(super) fn run(&self) -> u64 {
+        self.0.run()
+    }
+
+    /// Whether a disk that went back may have lost later records of this sent key.
+    pub(super) fn has_gap(&self, record: &Record) -> bool {
+        record.marks.run != self.run()
+    }
+
     pub(super) fn durable(&self) -> Seq {
         self.0.durable()
     }

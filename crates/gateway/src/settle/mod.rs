@@ -24,7 +24,7 @@ use std::time::Duration;
 pub(crate) use self::agenda::Machine;
 pub(crate) use self::book::Book;
 pub(crate) use self::census::Census;
-pub(crate) use self::order::{NoOutcome, Order, Ruling, Wishes};
+pub(crate) use self::order::{Deletion, NoOutcome, Order, Ruling, Wishes};
 pub(crate) use self::plan::MAX_OFFERING;
 pub(crate) use self::record::{
     Arbiter, Content, EVERY_TRY, Fingerprint, Id, Key, Marks, Record, State, deadline_at,

@@ -27,6 +27,17 @@ pub(crate) struct Order {
     /// Empty if it is stored.
     pub body: Bytes,
     pub wishes: Wishes,
+    /// Its client may have sent the key before this start.
+    pub is_of_earlier_run: bool,
+}
+
+/// What a DELETE says of its payment.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Deletion {
+    /// Instances through which it may settle.
+    pub to: Vec<Address>,
+    pub deadline: Option<Wall>,
+    pub is_of_earlier_run: bool,
 }
 
 /// What may make a message wait.

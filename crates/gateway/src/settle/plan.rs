@@ -12,7 +12,7 @@ use tessa_clock::Wall;
 use tessa_endpoint::{Address, Name};
 
 use super::stored::{flag, option, put_option, put_text, text, wall};
-use super::{Key, Record, deadline_at, system_time};
+use super::{Arbiter, Id, Key, Record, deadline_at, system_time};
 use crate::bodies::Place;
 
 /// The longest that one try is offered. A later deadline stores the message.
@@ -37,6 +37,8 @@ pub(crate) struct Plan {
     pub added: Vec<Address>,
     /// The name that the key is bound to, although this try goes by address.
     pub key_name: Option<Name>,
+    /// A ledger, and the instances that have named it. After a restart any of them can answer for all.
+    pub ledger: Option<(Id, Vec<Address>)>,
 }
 
 /// The key that a message follows.
@@ -72,6 +74,11 @@ impl Record {
     /// The name that the key is bound to. No later request changes it.
     pub fn key_name(&self) -> Option<&Name> {
         self.name.as_ref().or_else(|| self.plan.as_ref()?.key_name.as_ref())
+    }
+
+    pub fn ledger_at(&self, to: Address) -> Option<Arbiter> {
+        let (ledger, instances) = self.plan.as_ref()?.ledger.as_ref()?;
+        instances.contains(&to).then_some(Arbiter::Ledger(*ledger))
     }
 
     /// The key that it still waits for.

@@ -204,6 +204,8 @@ pub(crate) struct Marks {
     pub is_second_hand: bool,
     /// Sender: the try was open in a backup, so nothing tells where the original log went on to offer it.
     pub is_inherited: bool,
+    /// Sender: the run of the gateway that has seen all that became of the key, or zero. For any other it has a gap.
+    pub run: u64,
 }
 
 impl Record {
@@ -260,6 +262,16 @@ impl Record {
             None => within(to, &self.to) && within(&self.to, to),
         };
         self.content.is_none_or(|own| own.fingerprint == content.fingerprint && is_same_receiver)
+    }
+
+    /// Whether a DELETE has learnt the key's verdict, and not of which message it is.
+    pub fn hides_message(&self) -> bool {
+        self.state.is_verdict() && self.content.is_none()
+    }
+
+    /// Whether a sent key may have a further try.
+    pub fn may_go_on(&self) -> bool {
+        self.voided != EVERY_TRY && !self.state.is_verdict()
     }
 
     /// The deadline that goes with its outcome: for "not sent", how far that holds.

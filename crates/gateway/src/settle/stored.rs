@@ -32,6 +32,11 @@ struct Extra {
     key_name: Option<String>,
     #[prost(bool, tag = "3")]
     is_second_hand: bool,
+    #[prost(fixed64, tag = "8")]
+    run: u64,
+    /// Its id, and then the place in `to` of each of its instances.
+    #[prost(bytes = "vec", optional, tag = "9")]
+    ledger: Option<Vec<u8>>,
 }
 
 impl Extra {
@@ -46,6 +51,14 @@ impl Extra {
             added: record.added().iter().map(written).collect(),
             key_name: key_name.map(ToString::to_string),
             is_second_hand: record.marks.is_second_hand,
+            run: record.marks.run,
+            ledger: record.plan.as_ref().and_then(|it| it.ledger.as_ref()).map(
+                |(id, instances)| {
+                    let places =
+                        (0..=u8::MAX).zip(&record.to).filter(|(_, to)| instances.contains(to));
+                    id.iter().copied().chain(places.map(|(place, _)| place)).collect()
+                },
+            ),
         }
     }
 
@@ -57,6 +70,12 @@ impl Extra {
         if let Some(name) = self.key_name {
             record.plan.as_mut()?.key_name = Some(name.parse().ok()?);
         }
+        if let Some(bytes) = self.ledger {
+            let (id, places) = bytes.split_first_chunk()?;
+            let instances = places.iter().map(|&at| record.to.get(usize::from(at)).copied());
+            record.plan.as_mut()?.ledger = Some((*id, instances.collect::<Option<_>>()?));
+        }
+        record.marks.run = self.run;
         Some(())
     }
 }

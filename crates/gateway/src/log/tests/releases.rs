@@ -1,4 +1,4 @@
-//! Logs that gateways of earlier commits wrote, less the zeros at their ends. Those of 4f7809c1 were killed.
+//! Logs that gateways of earlier commits wrote, less the zeros at their ends. Those of 4f7809c1 and 7ac72b3e were killed.
 //! `tries.jsonl` is what each commit's `tessa gateway audit` printed.
 
 use std::fs;
@@ -10,7 +10,7 @@ use super::*;
 use crate::audit::{print_tries, record_of};
 use crate::bodies::{self, Bodies};
 use crate::log::head::Head;
-use crate::settle::{Content, Record};
+use crate::settle::{Content, Record, State};
 
 /// A host's folder with that log, as if it had been written there. Returns its open keys.
 async fn upgrade(name: &str, host: &TempDir, port: u16) -> (Rig, Vec<Record>) {
@@ -58,9 +58,13 @@ fn has_answers(rig: &Rig, from: Option<IsdAs>) -> bool {
 async fn a_payers_log_opens_with_its_open_keys_and_stored_messages() {
     let host = TempDir::new().unwrap();
     let (rig, open) = upgrade("4f7809c1/payer", &host, 22000).await;
+    check_stored_messages(&rig, &open);
+}
+
+fn check_stored_messages(rig: &Rig, open: &[Record]) {
     assert!(open.iter().map(|it| &*it.key.name).eq(["open", "stored-1", "stored-2"]));
     assert_eq!(open[2].awaited(), Some(&open[1].key));
-    assert!(has_answers(&rig, None));
+    assert!(has_answers(rig, None));
     let kept = open.iter().filter_map(|it| Some((BANK, it.kept()?.place)));
     let bodies = Bodies::open(&rig.log, bodies::Limits::default(), kept).unwrap();
     for record in &open[1..] {
@@ -111,6 +115,38 @@ async fn records_of_version_2_keep_their_marks() {
     });
     assert_eq!(is_operators, [false, true]);
     assert!(has_answers(&payer, None) && has_answers(&payee, open[0].key.member));
+}
+
+fn states<const N: usize>(rig: &Rig, from: Option<IsdAs>, keys: [&'static str; N]) -> [State; N] {
+    keys.map(|text| {
+        let (entry, seq) = rig.log.get(&Key { from, text: text.into() }).unwrap().unwrap();
+        let record = record_of(seq, &entry).unwrap();
+        assert_eq!(record.marks.run, 0, "no later run has seen all of {text}");
+        record.state
+    })
+}
+
+#[tokio::test]
+async fn the_logs_of_release_0_4_open_whole() {
+    use State::*;
+    let hosts = [(); 2].map(|()| TempDir::new().unwrap());
+    let (payer, open) = upgrade("7ac72b3e/payer", &hosts[0], 22000).await;
+    check_stored_messages(&payer, &open);
+    assert_eq!(
+        states(&payer, None, ["paid", "rejected", "open"]),
+        [Acknowledged, Rejected(422), Bound]
+    );
+    assert_eq!(states(&payer, None, ["busy", "settled", "voided", "withdrawn"]), [Void; 4]);
+    let id = "914d17c678aa45da8c1d037b5be81cb8".parse::<LogId>().unwrap();
+    assert!(id.is_same_log(payer.log.run_id()) && id != payer.log.run_id());
+
+    let (payee, open) = upgrade("7ac72b3e/payee", &hosts[1], 22003).await;
+    assert!(open.iter().map(|it| &*it.key.name).eq(["open"]));
+    assert_eq!(
+        states(&payee, open[0].key.member, ["paid", "rejected", "open", "busy", "settled"]),
+        [Acknowledged, Rejected(422), Handed, Returned, Void]
+    );
+    assert!(has_answers(&payee, open[0].key.member));
 }
 
 #[test]

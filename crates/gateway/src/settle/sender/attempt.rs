@@ -21,7 +21,8 @@ use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Trail, Wish
 
 /// The pause from one void to the next doubles within these. The longest lets a key settle within 5 s of
 /// its arbiter's return.
-const VOID_PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(3200));
+pub(super) const VOID_PAUSES: (Duration, Duration) =
+    (Duration::from_millis(100), Duration::from_millis(3200));
 
 /// How long a try in doubt waits for its name, as after a pause. It is then settled, since a verdict may be waiting.
 const LAPSE_PATIENCE: Duration = Duration::from_secs(2);
@@ -132,7 +133,8 @@ impl Attempt {
         let is_in_doubt = record.bound.is_some() || record.marks.is_inherited;
         let mut route = record.route.clone().unwrap_or(Route::default().estimated(is_in_doubt));
         route.is_estimate |= record.marks.is_inherited;
-        let hindrance = Some("the gateway was restarted before it was taken".to_owned());
+        let restarted = || "the gateway was restarted before it was taken".to_owned();
+        let hindrance = Some(record.reason.clone().unwrap_or_else(restarted));
         Attempt { is_in_doubt, hindrance, route, ..Attempt::idle(instances) }
     }
 
@@ -313,7 +315,7 @@ impl Attempt {
     pub fn step(
         &mut self,
         record: &Record,
-        is_durable: bool,
+        may_leave: bool,
         id: u64,
         roll: &Roll,
         now: Mono,
@@ -334,7 +336,7 @@ impl Attempt {
             if self.offering.is_some() {
                 return match self.check(record, roll, now) {
                     Some(until) => Step::Wait(Some(until.min(self.ends))),
-                    None => self.step(record, is_durable, id, roll, now),
+                    None => self.step(record, may_leave, id, roll, now),
                 };
             } else if self.hindrance.is_some() {
                 return Step::Wait(Some(self.ends.min(now + PROBE_AFTER)));
@@ -351,7 +353,7 @@ impl Attempt {
             {
                 return Step::Void(self.instances.for_void(record.bound).address);
             }
-            match self.offer(record, is_durable, id, now) {
+            match self.offer(record, may_leave, id, now) {
                 Some(step) => return step,
                 None => self.message = None,
             }
@@ -396,6 +398,11 @@ impl Attempt {
         others.any(|it| roll.health_of(it).standing(now) == Standing::In)
     }
 
+    /// Nobody that it has called has the message, and it calls no more.
+    pub fn stop(&mut self) {
+        (self.message, self.offering, self.is_in_doubt) = (None, None, false);
+    }
+
     /// Its arbiter has said that it is void.
     pub fn end_doubt(&mut self) {
         self.is_in_doubt = false;
@@ -413,7 +420,7 @@ impl Attempt {
     }
 
     /// `None` if no instance is left to offer it to.
-    fn offer(&mut self, record: &Record, is_durable: bool, id: u64, now: Mono) -> Option<Step> {
+    fn offer(&mut self, record: &Record, may_leave: bool, id: u64, now: Mono) -> Option<Step> {
         let doubt = record.bound.filter(|_| self.is_in_doubt);
         let (instance, leave_by) = self.instances.for_offer(doubt, now, self.ends)?;
         let (to, message) = (instance.address, self.message.as_mut()?);
@@ -436,7 +443,7 @@ impl Attempt {
                         message.body = Body::Loading;
                         return Some(Step::Load);
                     }
-                    Body::Here(body) if is_durable => (message.kind.clone(), body.clone()),
+                    Body::Here(body) if may_leave => (message.kind.clone(), body.clone()),
                     _ => return Some(Step::Wait(Some(self.ends))),
                 };
                 message.offers -= 1;
@@ -557,7 +564,7 @@ impl Attempt {
                 }
                 ("it has another log or ledger now".to_owned(), true, false)
             }
-            // An earlier release takes a status for proof of that, also before a ledger.
+            // Before a ledger, a status proves nothing.
             Heard::Word(Word::Open | Word::Declined(Why::NotTaken)) if is_ledger => {
                 self.is_deferred |= is_offer;
                 ("its application has given no final answer".to_owned(), true, true)

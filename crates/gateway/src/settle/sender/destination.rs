@@ -7,7 +7,7 @@ use tessa_clock::Mono;
 use tessa_endpoint::{Address, IsdAs, Name, Service, Unresolved};
 
 use super::roll::Roll;
-use crate::settle::Record;
+use crate::settle::{Arbiter, Record};
 
 /// What a host knows of names. It must answer at once.
 pub(crate) trait Names: Send + Sync {
@@ -62,6 +62,31 @@ impl Roll {
         match (&record.name, self.destination(record)) {
             (Some(name), Destination::Listed(service)) => self.in_turn(name, &service, now),
             _ => record.to.clone(),
+        }
+    }
+
+    /// All that the key may have been offered to, and why there may be more that are not known yet.
+    pub(super) fn instances_of(&self, record: &Record) -> (Vec<Address>, Option<String>) {
+        let mut all = [&record.to, record.added()].concat();
+        let (Some(name), Some(names)) = (&record.name, self.names()) else { return (all, None) };
+        let found = names.resolve(name);
+        let payee = record.payee().or(found.as_ref().ok().map(Service::member));
+        all.extend(payee.into_iter().flat_map(|member| names.listed_by(name, member)));
+        (all, found.err().filter(Unresolved::is_transient).map(|why| why.to_string()))
+    }
+
+    /// Records which of a try's instances are known to share a ledger.
+    pub(super) fn note_ledger(&self, record: &mut Record) {
+        let ledger_at = |to| match self.arbiter_at(to).or(record.ledger_at(to)) {
+            Some(Arbiter::Ledger(id)) => Some(id),
+            _ => None,
+        };
+        if (record.to.len() > 1 || record.name.is_some())
+            && let Some(id) = record.to.iter().find_map(|&to| ledger_at(to))
+        {
+            let instances =
+                record.to.iter().copied().filter(|&to| ledger_at(to) == Some(id)).collect();
+            record.plan_mut().ledger = Some((id, instances));
         }
     }
 

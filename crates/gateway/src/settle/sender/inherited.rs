@@ -85,15 +85,19 @@ impl<W> Sender<W> {
         Ok(Inquiry::about(record))
     }
 
-    /// Makes a held message this log's own, which is then sent like any other.
+    /// Takes the operator's word that nobody has a stored message from before this start, which then goes on like any other.
     pub fn resend(&mut self, who: W, key: &Key, now: Now) {
         let (shared, payment) = (&mut self.shared, self.payments.get_mut(key));
-        let taken = payment.filter(|it| it.record.is_held()).ok_or_else(not_held).map(|payment| {
-            payment.attempt = None;
+        let is_meant = |it: &Record| it.kept().is_some() && shared.book.has_gap(it);
+        let taken = payment.filter(|it| is_meant(&it.record)).ok_or_else(not_held).map(|payment| {
+            payment.attempt.take_if(|_| payment.record.is_held());
+            payment.sweep = None;
             shared.put(payment, Stage::Open, |record| {
-                record.void_round();
-                record.marks.is_inherited = false;
-                (record.from, record.bound, record.reason) = (shared.address, None, None);
+                if record.is_held() {
+                    record.void_round();
+                    (record.from, record.bound, record.reason) = (shared.address, None, None);
+                }
+                (record.marks.is_inherited, record.marks.run) = (false, shared.book.run());
             });
             shared.open_tries.remove(payment.mark);
             payment.mark.is_inherited = false;

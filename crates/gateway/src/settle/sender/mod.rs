@@ -17,6 +17,7 @@ mod outbox;
 mod payment;
 mod requests;
 mod roll;
+mod sweep;
 mod terms;
 mod turn;
 mod waiting;
@@ -194,13 +195,14 @@ impl<W> Sender<W> {
     pub fn hear(&mut self, call: &Call, heard: Heard, enclosed: Enclosed, now: Now) {
         let taken = call.trail.as_ref().map(|trail| trail.route());
         taken.iter().for_each(|route| self.shared.learn_route(call.to, route));
-        let route = taken.unwrap_or_else(|| Route::new(Vec::new(), enclosed.networks));
+        let route = taken.unwrap_or_else(|| Route::new(Vec::new(), enclosed.networks.clone()));
         if let Heard::Word(Word::Arbiter(arbiter)) = heard {
             self.shared.watch.roll.learn(call.to, arbiter);
         }
         self.shared.watch.hear(call.id, call.to, &heard, now.mono);
         if let Some(payment) = self.payments.get_mut(&call.key) {
             let is_unanswered = call.trail.is_some() && !matches!(heard, Heard::Word(_));
+            self.shared.hear_sweep(payment, call, (&heard, &enclosed), now);
             payment.short_rounds +=
                 u32::from(is_unanswered && call.deadline <= now.mono + MAX_LATENESS);
         }
@@ -209,6 +211,19 @@ impl<W> Sender<W> {
             && let Some(attempt) = &mut payment.attempt
             && let Some(state) = attempt.hear(&payment.record, call.id, heard, &route)
         {
+            if let Sent::Call(Question::Offer { about, .. } | Question::Void { about, .. }, _) =
+                &call.sent
+                && state == State::Void
+                && self.shared.book.has_gap(&payment.record)
+            {
+                let bound = payment.record.bound.map(|(to, _)| to);
+                for to in bound.into_iter().chain([call.to]) {
+                    payment
+                        .sweep
+                        .get_or_insert_default()
+                        .note_void((to, about.arbiter), about.deadline);
+                }
+            }
             // An offer that finds itself void was voided by somebody else, such as another gateway with that key.
             let is_void = matches!(call.sent, Sent::Call(Question::Void { .. }, _));
             let is_own_void = is_void && state == State::Void && !is_settled;

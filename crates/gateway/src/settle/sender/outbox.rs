@@ -55,7 +55,8 @@ impl Payee {
     }
 }
 
-type Lines = pacing::Lines<Payee, Key>;
+/// Messages that need a sweep have a line of their own, so that an instance which is down holds up no others.
+type Lines = pacing::Lines<(Payee, bool), Key>;
 /// The keys that wait for each key.
 type Followers = BTreeMap<Key, BTreeSet<Key>>;
 

@@ -9,6 +9,7 @@ use tessa_endpoint::pacing::Seat;
 use tessa_endpoint::{Address, MAX_LATENESS};
 
 use super::attempt::Attempt;
+use super::sweep::Sweep;
 use super::{Claim, Claims, Told};
 use crate::log::{Seq, Stage};
 use crate::settle::census::Mark;
@@ -25,6 +26,8 @@ pub(super) struct Payment<W> {
     pub attempt: Option<Box<Attempt>>,
     /// That of a message which is not stored, while it waits to set off.
     pub unsent: Option<Box<Attempt>>,
+    /// There is one once the instances of a key with a gap have been asked.
+    pub sweep: Option<Box<Sweep>>,
     pub seat: Option<Seat<Key>>,
     /// Whether a round of it has been offered in vain.
     pub has_failed: bool,
@@ -80,6 +83,7 @@ impl<W> Payment<W> {
             seq,
             attempt: None,
             unsent: None,
+            sweep: None,
             seat: None,
             has_failed: false,
             hung: Vec::new(),
@@ -99,6 +103,7 @@ impl<W> Payment<W> {
     pub fn begin(&mut self, unsent: Option<Box<Attempt>>, now: Now) {
         (self.due, self.is_clock_ahead) = (self.stored_until(now), false);
         self.mark = Mark::of(&self.record);
+        self.sweep.iter_mut().for_each(|sweep| sweep.ending = None);
         self.overdue = unsent.as_ref().map(|attempt| attempt.ends() + MAX_LATENESS);
         (self.unsent, self.began) = (unsent, now.mono);
         // Earlier requests would be told too that it is stored.
@@ -124,6 +129,11 @@ impl<W> Payment<W> {
 
     pub fn is_open(&self) -> bool {
         self.record.state == State::Bound
+    }
+
+    /// Whether the open try only waits for its sweep.
+    pub fn is_ending(&self) -> bool {
+        self.sweep.as_ref().is_some_and(|it| it.ending.is_some())
     }
 
     /// That of a record which ends no try.
@@ -208,6 +218,11 @@ impl<W> Payment<W> {
             }
             None if self.is_open() => record.reason = Some(format!("it is {}", self.hold_up())),
             None => record.reason = Some("its outcome has not reached the disk yet".to_owned()),
+        }
+        if let Some(why) = self.sweep.as_ref().and_then(|it| it.hindrance.as_ref()) {
+            record.reason = Some(format!(
+                "waiting for each of its instances, since this log alone cannot tell across a restart; {why}"
+            ));
         }
         record
     }

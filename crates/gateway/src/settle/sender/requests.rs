@@ -3,16 +3,20 @@
 //! A request that names a deadline gets an outcome only if the log is complete for that deadline, and only once the
 //! key's record has it, so that the key is remembered for as long as the request may be repeated.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now, Wall};
-use tessa_endpoint::Address;
+use tessa_endpoint::MAX_LATENESS;
 
 use super::payment::Payment;
 use super::turn::Proof;
 use super::{Action, Sender};
 use crate::log::Stage;
-use crate::settle::{BY_OPERATOR, EVERY_TRY, Key, NoOutcome, Order, Record, Ruling, SETTLE_WAIT};
+use crate::settle::{
+    BY_OPERATOR, Deletion, EVERY_TRY, Key, Marks, NoOutcome, Order, Record, Ruling, SETTLE_WAIT,
+    State,
+};
 
 /// A DELETE counts as a deadline so far ahead at least, for a POST to be stored that is still on its way. It outlasts
 /// any run of holidays.
@@ -33,16 +37,11 @@ impl<W> Sender<W> {
         self.answer(who, key, found.map(|()| deadline.unwrap_or_default()), until, now);
     }
 
-    /// Voids every try of the key, if it still can. `deadline` is the payment's own, if the client says.
-    pub fn void(&mut self, who: W, key: &Key, deadline: Option<Wall>, until: Mono, now: Now) {
-        let taken =
-            self.take_void(key, deadline, now).and_then(|()| self.cover(key, deadline, now));
+    /// Voids every try of the key, if it still can.
+    pub fn void(&mut self, who: W, key: &Key, deletion: &Deletion, until: Mono, now: Now) {
+        let taken = self.take_void(key, deletion, now);
+        let taken = taken.and_then(|()| self.cover(key, deletion.deadline, now));
         self.answer(who, key, taken.map(|()| EVERY_TRY), until, now);
-    }
-
-    /// Names further instances through which the key's open try may settle.
-    pub fn widen(&mut self, key: &Key, to: &[Address], now: Now) {
-        self.payments.get_mut(key).into_iter().for_each(|it| self.shared.widen(it, to, true, now));
     }
 
     /// Ends a try with the operator's word.
@@ -100,24 +99,54 @@ impl<W> Sender<W> {
         shared.take_repeat(payment, order, ends, now)
     }
 
-    fn take_void(&mut self, key: &Key, deadline: Option<Wall>, now: Now) -> Result<(), NoOutcome> {
+    fn take_void(&mut self, key: &Key, deletion: &Deletion, now: Now) -> Result<(), NoOutcome> {
         self.find(key, now)?;
-        let (shared, latest) =
-            (&mut self.shared, deadline.unwrap_or_default().max(now.wall + DELETE_LASTS));
-        let Some(payment) = self.payments.get_mut(key) else {
-            shared.book.check_complete(key, None, deadline)?;
-            shared.book.admit(shared.address.isd_as).map_err(NoOutcome::NoRoom)?;
-            let mut record = Record::deleted(key.clone(), shared.address, now.wall);
-            (record.marks.latest, record.marks.horizon) = (latest, shared.book.horizon(key));
-            let seq = shared.book.put(&record, Stage::Ended);
-            self.payments.insert(key.clone(), Payment::new(record, seq, &self.claims, now));
-            return Ok(());
+        let (shared, Deletion { to, deadline, is_of_earlier_run }) = (&mut self.shared, deletion);
+        let latest = deadline.unwrap_or_default().max(now.wall + DELETE_LASTS);
+        let last = match self.payments.get_mut(key) {
+            Some(it)
+                if !it.is_open() && shared.book.has_gap(&it.record) && it.record.may_go_on() =>
+            {
+                Some(Arc::clone(&it.record))
+            }
+            Some(payment) => {
+                shared.widen(payment, to, true, now);
+                payment.next = None;
+                if payment.record.may_go_on() {
+                    shared.put(payment, payment.stage(), |record| {
+                        (record.voided, record.marks.latest) =
+                            (EVERY_TRY, latest.max(record.marks.latest));
+                    });
+                }
+                return Ok(());
+            }
+            None => None,
         };
-        payment.next = None;
-        if payment.record.voided != EVERY_TRY && !payment.record.state.is_verdict() {
-            shared.put(payment, payment.stage(), |record| {
-                (record.voided, record.marks.latest) = (EVERY_TRY, latest.max(record.marks.latest));
-            });
+        // The DELETE is a try of its own, which stands for all that the log does not have.
+        shared.book.check_complete(key, last.as_deref(), *deadline)?;
+        shared.book.admit(shared.address.isd_as).map_err(NoOutcome::NoRoom)?;
+        let mut record = Record::deleted(key.clone(), shared.address, now.wall);
+        record.marks = shared.first_marks(key, *is_of_earlier_run);
+        if let Some(last) = last {
+            record.marks = Marks { settled: Wall(0), ..last.marks };
+            (record.opened, record.content, record.plan) =
+                (last.opened, last.content, last.plan.clone());
+            (record.to, record.name) = (last.to.clone(), last.name.clone());
+        }
+        record.marks.latest = latest.max(record.marks.latest);
+        let has_gap = shared.book.has_gap(&record);
+        if has_gap {
+            record.state = State::Bound;
+            record.to.extend(Vec::from_iter(to.iter().filter(|it| !record.to.contains(it))));
+        }
+        let seq = shared.book.put(&record, if has_gap { Stage::Open } else { Stage::Ended });
+        let new = || Payment::new(record.clone(), seq, &self.claims, now);
+        let payment = self.payments.entry(key.clone()).or_insert_with(new);
+        (payment.record, payment.seq) = (Arc::new(record), seq);
+        if has_gap {
+            payment.begin(None, now);
+            payment.overdue = Some(now.mono + MAX_LATENESS);
+            shared.open_tries.add(payment.mark);
         }
         Ok(())
     }

@@ -92,7 +92,10 @@ impl<W> Shared<W> {
             None if is_open => resumed.insert(Attempt::resume(record)),
             None => return,
         };
-        let is_member = |new: &Address| record.to.iter().any(|it| it.isd_as == new.isd_as);
+        let is_member = |new: &Address| {
+            record.to.iter().any(|it| it.isd_as == new.isd_as)
+                || record.to.is_empty() && record.name.is_none()
+        };
         let to = Vec::from_iter(to.iter().copied().filter(is_member));
         let is_wider = attempt.widen(record, &to, &self.watch.roll).is_some();
         let (mut all, payee) =
@@ -129,8 +132,9 @@ impl<W> Shared<W> {
             }
             record.deadline = order.deadline.expect("only a deadline stores a message");
             record.marks.latest = record.marks.latest.max(record.deadline);
+            record.reason.take_if(|_| !record.marks.is_inherited);
             record.take_body(order);
-            record.follow_move(order);
+            record.follow_move(order, self.book.has_gap(record));
         });
         old.into_iter().for_each(|place| self.outbox.bodies.free(place, payment.seq));
         self.open_tries.remove(payment.mark);
@@ -183,13 +187,13 @@ impl Record {
         }
     }
 
-    /// A later deadline is for the BIC's new owner. A round that is in doubt first settles with the former one.
-    fn follow_move(&mut self, order: &Order) {
+    /// A later deadline is for the BIC's new owner. A round that is in doubt, or a gap, first settles with the former one.
+    fn follow_move(&mut self, order: &Order, has_gap: bool) {
         // The original of a restored log may have paid the former owner.
         let may_move = order.name.is_some() && !self.marks.is_inherited;
         if may_move && order.to.first().is_some_and(|to| Some(to.isd_as) != self.payee()) {
             let in_doubt = self.bound.map(|(to, _)| to.isd_as);
-            self.to.retain(|it| Some(it.isd_as) == in_doubt && !order.to.contains(it));
+            self.to.retain(|it| (has_gap || Some(it.isd_as) == in_doubt) && !order.to.contains(it));
             self.plan_mut().added.clear();
             self.to.splice(..0, order.to.iter().copied());
         }

@@ -10,6 +10,7 @@ use tessa_endpoint::courier::Answer;
 use tessa_endpoint::pacing::Fate;
 
 use super::attempt::{Attempt, Step};
+use super::destination::Destination;
 use super::payment::Payment;
 use super::roll::{PROBE_PATIENCE, Watch};
 use super::{Action, Call, Outbox};
@@ -40,7 +41,7 @@ pub(super) struct Shared<W> {
     voids: HashMap<Address, Line>,
     /// Where the last offer to each instance went.
     routes: HashMap<Address, Route>,
-    last_call: u64,
+    pub last_call: u64,
 }
 
 /// The only grounds on which a try ends.
@@ -50,6 +51,8 @@ pub(super) enum Proof {
     Untaken,
     /// The record of the one arbiter that may have it.
     Arbiter(State),
+    /// One of those two, and then each of its instances has voided it.
+    Swept,
     Operator(State),
 }
 
@@ -122,16 +125,27 @@ impl<W> Shared<W> {
                     Continue(()) => continue,
                 }
             }
+            let swept = self.sweep(payment, now.mono);
+            match swept {
+                Err(until) if payment.is_ending() => return until,
+                Ok(())
+                    if let Some(why) = payment.sweep.as_mut().and_then(|it| it.ending.take()) =>
+                {
+                    self.end(payment, Proof::Swept, Some(why), now);
+                    continue;
+                }
+                _ => {}
+            }
             let attempt = payment.attempt.as_mut()?;
             self.last_call += 1;
-            let (is_durable, roll) = (payment.seq <= durable, &self.watch.roll);
-            match attempt.step(&payment.record, is_durable, self.last_call, roll, now.mono) {
+            let (may_leave, roll) = (payment.seq <= durable && swept.is_ok(), &self.watch.roll);
+            match attempt.step(&payment.record, may_leave, self.last_call, roll, now.mono) {
                 Step::Wait(until) => {
                     // Its instance may have had no alternative as it began.
                     if let Some((id, to)) = attempt.under_way() {
                         self.watch.begin(id, to, attempt.addresses(), now.mono);
                     }
-                    return until;
+                    return until.into_iter().chain(swept.err().flatten()).min();
                 }
                 Step::Bind(to, arbiter) => {
                     attempt.usual_route = self.routes.get(&to).cloned().unwrap_or_default();
@@ -140,6 +154,7 @@ impl<W> Shared<W> {
                     payment.seat.iter_mut().for_each(|seat| seat.set_out(now.mono));
                     self.put(payment, Stage::Open, |record| {
                         (record.bound, record.route) = next;
+                        self.watch.roll.note_ledger(record);
                         if record.kept().is_some() {
                             record.begin_round(now.wall, lasts);
                         }
@@ -151,19 +166,15 @@ impl<W> Shared<W> {
                     self.put(payment, Stage::Open, |record| record.route = route);
                 }
                 Step::Call(call) => self.place(call, attempt, now.mono),
-                Step::Void(_) if payment.is_in_line => return None,
                 Step::Void(to) => {
-                    let line = self.voids.entry(to).or_default();
-                    if line.under_way == MAX_VOIDS {
-                        payment.is_in_line = true;
-                        line.waiting.push_back(payment.record.key.clone());
-                    } else {
-                        line.under_way += 1;
-                        let call = attempt.void(&payment.record, self.last_call, now.mono);
-                        self.place(Box::new(call), attempt, now.mono);
-                        for other in attempt.to_ask_again(&payment.record) {
-                            self.watch.name(other, true, now.mono);
-                        }
+                    if !self.take_turn_to_void(payment, to) {
+                        return None;
+                    }
+                    let attempt = payment.attempt.as_mut()?;
+                    let call = attempt.void(&payment.record, self.last_call, now.mono);
+                    self.place(Box::new(call), attempt, now.mono);
+                    for other in attempt.to_ask_again(&payment.record) {
+                        self.watch.name(other, true, now.mono);
                     }
                 }
                 Step::End => {
@@ -203,6 +214,19 @@ impl<W> Shared<W> {
         }
     }
 
+    /// Whether the key may send a void to `to` now. If not, it waits in line.
+    pub fn take_turn_to_void(&mut self, payment: &mut Payment<W>, to: Address) -> bool {
+        if !payment.is_in_line {
+            let line = self.voids.entry(to).or_default();
+            payment.is_in_line = line.under_way == MAX_VOIDS;
+            match payment.is_in_line {
+                true => line.waiting.push_back(payment.record.key.clone()),
+                false => line.under_way += 1,
+            }
+        }
+        !payment.is_in_line
+    }
+
     pub fn end_void(&mut self, to: Address) {
         self.voids.get_mut(&to).expect("a void that is under way has a line").under_way -= 1;
     }
@@ -215,6 +239,12 @@ impl<W> Shared<W> {
             self.voids.remove(&to);
         }
         next
+    }
+
+    /// Those of a key that the log lacks.
+    pub fn first_marks(&self, key: &Key, is_of_earlier_run: bool) -> Marks {
+        let run = if is_of_earlier_run { 0 } else { self.book.run() };
+        Marks { horizon: self.book.horizon(key), run, ..Marks::default() }
     }
 
     /// Writes a try's first record, which follows the key's `last`. Only a message that is not stored has its attempt yet.
@@ -230,7 +260,7 @@ impl<W> Shared<W> {
         let by_timeout = || deadline_at(system_time(now.wall + (ends - now.mono)));
         // An arbiter's mark is zero while it has voided nothing.
         let deadline = order.deadline.or_else(by_timeout).unwrap_or_default().max(Wall(1));
-        let first = || Marks { horizon: self.book.horizon(&order.key), ..Marks::default() };
+        let first = || self.first_marks(&order.key, order.is_of_earlier_run);
         let marks = last.map_or_else(first, |last| last.marks);
         let mut record = Record {
             key: order.key.clone(),
@@ -253,6 +283,7 @@ impl<W> Shared<W> {
         last.inspect(|last| record.keep_terms_of(last));
         record.take_terms(&order);
         record.take_body(&order);
+        self.watch.roll.note_ledger(&mut record);
         let may_wait = order.wishes.is_bulk || record.awaited().is_some();
         let attempt = || Box::new(Attempt::new(order, ends, &self.watch.roll, now.mono));
         let mut attempt = record.kept().is_none().then(attempt);
@@ -311,9 +342,28 @@ impl<W> Shared<W> {
         let (state, holds) = match proof {
             Proof::Untaken => (State::Void, !is_in_doubt && !is_inherited),
             Proof::Arbiter(state) => (state, state != State::Void || !is_inherited),
+            Proof::Swept => (State::Void, true),
             Proof::Operator(state) => (state, true),
         };
         assert!(holds, "a try that may have been taken is not called not sent");
+        payment.record.awaited().inspect(|first| self.outbox.unfollow(first, &payment.record.key));
+        self.leave_line(payment, Fate::Withdrawn, now);
+        let has_gap = self.book.has_gap(&payment.record);
+        // The clock and the names would end it in a snapshot too.
+        let could_return = || {
+            now.mono < payment.stored_until(now)
+                && !matches!(
+                    self.watch.roll.destination(&payment.record),
+                    Destination::Elsewhere(_)
+                )
+        };
+        if match proof {
+            Proof::Untaken => has_gap || could_return(),
+            Proof::Arbiter(state) => has_gap && state == State::Void,
+            Proof::Swept | Proof::Operator(_) => false,
+        } {
+            return self.end_by_sweep(payment, why.unwrap_or_default(), now);
+        }
         // A try that waits behind this one must not set off as the operator is told "not sent".
         let settled = matches!(proof, Proof::Operator(State::Void)).then(|| {
             let next = payment.next.take().and_then(|next| next.0.deadline);
@@ -324,8 +374,6 @@ impl<W> Shared<W> {
             Some(attempt) => attempt.route(),
             None => Some(record.route.clone().unwrap_or_default()),
         };
-        record.awaited().inspect(|first| self.outbox.unfollow(first, &record.key));
-        self.leave_line(payment, Fate::Withdrawn, now);
         let mut kept = None;
         self.put(payment, Stage::Ended, |record| {
             kept = record.plan.as_mut().and_then(|plan| plan.kept.take());
@@ -336,10 +384,11 @@ impl<W> Shared<W> {
                 record.voided = record.voided.max(settled.unwrap_or(record.deadline));
                 (record.bound, record.marks.settled) =
                     (None, settled.unwrap_or(record.marks.settled));
+                record.marks.run = settled.map_or(record.marks.run, |_| self.book.run());
             }
         });
         kept.inspect(|kept| self.outbox.bodies.free(kept.place, payment.seq));
-        payment.overdue = None;
+        (payment.overdue, payment.sweep) = (None, None);
         self.open_tries.remove(payment.mark);
         self.actions.push(Action::Count(
             payment.mark.member,

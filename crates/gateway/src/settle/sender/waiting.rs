@@ -126,7 +126,7 @@ impl<W> Shared<W> {
             };
             // One that is turned down again and again must not hold the others up.
             let since = if payment.was_deferred { now.wall } else { record.time };
-            let to = Payee::of(record);
+            let to = (Payee::of(record), record.to.len() > 1 && self.book.has_gap(record));
             let mut seat = self.outbox.lines().seat(to, is_bulk, payment.has_failed, since);
             let bytes = record.content.map_or(0, |content| content.bytes as usize);
             let keys = seat.join(record.key.clone(), bytes, now.mono);
@@ -160,7 +160,12 @@ impl<W> Shared<W> {
     /// Makes the present round the last, which is then settled as any try is.
     pub fn unstore(&mut self, payment: &mut Payment<W>, now: Now) {
         let Some(&Kept { place, .. }) = payment.record.kept() else { return };
-        self.put(payment, Stage::Open, |record| record.plan_mut().kept = None);
+        let is_early = now.mono < payment.stored_until(now);
+        self.put(payment, Stage::Open, |record| {
+            record.plan_mut().kept = None;
+            // A snapshot still has it stored, so its instances must learn of its end.
+            record.marks.run = if is_early { 0 } else { record.marks.run };
+        });
         self.outbox.bodies.free(place, payment.seq);
         payment.overdue = Some(now.mono + MAX_LATENESS);
     }

@@ -29,6 +29,8 @@ pub struct Books {
     pub rounds: BTreeMap<(Payment, Wall), Wall>,
     /// Until when the application may still act on a request.
     pub busy_until: BTreeMap<Payment, Mono>,
+    /// Whether the first sender's disk has gone back, so that its latest try may not be the last.
+    pub has_rolled_back: bool,
     out_of_order: Option<Payment>,
 }
 
@@ -38,7 +40,7 @@ pub enum Asked {
     Post(Option<Wall>),
     Get,
     Delete,
-    /// A DELETE with another log's id. It speaks of the key, whichever message that stands for.
+    /// A DELETE with another log's id, or one that has learnt the verdict of a key that its log lacked. It speaks of the key, whichever message that stands for.
     Foreign,
 }
 
@@ -112,9 +114,14 @@ impl Books {
         self.told.get(&payment).is_some_and(|all| all.iter().any(|it| it.asked != Asked::Foreign))
     }
 
-    pub fn has_told_not_sent(&self, payment: Payment, deadline: Wall) -> bool {
-        let covers = |it: &Statement| it.state == State::Void && deadline <= it.covers;
-        self.told.get(&payment).is_some_and(|all| all.iter().any(covers))
+    /// How far its client has been told "not sent".
+    pub fn not_sent_until(&self, payment: Payment) -> Option<Wall> {
+        self.told
+            .get(&payment)?
+            .iter()
+            .filter(|it| it.state == State::Void)
+            .map(|it| it.covers)
+            .max()
     }
 
     /// The first thing that is wrong.
@@ -140,7 +147,10 @@ impl Books {
         let other = (payment.0, 1 - payment.1);
         let truth = of(payment).or(of(other).filter(|_| it.asked == Asked::Foreign));
         // A round may be named by a later time than its try.
-        let try_of = |round| self.rounds.get(&(payment, round)).map_or(round, |&it| round.min(it));
+        // After a rollback it may be named by an earlier one than a try that has ended.
+        let name = |round: Wall, it: Wall| if self.has_rolled_back { it } else { round.min(it) };
+        let try_of =
+            |round| self.rounds.get(&(payment, round)).map_or(round, |&it| name(round, it));
         let truth = truth.map(|(round, state)| (try_of(round), state));
         let was_named = |deadline| {
             let whole = self.rounds.get(&(payment, deadline)).unwrap_or(&deadline);
@@ -158,7 +168,9 @@ impl Books {
             (State::Void, Some((deadline, _))) if !was_named(deadline) => {
                 Some("a timeout paid after not_sent")
             }
-            (State::Bound, Some((deadline, _))) if it.asked == Asked::Delete => {
+            (State::Bound, Some((deadline, _)))
+                if it.asked == Asked::Delete && !self.has_rolled_back =>
+            {
                 (deadline > it.covers).then_some("a try was opened after a DELETE")
             }
             (State::Void | State::Bound, _) => None,

@@ -13,12 +13,16 @@ use super::books::{Asked, Payment};
 use super::world::World;
 use crate::settle::foreign::Inquiry;
 use crate::settle::sender::Sent;
-use crate::settle::{Content, Id, Key, NoOutcome, Order, Told};
+use crate::settle::{Content, Deletion, Id, Key, NoOutcome, Order, Told};
 
 #[derive(Default)]
 pub struct Client {
     /// The log that it first found, and names in each request.
     pub log: Option<Id>,
+    /// The run that gave it that id.
+    pub run: Option<u32>,
+    /// It was told "not sent" up to this deadline before a rollback, and POSTs no such try again.
+    pub gave_up: Option<Wall>,
     pub to: Vec<Address>,
     pub last: Option<Told>,
     pub told_at: Mono,
@@ -48,7 +52,18 @@ pub fn payment_of(key: &str, from: Address) -> Payment {
 /// One with no deadline and no wishes.
 pub fn order(key: Key, to: Vec<Address>, body: Bytes) -> Order {
     let (kind, content, wishes) = (String::new(), Content::of("", &body), Default::default());
-    Order { key, to, name: None, deadline: None, protected: false, kind, content, body, wishes }
+    Order {
+        key,
+        to,
+        name: None,
+        deadline: None,
+        protected: false,
+        kind,
+        content,
+        body,
+        wishes,
+        is_of_earlier_run: false,
+    }
 }
 
 impl World {
@@ -96,7 +111,9 @@ impl World {
         let Some(log) = self.senders[at].log_id() else { return };
         let (until, timeout) = (self.now + wait, self.delay(500) * 10);
         let client = self.clients.get_mut(&payment).unwrap();
-        let (to, who, voids) = (client.to.clone(), (payment, asked), client.voids);
+        let (to, who, run) = (client.to.clone(), (payment, asked), self.senders[at].run);
+        let is_of_earlier_run = *client.run.get_or_insert(run) != run;
+        let deletion = Deletion { to: to.clone(), deadline: client.voids, is_of_earlier_run };
         client.has_voided |= asked == Asked::Delete;
         match asked {
             // Anybody may read a restored log under its new id.
@@ -109,21 +126,23 @@ impl World {
                 });
             }
             _ if client.log != Some(log) => {}
+            Asked::Post(deadline) if client.gave_up.is_some() && deadline <= client.gave_up => {}
             Asked::Post(deadline) => {
                 deadline.into_iter().for_each(|deadline| self.books.name(payment, deadline));
                 let Some(order) = self.order(payment, deadline) else { return };
+                let order = Order { is_of_earlier_run, ..order };
                 self.send(at, |sender, now| {
                     let left = deadline.map_or(timeout, |it| (it - now.wall).min(2 * timeout));
                     sender.offer(who, order, now.mono + left, until, now);
                 });
             }
-            _ => self.send(at, |sender, now| sender.void(who, &key, voids, until, now)),
+            _ => self.send(at, |sender, now| sender.void(who, &key, &deletion, until, now)),
         }
         let client = &self.clients[&payment];
         let has_no_record = matches!(client.last, Some(Err(NoOutcome::NoRecord)));
         if has_no_record && asked == Asked::Get && client.log == Some(log) {
             self.clients.get_mut(&payment).unwrap().last = None;
-            if self.books.has_told(payment) {
+            if self.books.has_told(payment) && !self.books.has_rolled_back {
                 self.fault = Some(format!("a key that had an outcome has no record: {payment:?}"));
             }
         } else if has_no_record {
@@ -139,7 +158,11 @@ impl World {
         let mut order = Order { deadline, ..order(key(payment), client.to.clone(), body) };
         order.wishes.is_bulk = client.is_bulk;
         // Once the log has the key, it must know what that follows.
-        let lead = self.books.leads.get(&payment).filter(|_| !self.books.has_told(payment));
+        let lead = self
+            .books
+            .leads
+            .get(&payment)
+            .filter(|_| !self.books.has_told(payment) || self.books.has_rolled_back);
         order.wishes.after = lead.map(|&lead| Some(key(lead)));
         if let Some(deadline) = deadline.filter(|it| client.storing.contains(it)) {
             let body = (order.to[0].isd_as, std::mem::take(&mut order.body));

@@ -13,6 +13,7 @@ mod outbox;
 mod plain;
 mod proofs;
 mod restores;
+mod rollbacks;
 mod rollout;
 mod spread;
 mod voids;
@@ -24,7 +25,7 @@ use std::time::Duration;
 use self::books::Asked;
 use self::clients::payment_of;
 use self::world::{NODES, World, at_node};
-use super::{Arbiter, Book, NoOutcome, Ruling, State};
+use super::{Arbiter, Book, NoOutcome, Record, Ruling, State};
 use crate::log::sim::SimDisk;
 
 const KEYS: usize = 40;
@@ -121,6 +122,12 @@ fn operate(world: &mut World) {
     }
 }
 
+/// Whether a key from before a restart has an instance that cannot say what became of it.
+fn cannot_be_swept(world: &World, record: &Record, forgets: bool) -> bool {
+    let has_old_peer = world.has_old_peer && record.to.contains(&world.receivers[1].address);
+    record.kept().is_none() && (has_old_peer || forgets && !world.has_ledger)
+}
+
 /// Every client asks at last. Returns a key that could have settled, and has not.
 fn ask_for_all(world: &mut World, forgets: bool) -> Option<String> {
     let payments: Vec<_> = world.clients.keys().copied().collect();
@@ -136,6 +143,7 @@ fn ask_for_all(world: &mut World, forgets: bool) -> Option<String> {
         Some(Ok(record)) if record.state == State::Bound => match record.bound {
             Some((_, Arbiter::Log(id))) => !is_gone(id) && !forgets,
             Some((_, Arbiter::Nobody)) => !world.has_old_peer,
+            None => !cannot_be_swept(world, record, forgets),
             _ => true,
         },
         Some(Ok(_)) => false,

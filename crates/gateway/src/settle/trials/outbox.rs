@@ -30,6 +30,7 @@ pub fn undelivered(world: &World, forgets: bool) -> Option<String> {
         let is_excused = match (record.state, record.bound, record.awaited()) {
             (State::Bound, Some((_, Arbiter::Log(id))), _) => is_gone(id) || forgets,
             (State::Bound, Some((_, Arbiter::Nobody)), _) => world.has_old_peer,
+            (State::Bound, None, _) if super::cannot_be_swept(world, &record, forgets) => true,
             (State::Bound, None, Some(_)) => {
                 world.record(world.books.leads[&payment]).is_none_or(|it| it.state == State::Bound)
             }
@@ -180,7 +181,11 @@ fn a_message_is_stored_until_its_deadline_however_far_off_and_a_later_one_prolon
     world.run_for(90 * SECOND);
     assert_eq!(world.count(1..2, State::Bound), 1);
     world.run_for(12 * SECOND);
-    assert_eq!((world.count(1..2, State::Void), left_over(&world)), (1, None));
+    assert_eq!((world.record((1, 0)).unwrap().kept(), left_over(&world)), (None, None));
+    // It has outlasted a restart, so only its receiver can say that it was not sent.
+    world.start(2).unwrap();
+    world.run_for(10 * SECOND);
+    assert_eq!(world.count(1..2, State::Void), 1);
 }
 
 #[test]

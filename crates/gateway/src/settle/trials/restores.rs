@@ -28,7 +28,7 @@ impl World {
         self.held_at(0)
     }
 
-    fn force(&mut self, payment: Payment) {
+    pub fn force(&mut self, payment: Payment) {
         let key = Key::sent(&payment.0.to_string());
         self.send(0, |sender, now| sender.resend((payment, Asked::Get), &key, now));
     }
@@ -71,13 +71,15 @@ impl World {
         for at in 0..2 {
             for key in self.held_at(at) {
                 let who = ((key.name.parse().unwrap(), at), Asked::Get);
-                self.send(at, |sender, now| sender.void(who, &key, None, now.mono, now));
+                self.send(at, |sender, now| {
+                    sender.void(who, &key, &Default::default(), now.mono, now)
+                });
             }
         }
         self.run_for(5 * SECOND);
     }
 
-    fn calm_with_ledger(has_ledger: bool) -> World {
+    pub fn calm_with_ledger(has_ledger: bool) -> World {
         let mut world = World::new(1, has_ledger, DAY);
         world.rejects = false;
         (0..NODES).try_for_each(|at| world.start(at)).unwrap();
@@ -127,9 +129,9 @@ fn a_restored_log_does_not_by_itself_send_what_the_original_has_withdrawn() {
     let mut world = World::calm(1, |_, _| 0.01);
     let backup = world.back_up_stored(1);
     world.request((0, 0), Asked::Delete, SECOND);
+    world.unreachable = None;
     world.run_for(5 * SECOND);
     assert_eq!(world.count(0..1, State::Void), 1);
-    world.unreachable = None;
     world.restore_sender(backup);
     world.run_for(600 * SECOND);
     assert_eq!((world.count(0..1, State::Bound), world.held().len()), (1, 1));
@@ -296,7 +298,8 @@ fn trial(seed: u64) -> Result<usize, String> {
     world.restore_sender(backup);
     let payment = |key: &Key| (key.name.parse().unwrap(), 0);
     let (ended, held): (Vec<_>, Vec<_>) = world.held().into_iter().partition(|key| {
-        world.books.has_told_not_sent(payment(key), world.record(payment(key)).unwrap().deadline)
+        world.books.not_sent_until(payment(key))
+            >= Some(world.record(payment(key)).unwrap().deadline)
     });
     for key in &ended {
         let (who, ruling) =

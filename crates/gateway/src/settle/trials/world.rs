@@ -16,6 +16,7 @@ use super::clients::{Client, payment_of};
 use super::load::Workers;
 use super::node::{Node, Process};
 use crate::bodies;
+use crate::log::sim::SimDisk;
 use crate::settle::receiver::{self, Answer, Caller, JobId, Offered, Receiver, Request};
 use crate::settle::sender::{self, Call, Heard, Outbox, Sender, Sent, Unread};
 use crate::settle::wire::{Question, Why, Word};
@@ -72,6 +73,8 @@ pub struct World {
     pub has_old_payers: bool,
     /// Whether a replica confirms the clock of a sender that starts.
     pub confirms_clocks: bool,
+    /// Of the first sender's disk, oldest first.
+    pub snapshots: Vec<SimDisk>,
     /// The latest deadline of any offer.
     pub offered_until: Mono,
     events: BTreeMap<(Mono, u64), Event>,
@@ -136,6 +139,7 @@ impl World {
             most_excess: Duration::from_secs(1),
             has_old_payers: false,
             confirms_clocks: true,
+            snapshots: Vec::new(),
             offered_until: now,
             receivers,
             books,
@@ -293,6 +297,11 @@ impl World {
     }
 
     pub fn tell(&mut self, payment: Payment, asked: Asked, told: Told) {
+        let asked = match asked {
+            _ if !told.as_ref().is_ok_and(|it| it.hides_message()) => asked,
+            Asked::Post(_) => return,
+            _ => Asked::Foreign,
+        };
         self.seen.insert(format!("told {}", variant(told.as_ref().map(|record| record.state))));
         told.iter().for_each(|record| self.books.note(payment, asked, record));
         let client = self.clients.get_mut(&payment).unwrap();
@@ -324,9 +333,12 @@ impl World {
             let book = Book(self.senders[at].process.as_ref().unwrap().log.clone());
             let (record, _) = book.get(&call.key).unwrap().unwrap();
             let payment = payment_of(&call.key.name, from);
-            // A resent message cannot pass a DELETE for the former log, which leaves no later try to bar either.
+            // A resent message cannot pass a DELETE for the former log or at the other gateway, which leaves no later try to bar either.
             let client = &self.clients[&payment];
-            let most = match client.has_voided && client.log != self.senders[at].log_id() {
+            let twin = self.clients.get(&(payment.0, 1 - payment.1));
+            let is_void_for_good = client.has_voided && client.log != self.senders[at].log_id()
+                || twin.is_some_and(|it| it.has_voided);
+            let most = match is_void_for_good {
                 true => 2 * (record.deadline - record.time),
                 false => self.most_excess,
             };

@@ -232,8 +232,8 @@ fn outcomes_outlive_a_crash_of_both_gateways_and_can_be_followed() {
     thread::sleep(std::time::Duration::from_secs(1));
     drop(bob);
     let (_bob, alice) = (start_bob(), start_alice());
-    assert_eq!(alice.log_header(), log);
-    let news = alice.json(&format!("GET /v1/outcomes?after={}&wait=30", before["next"]), &[]).1;
+    assert_ne!(alice.log_header(), log);
+    let news = alice.json(&format!("GET /v1/outcomes?after={}&wait=30", before["next"]), &[&log]).1;
     let position = before["position"].as_str().unwrap();
     assert_eq!(
         alice.json(&format!("GET /v1/outcomes?after={position}"), &[]).1["outcomes"],

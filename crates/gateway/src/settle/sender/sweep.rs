@@ -1,0 +1,214 @@
+//! Keys of which the log may lack records.
+//!
+//! A start cannot tell a crash from a disk that went back to a snapshot, so **the log's silence about a key counts only
+//! within the run that first heard of it.** Any other key has a **gap**, in which it may have been offered to any of its
+//! instances. What became of it is then known only to them, and a **sweep** asks them, by voiding it:
+//!
+//! - It is offered to an arbiter only once all others have voided that offer's deadline.
+//! - It is "not sent" only once all have voided the try.
+//!
+//! For the same reason a stored message that ends before its deadline is swept. A snapshot would bring it back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessa_clock::{Mono, Now, Wall};
+use tessa_endpoint::Address;
+
+use super::attempt::{Attempt, VOID_PAUSES};
+use super::payment::Payment;
+use super::turn::Shared;
+use super::{Action, Call, Heard, Sent};
+use crate::log::Stage;
+use crate::settle::wire::{Enclosed, Question, Word};
+use crate::settle::{Arbiter, EVERY_TRY, Route, State};
+
+#[derive(Default)]
+pub(super) struct Sweep {
+    instances: Vec<Instance>,
+    /// Why the try is "not sent", once all have voided it. It is no longer offered.
+    pub ending: Option<String>,
+    /// What it last waited for.
+    pub hindrance: Option<String>,
+}
+
+#[derive(Clone)]
+struct Instance {
+    address: Address,
+    arbiter: Option<Arbiter>,
+    /// How far it has voided the key.
+    voided: Wall,
+    /// The id of the void that is under way.
+    call: Option<u64>,
+    not_before: Mono,
+    pause: Duration,
+    failure: String,
+}
+
+impl Instance {
+    /// Whether the word of that instance and arbiter is its own too. A ledger's name is its member's to give.
+    fn is_behind(&self, (to, arbiter): (Address, Arbiter)) -> bool {
+        let is_shared = self.arbiter == Some(arbiter) && arbiter != Arbiter::Nobody;
+        self.address == to || self.address.isd_as == to.isd_as && is_shared
+    }
+}
+
+impl Sweep {
+    /// Takes an instance in, with its arbiter unless one is known for it.
+    fn add(&mut self, address: Address, arbiter: Option<Arbiter>) -> &mut Instance {
+        let at = self.instances.iter().position(|it| it.address == address).unwrap_or_else(|| {
+            let (voided, call, not_before) = Default::default();
+            let (pause, failure) = (VOID_PAUSES.0, "it has not answered yet".to_owned());
+            let new = Instance { address, arbiter, voided, call, not_before, pause, failure };
+            self.instances.push(new);
+            self.instances.len() - 1
+        });
+        let instance = &mut self.instances[at];
+        instance.arbiter = instance.arbiter.or(arbiter);
+        instance
+    }
+
+    /// Notes that an instance's arbiter has voided the key so far.
+    pub fn note_void(&mut self, (to, arbiter): (Address, Arbiter), reach: Wall) {
+        let instance = self.add(to, None);
+        (instance.arbiter, instance.voided) = (Some(arbiter), instance.voided.max(reach));
+    }
+
+    /// Those that have yet to void it so far, but for the arbiter that is to get the `offer`.
+    fn owing(&self, reach: Wall, offer: Option<(Address, Arbiter)>) -> Vec<Instance> {
+        let voided = self.instances.iter().filter(|it| it.voided >= reach);
+        let done = voided.filter_map(|it| Some((it.address, it.arbiter?))).chain(offer);
+        // A peer that settles no keys can never say. That must not keep its messages from leaving.
+        let is_excused = |it: &Instance| offer.is_some() && it.arbiter == Some(Arbiter::Nobody);
+        let owes = |it: &&Instance| !is_excused(it) && !done.clone().any(|by| it.is_behind(by));
+        self.instances.iter().filter(owes).cloned().collect()
+    }
+}
+
+impl<W> Shared<W> {
+    /// Has the try end as "not sent" once it is swept.
+    pub fn end_by_sweep(&mut self, payment: &mut Payment<W>, why: String, now: Now) {
+        self.unstore(payment, now);
+        self.put(payment, Stage::Open, |record| {
+            record.voided = record.voided.max(record.round()).max(record.deadline);
+            (record.bound, record.reason) = (None, Some(why.clone()));
+            // No receiver forgets a key before its deadline, however long ago it was stored.
+            if now.wall < record.deadline && record.deadline != EVERY_TRY {
+                record.opened = record.opened.max(now.wall);
+            }
+        });
+        let attempt = payment.attempt.take().or(payment.unsent.take());
+        let attempt = attempt.unwrap_or_else(|| Box::new(Attempt::resume(&payment.record)));
+        payment.attempt.insert(attempt).stop();
+        payment.sweep.get_or_insert_default().ending = Some(why);
+    }
+
+    /// Places the voids that must precede the try's offer, or its end. Fails, with the time to look again, unless all
+    /// have been answered.
+    pub fn sweep(&mut self, payment: &mut Payment<W>, now: Mono) -> Result<(), Option<Mono>> {
+        let (record, is_ending) = (payment.record.clone(), payment.is_ending());
+        let is_offering = payment.attempt.as_ref().is_some_and(|it| it.is_offering());
+        let offer = record.bound.filter(|_| is_offering && self.book.has_gap(&record));
+        let reach = match offer {
+            Some(_) => record.round(),
+            None if is_ending => record.voided,
+            None => return Ok(()),
+        };
+        let (sweep, roll) = (payment.sweep.get_or_insert_default(), &self.watch.roll);
+        let (all, unheard) = roll.instances_of(&record);
+        for to in all {
+            sweep.add(to, roll.arbiter_at(to).or(record.ledger_at(to)));
+        }
+        let owing = sweep.owing(reach, offer);
+        let mut again_at = unheard.as_ref().map(|_| now + VOID_PAUSES.1);
+        let is_nameless = sweep.instances.is_empty() && record.name.is_none();
+        sweep.hindrance = (owing.first().map(|it| format!("{}: {}", it.address, it.failure)))
+            .or(unheard)
+            .or(is_nameless.then(|| "none is known, so give DELETE the payment's `to`".into()));
+        if sweep.hindrance.is_none() {
+            return Ok(());
+        }
+        let is_durable = payment.seq <= self.book.durable();
+        for it in owing.iter().filter(|it| it.call.is_none() && is_durable) {
+            if now < it.not_before {
+                again_at = Some(it.not_before.min(again_at.unwrap_or(Mono::NEVER)));
+            } else if self.take_turn_to_void(payment, it.address) {
+                self.last_call += 1;
+                let asked = payment.sweep.get_or_insert_default().add(it.address, None);
+                (asked.call, asked.not_before) = (Some(self.last_call), now + it.pause);
+                asked.pause = (2 * it.pause).min(VOID_PAUSES.1);
+                // A call that names nobody does nothing, and is told who decides there.
+                let void = record.void_for(it.arbiter.unwrap_or(Arbiter::Nobody), reach);
+                let (key, by) = (record.key.clone(), now + VOID_PAUSES.0 * 10 + it.pause);
+                let call = Call::asking(void, key, self.last_call, it.address, by);
+                self.actions.push(Action::Call(Box::new(call)));
+                // Its next round must pass this void.
+                Arc::make_mut(&mut payment.record).void_round();
+            }
+        }
+        Err(again_at)
+    }
+
+    /// Takes the end of a call, if that is a sweep's.
+    pub fn hear_sweep(
+        &mut self,
+        payment: &mut Payment<W>,
+        call: &Call,
+        (heard, enclosed): (&Heard, &Enclosed),
+        now: Now,
+    ) {
+        let mut instances = payment.sweep.iter_mut().flat_map(|it| &mut it.instances);
+        let (Some(asked), Sent::Call(Question::Void { about, .. }, _)) =
+            (instances.find(|it| it.call == Some(call.id)), &call.sent)
+        else {
+            return;
+        };
+        asked.call = None;
+        asked.failure = match *heard {
+            // An arbiter that has decided another message under this key never took this one.
+            Heard::Word(Word::Decided(State::Void | State::Conflict)) => {
+                return asked.voided = about.deadline;
+            }
+            // The gap hides a later try, a DELETE or the operator's word, which this offer must not follow.
+            Heard::Word(word @ (Word::Overtaken | Word::Settled(State::Void))) => {
+                asked.voided = about.deadline;
+                let record = Arc::make_mut(&mut payment.record);
+                if let Some(attempt) =
+                    payment.attempt.as_mut().filter(|_| about.deadline == record.round())
+                {
+                    attempt.give_up(
+                        record.bound,
+                        format!("{} has voided a later try", call.to),
+                        now.mono,
+                    );
+                    if word != Word::Overtaken || !record.skip_rounds(false) {
+                        self.unstore(payment, now);
+                    }
+                }
+                return;
+            }
+            Heard::Word(word @ (Word::Decided(state) | Word::Settled(state))) => {
+                let own = payment.attempt.take().and_then(|it| it.route());
+                let mut route = own.unwrap_or_default().estimated(true);
+                route.add(&Route::new(Vec::new(), enclosed.networks.clone()));
+                Arc::make_mut(&mut payment.record).route = Some(route);
+                let (verdict, is_settled) =
+                    ((state, enclosed.answer.clone()), word == Word::Settled(state));
+                return self.decide(payment, verdict, call, is_settled, now);
+            }
+            Heard::Word(Word::Arbiter(arbiter)) => {
+                if asked.arbiter.replace(arbiter) != Some(arbiter) {
+                    (asked.voided, asked.not_before) = Default::default();
+                }
+                let is_plain = arbiter == Arbiter::Nobody;
+                if is_plain { "it settles no keys" } else { "it has not answered yet" }.to_owned()
+            }
+            Heard::Word(Word::Forgotten) => "its log has forgotten so far back".to_owned(),
+            Heard::Word(Word::Open | Word::Taken) => {
+                "its application has given no final answer".to_owned()
+            }
+            Heard::Word(Word::Declined(why)) => why.to_string(),
+            Heard::Unsent { ref why, .. } | Heard::Lost(ref why) => why.clone(),
+        };
+    }
+}

@@ -1,0 +1,151 @@
+//! A payer whose disk goes back to a snapshot, and which starts again as after a power cut.
+
+use std::time::Duration;
+
+use super::books::Asked;
+use super::world::{NODES, World, at_node};
+use super::{KEYS, QUIET, SPAN, keep_house, operate, seeds, strike};
+use crate::log::sim::SimDisk;
+use crate::settle::{EVERY_TRY, State};
+
+const SECOND: Duration = Duration::from_secs(1);
+const DAY: Duration = Duration::from_secs(86_400);
+
+impl World {
+    /// What only the lost records had is lost, but no outcome may become false.
+    fn roll_back(&mut self, snapshot: &SimDisk) {
+        (self.senders[0].process, self.senders[0].disk) = (None, snapshot.snapshot());
+        self.books.has_rolled_back = true;
+        for (&payment, client) in &mut self.clients {
+            (client.verdict_by, client.is_promised) = (None, false);
+            client.gave_up =
+                client.has_voided.then_some(EVERY_TRY).or(self.books.not_sent_until(payment));
+        }
+        let _ = self.start(0);
+    }
+
+    /// One whose receiver has two instances with a log each, or with one ledger.
+    fn with_two_instances(has_ledger: bool) -> (World, SimDisk) {
+        let mut world = World::calm_with_ledger(has_ledger);
+        world.run_for(SECOND);
+        let to = Vec::from_iter(world.receivers.iter().map(|it| it.address));
+        world.clients.entry((0, 0)).or_default().to = to;
+        let snapshot = world.senders[0].disk.snapshot();
+        (world, snapshot)
+    }
+
+    fn told(&mut self, asked: Asked) -> State {
+        self.request((0, 0), asked, 8 * SECOND);
+        self.run_for(10 * SECOND);
+        self.books.judge().unwrap();
+        self.clients[&(0, 0)].last.clone().unwrap().unwrap().state
+    }
+
+    fn post_for(&mut self, time: Duration) -> Asked {
+        let deadline = self.senders[0].now(self.now).wall + time;
+        self.clients.get_mut(&(0, 0)).unwrap().storing.push(deadline);
+        Asked::Post(Some(deadline))
+    }
+}
+
+#[test]
+fn a_key_that_the_log_has_lost_is_unknown_until_its_instance_answers_and_is_not_booked_again() {
+    for asked in [Asked::Delete, Asked::Post(None)] {
+        let (mut world, snapshot) = World::with_two_instances(false);
+        let post = world.post_for(DAY);
+        assert_eq!(world.told(post), State::Acknowledged);
+        world.unreachable = Some(0);
+        world.roll_back(&snapshot);
+        assert_eq!(world.told(asked), State::Bound);
+        world.unreachable = None;
+        assert_eq!(world.told(Asked::Get), State::Acknowledged);
+    }
+}
+
+#[test]
+fn a_stored_message_that_was_withdrawn_does_not_return() {
+    let (mut world, _) = World::with_two_instances(false);
+    world.is_application_down = true;
+    let post = world.post_for(DAY);
+    assert_eq!(world.told(post), State::Bound);
+    let snapshot = world.senders[0].disk.snapshot();
+    assert_eq!(world.told(Asked::Delete), State::Void);
+    world.is_application_down = false;
+    world.roll_back(&snapshot);
+    world.run_for(600 * SECOND);
+    assert_eq!(world.count(0..1, State::Void), 1);
+}
+
+#[test]
+fn after_a_restart_a_stored_message_needs_one_instance_of_a_ledger_but_all_without() {
+    for (has_ledger, state) in [(true, State::Acknowledged), (false, State::Bound)] {
+        let (mut world, _) = World::with_two_instances(has_ledger);
+        world.is_application_down = true;
+        let post = world.post_for(DAY);
+        assert_eq!(world.told(post), State::Bound);
+        (world.is_application_down, world.unreachable) = (false, Some(0));
+        world.restart_sender();
+        world.run_for(600 * SECOND);
+        assert_eq!(world.told(Asked::Get), state);
+        world.force((0, 0));
+        world.run_for(600 * SECOND);
+        assert_eq!(world.told(Asked::Get), State::Acknowledged);
+    }
+}
+
+/// Snapshots are taken at any time, also of a gateway that is down. Returns how many keys were booked.
+fn trial(seed: u64) -> Result<usize, String> {
+    let mut world = World::new(seed, seed.is_multiple_of(2), 100 * QUIET);
+    (world.has_proxy, world.has_two_ledgers) = (world.has_ledger, seed.is_multiple_of(4));
+    (world.uses_outbox, world.faults) =
+        (!seed.is_multiple_of(3), [0, 5, 15, 30][world.rng.usize(..4)]);
+    (0..NODES).try_for_each(|at| world.start(at))?;
+    (0..NODES).for_each(|at| keep_house(&mut world, at));
+    world.snapshots.push(world.senders[0].disk.snapshot());
+    let at_some_time = |world: &mut World, event: fn(&mut World)| {
+        let time = SPAN.mul_f64(world.rng.f64());
+        world.after(time, event);
+    };
+    for key in 0..KEYS {
+        world.add_client((key, 0), SPAN);
+        at_some_time(&mut world, |world| {
+            let epoch = world.senders[0].epoch;
+            strike(world, false);
+            world.senders[0].epoch = epoch;
+        });
+    }
+    for _ in 0..3 {
+        at_some_time(&mut world, |world| {
+            world.unreachable = world.rng.choice([None, Some(0), Some(1)]).flatten()
+        });
+        at_some_time(&mut world, |world| world.snapshots.push(world.senders[0].disk.snapshot()));
+        at_some_time(&mut world, |world| {
+            let kept = world.rng.usize(..world.snapshots.len());
+            world.snapshots.truncate(kept + 1);
+            world.roll_back(&world.snapshots[kept].clone());
+        });
+    }
+    world.run_for(2 * SPAN);
+    (world.faults, world.unreachable) = (0, None);
+    for at in 0..NODES {
+        at_node!(world, at, |node| node.mend());
+        world.start(at)?;
+    }
+    world.run_for(QUIET);
+    operate(&mut world);
+    world.run_for(20 * SECOND);
+    let unsettled =
+        super::outbox::undelivered(&world, false).or(super::ask_for_all(&mut world, false));
+    world.books.judge()?;
+    let booked = (0..KEYS).filter(|&key| world.books.look_up((key, 0)) != State::Void).count();
+    world.fault.or(unsettled).map_or(Ok(booked), Err)
+}
+
+#[test]
+fn no_outcome_is_false_after_a_rollback_and_all_settle() {
+    let ends =
+        Vec::from_iter(seeds(300).map(|it| trial(it).map_err(|why| format!("seed {it}: {why}"))));
+    let failures = Vec::from_iter(ends.iter().filter_map(|it| it.clone().err()));
+    assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
+    assert!(ends.iter().flatten().sum::<usize>() > ends.len() * KEYS / 4, "few keys were booked");
+}
