@@ -63,7 +63,8 @@ pub struct Promises {
     #[serde(default)]
     pub enough_paths: Tally,
     /// A flow that can avoid a harmed machine has no message refused, unknown or over 1 s late.
-    #[serde(default)]
+    /// Most runs harm no machine, and their reports leave it out.
+    #[serde(default, skip_serializing_if = "Tally::is_untested")]
     pub harm_contained: Tally,
 }
 

@@ -26,6 +26,10 @@ pub struct Tally {
 }
 
 impl Tally {
+    pub(crate) fn is_untested(&self) -> bool {
+        self.checked == 0
+    }
+
     /// Counts one check; `what` describes it if it failed.
     pub(crate) fn check(&mut self, held: bool, what: impl FnOnce() -> String) {
         self.checked += 1;
