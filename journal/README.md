@@ -83,6 +83,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Control traffic: one-way messages on QUIC over SCION](control-transport.md)
 - [Cores ask one delegate in each domain for reports](delegates.md)
 - [Rates, queues and noise on emulated links](emulated-lines.md)
+- [Emulated machines in the lab](emulated-machines.md)
 - [Other people's faults, as our tests](fault-tests.md)
 - [Packets that run on across datagrams](full-datagrams.md)
 - [Which key a host holds](host-keys.md)
