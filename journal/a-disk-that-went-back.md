@@ -85,6 +85,8 @@ A receiver with no ledger has nothing else. Only a receiver before a ledger coul
 | A snapshot of memory is resumed | The run goes on, with the same id |
 | The receiver goes back | [RB-1](bugs/rb-1-rolled-back-receiver.md) |
 
+The first three are [RB-2](bugs/rb-2-limits-of-a-rolled-back-payer.md), which names a fix for each, and its price.
+
 An offer of a later try than any request names could also still be on its way as the sweep ends. That needs a rollback and a restart within a packet's life.
 
 ## Wrong guesses

@@ -35,3 +35,12 @@ and every reply that was waited for has come. By 1 the instruction then runs, an
 **What still holds.** The outcome is true, and nothing is booked twice, since `not_sent` needs the receiver's record and no clock. A pause, a frozen cgroup and a suspend are counted by `CLOCK_BOOTTIME`, and stay within the promise.
 
 **To refute this,** describe a gateway and a run in which it hands over, such that no place for the stop makes it late.
+
+## A second reading: it stands
+
+A model that had written none of this tried to refute it, by argument only.
+
+- **Its best try** was to have the application's own kernel hold the timer: send half of an IP datagram, ask an outside clock, and send the rest, which is dropped if it comes too late.
+  That timer is 30 s on Linux and not the gateway's to set, and on one machine it stops too.
+- **The assumption is hardly new.** A machine whose clocks all miss a stop of over 2 s has already broken the first one, that clocks differ by at most 2 s.
+- No code changed with it, so nothing that works on 0.4 is lost.

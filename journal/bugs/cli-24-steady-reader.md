@@ -46,3 +46,11 @@ Until that time it sends the same segments, so its connection ends too. By 1 and
 **What still holds.** The client gets an error, never an orderly end, and what it reads is the stream's beginning. One that reads at all within 40 s, or is not blocked in writing, gets everything.
 
 **To refute this,** name a segment that fails a write and leaves the socket able to receive, or one by which the two clients differ.
+
+## A second reading: it stands
+
+A model that had written none of this tried to refute it, by argument only.
+
+- **It looked for such a segment.** Urgent data fails no write. An ICMP error fails none on an established connection, unless the program has asked for that. A closed window only blocks.
+- **The argument proves that some limit is needed,** and not that it is 40 s. A longer one helps a program whose reader is another thread, and keeps an endless writer waiting for as much longer.
+- No code changed with it, so nothing that works on 0.4 is lost.

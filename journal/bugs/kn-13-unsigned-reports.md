@@ -72,3 +72,19 @@ Today it serves the links: `links_are_served_on_an_honest_cores_word_while_their
 Either way a sender with a spare leaves the path within a second, and no outcome is false. In none of those three topologies does one core stand between a member and all other cores.
 
 **Decision.** An outage for honest members, and that load on every server, are worse than the lie. Signed reports are the fix to build once no core runs 0.4.
+
+## A second reading: one half stands
+
+A model that had written none of this tried to refute both halves, by argument only.
+
+**A liar's own link: it stands.** No packet tells the two runs apart. To refuse in both is safe, but a member whose replicas are down would then lose its saved segments, against promise 2.
+The assumption is a little wider than the proof: where E has another parent, its routers could be asked by that way, though stock ones could not. The manual of 0.4 has the same limit, so nothing that works is lost.
+
+**"Every such rule takes away something that works" is refuted.** The rules above apply to all links at once, and the two alike runs have both ends on 0.4. Let a rule apply only where an end asks for it:
+
+1. An upgraded member marks its own entries in segments. The liar can neither remove that mark, nor serve the link without the entry.
+2. A server wants recent word only for a link with a marked end. Links between members on 0.4 are served as today.
+3. That word travels in signed link states, which a core on 0.4 relays. A server puts a token into its own, and the end's next one echoes it. That gives the offset of their monotonic clocks, so no wall clock dates it.
+
+A liar that poses as 0.4 then gains nothing against an upgraded end, and an honest core on 0.4 stops no payment. Only links between two members on 0.4 are beyond repair, until one upgrades.
+What speaks against it is load: every marked member signs a link state each second, which goes to every disk and host while 0.4 relays it. It was neither built nor measured, and the case stays a known issue.

@@ -162,3 +162,32 @@ def test_receiver_with_no_ledger_calls_no_booked_key_not_sent() -> None:
     machine.roll_back()
     told = alice.outcome("k", 15)
     judge(told == "not_sent", f"the key is booked, and its payer says {told}")
+
+
+@pytest.mark.xfail(raises=Fault, reason="RB-2: only that disk knew of the outcome")
+def test_try_that_was_told_not_sent_is_not_paid() -> None:
+    """Its receiver is down. The client pays another way, and a copy of its POST comes after the rollback."""
+    start_network()
+    books, machine = Application(), Machine("alice")
+    alice, bob = machine.gateway, Gateway("bob", books, start=False)
+    machine.take_snapshot()
+    terms = {"headers": ["Content-Length: 7", f"Tessa-Log: {alice.log_id()}"], "deadline": time.time() + 50}
+    told = [alice.post(bob, "k", timeout=1, **terms).outcome, alice.void("k")]
+    need(told == ["not_sent"] * 2, f"it was told {told}")
+    machine.roll_back()
+    bob.start()
+    last = alice.post(bob, "k", **terms).outcome
+    judge(books.has("k"), f"DELETE said not_sent, and the key is now {last}")
+
+
+@pytest.mark.xfail(raises=Fault, reason="RB-2: only that disk knew of the instance")
+def test_repeat_is_not_booked_beside_an_instance_that_nothing_lists() -> None:
+    start_network()
+    books, machine = Application(), Machine("alice")
+    alice, [former, present] = machine.gateway, [Gateway("bob", books) for _ in range(2)]
+    machine.take_snapshot()
+    headers = ["Content-Length: 7", f"Tessa-Log: {alice.log_id()}"]
+    alice.pay(former, "k", headers=headers, timeout=20)
+    machine.roll_back()
+    told = alice.post(present, "k", headers=headers, timeout=20)
+    judge(len(books.deliveries) != 1, f"booked {len(books.deliveries)} times; the repeat was told {told}")

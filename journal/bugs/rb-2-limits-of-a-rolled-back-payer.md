@@ -1,0 +1,13 @@
+# RB-2: A payer that went back to a snapshot can still be wrong in three ways (not fixed)
+
+- **Found by** the author of [the fix for DS-2](../a-disk-that-went-back.md#what-is-left), who stated them among the promises' assumptions.
+- **A second reading,** by a model that had written none of it, found a fix for each. So they are known issues.
+
+| Case | A fix | Its price |
+| --- | --- | --- |
+| A try that was told `not_sent` with no receiver in reach is POSTed again, and paid | Say `not_sent` only once the receivers have the void, as for a withdrawal | Every payment to a receiver that is down is `unknown` |
+| The key went to an instance that nothing lists now, and is booked again | Note each key's instances at the member's replicas first | A wait for their majority in each payment, and none while they are down |
+| A snapshot of memory is resumed | Give every key a gap, in its own run too | Both a void at each other instance for every payment, and the first row's price |
+
+- None was built. A group of gateways that share their log is the witness that all three lack.
+- **Tests.** `test_try_that_was_told_not_sent_is_not_paid` and `test_repeat_is_not_booked_beside_an_instance_that_nothing_lists` are expected to fail, and 0.4 fails them too. The third case has no test.
