@@ -66,7 +66,8 @@ def test_host_keeps_a_pin_that_the_last_release_granted() -> None:
 
 
 @pytest.mark.upgrade
-def test_host_keeps_that_pin_once_this_release_has_granted_it() -> None:
+def test_host_keeps_a_pin_from_before_notes_once_this_release_has_granted_it() -> None:
+    """XT-3. Builds before 0.4 left no note, so the first grant's is removed."""
     grant_without_a_note(LAST_RELEASE, TESSA, is_emptied=False)
 
 
@@ -82,8 +83,11 @@ def grant_without_a_note(*programs: str, is_emptied: bool) -> None:
     shell("cp -a bank before && cp -a teller blank")
     bank.settings["pinned_bics"] = {"SHOPDEFF": 7}
     bank.describe()
-    for program in programs:
+    *earlier, last = programs
+    for program in earlier:
         grant(program)
+        shell("rm teller/crypto/host/edits*.json")
+    grant(last)
     teller.must_pay(till)
     if not CONTROL:
         shell("rm -r bank && mv before bank")

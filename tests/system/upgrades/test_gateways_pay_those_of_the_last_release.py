@@ -77,5 +77,8 @@ def test_gateways_pay_those_of_the_last_release() -> None:
     expect("after the upgrade", outcomes, ["acknowledged"] * 2)
     expect("what was in doubt", [new.void("500", wait=1), old.void("hang", wait=1)], ["unknown"] * 2)
     old.stop()
-    expect("audit lines that are gone", before - {(it["id"], it["outcome"]) for it in logged(state)}, set())
+    lines = [((it["id"], it["outcome"]), it["key"]) for it in logged(state)]
+    expect("audit lines that are gone", before - {line for line, _ in lines}, set())
+    added = sorted((key, line[1]) for line, key in lines if line not in before and key != "500")
+    expect("added lines", added, [("back", "acknowledged"), ("hang", "unknown"), ("upgraded", "acknowledged")])
     judge_faults(faults, "200 payments passed each way, and the audit record is whole")

@@ -254,3 +254,21 @@ fn an_address_revocation_ends_its_earlier_grants_under_every_key() {
         assert_eq!(grants.each_ref().map(is_ended), [true, true, false, false]);
     }
 }
+
+/// WT-4. Release 0.3 signed one again without its address, and such copies are still stored.
+#[test]
+fn a_copy_without_the_address_never_takes_the_place_of_an_address_revocation() {
+    for order in [[0, 1], [1, 0]] {
+        let mut scene = Scene::new(3);
+        let (own, ip) = (scene.domain.credentials(LEAF), [10, 0, 0, 1].into());
+        let whole = own.revoke_address(ip, NOW, &scene.store, NOW).unwrap().remove(0);
+        let Subject::Host(_, key) = &whole.subject else { panic!("it is about no host") };
+        let copy = own.revoke_host(key, &scene.store, NOW).unwrap().remove(0);
+        assert_eq!((copy.id(), copy.address), (whole.id(), None));
+        let both = [whole, copy];
+        order.iter().for_each(|&at| _ = scene.store.add_decision(both[at].clone(), NOW).unwrap());
+        for store in [&scene.store, &scene.start_another(true), &scene.start_another(false)] {
+            assert!(store.revoked_hosts(LEAF).iter().map(|it| it.address).eq([Some(ip)]));
+        }
+    }
+}

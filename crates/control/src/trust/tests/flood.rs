@@ -286,3 +286,18 @@ fn a_peer_that_is_not_yet_dialled_is_offered_a_ban_on_its_own_call() {
     assert!(ban_is_offered(Peer::Caller(2), "peer", false));
     assert!(!ban_is_offered(Peer::Caller(2), "peer", true));
 }
+
+/// WT-4. Nobody asks for an id that it holds, although its copy may lack the address.
+#[test]
+fn a_members_revocation_of_an_address_goes_unasked_to_a_neighbour_that_it_dials() {
+    let mut bench = Bench::new();
+    let (own, ip) = (bench.domain.credentials(ME), [10, 0, 0, 1].into());
+    let revocation = own.revoke_address(ip, START, bench.replica.trust(), START).unwrap().remove(0);
+    bench.give(1, Material::Decision(revocation.clone()));
+    bench.sent_after(SECOND);
+    let (peer, isd_as) = (Peer::Neighbour(2), NEIGHBOURS[1]);
+    let sender = Sender { peer, isd_as, interface: Some(2) };
+    bench.replica.on_opened(sender, Some(bench.chain(isd_as)), bench.now);
+    let batch = Material::pack([&Material::Decision(revocation)]).remove(0);
+    assert!(bench.sent_after(Duration::ZERO).contains(&(peer, Kind::Batch(batch))));
+}

@@ -78,6 +78,18 @@ fn a_log_raises_an_alarm_while_a_quarter_of_its_room_for_keys_is_left() {
 }
 
 #[test]
+fn a_log_with_too_many_files_refuses_every_member_and_says_why() {
+    let rig = rig(&SimDisk::new(1));
+    let first = rig.log.0.table().segments[0];
+    let most = index::MAX_SEGMENTS as usize / 2;
+    for (files, admitted) in [(most, Ok(())), (most + 1, Err(NoRoom::Segments))] {
+        rig.log.0.table().segments.resize(files, first);
+        assert_eq!([BANK, OTHER_BANK].map(|it| rig.log.admit(it)), [admitted.clone(), admitted]);
+    }
+    assert!(rig.log.trouble().unwrap().contains("too many files"));
+}
+
+#[test]
 fn a_full_log_keeps_a_key_whose_time_is_from_a_wrong_clock() {
     let mut rig =
         Rig::with(&SimDisk::new(1), Limits { keep: 10 * MINUTE, max_kept: 1, ..Limits::tiny() });
