@@ -8,6 +8,9 @@ use tessa_endpoint::IsdAs;
 /// A member may hold so many times the room that is left. Alone, it can have 16/17 of the whole; as
 /// the room runs out, the largest holders are refused first.
 const SHARE: u64 = 16;
+/// With its voids, which end a payer's doubt, it may hold this many times. That adds 2 million to a
+/// lone member's keys, or twice as many as a payer can have open.
+const SHARE_WITH_VOIDS: u64 = 2 * SHARE;
 
 /// The bounds of a log. Ages count only the time for which a gateway runs on it, so neither a stop
 /// nor a clock that is set makes it forget.
@@ -102,8 +105,16 @@ impl Shares {
     }
 
     pub fn has_room_for(&self, member: IsdAs, limit: u64) -> bool {
+        self.is_within(SHARE, member, limit)
+    }
+
+    pub fn has_room_for_a_void(&self, member: IsdAs, limit: u64) -> bool {
+        self.is_within(SHARE_WITH_VOIDS, member, limit)
+    }
+
+    fn is_within(&self, share: u64, member: IsdAs, limit: u64) -> bool {
         self.held.get(&member).copied().unwrap_or(0)
-            < SHARE.saturating_mul(limit.saturating_sub(self.total))
+            < share.saturating_mul(limit.saturating_sub(self.total))
     }
 
     /// How near the largest holder is to being refused, which it is from 1 on.

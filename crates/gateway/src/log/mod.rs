@@ -351,6 +351,11 @@ impl Log {
         self.0.table().admit(member, &self.0.limits)
     }
 
+    /// The same for the void of a key that it lacks, for which there is room after new keys are refused.
+    pub fn admit_void(&self, member: IsdAs) -> Result<(), NoRoom> {
+        self.0.table().admit_void(member, &self.0.limits)
+    }
+
     /// Whether an open key with `member` may have a longer record than room was set aside for.
     pub fn admit_extra(&self, member: IsdAs) -> Result<(), NoRoom> {
         self.0.table().admit_extra(member, &self.0.limits)

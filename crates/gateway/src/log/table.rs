@@ -152,10 +152,15 @@ impl Table {
     }
 
     pub fn admit(&self, member: IsdAs, limits: &Limits) -> Result<(), NoRoom> {
+        self.admit_void(member, limits)?;
+        self.kept.has_room_for(member, limits.max_kept).then_some(()).ok_or(NoRoom::Kept(member))
+    }
+
+    pub fn admit_void(&self, member: IsdAs, limits: &Limits) -> Result<(), NoRoom> {
         if !self.open.has_room_for(member, limits.max_open) {
             return Err(NoRoom::Open(member));
         }
-        if !self.kept.has_room_for(member, limits.max_kept) {
+        if !self.kept.has_room_for_a_void(member, limits.max_kept) {
             return Err(NoRoom::Kept(member));
         }
         // The other half is for what has begun.

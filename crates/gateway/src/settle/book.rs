@@ -104,6 +104,11 @@ impl Book {
         self.0.admit(member).map_err(|why| why.to_string())
     }
 
+    /// Whether there is room for the void of a key that the log lacks.
+    pub(super) fn admit_void(&self, member: IsdAs) -> Result<(), String> {
+        self.0.admit_void(member).map_err(|why| why.to_string())
+    }
+
     /// Whether there is room to give a final key a later deadline.
     pub(super) fn admit_again(&self, record: &Record) -> Result<(), String> {
         self.0.admit_again(record.encode().len()).map_err(|why| {

@@ -231,9 +231,12 @@ impl<C: Caller> Receiver<C> {
         if let Some(why) = request.message.as_ref().and_then(|it| it.stray.clone()) {
             return self.refuse(&request, caller, Why::NotNamed, why);
         }
-        if (last.is_none() || !is_void)
-            && let Err(why) = self.book.admit(request.member())
-        {
+        let admitted = match (is_void, &last) {
+            (true, Some(_)) => Ok(()),
+            (true, None) => self.book.admit_void(request.member()),
+            (false, _) => self.book.admit(request.member()),
+        };
+        if let Err(why) = admitted {
             return self.refuse(&request, caller, Why::NoRoom, why);
         }
         if !is_ours_to_void {

@@ -285,3 +285,57 @@ fn one_arbiters_void_is_not_repeated_as_another_ledgers() {
         assert_eq!(ask(&mut node, &void, PAID), (ACKNOWLEDGED, true));
     }
 }
+
+/// OR-1 and KO-1. A record of version 1 does not say whether rounds follow, until its sender's void does.
+#[test]
+fn the_operators_not_sent_for_a_key_of_an_old_log_reaches_as_far_as_its_sender_has_told() {
+    for has_told in [false, true] {
+        let (mut node, [offer, _]) = set_up_without_ledger();
+        let untold = Request { until: EVERY_TRY, ..offer.clone() };
+        ask(&mut node, &untold, Answer::Unanswered("500".to_owned()));
+        if has_told {
+            let void = Request { message: None, ..offer.clone() };
+            assert_eq!(ask(&mut node, &void, PAID), (Word::Open, false));
+        }
+        let ruling = Ruling { state: State::Void, deadline: None };
+        node.process.as_mut().unwrap().machine.settle(&offer.key, ruling).unwrap();
+        let deadline = offer.deadline + Duration::from_secs(1);
+        let later = ask(&mut node, &Request { deadline, until: deadline, ..offer }, PAID);
+        assert_eq!(
+            later,
+            (if has_told { ACKNOWLEDGED } else { Word::Settled(State::Void) }, has_told)
+        );
+    }
+}
+
+/// RF-1. A payer that is refused must still be able to learn that, and pay another way.
+#[test]
+fn a_log_that_refuses_a_members_offers_takes_its_voids_until_half_of_the_rest_is_used() {
+    for ledger in [None, Some(ledger_id("books"))] {
+        let (mut node, [offer, _]) =
+            if ledger.is_some() { set_up() } else { set_up_without_ledger() };
+        (node.process, node.max_kept) = (None, 17 * 33);
+        node.start(0, Mono::START, |book, here, _| Receiver::new(book, here, true, ledger))
+            .unwrap();
+        let void = Request { message: None, ..offer.clone() };
+        let other = Request { from: "1-3,10.0.2.1:1/0".parse().unwrap(), ..offer.clone() };
+        let mut names = (0..).map(|it: u32| it.to_string());
+        let taken =
+            [(offer, State::Acknowledged), (void, State::Void), (other, State::Acknowledged)].map(
+                |(call, state)| {
+                    let keys = names.by_ref().map(|name| Key::received(call.from.isd_as, &name));
+                    let words = keys.map(|key| {
+                        ask(
+                            &mut node,
+                            &Request { key, ..call.clone() },
+                            Answer::Decided(state, None),
+                        )
+                        .0
+                    });
+                    let words = words.take_while(|word| *word != Word::Declined(Why::NoRoom));
+                    words.inspect(|word| assert_eq!(*word, Word::Decided(state))).count()
+                },
+            );
+        assert_eq!(taken, [16 * 33, 16, 16]);
+    }
+}
