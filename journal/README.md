@@ -8,6 +8,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 ## Entries that describe the product
 
 - [Every request names its log](naming-the-log.md)
+- [Splitting the sender's state, with no change of behaviour](splitting-the-sender.md)
 - [A disk that went back](a-disk-that-went-back.md)
 - [One default place for a log, and no guessing](one-place-for-a-log.md)
 - [CI in half the time](quick-ci.md)
