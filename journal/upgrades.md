@@ -57,5 +57,14 @@ The code served peers of 0.1, 0.3 and the build 4f7809c1, in some twenty places.
 | Exports without a chain | `tessa/tests/written-by-0.3` |
 | Logs of version 1, records of versions 1 and 2 | `gateway/src/log/tests/4f7809c1` and `7f9b182a` |
 | All of 0.4 | Written anew by 0.4 in each run. **Commit a copy before the next release takes its place** |
-| A version 1 log's tag | **None:** git keeps no extended attributes, so the test sets one |
-| A replica's names from before claims, quoted keys, and revocations without an address | **None.** Only builds between 0.3 and 0.4 wrote the first |
+| A version 1 log's tag | `4f7809c1/quoted`. Git keeps no extended attributes, so a file has its name |
+| Keys in quotes | The same log |
+| Revocations without an address | **None.** A test signs one as 0.3 did |
+| A replica's names from before claims | **None.** Only builds between 0.3 and 0.4 wrote them |
+
+## A second reading
+
+A model that had written none of this read what went against 0.4's source, and found no peer or stored file that relies on it.
+
+- **Missed TRCs go once on a connection.** An answer from an unproven peer is held and not dropped, and a TRC is taken whatever the clock says. If a later piece is refused, the next question names other TRCs, and so is answered.
+- **Four tests had lost their point,** since 0.4 does not write what they were about: those of WT-4, OR-1, KO-1 and XT-3. Their rules now have tests that make such data by hand, and those for WT-4 and KO-1 failed with their rules taken out.

@@ -149,6 +149,25 @@ async fn the_logs_of_release_0_4_open_whole() {
     assert!(has_answers(&payee, open[0].key.member));
 }
 
+/// Git keeps no extended attributes, so the file `attribute` has the name of the one that the folder had.
+#[test]
+fn the_tag_that_a_log_of_version_1_had_is_read() {
+    let from = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/log/tests/4f7809c1/quoted");
+    let folder = TempDir::new().unwrap();
+    for name in ["head", "0000000001.log"] {
+        fs::copy(from.join(name), folder.path().join(name)).unwrap();
+    }
+    let disk = Folder::unlocked(folder.path()).unwrap();
+    let head = Head::read(&disk).unwrap().unwrap();
+    head.write(&disk).unwrap();
+    let (name, flags) =
+        (fs::read_to_string(from.join("attribute")).unwrap(), rustix::fs::XattrFlags::empty());
+    let has_attribute = rustix::fs::setxattr(folder.path(), name.trim(), &[], flags).is_ok();
+    assert_eq!(head.tagged(&disk).unwrap(), Some(if has_attribute { 4 } else { 0 }));
+    let (log, _) = Log::open(disk, Setup::seeded(1)).unwrap();
+    assert_eq!((log.id(), log.durable()), (head.id, 4));
+}
+
 #[test]
 fn a_restore_before_the_upgrade_is_noticed_as_it_was_then() {
     let folder = TempDir::new().unwrap();
