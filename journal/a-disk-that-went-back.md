@@ -82,12 +82,16 @@ A receiver with no ledger has nothing else. Only a receiver before a ledger coul
 | --- | --- |
 | A try that was told `not_sent` with no receiver in reach is POSTed again after the rollback, and paid | Disk, request and receivers are the same as if that POST were the first to arrive |
 | The key went to an instance that neither the snapshot, the request nor the name lists | [WG-1's argument](bugs/wg-1-resend-asked-too-few.md#why-the-rest-stays-open) |
+| The operator calls a stored message `not_sent`, or its BIC moves and moves back, and the snapshot has it stored | Nobody else has heard. Asking the former owner after every move would keep all such messages behind a bank that has closed |
 | A snapshot of memory is resumed | The run goes on, with the same id |
 | The receiver goes back | [RB-1](bugs/rb-1-rolled-back-receiver.md) |
 
-The first three are [RB-2](bugs/rb-2-limits-of-a-rolled-back-payer.md), which names a fix for each, and its price.
+All but the last are [RB-2](bugs/rb-2-limits-of-a-rolled-back-payer.md).
 
-An offer of a later try than any request names could also still be on its way as the sweep ends. That needs a rollback and a restart within a packet's life.
+One more is open, and could be closed. A lost offer can still be on its way as the sweep ends, as in a slow ledger. If its deadline is later than the sweep's voids reach, it is booked all the same.
+A stored repeat voids only up to its round, so a model tester had a key booked twice that way. Voiding the others up to the message's deadline would close it, and tie the message to one site.
+
+In 1 of 8,000 fresh seeds (612836) a stored message ended early after a rollback, with a true `not_sent`, since an instance had voided a later deadline. It was not traced further.
 
 ## Wrong guesses
 
@@ -95,6 +99,8 @@ An offer of a later try than any request names could also still be on its way as
 - Only open and absent keys seemed to need it. A key that is `not_sent` has a gap too, since a later try may be lost. Its DELETE is now a try of its own.
 - The id was first the log's, a dot, and the run's. Both example payers of 0.4 refuse an id that is not 32 hex digits, so the run now takes the second half.
 - On 3,000 fresh seeds, four stored messages ended early after a rollback, though truly, because an instance had voided a later try. They now pass that void, as they do any other.
+- A model tester found four more within the stated limits. A new try forgot the instances of the last, and was booked twice. A sweep left out a BIC's new owner. A sweep that knew no instance passed. And a DELETE after a move asked nobody. Each is fixed.
+- One seed of 4,000 repeated a POST with a shorter timeout, whose voids fell short of a lost offer that was still on its way. Another named an earlier deadline than the lost try had. So for a minute after a start, a key that the log lacks under an earlier id is offered and voided as if its deadline were that minute's end. The trials' bound on a round allows for it.
 - The trial first let a disk go to any snapshot, also one from a history that had been left. That is two logs with one id, and no rollback.
 - A DELETE can now learn the verdict of a key whose message the log lacks. The trials showed it being given to another gateway's message. A POST of such a key gets 500, and a GET the verdict.
 

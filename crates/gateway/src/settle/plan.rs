@@ -23,6 +23,8 @@ const THIN_LINES: (u32, u32) = (32 << 10, 1 << 10);
 pub(super) const REMEMBERED: Duration = Duration::from_secs(512);
 /// Deadlines are told in these.
 pub(super) const STEP: Duration = Duration::from_millis(1);
+/// All the instances of a former try and of its name, twice over.
+const MAX_OTHERS: usize = 128;
 /// A round's deadline stays so far before its message's if it can, so that few outrun that.
 const RESERVE: Duration = Duration::from_secs(1);
 
@@ -39,6 +41,8 @@ pub(crate) struct Plan {
     pub key_name: Option<Name>,
     /// A ledger, and the instances that have named it. After a restart any of them can answer for all.
     pub ledger: Option<(Id, Vec<Address>)>,
+    /// Instances that this try is not offered to, but that a gap may hide an offer to.
+    pub others: Vec<Address>,
 }
 
 /// The key that a message follows.
@@ -79,6 +83,24 @@ impl Record {
     pub fn ledger_at(&self, to: Address) -> Option<Arbiter> {
         let (ledger, instances) = self.plan.as_ref()?.ledger.as_ref()?;
         instances.contains(&to).then_some(Arbiter::Ledger(*ledger))
+    }
+
+    pub fn others(&self) -> &[Address] {
+        self.plan.as_ref().map_or(&[], |plan| &plan.others)
+    }
+
+    /// Adds those that it lacks. Returns whether there were any.
+    pub fn add_others(&mut self, instances: &[Address]) -> bool {
+        let before = self.others().len();
+        for to in instances {
+            if !self.to.contains(to)
+                && !self.others().contains(to)
+                && self.others().len() < MAX_OTHERS
+            {
+                self.plan_mut().others.push(*to);
+            }
+        }
+        self.others().len() > before
     }
 
     /// The key that it still waits for.

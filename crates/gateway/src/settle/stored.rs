@@ -37,6 +37,8 @@ struct Extra {
     /// Its id, and then the place in `to` of each of its instances.
     #[prost(bytes = "vec", optional, tag = "9")]
     ledger: Option<Vec<u8>>,
+    #[prost(bytes = "vec", repeated, tag = "10")]
+    others: Vec<Vec<u8>>,
 }
 
 impl Extra {
@@ -51,6 +53,7 @@ impl Extra {
             added: record.added().iter().map(written).collect(),
             key_name: key_name.map(ToString::to_string),
             is_second_hand: record.marks.is_second_hand,
+            others: record.others().iter().map(written).collect(),
             run: record.marks.run,
             ledger: record.plan.as_ref().and_then(|it| it.ledger.as_ref()).map(
                 |(id, instances)| {
@@ -66,6 +69,9 @@ impl Extra {
         record.marks.is_second_hand = self.is_second_hand;
         for bytes in self.added {
             record.plan.as_mut()?.added.push(address(&mut &*bytes)?);
+        }
+        for bytes in self.others {
+            record.plan.as_mut()?.others.push(address(&mut &*bytes)?);
         }
         if let Some(name) = self.key_name {
             record.plan.as_mut()?.key_name = Some(name.parse().ok()?);

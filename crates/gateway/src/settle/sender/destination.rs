@@ -67,12 +67,16 @@ impl Roll {
 
     /// All that the key may have been offered to, and why there may be more that are not known yet.
     pub(super) fn instances_of(&self, record: &Record) -> (Vec<Address>, Option<String>) {
-        let mut all = [&record.to, record.added()].concat();
+        let mut all = [&record.to, record.added(), record.others()].concat();
         let (Some(name), Some(names)) = (&record.name, self.names()) else { return (all, None) };
         let found = names.resolve(name);
-        let payee = record.payee().or(found.as_ref().ok().map(Service::member));
-        all.extend(payee.into_iter().flat_map(|member| names.listed_by(name, member)));
+        let owners = record.payee().into_iter().chain(found.as_ref().ok().map(Service::member));
+        all.extend(owners.flat_map(|member| names.listed_by(name, member)));
         (all, found.err().filter(Unresolved::is_transient).map(|why| why.to_string()))
+    }
+
+    pub(super) fn has_moved(&self, record: &Record) -> bool {
+        matches!(self.destination(record), Destination::Elsewhere(_))
     }
 
     /// Records which of a try's instances are known to share a ledger.

@@ -148,7 +148,7 @@ impl<W> Sender<W> {
         let mut sender = Sender {
             payments: HashMap::default(),
             claims,
-            shared: Shared::new(book, address, outbox),
+            shared: Shared::new(book, address, outbox, now.mono),
         };
         for last in open {
             let (record, seq) = sender.shared.take_up(last)?;

@@ -14,8 +14,8 @@ use super::turn::Proof;
 use super::{Action, Sender};
 use crate::log::Stage;
 use crate::settle::{
-    BY_OPERATOR, Deletion, EVERY_TRY, Key, Marks, NoOutcome, Order, Record, Ruling, SETTLE_WAIT,
-    State,
+    BY_OPERATOR, Deletion, EVERY_TRY, Key, MAX_OFFERING, Marks, NoOutcome, Order, Record, Ruling,
+    SETTLE_WAIT, State,
 };
 
 /// A DELETE counts as a deadline so far ahead at least, for a POST to be stored that is still on its way. It outlasts
@@ -103,10 +103,17 @@ impl<W> Sender<W> {
         self.find(key, now)?;
         let (shared, Deletion { to, deadline, is_of_earlier_run }) = (&mut self.shared, deletion);
         let latest = deadline.unwrap_or_default().max(now.wall + DELETE_LASTS);
+        // A stored message that a move of its BIC has ended would go on from a snapshot, if that moved back.
+        let is_unproven = |it: &Record| {
+            let was_stored = it.deadline - it.time > MAX_OFFERING && it.marks.settled < it.deadline;
+            shared.book.has_gap(it)
+                || was_stored
+                    && now.wall < it.deadline
+                    && shared.watch.roll.has_moved(it)
+                    && !it.to.is_empty()
+        };
         let last = match self.payments.get_mut(key) {
-            Some(it)
-                if !it.is_open() && shared.book.has_gap(&it.record) && it.record.may_go_on() =>
-            {
+            Some(it) if !it.is_open() && it.record.may_go_on() && is_unproven(&it.record) => {
                 Some(Arc::clone(&it.record))
             }
             Some(payment) => {
@@ -128,7 +135,7 @@ impl<W> Sender<W> {
         let mut record = Record::deleted(key.clone(), shared.address, now.wall);
         record.marks = shared.first_marks(key, *is_of_earlier_run);
         if let Some(last) = last {
-            record.marks = Marks { settled: Wall(0), ..last.marks };
+            record.marks = Marks { settled: Wall(0), run: 0, ..last.marks };
             (record.opened, record.content, record.plan) =
                 (last.opened, last.content, last.plan.clone());
             (record.to, record.name) = (last.to.clone(), last.name.clone());

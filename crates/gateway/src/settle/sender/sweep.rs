@@ -121,10 +121,10 @@ impl<W> Shared<W> {
         }
         let owing = sweep.owing(reach, offer);
         let mut again_at = unheard.as_ref().map(|_| now + VOID_PAUSES.1);
-        let is_nameless = sweep.instances.is_empty() && record.name.is_none();
+        let knows_none = sweep.instances.is_empty();
         sweep.hindrance = (owing.first().map(|it| format!("{}: {}", it.address, it.failure)))
             .or(unheard)
-            .or(is_nameless.then(|| "none is known, so give DELETE the payment's `to`".into()));
+            .or(knows_none.then(|| "none is known, so give DELETE the payment's `to`".into()));
         if sweep.hindrance.is_none() {
             return Ok(());
         }

@@ -3,6 +3,8 @@
 //! A request's **terms** are its name, its addresses and the key that it follows. They go into the key's record before it
 //! is answered, and bind what sets off from then on. If they cannot, the request is refused and changes nothing.
 
+use std::sync::Arc;
+
 use tessa_clock::{Mono, Now};
 use tessa_endpoint::Address;
 use tessa_endpoint::pacing::Fate;
@@ -83,19 +85,26 @@ impl<W> Shared<W> {
         Ok(())
     }
 
-    /// Adds those of `to` to an open try that are of its receiving members. `is_given` says that the client gave them as
+    /// Adds those of `to` to an open try that are of its receiving members; a sweep asks the rest. `is_given` says that the client gave them as
     /// addresses, so they stay whatever the try's name lists.
     pub fn widen(&mut self, payment: &mut Payment<W>, to: &[Address], is_given: bool, now: Now) {
+        let is_strange =
+            |new: &&Address| payment.record.to.iter().all(|it| it.isd_as != new.isd_as);
+        let strangers = Vec::from_iter(to.iter().filter(is_strange).copied());
+        if !strangers.is_empty()
+            && payment.is_open()
+            && self.book.has_gap(&payment.record)
+            && Arc::make_mut(&mut payment.record).add_others(&strangers)
+        {
+            self.put(payment, Stage::Open, |_| {});
+        }
         let (record, mut resumed, is_open) = (&payment.record, None, payment.is_open());
         let attempt = match payment.attempt.as_deref_mut().or(payment.unsent.as_deref_mut()) {
             Some(attempt) => attempt,
             None if is_open => resumed.insert(Attempt::resume(record)),
             None => return,
         };
-        let is_member = |new: &Address| {
-            record.to.iter().any(|it| it.isd_as == new.isd_as)
-                || record.to.is_empty() && record.name.is_none()
-        };
+        let is_member = |new: &Address| record.to.iter().any(|it| it.isd_as == new.isd_as);
         let to = Vec::from_iter(to.iter().copied().filter(is_member));
         let is_wider = attempt.widen(record, &to, &self.watch.roll).is_some();
         let (mut all, payee) =

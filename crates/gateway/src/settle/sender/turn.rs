@@ -10,7 +10,6 @@ use tessa_endpoint::courier::Answer;
 use tessa_endpoint::pacing::Fate;
 
 use super::attempt::{Attempt, Step};
-use super::destination::Destination;
 use super::payment::Payment;
 use super::roll::{PROBE_PATIENCE, Watch};
 use super::{Action, Call, Outbox};
@@ -20,7 +19,8 @@ use crate::settle::agenda::Agenda;
 use crate::settle::census::{Census, Mark};
 use crate::settle::wire::Question;
 use crate::settle::{
-    Book, EVERY_TRY, Key, Marks, NoOutcome, Order, Record, Route, State, deadline_at, system_time,
+    Book, EVERY_TRY, Key, MAX_OFFERING, Marks, NoOutcome, Order, Record, Route, State, deadline_at,
+    system_time,
 };
 
 /// The most voids under way from one thread to one instance, so that a million keys in doubt leave the host to new
@@ -42,6 +42,8 @@ pub(super) struct Shared<W> {
     /// Where the last offer to each instance went.
     routes: HashMap<Address, Route>,
     pub last_call: u64,
+    /// When the longest timeout from before this start ends.
+    lost_until: Mono,
 }
 
 /// The only grounds on which a try ends.
@@ -63,7 +65,7 @@ struct Line {
 }
 
 impl<W> Shared<W> {
-    pub fn new(book: Book, address: Address, outbox: Outbox) -> Shared<W> {
+    pub fn new(book: Book, address: Address, outbox: Outbox, now: Mono) -> Shared<W> {
         let (watch, actions, open_tries, voids, routes, last_call) = Default::default();
         Shared {
             book,
@@ -76,6 +78,7 @@ impl<W> Shared<W> {
             voids,
             routes,
             last_call,
+            lost_until: now + MAX_OFFERING,
         }
     }
 
@@ -283,6 +286,22 @@ impl<W> Shared<W> {
         last.inspect(|last| record.keep_terms_of(last));
         record.take_terms(&order);
         record.take_body(&order);
+        // A request with only a timeout may have opened a try that the log has lost, and its voids must reach that.
+        if order.is_of_earlier_run
+            && last.is_none()
+            && now.mono < self.lost_until
+            && let Some(reach) = deadline_at(system_time(now.wall + (self.lost_until - now.mono)))
+            && deadline < reach
+        {
+            record.plan_mut().round = Some(reach);
+            if record.kept().is_some() {
+                record.void_round();
+            }
+        }
+        if let Some(last) = last.filter(|it| self.book.has_gap(it)) {
+            let former = Record { plan: None, ..last.clone() };
+            record.add_others(&self.watch.roll.instances_of(&former).0);
+        }
         self.watch.roll.note_ledger(&mut record);
         let may_wait = order.wishes.is_bulk || record.awaited().is_some();
         let attempt = || Box::new(Attempt::new(order, ends, &self.watch.roll, now.mono));
@@ -352,10 +371,8 @@ impl<W> Shared<W> {
         // The clock and the names would end it in a snapshot too.
         let could_return = || {
             now.mono < payment.stored_until(now)
-                && !matches!(
-                    self.watch.roll.destination(&payment.record),
-                    Destination::Elsewhere(_)
-                )
+                && (payment.record.voided == EVERY_TRY
+                    || !self.watch.roll.has_moved(&payment.record))
         };
         if match proof {
             Proof::Untaken => has_gap || could_return(),

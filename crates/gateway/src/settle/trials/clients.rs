@@ -13,7 +13,7 @@ use super::books::{Asked, Payment};
 use super::world::World;
 use crate::settle::foreign::Inquiry;
 use crate::settle::sender::Sent;
-use crate::settle::{Content, Deletion, Id, Key, NoOutcome, Order, Told};
+use crate::settle::{Content, Deletion, Id, Key, MAX_OFFERING, NoOutcome, Order, Told};
 
 #[derive(Default)]
 pub struct Client {
@@ -23,6 +23,8 @@ pub struct Client {
     pub run: Option<u32>,
     /// It was told "not sent" up to this deadline before a rollback, and POSTs no such try again.
     pub gave_up: Option<Wall>,
+    /// A minute past its last POST that found no record under an earlier id.
+    pub lost_until: Wall,
     pub to: Vec<Address>,
     pub last: Option<Told>,
     pub told_at: Mono,
@@ -131,6 +133,10 @@ impl World {
                 deadline.into_iter().for_each(|deadline| self.books.name(payment, deadline));
                 let Some(order) = self.order(payment, deadline) else { return };
                 let order = Order { is_of_earlier_run, ..order };
+                if is_of_earlier_run && self.record(payment).is_none() {
+                    let until = self.senders[at].now(self.now).wall + MAX_OFFERING;
+                    self.clients.get_mut(&payment).unwrap().lost_until = until;
+                }
                 self.send(at, |sender, now| {
                     let left = deadline.map_or(timeout, |it| (it - now.wall).min(2 * timeout));
                     sender.offer(who, order, now.mono + left, until, now);

@@ -93,6 +93,26 @@ fn after_a_restart_a_stored_message_needs_one_instance_of_a_ledger_but_all_witho
     }
 }
 
+#[test]
+fn a_new_try_at_another_instance_asks_that_of_the_last_try() {
+    let (mut world, _) = World::with_two_instances(false);
+    let other = world.clients.get_mut(&(0, 0)).unwrap().to.pop().unwrap();
+    world.is_application_down = true;
+    assert_eq!(world.told(Asked::Post(None)), State::Void);
+    let (snapshot, post) = (world.senders[0].disk.snapshot(), world.post_for(DAY));
+    world.is_application_down = false;
+    assert_eq!(world.told(post), State::Acknowledged);
+    world.roll_back(&snapshot);
+    world.clients.get_mut(&(0, 0)).unwrap().to = vec![other];
+    let post = world.post_for(DAY);
+    assert_eq!(world.told(post), State::Acknowledged);
+}
+
+#[test]
+fn a_repeat_with_an_earlier_deadline_voids_the_lost_offer_that_is_still_on_its_way() {
+    [502_842, 602_764].into_iter().for_each(|seed| _ = trial(seed).unwrap());
+}
+
 /// Snapshots are taken at any time, also of a gateway that is down. Returns how many keys were booked.
 fn trial(seed: u64) -> Result<usize, String> {
     let mut world = World::new(seed, seed.is_multiple_of(2), 100 * QUIET);

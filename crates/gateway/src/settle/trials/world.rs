@@ -342,7 +342,9 @@ impl World {
                 true => 2 * (record.deadline - record.time),
                 false => self.most_excess,
             };
-            assert!(record.round() <= record.deadline + most, "{record:?}");
+            // A try that stands for a lost one is named by the longest timeout.
+            let named = record.deadline.max(client.lost_until);
+            assert!(record.round() <= named + most, "{record:?}");
             self.books.rounds.entry((payment, record.round())).or_insert(record.deadline);
             if let Sent::Plain { .. } = sent {
                 self.clients.get_mut(&payment).unwrap().plain_try = record.round();
