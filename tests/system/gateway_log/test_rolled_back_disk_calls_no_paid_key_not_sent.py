@@ -4,7 +4,6 @@ The client takes all four steps of docs/build/payments.md. Control: the disk is 
 """
 
 import asyncio
-import shutil
 import time
 from collections import Counter
 from itertools import count, takewhile
@@ -12,37 +11,14 @@ from urllib.parse import urlencode
 
 import pytest
 
+from gateway_log.machine import Machine
 from harness.applications import Application
 from harness.bank import Bank
-from harness.commands import run
-from harness.disks import Volume
 from harness.gateways import Gateway, start_network
 from harness.payer import Payer, at_rate, for_each
-from harness.setting import CONTROL, WORK
 from harness.timing import Later
 from harness.verdict import Fault, judge, need
 from names.stored import store
-
-
-class Machine:
-    """A gateway with a disk of its own."""
-
-    def __init__(self, member, application=None):
-        self.volume = Volume(128)
-        self.gateway = Gateway(member, application, state=self.volume.path / "log")
-
-    def take_snapshot(self):
-        run("fsfreeze", "--freeze", self.volume.path)
-        shutil.copyfile(self.volume.image, WORK / "snapshot")
-        run("fsfreeze", "--unfreeze", self.volume.path)
-
-    def roll_back(self):
-        self.gateway.kill()
-        run("umount", self.volume.path)
-        if not CONTROL:
-            shutil.copyfile(WORK / "snapshot", self.volume.image)
-        run("mount", "-o", "loop", self.volume.image, self.volume.path)
-        self.gateway.start()
 
 
 def check_delete(is_between_runs):
