@@ -43,8 +43,7 @@ class _Gateway:
             if do == "pause":
                 self._bench.pause(self.name, rng.choice([1, 3, 9]))
             elif do == "follower":
-                self._follower.kill()
-                self._follower.wait()
+                self._kill_follower()
                 self._follower = self._follow()
             else:
                 self._end(planned=do == "stop")
@@ -54,8 +53,7 @@ class _Gateway:
 
     def close(self) -> None:
         self._end(planned=True)
-        self._follower.kill()
-        self._follower.wait()
+        self._kill_follower()
         self._follow(until_now=True).wait()
         texts = [(subprocess.check_output(self._audit(), text=True), False)]
         texts += [(self._file.read_text(), True)]
@@ -64,6 +62,11 @@ class _Gateway:
             for line in map(json.loads, text.splitlines()):
                 logged = Logged(self.name, *(line.get(key) for key in keys))
                 self._bench.recorder.add(replace(logged, is_copy=is_copy))
+
+    def _kill_follower(self) -> None:
+        self._follower.kill()
+        if self._follower.wait() != -signal.SIGKILL:
+            self._bench.recorder.add(Trouble(time.time(), f"the follower of {self.name} had ended"))
 
     def _audit(self) -> list[str]:
         return [str(self._bench.lab.binary), "gateway", "audit", "--state", str(self._state)]

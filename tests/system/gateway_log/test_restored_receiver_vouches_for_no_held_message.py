@@ -33,7 +33,8 @@ def test_restored_receiver_vouches_for_no_held_message() -> None:
         gateway.stop()
         gateway.command[-1:] = [f"{gateway.command[-1]}-backup", "--new-id"]
         gateway.start()
-    tessa("gateway", "resend", "--at", f"127.0.0.1:{alice.port}", *KEYS, check=False)
+    said = tessa("gateway", "resend", "--at", f"127.0.0.1:{alice.port}", *KEYS, check=False).stdout
+    need(said.count("the gateway at") + said.count('"outcome"') == len(KEYS), f"not every key was asked for: {said}")
     wait_for(lambda: all(alice.outcome(key) != "unknown" for key in KEYS), 15)
     twice = len(books.deliveries) - len(KEYS)
     judge(twice, f"{twice} of {len(KEYS)} messages were booked twice")

@@ -47,7 +47,8 @@ def check(takes_turns):
         take_over(first, standby)
     alice.command[-1:] = [str(WORK / "backup"), "--new-id"]
     alice.start()
-    tessa("gateway", "resend", "--at", f"127.0.0.1:{alice.port}", *KEYS, check=False)
+    said = tessa("gateway", "resend", "--at", f"127.0.0.1:{alice.port}", *KEYS, check=False).stdout
+    need(said.count("the gateway at") + said.count('"outcome"') == len(KEYS), f"not every key was asked for: {said}")
     wait_for(lambda: all(alice.outcome(key) != "unknown" for key in KEYS), 15)
     twice = len(books.deliveries) - len(KEYS)
     judge(twice, f"{twice} of {len(KEYS)} messages were booked twice")

@@ -49,7 +49,8 @@ def check(change):
     for key in KEYS * (change == "prolonged"):
         wait_for(lambda: alice.ask("GET", f"/v1/names/{NAME.address}").status == 200, 20)
         submit(alice, NAME, key, time.time() + 7200)
-    tessa("gateway", "resend", "--at", f"127.0.0.1:{alice.port}", *KEYS, check=False)
+    said = tessa("gateway", "resend", "--at", f"127.0.0.1:{alice.port}", *KEYS, check=False).stdout
+    need(said.count("the gateway at") + said.count('"outcome"') == len(KEYS), f"not every key was asked for: {said}")
     time.sleep(5)
     if change == "removed" and not CONTROL:
         tessa("name", "publish", NAME.address, first.address, added.address, "--net", "bob")

@@ -61,8 +61,8 @@ def test_name_gains_a_site_after_the_void() -> None:
         republish(spare, [second])
     payer.start()
     told = payer.outcome("k", 20)
-    need(told == "acknowledged" or voided == "not_sent", f"the payer says {told}")
-    judge(voided == "not_sent" and told != voided, f"DELETE said {voided}; the payer then says {told}")
+    is_right = (voided, told) == (None, "acknowledged")
+    judge(not is_right, f"DELETE said {voided}; the payer then says {told}; booked: {list(books.decided)}")
 
 
 def test_bic_moves_while_the_client_waits() -> None:

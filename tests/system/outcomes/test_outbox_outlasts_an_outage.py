@@ -67,7 +67,8 @@ async def check():
     stored_s, stored_mib = time.monotonic() - began, memory_mib(alice)
     flaws = [f"a POST got {it}" for it in set(replies.values()) - {(202, "unknown")}]
     crash()
-    await for_each(voided, lambda key: payer.void(key, wait=0))
+    withdrawn = await for_each(voided, lambda key: payer.void(key, wait=0))
+    flaws += [f"a DELETE got {it}" for it in set(withdrawn.values()) - {(200, "unknown"), (200, "not_sent")}]
     if not CONTROL:
         await asyncio.sleep(began + OUTAGE_S - time.monotonic())
         bob.start()

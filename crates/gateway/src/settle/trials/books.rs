@@ -1,6 +1,6 @@
 //! The receiving application, and the judge of all that clients were told. Neither uses the gateway's rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessa_clock::{Mono, Wall};
 
@@ -29,8 +29,8 @@ pub struct Books {
     pub rounds: BTreeMap<(Payment, Wall), Wall>,
     /// Until when the application may still act on a request.
     pub busy_until: BTreeMap<Payment, Mono>,
-    /// Whether the first sender's disk has gone back, so that its latest try may not be the last.
-    pub has_rolled_back: bool,
+    /// Those that had begun when their sender's disk went back, so that the log's latest try may not be the last.
+    pub rolled_back: BTreeSet<Payment>,
     out_of_order: Option<Payment>,
 }
 
@@ -49,6 +49,7 @@ struct Statement {
     asked: Asked,
     state: State,
     covers: Wall,
+    follows_rollback: bool,
 }
 
 impl Books {
@@ -106,7 +107,9 @@ impl Books {
     }
 
     pub fn note(&mut self, payment: Payment, asked: Asked, record: &Record) {
-        let statement = Statement { asked, state: record.state, covers: record.covers() };
+        let follows_rollback = self.rolled_back.contains(&payment);
+        let statement =
+            Statement { asked, state: record.state, covers: record.covers(), follows_rollback };
         self.told.entry(payment).or_default().push(statement);
     }
 
@@ -148,7 +151,8 @@ impl Books {
         let truth = of(payment).or(of(other).filter(|_| it.asked == Asked::Foreign));
         // A round may be named by a later time than its try.
         // After a rollback it may be named by an earlier one than a try that has ended.
-        let name = |round: Wall, it: Wall| if self.has_rolled_back { it } else { round.min(it) };
+        let is_rolled_back = self.rolled_back.contains(&payment);
+        let name = |round: Wall, it: Wall| if is_rolled_back { it } else { round.min(it) };
         let try_of =
             |round| self.rounds.get(&(payment, round)).map_or(round, |&it| name(round, it));
         let truth = truth.map(|(round, state)| (try_of(round), state));
@@ -169,7 +173,7 @@ impl Books {
                 Some("a timeout paid after not_sent")
             }
             (State::Bound, Some((deadline, _)))
-                if it.asked == Asked::Delete && !self.has_rolled_back =>
+                if it.asked == Asked::Delete && !it.follows_rollback =>
             {
                 (deadline > it.covers).then_some("a try was opened after a DELETE")
             }

@@ -23,7 +23,7 @@ pub struct Client {
     pub run: Option<u32>,
     /// It was told "not sent" up to this deadline before a rollback, and POSTs no such try again.
     pub gave_up: Option<Wall>,
-    /// A minute past its last POST that found no record under an earlier id.
+    /// The end of the first minute of the run in which a POST of its, under an earlier id, last found no record.
     pub lost_until: Wall,
     pub to: Vec<Address>,
     pub last: Option<Told>,
@@ -134,7 +134,8 @@ impl World {
                 let Some(order) = self.order(payment, deadline) else { return };
                 let order = Order { is_of_earlier_run, ..order };
                 if is_of_earlier_run && self.record(payment).is_none() {
-                    let until = self.senders[at].now(self.now).wall + MAX_OFFERING;
+                    let started = self.senders[at].process.as_ref().unwrap().started;
+                    let until = self.senders[at].now(started).wall + MAX_OFFERING;
                     self.clients.get_mut(&payment).unwrap().lost_until = until;
                 }
                 self.send(at, |sender, now| {
@@ -148,7 +149,7 @@ impl World {
         let has_no_record = matches!(client.last, Some(Err(NoOutcome::NoRecord)));
         if has_no_record && asked == Asked::Get && client.log == Some(log) {
             self.clients.get_mut(&payment).unwrap().last = None;
-            if self.books.has_told(payment) && !self.books.has_rolled_back {
+            if self.books.has_told(payment) && !self.books.rolled_back.contains(&payment) {
                 self.fault = Some(format!("a key that had an outcome has no record: {payment:?}"));
             }
         } else if has_no_record {
@@ -164,11 +165,10 @@ impl World {
         let mut order = Order { deadline, ..order(key(payment), client.to.clone(), body) };
         order.wishes.is_bulk = client.is_bulk;
         // Once the log has the key, it must know what that follows.
-        let lead = self
-            .books
-            .leads
-            .get(&payment)
-            .filter(|_| !self.books.has_told(payment) || self.books.has_rolled_back);
+        let lead =
+            self.books.leads.get(&payment).filter(|_| {
+                !self.books.has_told(payment) || self.books.rolled_back.contains(&payment)
+            });
         order.wishes.after = lead.map(|&lead| Some(key(lead)));
         if let Some(deadline) = deadline.filter(|it| client.storing.contains(it)) {
             let body = (order.to[0].isd_as, std::mem::take(&mut order.body));

@@ -22,7 +22,7 @@ mod world;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use self::books::Asked;
+use self::books::{Asked, Payment};
 use self::clients::payment_of;
 use self::world::{NODES, World, at_node};
 use super::{Arbiter, Book, NoOutcome, Record, Ruling, State};
@@ -122,10 +122,12 @@ fn operate(world: &mut World) {
     }
 }
 
-/// Whether a key from before a restart has an instance that cannot say what became of it.
-fn cannot_be_swept(world: &World, record: &Record, forgets: bool) -> bool {
+/// Whether a key that was stored, or is from before a restart, has an instance that cannot say what became of it.
+fn cannot_be_swept(world: &World, payment: Payment, record: &Record, forgets: bool) -> bool {
+    let book = Book(world.senders[payment.1].process.as_ref().unwrap().log.clone());
+    let needs_sweep = book.has_gap(record) || !world.clients[&payment].storing.is_empty();
     let has_old_peer = world.has_old_peer && record.to.contains(&world.receivers[1].address);
-    record.kept().is_none() && (has_old_peer || forgets && !world.has_ledger)
+    needs_sweep && record.kept().is_none() && (has_old_peer || forgets && !world.has_ledger)
 }
 
 /// Every client asks at last. Returns a key that could have settled, and has not.
@@ -139,11 +141,11 @@ fn ask_for_all(world: &mut World, forgets: bool) -> Option<String> {
         world.run_for(Duration::from_secs(5));
     }
     let is_gone = |id| world.receivers.iter().all(|node| node.log_id() != Some(id));
-    let unsettled = world.clients.iter().find(|(_, client)| match &client.last {
+    let unsettled = world.clients.iter().find(|&(&payment, client)| match &client.last {
         Some(Ok(record)) if record.state == State::Bound => match record.bound {
             Some((_, Arbiter::Log(id))) => !is_gone(id) && !forgets,
             Some((_, Arbiter::Nobody)) => !world.has_old_peer,
-            None => !cannot_be_swept(world, record, forgets),
+            None => !cannot_be_swept(world, payment, record, forgets),
             _ => true,
         },
         Some(Ok(_)) => false,

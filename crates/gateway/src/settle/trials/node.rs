@@ -34,7 +34,7 @@ pub struct Process<M> {
     pub machine: M,
     pub log: Log,
     writer: Writer,
-    started: Mono,
+    pub started: Mono,
     /// When the trial will next poll it, and step its writer.
     pub polls_at: Option<Mono>,
     pub syncs_at: Option<Mono>,

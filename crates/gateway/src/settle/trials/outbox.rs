@@ -30,7 +30,9 @@ pub fn undelivered(world: &World, forgets: bool) -> Option<String> {
         let is_excused = match (record.state, record.bound, record.awaited()) {
             (State::Bound, Some((_, Arbiter::Log(id))), _) => is_gone(id) || forgets,
             (State::Bound, Some((_, Arbiter::Nobody)), _) => world.has_old_peer,
-            (State::Bound, None, _) if super::cannot_be_swept(world, &record, forgets) => true,
+            (State::Bound, None, _) if super::cannot_be_swept(world, payment, &record, forgets) => {
+                true
+            }
             (State::Bound, None, Some(_)) => {
                 world.record(world.books.leads[&payment]).is_none_or(|it| it.state == State::Bound)
             }

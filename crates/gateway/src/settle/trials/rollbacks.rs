@@ -15,8 +15,8 @@ impl World {
     /// What only the lost records had is lost, but no outcome may become false.
     fn roll_back(&mut self, snapshot: &SimDisk) {
         (self.senders[0].process, self.senders[0].disk) = (None, snapshot.snapshot());
-        self.books.has_rolled_back = true;
         for (&payment, client) in &mut self.clients {
+            self.books.rolled_back.extend(client.run.map(|_| payment));
             (client.verdict_by, client.is_promised) = (None, false);
             client.gave_up =
                 client.has_voided.then_some(EVERY_TRY).or(self.books.not_sent_until(payment));

@@ -333,11 +333,14 @@ impl World {
             let book = Book(self.senders[at].process.as_ref().unwrap().log.clone());
             let (record, _) = book.get(&call.key).unwrap().unwrap();
             let payment = payment_of(&call.key.name, from);
-            // A resent message cannot pass a DELETE for the former log or at the other gateway, which leaves no later try to bar either.
+            // A resent message cannot pass a DELETE for the former log, nor a stored one from before a restart pass one
+            // at the other gateway. That leaves no later try to bar either.
             let client = &self.clients[&payment];
             let twin = self.clients.get(&(payment.0, 1 - payment.1));
             let is_void_for_good = client.has_voided && client.log != self.senders[at].log_id()
-                || twin.is_some_and(|it| it.has_voided);
+                || twin.is_some_and(|it| it.has_voided)
+                    && record.kept().is_some()
+                    && book.has_gap(&record);
             let most = match is_void_for_good {
                 true => 2 * (record.deadline - record.time),
                 false => self.most_excess,
