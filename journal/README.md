@@ -162,7 +162,9 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 ## Built, and set aside
 
-[The recovery of 0.4](recovering-0.4.md) says why, and names the patches.
+- [A budget for trouble](a-budget-for-trouble.md), which ends the collapse after a stall, and slows failover
+
+For these, [the recovery of 0.4](recovering-0.4.md) says why, and names the patches:
 
 - [Signed receipts](receipts.md)
 - [Hosts behind NAT: an alias, not STUN](nat.md)

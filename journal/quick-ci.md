@@ -52,3 +52,16 @@ Thirteen system tests of 45 s or more lacked the mark `long`, and now start earl
 The last release, which the [upgrade tests](upgrades.md) need, adds one build, once for each machine.
 
 No test was dropped, and no limit changed. The Rust tests are divided by target and by the filter `sim::`, once with it and once skipping it, so a new test always falls into exactly one step. The steps list 1,913 tests, as does `cargo test`.
+
+## The result
+
+A run from a clean clone took **909 s** on 32 cores, while other work held about a third of them. The last release was already built.
+
+| Step | Seconds |
+| --- | --- |
+| Tools | 22 |
+| Building the tests, beside the linters and the release builds | 246 |
+| The three simulators, side by side | 166 |
+| The other Rust tests | 203 |
+| Doc tests | 7 |
+| System tests | 265 |
