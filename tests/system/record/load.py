@@ -288,6 +288,8 @@ class Payment:
         if "body" in (reply.get("answer") or {}):
             reply["answer"]["body"] = check.short(reply["answer"]["body"])
         query.pop("to", None)
+        # Once its log has been replaced, only the ledger is asked.
+        op = "foreign" if op == "delete" and log_of(reply.get("log") or log) != log_of(log) else op
         if "outcome" in reply and op != "other_body":
             self.heard.add(query.get("deadline"))
         note("asked", key=self.key, op=op, host=gateway.name, began=began, query=query, status=status, reply=reply)
