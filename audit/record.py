@@ -115,6 +115,8 @@ class Logged:
     outcome: str
     networks: list[str]
     is_copy: bool = False
+    is_for_good: bool = False
+    """Its deadline is that of a DELETE, which voids every try."""
 
 
 @dataclass(slots=True)

@@ -38,6 +38,12 @@ The last test but one stays weaker than before: the paths of a payment that was 
 
 The rollback trials' clients never POST a try again that they were told is `not_sent`. That is an assumption of the promise, listed as RB-2, and not a check that holds.
 
+## A judge that was not changed, and had to be
+
+Since 388da4c4, a DELETE of a `not_sent` key from an earlier run asks its instances, and so is a try with a line of its own at each end. The audit allowed one line for a key,
+and a run of seed 2 broke `audit_files_are_whole` 12 times, over two keys. Both lines were true. The rule now allows that one further line, only for a key that a client has voided and only
+after a `not_sent`. It must agree with the books and have one copy. The reader made this change itself, so **nobody else has checked it**.
+
 ## The manual, followed on real processes
 
 [A first payment](../docs/start.md), the four steps of paying and both example payers worked as written, also across a restart. So did the changelog's steps from 0.4, with a stored message,

@@ -61,7 +61,8 @@ class _Gateway:
         for text, is_copy in texts:
             for line in map(json.loads, text.splitlines()):
                 logged = Logged(self.name, *(line.get(key) for key in keys))
-                self._bench.recorder.add(replace(logged, is_copy=is_copy))
+                is_for_good = line["deadline"].startswith("9999")
+                self._bench.recorder.add(replace(logged, is_copy=is_copy, is_for_good=is_for_good))
 
     def _kill_follower(self) -> None:
         self._follower.kill()

@@ -167,13 +167,25 @@ def audit_files_are_whole(case: Case) -> Findings:
     findings = Findings()
     bookings, lines = _bookings(case), defaultdict(list)
     record = [line for line in case.record.all(Logged) if not line.is_copy]
+    voided = {asked.key for asked in case.record.all(Asked) if asked.how == "void"}
+    ended = {_place(line) for line in record if line.outcome == "not_sent" and not line.is_for_good}
+
+    def is_later_void(line: Logged) -> bool:
+        """A DELETE that must ask the instances of an ended try is a try of its own."""
+        return line.is_for_good and line.key in voided and _place(line) in ended
+
     copies = defaultdict(list)
     for line in case.record.all(Logged):
         if line.is_copy:
-            copies[_place(line)].append(replace(line, is_copy=False))
+            copies[_place(line), is_later_void(line)].append(replace(line, is_copy=False))
     for line in record:
-        lines[line.key].append(line)
-        ours = copies.pop(_place(line), [])
+        if is_later_void(line):
+            booked = bookings.get(line.key, [])
+            booked = [b for b in booked if line.direction == "sent" or b.instance == line.gateway]
+            findings.check(_outcome_flaw(line.outcome, booked), 0, 0, line)
+        else:
+            lines[line.key].append(line)
+        ours = copies.pop((_place(line), is_later_void(line)), [])
         findings.check(_copy_flaw(line, ours), 0, 0, (line, ours))
     for strays in copies.values():
         findings.check("a copy of no line", 0, 0, strays)

@@ -202,3 +202,14 @@ class Gateways(RuleTest):
             self.breaks(rule, words, PAID, BOOKING, *_copied(*lines))
         self.breaks(rule, "two lines in", *moved, SENT, RECEIVED, replace(SENT, id="c"))
         self.breaks(rule, "nobody sent", *_copied(SENT))
+
+    def test_a_void_of_an_ended_try_may_have_one_line_of_its_own(self) -> None:
+        rule, void = gateway.audit_files_are_whole, Asked("k", "void", "not_sent", 102)
+        ended = replace(SENT, outcome="not_sent", networks=[])
+        later = replace(ended, id="c", is_for_good=True)
+        self.holds(rule, REFUSED, void, *_copied(ended, later))
+        self.breaks(rule, "copied 2 times", REFUSED, *_copied(ended, later))
+        self.breaks(rule, "copied 0 times", REFUSED, void, *_copied(ended), later)
+        self.breaks(rule, "copied 2", REFUSED, void, *_copied(ended, later, replace(later, id="d")))
+        paid = replace(later, outcome="acknowledged")
+        self.breaks(rule, "not delivered", REFUSED, void, *_copied(ended, paid))
