@@ -110,7 +110,7 @@ Picking among such variants by the hard seeds would only fit them, so I stopped.
 
 ## What to try next
 
-1. Land rules 2 and 6 with the second form's guard. Alone they broke no hard seed, and held `slow/one-stall` on two seeds (901 and 303 ms), but not `slow/half-idle` (394 refused). The rest of the suite was not run on them.
+1. Land rules 2 and 6 with the second form's guard. Alone they broke no hard seed, and held `slow/one-stall` on two seeds (901 and 303 ms), but not `slow/half-idle` (394 refused). Of the other 245 engine tests they fail two: the failover beside a longer line takes 415 ms for 300, and `SlowLine` gets slightly worse.
 2. Freeze on evidence that a hostile link cannot give and batching does not: a late ack **and** a delay that is rising on several paths with no part in common.
 3. Let a lossy path's trial be paid by its proven losses. A packet that a later one on its own path has overtaken is no queue's.
 4. Hold parked packets for the receiver's reported wait after its first ack, and pace a host's backlog after its own stall.

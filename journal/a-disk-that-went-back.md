@@ -115,3 +115,14 @@ In 1 of 8,000 fresh seeds (612836) a stored message ended early after a rollback
 | `a_message_is_stored_until_its_deadline…`, `a_restored_log_does_not_by_itself_send…`, `test_restart_blames_no_name`, `test_message_that_expired_during_a_stop_ends_at_the_start`, `test_after_of_a_waiting_try_outlasts_a_crash`, `test_outbox_outlasts_an_outage` | Each expected `not_sent` from a receiver that was down, after a restart or of a withdrawal. They now expect it once that is back |
 | `test_restored_log_asks_an_added_instance.py` | Its backup is of a paused gateway. A restart would keep the messages from the added instance |
 | `test_all_that_the_last_release_stored_opens_whole` | It no longer compares the id, but uses the old one in every request, also for a new payment |
+
+## What the new rules cost a calm pair
+
+`gateway_load --seconds 4 --rate 40000`, three times in turn, with all of the rules for wrong answers against none. Others shared the machine and its disk,
+so only the last row can be compared, and it shows no change.
+
+| | 7ac72b3e | With the rules |
+| --- | --- | --- |
+| Acknowledged a second | 37,522; 31,334; 33,154 | 37,486; 23,515; 35,815 |
+| Added to a lone payment, ms | 2.6; 11.9; 2.5 | 3.2; 3.8; 2.6 |
+| Both gateways' processor time for a payment, µs | 151; 163; 156 | 149; 168; 153 |

@@ -23,6 +23,10 @@
 
 The real runs before the fix logged every timeout, and compilers ran on the machine's other cores in all of them.
 
+Seeds 1 to 20, on a machine that others shared, then held in **16 runs of 20.** The four that broke fell within the same two minutes, beside a release build and the seeded
+trials, and three of them refused 54,000 to 339,000. Those four seeds held in all of nine more runs, with 616 ms at worst. So the flow still
+collapses when its host is short of processor time, and only a quiet machine can show 20 of 20.
+
 ## Left
 
 `expire` and `recall` still go through the whole log. Both are counted, and run once for a timer or a move, not for each packet. Comparing paths and weighing the estimate are not counted yet, so the trials still get them free.
