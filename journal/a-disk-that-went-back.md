@@ -88,10 +88,24 @@ A receiver with no ledger has nothing else. Only a receiver before a ledger coul
 
 All but the last are [RB-2](bugs/rb-2-limits-of-a-rolled-back-payer.md).
 
-One more is open, and could be closed. A lost offer can still be on its way as the sweep ends, as in a slow ledger. If its deadline is later than the sweep's voids reach, it is booked all the same.
-A stored repeat voids only up to its round, so a model tester had a key booked twice that way. Voiding the others up to the message's deadline would close it, and tie the message to one site.
+Tracing two fresh seeds found [RB-4](bugs/rb-4-lost-void-ends-a-stored-message.md) and [RB-5](bugs/rb-5-rounds-pass-another-gateways-void.md). Neither is a false outcome.
+A third, 911756, settled 1.6 s late: a sweep paused after a call that had only asked who decides, if another key had learnt that meanwhile. It no longer does.
 
-In 1 of 8,000 fresh seeds (612836) a stored message ended early after a rollback, with a true `not_sent`, since an instance had voided a later deadline. It was not traced further.
+## A lost offer in a slow ledger
+
+A stored repeat voids the other arbiters only up to its round. A model tester had a key booked twice: a lost try with a deadline an hour ahead sat in a slow ledger, another instance answered for that ledger, and a second site took the repeat.
+
+| Way | Judged by argument |
+| --- | --- |
+| Void the others up to the message's deadline, and keep to one site | The message waits behind a site that puts it off. The choice must be stored, and a further rollback loses it |
+| The same, and pass the deadline to change site | A message that ended early is voided just so far. It would return after a rollback |
+| Name every offer by the minute, as rounds are | A second try must pass the first one's far deadline anyway |
+| **Each instance of another arbiter says itself that it knows of no later try** | Chosen. It logged the offer before the ledger saw it. It also covers deadlines that the repeat does not name |
+
+That needed the receiver to remember the later try. It kept one record for a key, which a void or an offer with an earlier deadline replaced, so even a ledger with one instance had the key booked twice. The record now keeps the latest deadline that was handed over.
+
+The price falls only on a receiver with a ledger and a further arbiter: after a restart, each instance of that ledger must answer before the other gets an offer. An alarm now says when a stored message waits so.
+What is left is an offer that has not reached its instance's log as the sweep ends, and an instance that runs 0.4 or whose log has lost it too.
 
 ## Wrong guesses
 

@@ -19,7 +19,7 @@ The id in a position is the log's at the time of reading, not the record's. So a
 
 The follower reads only as far as the tag calls durable. It keeps no file open, and finds its last record again at each look, so it notices a folder that is replaced under it.
 
-`GET /v1/outcomes` followed the log by number, with the same fault. It now gives and takes a position too. A number stays allowed, since 0.4 documents it.
+`GET /v1/outcomes` followed the log by number, with the same fault. It now gives and takes a position too. A number was first left as 0.4 documents it, and so still skipped outcomes after a rollback. It now counts only with the id of the present run, like a log's silence. Refusing every number would be plainer, but only a number leads past a file that was moved away.
 
 ## What it costs
 

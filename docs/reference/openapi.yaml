@@ -115,7 +115,7 @@ paths:
       summary: Lists final outcomes in the log's order.
       parameters:
         - $ref: "#/components/parameters/Log"
-        - {name: after, in: query, description: "0 at first, and then the last reply's `position`. A number such as `next` works too.", schema: {type: string}}
+        - {name: after, in: query, description: "0 at first, and then the last reply's `position`. A number such as `next` needs the `Tessa-Log` of the gateway's present run.", schema: {type: string}}
         - $ref: "#/components/parameters/Wait"
       responses:
         "200":

@@ -3,6 +3,7 @@
 Control: the disk is only mounted again.
 """
 
+import shutil
 import time
 from types import SimpleNamespace
 from urllib.parse import urlencode
@@ -14,7 +15,7 @@ from harness.applications import Application
 from harness.bank import Bank
 from harness.commands import run
 from harness.gateways import MEMBERS, Gateway, start_network
-from harness.setting import TESSA
+from harness.setting import CONTROL, TESSA, WORK
 from harness.timing import wait
 from harness.verdict import Fault, judge, need
 from names.stored import store, submit
@@ -187,7 +188,6 @@ def test_name_that_leads_nowhere_proves_nothing() -> None:
     judge(told.outcome == "not_sent", f"it is booked, and its repeat gets {told}")
 
 
-@pytest.mark.xfail(raises=Fault, reason="RB-2: the voids reach only as far as the round")
 def test_stored_repeat_voids_a_lost_try_that_a_slow_ledger_still_holds() -> None:
     """That try has the client's deadline, which is later than the stored message's first round."""
     start_network()
@@ -200,6 +200,49 @@ def test_stored_repeat_voids_a_lost_try_that_a_slow_ledger_still_holds() -> None
     submit(alice, sites, "k", deadline, timeout=30, wait="3")
     other.start()
     machine.roll_back()
+    told = alice.post(sites, "k", headers=headers, deadline=deadline + 1)
+    time.sleep(10)
+    count = len(books.deliveries) + len(bank.booked())
+    judge(count != 1, f"booked {count} times; {told}")
+
+
+def test_delete_that_comes_before_the_names_leaves_no_key_unknown() -> None:
+    """RB-3. It needs only a restart. The payer's replica is paused meanwhile, but not in the control."""
+    members = start_network()
+    alice, bob = Gateway("alice"), Gateway("bob", Bank(ledger=True).port, ledger=True)
+    give(alice, bob)
+    log = alice.log_header()
+    alice.stop()
+    members["alice"].signal("CONT" if CONTROL else "STOP", 1)
+    alice.start()
+    delete(alice, NAME, log, 0)
+    members["alice"].signal("CONT", 1)
+    await_name(alice, bob)
+    told = alice.ask("GET", "/v1/messages/k?wait=20", log)
+    judge(told.outcome == "unknown", f"once the name is known, the key is {told}")
+    again = delete(alice, NAME, log)
+    judge(again.outcome != "not_sent", f"a second DELETE gets {again}")
+
+
+@pytest.mark.xfail(raises=Fault, reason="RB-2: no log has the offer that the ledger still holds")
+def test_stored_repeat_voids_a_lost_try_that_the_ledgers_gateway_has_lost_too() -> None:
+    """The manual lets the disk of a receiver with a ledger go back."""
+    start_network()
+    bank, books, machine, far = Bank(ledger=True, pause=10), Application(), Machine("alice"), Machine("bob")
+    alice, other, ledger = machine.gateway, Gateway("bob", books, start=False), far.gateway
+    ledger.stop()
+    ledger.command += ["--deliver-to", f"http://127.0.0.1:{bank.port}/", "--ledger", "books"]
+    ledger.start()
+    far.take_snapshot()
+    shutil.move(WORK / "snapshot", WORK / "far")
+    sites, deadline = [other, ledger], time.time() + 3600
+    machine.take_snapshot()
+    headers = ["Content-Length: 7", f"Tessa-Log: {alice.log_id()}"]
+    submit(alice, sites, "k", deadline, timeout=30, wait="3")
+    machine.roll_back()
+    shutil.move(WORK / "far", WORK / "snapshot")
+    far.roll_back()
+    other.start()
     told = alice.post(sites, "k", headers=headers, deadline=deadline + 1)
     time.sleep(10)
     count = len(books.deliveries) + len(bank.booked())

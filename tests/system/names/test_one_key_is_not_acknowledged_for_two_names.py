@@ -6,13 +6,15 @@ bob serves two BICs. alice sends one key and body to each, through her two gatew
 import time
 from types import SimpleNamespace
 
+import pytest
+
 from harness.applications import Application, example
 from harness.bank import Bank
 from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
-from harness.setting import BIN, CONTROL, PORTS, WORK
+from harness.setting import BIN, CONTROL, LAST_RELEASE, PORTS, WORK
 from harness.timing import wait
-from harness.verdict import judge, need
+from harness.verdict import Fault, judge, need
 from names.stored import submit
 
 NAMES = [SimpleNamespace(address=f"notices@{bic}") for bic in ("BANKDEFF", "SUBSDEFF")]
@@ -79,3 +81,38 @@ def test_ledger_in_python_tells_the_names_apart() -> None:
 
 def test_ledger_in_java_tells_the_names_apart() -> None:
     judge_ledger("java")
+
+
+class NamelessBank(Bank):
+    def decide(self, method, headers):
+        return super().decide(method, {name: it for name, it in headers.items() if name != "tessa-to"})
+
+
+def judge_second_name(first, second, to=NAMES[0]):
+    east, west = payers(first, second)
+    east.pay(to, "k", timeout=20)
+    reply = west.post(NAMES[1], "k", timeout=20)
+    judge(reply.status != 422, f"{NAMES[1].address}: {reply}")
+
+
+@pytest.mark.xfail(not CONTROL, raises=Fault, reason="US-1: nothing in its reply says that the key was a repeat")
+def test_ledger_that_ignores_the_name_acknowledges_no_second() -> None:
+    start_network()
+    port = NamelessBank(ledger=True).port
+    judge_second_name(*(Gateway("bob", port, state=WORK / it, ledger=True) for it in "ab"))
+
+
+@pytest.mark.upgrade
+@pytest.mark.xfail(not CONTROL, raises=Fault, reason="US-1: 0.4 compares no names")
+def test_receiver_on_the_last_release_acknowledges_no_second_name() -> None:
+    start_network()
+    payee = Gateway("bob", Application(), program=LAST_RELEASE)
+    judge_second_name(payee, payee)
+
+
+@pytest.mark.xfail(not CONTROL, raises=Fault, reason="US-1: such a key is bound only to its member")
+def test_key_that_was_paid_by_address_is_not_acknowledged_for_a_name_that_leads_elsewhere() -> None:
+    start_network()
+    port = Bank(ledger=True).port
+    first, second = (Gateway("bob", port, state=WORK / it, ledger=True) for it in "ab")
+    judge_second_name(first, second, NAMES[0] if CONTROL else first)

@@ -467,7 +467,7 @@ async def follow(payer):
                 log=log_of(it["log"]),
                 **{name: it[name] for name in ("n", "key", "outcome", "deadline")},
             )
-        after = page.get("next", after)
+        after = page.get("position") or after
         await asyncio.sleep(0.1)
 
 

@@ -51,7 +51,7 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
             check_no_quoted_twin(call, &key).await?;
             let (deadline, is_of_earlier_run) = (query.deadline, call.names_earlier_run());
             let to = match query.name.filter(|_| is_of_earlier_run) {
-                Some(name) => super::names::instances(call, &name, &key).await.unwrap_or_default(),
+                Some(name) => super::names::instances(call, &name, &key).await?,
                 None => query.to,
             };
             let deletion = Deletion { to, deadline, is_of_earlier_run };

@@ -40,6 +40,12 @@ pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
     if next > end {
         return Err(Refusal::bad(format!("after is {next}, and this log ends at {end}")));
     }
+    // A disk that went back gives its numbers out again.
+    if given.is_none() && next > 0 && !call.names_this_run() {
+        return Err(Refusal::bad(
+            "after is a number, which counts only with the Tessa-Log of the gateway's present run; give the last reply's position",
+        ));
+    }
     if let Some(given) = given
         && position(log, given.seq).await?.map_or(given.log != log.id(), |it| it != given)
     {

@@ -191,6 +191,10 @@ impl Call<'_> {
         self.named_logs().any(|id| id != Some(self.gateway.options.log.run_id()))
     }
 
+    pub fn names_this_run(&self) -> bool {
+        self.named_logs().next().is_some() && !self.names_earlier_run()
+    }
+
     /// Refuses a request that is meant for another log.
     pub fn check_log(&self) -> Result<(), Refusal> {
         let own = self.gateway.options.log.id();

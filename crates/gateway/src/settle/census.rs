@@ -19,6 +19,8 @@ pub(crate) struct Mark {
     second: u64,
     pub is_overdue: bool,
     pub is_inherited: bool,
+    /// It is stored, and its sweep waits for an instance that keeps failing.
+    pub is_stuck: bool,
 }
 
 #[derive(Clone, Default)]
@@ -26,7 +28,8 @@ pub(crate) struct Census(BTreeMap<Mark, usize>);
 
 impl Mark {
     pub fn new(member: IsdAs, taken: Wall) -> Mark {
-        Mark { member, second: taken.0 / NANOS, is_overdue: false, is_inherited: false }
+        let (is_overdue, is_inherited, is_stuck) = Default::default();
+        Mark { member, second: taken.0 / NANOS, is_overdue, is_inherited, is_stuck }
     }
 
     pub fn of(record: &Record) -> Mark {
@@ -80,6 +83,12 @@ impl Census {
             snapshot.gauge("tessa_gateway_member_open_keys", &labels, total(&mut keys.iter()));
             let age = (now.0 / NANOS).saturating_sub(oldest);
             snapshot.gauge("tessa_gateway_oldest_open_key_seconds", &labels, age as f64);
+            if keys.iter().any(|(mark, _)| mark.is_stuck) {
+                snapshot.alarm(format!(
+                    "stored messages to {member} are not offered, since after a restart each of their instances must \
+                     say that it lacks them, and one does not; GET of such a key names it"
+                ));
+            }
             let overdue = total(&mut keys.iter().filter(|(mark, _)| mark.is_overdue));
             if overdue > 0.0 {
                 snapshot.gauge("tessa_gateway_overdue_keys", &labels[1..], overdue);

@@ -202,6 +202,8 @@ pub(crate) struct Marks {
     pub is_operators: bool,
     /// Receiver: its ledger may have had the message through another instance first.
     pub is_second_hand: bool,
+    /// Receiver: the latest deadline with which its ledger was handed the key, if that is past the record's own.
+    pub handed: Wall,
     /// Sender: the try was open in a backup, so nothing tells where the original log went on to offer it.
     pub is_inherited: bool,
     /// Sender: the run of the gateway that has seen all that became of the key, or zero. For any other it has a gap.

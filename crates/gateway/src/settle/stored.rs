@@ -32,6 +32,8 @@ struct Extra {
     key_name: Option<String>,
     #[prost(bool, tag = "3")]
     is_second_hand: bool,
+    #[prost(fixed64, tag = "4")]
+    handed: u64,
     #[prost(fixed64, tag = "8")]
     run: u64,
     /// Its id, and then the place in `to` of each of its instances.
@@ -54,6 +56,7 @@ impl Extra {
             key_name: key_name.map(ToString::to_string),
             is_second_hand: record.marks.is_second_hand,
             others: record.others().iter().map(written).collect(),
+            handed: record.marks.handed.0,
             run: record.marks.run,
             ledger: record.plan.as_ref().and_then(|it| it.ledger.as_ref()).map(
                 |(id, instances)| {
@@ -81,7 +84,7 @@ impl Extra {
             let instances = places.iter().map(|&at| record.to.get(usize::from(at)).copied());
             record.plan.as_mut()?.ledger = Some((*id, instances.collect::<Option<_>>()?));
         }
-        record.marks.run = self.run;
+        (record.marks.run, record.marks.handed) = (self.run, Wall(self.handed));
         Some(())
     }
 }

@@ -339,7 +339,8 @@ impl<C: Caller> Receiver<C> {
             State::Void => request.deadline <= record.marks.settled,
             _ => state == record.state && record.marks.is_operators,
         };
-        let is_overtaken = request.message.is_none() && request.deadline < record.deadline;
+        let latest = record.deadline.max(record.marks.handed);
+        let is_overtaken = request.message.is_none() && request.deadline < latest;
         let word = match state {
             _ if is_settled => Word::Settled(state),
             State::Void if is_overtaken => Word::Overtaken,

@@ -147,6 +147,11 @@ impl Request {
         let route = |it: &Offered| it.route.clone();
         let was_first = self.message.as_ref().is_some_and(|it| !it.is_doubted)
             || same.is_some_and(|it| it.state == State::Handed && !it.marks.is_second_hand);
+        // The ledger may still commit that POST, whatever it says of an earlier try.
+        let handed = last.map(|it| match it.state {
+            State::Handed => it.deadline.max(it.marks.handed),
+            _ => it.marks.handed,
+        });
         Record {
             key: self.key.clone(),
             state,
@@ -168,6 +173,7 @@ impl Request {
             answer: None,
             marks: Marks {
                 latest: self.until,
+                handed: handed.filter(|&it| it > self.deadline).unwrap_or_default(),
                 is_operators: false,
                 is_second_hand: self.is_for_ledger() && !was_first,
                 ..last.map(|it| it.marks).unwrap_or_default()

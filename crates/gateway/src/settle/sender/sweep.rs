@@ -4,7 +4,8 @@
 //! within the run that first heard of it.** Any other key has a **gap**, in which it may have been offered to any of its
 //! instances. What became of it is then known only to them, and a **sweep** asks them, by voiding it:
 //!
-//! - It is offered to an arbiter only once all others have voided that offer's deadline.
+//! - It is offered to an arbiter only once all others have voided that offer's deadline, and each of their instances has
+//!   said that it knows of no later try. A ledger does not know of one that it has yet to commit.
 //! - It is "not sent" only once all have voided the try.
 //!
 //! For the same reason a stored message that ends before its deadline is swept. A snapshot would bring it back.
@@ -23,6 +24,9 @@ use crate::log::Stage;
 use crate::settle::wire::{Enclosed, Question, Word};
 use crate::settle::{Arbiter, EVERY_TRY, Route, State};
 
+/// So many failures take over 3 s, which is longer than a failover.
+const STUCK_AFTER: u32 = 6;
+
 #[derive(Default)]
 pub(super) struct Sweep {
     instances: Vec<Instance>,
@@ -30,6 +34,8 @@ pub(super) struct Sweep {
     pub ending: Option<String>,
     /// What it last waited for.
     pub hindrance: Option<String>,
+    /// Whether that is an instance which has failed again and again.
+    pub is_stuck: bool,
 }
 
 #[derive(Clone)]
@@ -38,6 +44,10 @@ struct Instance {
     arbiter: Option<Arbiter>,
     /// How far it has voided the key.
     voided: Wall,
+    /// The last deadline that it has voided itself, knowing of no later one.
+    cleared: Wall,
+    /// How many of its calls in a row have brought no void.
+    failures: u32,
     /// The id of the void that is under way.
     call: Option<u64>,
     not_before: Mono,
@@ -57,9 +67,19 @@ impl Sweep {
     /// Takes an instance in, with its arbiter unless one is known for it.
     fn add(&mut self, address: Address, arbiter: Option<Arbiter>) -> &mut Instance {
         let at = self.instances.iter().position(|it| it.address == address).unwrap_or_else(|| {
-            let (voided, call, not_before) = Default::default();
+            let (voided, cleared, failures, call, not_before) = Default::default();
             let (pause, failure) = (VOID_PAUSES.0, "it has not answered yet".to_owned());
-            let new = Instance { address, arbiter, voided, call, not_before, pause, failure };
+            let new = Instance {
+                address,
+                arbiter,
+                voided,
+                cleared,
+                failures,
+                call,
+                not_before,
+                pause,
+                failure,
+            };
             self.instances.push(new);
             self.instances.len() - 1
         });
@@ -77,10 +97,13 @@ impl Sweep {
     /// Those that have yet to void it so far, but for the arbiter that is to get the `offer`.
     fn owing(&self, reach: Wall, offer: Option<(Address, Arbiter)>) -> Vec<Instance> {
         let voided = self.instances.iter().filter(|it| it.voided >= reach);
-        let done = voided.filter_map(|it| Some((it.address, it.arbiter?))).chain(offer);
-        // A peer that settles no keys can never say. That must not keep its messages from leaving.
-        let is_excused = |it: &Instance| offer.is_some() && it.arbiter == Some(Arbiter::Nobody);
-        let owes = |it: &&Instance| !is_excused(it) && !done.clone().any(|by| it.is_behind(by));
+        let done = voided.filter_map(|it| Some((it.address, it.arbiter?)));
+        let owes = |it: &&Instance| match offer {
+            // A peer that settles no keys can never say. That must not keep its messages from leaving.
+            Some(_) if it.arbiter == Some(Arbiter::Nobody) => false,
+            Some(bound) => it.cleared < reach && !it.is_behind(bound),
+            None => !done.clone().any(|by| it.is_behind(by)),
+        };
         self.instances.iter().filter(owes).cloned().collect()
     }
 }
@@ -120,6 +143,7 @@ impl<W> Shared<W> {
             sweep.add(to, roll.arbiter_at(to).or(record.ledger_at(to)));
         }
         let owing = sweep.owing(reach, offer);
+        sweep.is_stuck = owing.iter().any(|it| it.failures >= STUCK_AFTER);
         let mut again_at = unheard.as_ref().map(|_| now + VOID_PAUSES.1);
         let knows_none = sweep.instances.is_empty();
         sweep.hindrance = (owing.first().map(|it| format!("{}: {}", it.address, it.failure)))
@@ -163,15 +187,16 @@ impl<W> Shared<W> {
         else {
             return;
         };
-        asked.call = None;
+        (asked.call, asked.failures) = (None, asked.failures.saturating_add(1));
         asked.failure = match *heard {
             // An arbiter that has decided another message under this key never took this one.
             Heard::Word(Word::Decided(State::Void | State::Conflict)) => {
-                return asked.voided = about.deadline;
+                (asked.voided, asked.cleared, asked.failures) = (about.deadline, about.deadline, 0);
+                return;
             }
             // The gap hides a later try, a DELETE or the operator's word, which this offer must not follow.
             Heard::Word(word @ (Word::Overtaken | Word::Settled(State::Void))) => {
-                asked.voided = about.deadline;
+                (asked.voided, asked.failures) = (about.deadline, 0);
                 let record = Arc::make_mut(&mut payment.record);
                 if let Some(attempt) =
                     payment.attempt.as_mut().filter(|_| about.deadline == record.round())
@@ -198,7 +223,11 @@ impl<W> Shared<W> {
             }
             Heard::Word(Word::Arbiter(arbiter)) => {
                 if asked.arbiter.replace(arbiter) != Some(arbiter) {
-                    (asked.voided, asked.not_before) = Default::default();
+                    (asked.voided, asked.cleared) = Default::default();
+                }
+                // Another key may have learnt that meanwhile. The call was no failure, so the next need not wait.
+                if about.arbiter != arbiter {
+                    asked.not_before = Mono::default();
                 }
                 let is_plain = arbiter == Arbiter::Nobody;
                 if is_plain { "it settles no keys" } else { "it has not answered yet" }.to_owned()

@@ -100,6 +100,15 @@ impl<W> Shared<W> {
                 now.mono - payment.began,
             ));
         }
+        let is_stuck = payment.sweep.as_ref().is_some_and(|it| it.is_stuck)
+            && payment.record.kept().is_some()
+            && payment.record.awaited().is_none()
+            && self.book.has_gap(&payment.record);
+        if payment.is_open() && payment.mark.is_stuck != is_stuck {
+            self.open_tries.remove(payment.mark);
+            payment.mark.is_stuck = is_stuck;
+            self.open_tries.add(payment.mark);
+        }
         if let Some(until) = self.outbox.stops_at().filter(|_| payment.record.kept().is_some()) {
             payment.hasten(until);
         }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use super::books::Asked;
+use super::load::Workers;
 use super::world::{NODES, World, at_node};
 use super::{KEYS, QUIET, SPAN, keep_house, operate, seeds, strike};
 use crate::log::sim::SimDisk;
-use crate::settle::{EVERY_TRY, State};
+use crate::settle::{EVERY_TRY, Key, Order, State};
 
 const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(86_400);
@@ -39,6 +40,13 @@ impl World {
         self.run_for(10 * SECOND);
         self.books.judge().unwrap();
         self.clients[&(0, 0)].last.clone().unwrap().unwrap().state
+    }
+
+    fn alarms(&self) -> Vec<String> {
+        let (sender, mut snapshot) = (&self.senders[0], tessa_ops::Snapshot::default());
+        let open = sender.process.as_ref().unwrap().machine.open_keys();
+        open.report("sent", sender.now(self.now).wall, &mut snapshot);
+        snapshot.alarms().to_vec()
     }
 
     fn post_for(&mut self, time: Duration) -> Asked {
@@ -87,9 +95,11 @@ fn after_a_restart_a_stored_message_needs_one_instance_of_a_ledger_but_all_witho
         world.restart_sender();
         world.run_for(600 * SECOND);
         assert_eq!(world.told(Asked::Get), state);
+        assert_eq!(world.alarms().len(), usize::from(!has_ledger));
         world.force((0, 0));
         world.run_for(600 * SECOND);
         assert_eq!(world.told(Asked::Get), State::Acknowledged);
+        assert!(world.alarms().is_empty());
     }
 }
 
@@ -111,6 +121,50 @@ fn a_new_try_at_another_instance_asks_that_of_the_last_try() {
 #[test]
 fn a_repeat_with_an_earlier_deadline_voids_the_lost_offer_that_is_still_on_its_way() {
     [502_842, 602_764].into_iter().for_each(|seed| _ = trial(seed).unwrap());
+}
+
+/// Each instance has a ledger of its own. The first loses sight of its POST, and puts the repeat off.
+#[test]
+fn a_stored_repeat_is_not_booked_beside_a_lost_try_that_a_slow_ledger_still_holds() {
+    let states = [[1, 0], [0, 1]].map(|order| {
+        let mut world = World::new(1, true, DAY);
+        (world.has_two_ledgers, world.rejects) = (true, false);
+        (0..NODES).try_for_each(|at| world.start(at)).unwrap();
+        world.workers = Some(Workers { free_at: vec![world.now], service: |_, _| 50.0 });
+        let (snapshot, to) = (world.senders[0].disk.snapshot(), world.receivers[0].address);
+        world.clients.entry((0, 0)).or_default().run = Some(world.senders[0].run);
+        let deadline = world.senders[0].now(world.now).wall + DAY;
+        let lost = super::clients::order(Key::sent("0"), vec![to], vec![0].into());
+        let (who, ends) = (((0, 0), Asked::Post(Some(deadline))), world.now + 30 * SECOND);
+        let lost = Order { deadline: Some(deadline), ..lost };
+        world.books.name((0, 0), deadline);
+        world.send(0, |sender, now| sender.offer(who, lost, ends, ends, now));
+        world.run_for(SECOND);
+        world.receivers[0].crash(world.now, None, true);
+        (world.workers, world.defers) = (None, |at, _| at == 0);
+        world.roll_back(&snapshot);
+        world.run_for(SECOND);
+        world.start(2).unwrap();
+        let client = world.clients.get_mut(&(0, 0)).unwrap();
+        (client.to, client.storing) =
+            (order.map(|at| world.receivers[at].address).into(), vec![deadline]);
+        world.request((0, 0), Asked::Post(Some(deadline)), SECOND);
+        world.run_for(100 * SECOND);
+        world.books.judge().map(|()| world.record((0, 0)).unwrap().state)
+    });
+    assert_eq!(states, [Ok(State::Acknowledged), Ok(State::Acknowledged)]);
+}
+
+#[test]
+fn a_sweep_that_has_learnt_an_instances_arbiter_asks_it_at_once() {
+    trial(911_756).unwrap();
+}
+
+/// RB-4. A lost try with a later deadline had been voided, and nothing tells whether its client heard so.
+#[test]
+#[should_panic(expected = "not delivered")]
+fn a_stored_message_outlasts_the_void_of_a_lost_later_try() {
+    trial(612_836).unwrap();
 }
 
 /// Snapshots are taken at any time, also of a gateway that is down. Returns how many keys were booked.

@@ -347,7 +347,10 @@ impl World {
             };
             // A try that stands for a lost one is named by the longest timeout.
             let named = record.deadline.max(client.lost_until);
-            assert!(record.round() <= named + most, "{record:?}");
+            assert!(
+                record.round() <= named + most,
+                "a round is too far past its deadline: {record:?}"
+            );
             self.books.rounds.entry((payment, record.round())).or_insert(record.deadline);
             if let Sent::Plain { .. } = sent {
                 self.clients.get_mut(&payment).unwrap().plain_try = record.round();

@@ -233,12 +233,11 @@ fn outcomes_outlive_a_crash_of_both_gateways_and_can_be_followed() {
     drop(bob);
     let (_bob, alice) = (start_bob(), start_alice());
     assert_ne!(alice.log_header(), log);
-    let news = alice.json(&format!("GET /v1/outcomes?after={}&wait=30", before["next"]), &[&log]).1;
     let position = before["position"].as_str().unwrap();
-    assert_eq!(
-        alice.json(&format!("GET /v1/outcomes?after={position}"), &[]).1["outcomes"],
-        news["outcomes"]
-    );
+    let news = alice.json(&format!("GET /v1/outcomes?after={position}&wait=30"), &[&log]).1;
+    let by_number = format!("GET /v1/outcomes?after={}", before["next"]);
+    assert_eq!(alice.json(&by_number, &[&log]).0, 400);
+    assert_eq!(alice.json(&by_number, &[&alice.log_header()]).1["outcomes"], news["outcomes"]);
     let all = alice.json("GET /v1/outcomes?after=0", &[]).1;
     let by_key = |page: &Value| -> Value {
         let entry = |it: &Value| (it["key"].as_str().unwrap().to_owned(), it["outcome"].clone());
