@@ -149,12 +149,12 @@ class Payment:
 
     async def ask(self, method, wait):
         """Asks until the balancer has picked the gateway with the payment's log, or both have said that they lack it."""
-        refused = set()
+        refused, is_by_name = set(), self.route in NAMES
         while len(refused) < 2:
             if method == "POST" and not self.may_post():
                 method = "GET"
             payer, path, query = self.bank.balance(), f"/v1/messages/{self.key}", {"wait": wait}
-            to = [self.route] if self.route in NAMES and self.payer not in refused else self.addresses
+            to = [self.route] if is_by_name else self.addresses
             if method == "POST":
                 path, query = "/v1/messages", query | self.terms | self.more
             query |= {} if method == "GET" else {"to": to}
@@ -167,10 +167,10 @@ class Payment:
             terms = {name: query[name] for name in ("deadline", "timeout") if name in query}
             note("asked", key=self.key, method=method, host=payer.name, began=began, status=status, **terms, told=told)
             self.names_log |= status == 428
-            if status == 421 and not (method == "DELETE" and to == [self.route] and payer.name == self.payer):
-                refused.add(payer.name)
+            if status == 421 and is_by_name and "the addresses that it had" in reply["reason"]:
+                is_by_name = False
             elif status == 421:
-                refused = {payer.name}
+                refused.add(payer.name)
             elif status == 500 and method == "POST":
                 method = "GET"
             elif status != 428:
