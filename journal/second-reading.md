@@ -44,6 +44,12 @@ Since 388da4c4, a DELETE of a `not_sent` key from an earlier run asks its instan
 and a run of seed 2 broke `audit_files_are_whole` 12 times, over two keys. Both lines were true. The rule now allows that one further line, only for a key that a client has voided and only
 after a `not_sent`. It must agree with the books and have one copy. The reader made this change itself, so **nobody else has checked it**.
 
+The audit's payers also began every payment with the id of their gateway's first run. After a restart such a payment waits for all its instances, so a receiver's planned stop broke
+`payments_get_through` in two runs of three. They now begin with the newest id, as the manual says. That change is the reader's own too.
+
+**Not traced:** one of those three runs of 282fbe11, on a machine with a load of 140 on 32 cores, refused 7,552 messages, nearly all of the one flow of 200 a second, for up to 30 s at a time and with its paths whole.
+The other two, and one run of 7ac72b3e, refused under 200 in all.
+
 ## The manual, followed on real processes
 
 [A first payment](../docs/start.md), the four steps of paying and both example payers worked as written, also across a restart. So did the changelog's steps from 0.4, with a stored message,

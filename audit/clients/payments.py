@@ -33,7 +33,6 @@ class _Gateway:
         self._file = bench.folder / f"gateway-{number}.audit"
         self._state = bench.folder / f"gateway-{number}.state"
         self._start()
-        self.log = gateway.log_header(self.listen)
         self._follower = self._follow()
         self.keys: list[str] = []
 
@@ -85,7 +84,10 @@ class _Gateway:
         arguments = ["gateway", "--listen", "127.0.0.1:0", "--state", str(self._state)]
         arguments += ["--bind", socket_of(self.address)] if self.address else ["--new-log"]
         self.address = self._bench.serve(self.name, self._network, *arguments, *self._options)
-        self.listen = next_line(self._bench.processes[self.name])
+        listen = next_line(self._bench.processes[self.name])
+        # New payments begin with the newest id, so it is known before they can be made.
+        self.log = gateway.log_header(listen)
+        self.listen = listen
 
     def _end(self, planned: bool) -> None:
         process = self._bench.processes[self.name]
@@ -148,7 +150,8 @@ class Payments:
             query = [("to", instance.address) for instance in instances]
             query += [("timeout", str(timeout_s))]
             query += [("protected", "true")] if rng.random() < 0.2 else []
-            headers = {"Content-Type": f"audit/{conduct}", "Idempotency-Key": key} | sender.log
+            log = sender.log
+            headers = {"Content-Type": f"audit/{conduct}", "Idempotency-Key": key} | log
             sender.keys.append(key)
             digest, start = gateway.digest(body), time.time()
             payment = Payment(key, digest, len(body), sender.name, names, timeout_s, conduct, start)
@@ -169,4 +172,4 @@ class Payments:
                 self._note(key, how, gateway.post(listen, body, headers, query))
             elif how == "void":
                 target = f"/v1/messages/{key}?wait=1"
-                self._note(key, how, gateway.ask(listen, "DELETE", target, sender.log))
+                self._note(key, how, gateway.ask(listen, "DELETE", target, log))

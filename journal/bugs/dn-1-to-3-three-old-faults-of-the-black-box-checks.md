@@ -16,7 +16,7 @@
 - **A fix** would count an edit that is not yet recorded, as the next command will.
 - **Test.** `test_replicas_with_the_same_settings_raise_no_alarm`.
 
-The audit still edits without exporting, so a run can break either rule in this way. A further run of seed 2 met DN-1 again, at the member that it had drained. The run that met DN-2 was not kept: this cause gives the same words from the audit's own steps.
+The audit still edits without exporting, so a run can break either rule in this way. Seed 2 met DN-1 in all three further runs, at the member that it had drained, and so did 7ac72b3e's own audit of that release. The run that met DN-2 was not kept: this cause gives the same words from the audit's own steps.
 
 ## DN-3: A link's alarm outlasts its fault at a quiet host
 
