@@ -3,8 +3,8 @@
 **The problem.** One host that stops for 500 ms has over 100,000 messages of bystanders refused ([SM-1](bugs/sm-1-silence-multiplies-traffic.md)).
 The rule that is wanted: trouble never multiplies traffic, and no timeout gets later.
 
-**The result.** The rule below ends that collapse on real processes, in 18 runs of 18. It also makes failover from lossy links worse, a little and
-repeatably. So the sender is unchanged, and the work waits as two patches, which apply to the commit that added this file:
+**The result.** The rule below ends that collapse on real processes, in 18 runs of 18. It also makes failover from lossy links worse:
+`small/lossy-carrier` breaks in 14 runs of 33, against 7. So the sender is unchanged, and the work waits as two patches, which apply to the commit that added this file:
 
 | Patch | Is |
 | --- | --- |
@@ -64,11 +64,21 @@ On a quiet 32-core machine, eight labs at a time, six seeds each, against its pa
 | `slow/half-idle` | 37,000 to 98,000 | **0.** 530 ms, 21 to 26% |
 | `slow/slow-line`: its own share; runs that harmed others | 15 to 21%; 6 | 30 to 47%; 6 |
 | `slow/narrow-hosts` | 12 to 16%; 4 | 19 to 24%; 3 |
-| `slow/starved-router`: runs that broke | 3 | **5** |
+| `slow/starved-router`: runs that broke | 3 | 5 |
 | `small/hostile-border`: runs that broke; the median run's slowest, ms | 0; 482 | **1; 560** |
 | `small/lossy-carrier` | 1; 597 | **2; 726** |
 
-The trials agree with the last rows. On 300 fresh seeds each, `Grey`, `CutSpares`, `Blinks` and `Tangle` broke 4, 3, 2 and 1 times, against 3, 1, 1 and 0. Three of those were late or refused messages, of which today's sender had none.
+More seeds of the last three rows settled them. These counts include the six above:
+
+| Workload | Runs each | Today | First form |
+| --- | --- | --- | --- |
+| `small/lossy-carrier`: runs that broke promise 4; with a flow on the link after 5 s; with a message over 1 s | 33 | 7; 1; 0 | **14; 8; 2** |
+| `small/hostile-border`: runs that broke; with a message over 700 ms | 24 | 1; 0 | 1; **5** |
+| `slow/starved-router`: runs that broke | 15 | 11 | 9 |
+
+The cause in `lossy-carrier` is not traced. A guess: the price of links favours the short lossy path, while the trials that would convict it have no budget.
+
+The trials agree. On 300 fresh seeds each, `Grey`, `CutSpares`, `Blinks` and `Tangle` broke 4, 3, 2 and 1 times, against 3, 1, 1 and 0. Three of those were late or refused messages, of which today's sender had none.
 Two of the pinned hard seeds broke too.
 
 It also weakens the stated bound twice. Several links that drop only large packets pass the small probes. And a frozen host no longer tries each link, while any link can freeze it by delaying one packet.

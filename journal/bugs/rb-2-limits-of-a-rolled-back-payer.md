@@ -13,3 +13,5 @@
 - **Tests.** `test_try_that_was_told_not_sent_is_not_paid` and `test_repeat_is_not_booked_beside_an_instance_that_nothing_lists` are expected to fail, and 0.4 fails them too. The third case has no test.
 
 Two further limits were found later, and are in [the design's entry](../a-disk-that-went-back.md#what-is-left): a stored message that the operator or a move has ended, and a held-up offer that its instance's log lacks. Each has an expected failure.
+
+**A lead, by reading only.** A round that is named by the deadline, and then fails, moves 1 ms past it. After a rollback it could pass the void of a lost early end, and so pay a key that was told `not_sent`. No seed has shown this.
