@@ -78,7 +78,10 @@ More seeds of the last three rows settled them. These counts include the six abo
 
 The cause in `lossy-carrier` is not traced. A guess: the price of links favours the short lossy path, while the trials that would convict it have no budget.
 
-The trials agree. On 300 fresh seeds each, `Grey`, `CutSpares`, `Blinks` and `Tangle` broke 4, 3, 2 and 1 times, against 3, 1, 1 and 0. Three of those were late or refused messages, of which today's sender had none.
+Nor does it help the peak. `peak-cut --rate 500000`, seeds 1 to 3 in turn, took 420, 470 and 453 ms across the cut, against 397, 372 and 441 on 7ac72b3e. Neither refused a message.
+7ac72b3e broke `busy_when_overloaded` once in each of two runs, by 1 and 24 ms.
+
+The trials agree about lossy links. On 300 fresh seeds each, `Grey`, `CutSpares`, `Blinks` and `Tangle` broke 4, 3, 2 and 1 times, against 3, 1, 1 and 0. Three of those were late or refused messages, of which today's sender had none.
 Two of the pinned hard seeds broke too.
 
 It also weakens the stated bound twice. Several links that drop only large packets pass the small probes. And a frozen host no longer tries each link, while any link can freeze it by delaying one packet.
