@@ -56,6 +56,7 @@ No test was dropped, and no limit changed. The Rust tests are divided by target 
 ## The result
 
 A run from a clean clone took **909 s** on 32 cores, while other work held about a third of them. The last release was already built.
+On a quiet machine, and with that build, a later one took **876 s.** Both passed. The table is of the first.
 
 | Step | Seconds |
 | --- | --- |
