@@ -68,3 +68,9 @@ A model that had written none of this read what went against 0.4's source, and f
 
 - **Missed TRCs go once on a connection.** An answer from an unproven peer is held and not dropped, and a TRC is taken whatever the clock says. If a later piece is refused, the next question names other TRCs, and so is answered.
 - **Four tests had lost their point,** since 0.4 does not write what they were about: those of WT-4, OR-1, KO-1 and XT-3. Their rules now have tests that make such data by hand, and those for WT-4 and KO-1 failed with their rules taken out.
+
+## A race in the names test
+
+`test_names_pass_members_on_the_last_release` failed in one CI run of three. It paid from a member for which it had not waited to hear of the name. With its opening alone, that showed in 1 of 192 runs:
+the payment was `not_sent` 0.16 s after the name was published, and the member knew it at 0.17 s. A change may take 2 s to arrive. The test now waits for that member as it does for the others, and asserts what it did.
+It then held 96 runs of 96. A model that had not written the change read it, and found it as strict, but that neither form checks the 2 s.

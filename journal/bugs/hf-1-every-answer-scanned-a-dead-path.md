@@ -25,7 +25,10 @@ The real runs before the fix logged every timeout, and compilers ran on the mach
 
 Seeds 1 to 20, on a machine that others shared, then held in **16 runs of 20.** The four that broke fell within the same two minutes, beside a release build and the seeded
 trials, and three of them refused 54,000 to 339,000. Those four seeds held in all of nine more runs, with 616 ms at worst. So the flow still
-collapses when its host is short of processor time, and only a quiet machine can show 20 of 20.
+collapses when its host is short of processor time.
+
+On a quiet 32-core machine, seven labs at a time, c6738d2a held **21 runs of 21** with none refused, and its slowest message took 593 ms. In turn with it, 7ac72b3e refused 14,000 to 414,000 in 16 of 21.
+`peak-cut --rate 500000` did not change: 455, 394 and 335 ms across the cut, against 398, 400 and 343, on 27.5 to 27.7 cores. All six runs kept every promise and refused nothing.
 
 ## Left
 

@@ -41,6 +41,8 @@ def test_names_pass_members_on_the_last_release() -> None:
         old.post(new, "by-address", timeout=20).outcome,
         "acknowledged",
     )
+    # A new name spreads to each member by itself, and until then a payment is rightly not sent.
+    wait_until_known([old, new], carol)
     expect("a name behind its replicas", carol.post(NAME, "by-name", timeout=30).outcome, "acknowledged")
     expect("an address behind them", carol.post(new, "named", timeout=30).outcome, "acknowledged")
     for net, program in ("carol", TESSA), ("alice", LAST_RELEASE):
