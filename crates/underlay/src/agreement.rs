@@ -382,7 +382,7 @@ mod tests {
         let mut terms = |packets, ms| {
             let (mut outbox, mut said) = (Outbox::default(), (None, false));
             (0..packets).for_each(|_| outbox.queue(route, |out| out.push(0)));
-            outbox.drain(|queue| {
+            outbox.drain(crate::outbox::Which::All, |queue| {
                 let terms = sender.terms(queue, || true, start + Duration::from_millis(ms));
                 said = (terms.bundles.map(|(size, _)| size), terms.questions.is_some());
             });

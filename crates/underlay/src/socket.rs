@@ -138,6 +138,11 @@ impl Socket {
         SockRef::from(&self.udp).recv_buffer_size()
     }
 
+    /// The receive buffer that the kernel grants a new socket.
+    pub(crate) fn granted_bytes() -> io::Result<usize> {
+        Socket::new(([0; 4], 0).into(), None)?.receive_buffer_bytes()
+    }
+
     /// How often the kernel has dropped what arrived, as when the receive buffer was full.
     pub fn overflows(&self) -> io::Result<u32> {
         sys::overflows(self.as_fd())
