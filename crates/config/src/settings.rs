@@ -14,6 +14,11 @@ use crate::{Bic, Topology};
 const VERSION: u32 = 1;
 /// What carriers' shapers commonly buffer, and the lab's lines.
 const USUAL_QUEUE_MS: f64 = 50.0;
+const USUAL_LONGEST_WAIT_MS: f64 = 32.0;
+
+fn is_usual_longest_wait(ms: &f64) -> bool {
+    *ms == USUAL_LONGEST_WAIT_MS
+}
 
 /// A member's settings. Every key is optional.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,10 +38,15 @@ pub struct Settings {
     /// price of that much delay at each hop, so it is for machines that are short of either
     /// (journal/batching.md).
     pub batch_wait_ms: f64,
-    /// Whether that wait grows, up to 48 ms, as the machine fills. It keeps a lab of thousands of
+    /// Whether that wait grows as the machine fills. It keeps a lab of thousands of
     /// nodes on one machine from tipping over; elsewhere an unrelated job would slow every payment
     /// (journal/batching.md).
     pub batch_wait_grows: bool,
+    /// How far it grows. Only a machine with many nodes for each core gains from more than the default, and
+    /// every wait on a path comes out of the second in which a flow must leave a failed link
+    /// (journal/growing-batches.md).
+    #[serde(skip_serializing_if = "is_usual_longest_wait")]
+    pub longest_batch_wait_ms: f64,
     /// How long the segments that this member originates last.
     pub segment_lifetime_s: f64,
     /// Each link's one-way delay, which beacons announce.
@@ -89,6 +99,7 @@ impl Default for Settings {
             wide_lines: BTreeSet::new(),
             batch_wait_ms: 0.0,
             batch_wait_grows: false,
+            longest_batch_wait_ms: USUAL_LONGEST_WAIT_MS,
             segment_lifetime_s: 21_600.0,
             latency_ms: BTreeMap::new(),
             bandwidth_mbit: BTreeMap::new(),
@@ -105,6 +116,13 @@ impl Settings {
     /// `batch_wait_ms` as a duration.
     pub fn batch_wait(&self) -> Duration {
         Duration::from_secs_f64(self.batch_wait_ms / 1e3)
+    }
+
+    /// The batching wait on a full machine.
+    pub fn longest_batch_wait(&self) -> Duration {
+        let grows = self.batch_wait_grows && self.batch_wait_ms > 0.0;
+        let ms = if grows { self.longest_batch_wait_ms } else { self.batch_wait_ms };
+        Duration::from_secs_f64(ms / 1e3)
     }
 
     /// `segment_lifetime_s` as a duration.
@@ -129,6 +147,9 @@ impl Settings {
         }
         if self.batch_wait_ms != 0.0 && !(0.2..=12.0).contains(&self.batch_wait_ms) {
             return Err("batch_wait_ms must be 0, or from 0.2 to 12".to_owned());
+        }
+        if !(12.0..=48.0).contains(&self.longest_batch_wait_ms) {
+            return Err("longest_batch_wait_ms must be from 12 to 48".to_owned());
         }
         if self.underlay_mtu < 1280 {
             return Err(format!("underlay_mtu is {}; the least is 1280", self.underlay_mtu));

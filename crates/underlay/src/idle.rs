@@ -24,7 +24,8 @@ pub(crate) struct Reading {
 impl Reading {
     /// The share of the `span` since an `earlier` reading that was idle, or 1 if nothing says.
     pub fn idle_share(self, earlier: Reading, span: Duration) -> f64 {
-        let share = |to: Option<Duration>, from| Some(to?.checked_sub(from?)?.div_duration_f64(span));
+        let share =
+            |to: Option<Duration>, from| Some(to?.checked_sub(from?)?.div_duration_f64(span));
         let not_busy = share(self.busy, earlier.busy).map(|busy| (1.0 - busy).max(0.0));
         share(self.idle, earlier.idle).into_iter().chain(not_busy).fold(1.0, f64::min)
     }
@@ -40,14 +41,18 @@ pub(crate) fn system_gauge() -> Gauge {
     let own = Cores::allowed(&status).filter(|own| own.count() < online);
     // The sums over all cores take half as long to read.
     let (names, len) = match own {
-        Some(_) => (["/proc/stat", "/sys/fs/cgroup/cpuacct/cpuacct.usage_percpu"], (online + 1) * LINE),
+        Some(_) => {
+            (["/proc/stat", "/sys/fs/cgroup/cpuacct/cpuacct.usage_percpu"], (online + 1) * LINE)
+        }
         None => (["/proc/uptime", "/sys/fs/cgroup/cpuacct/cpuacct.usage"], LINE),
     };
     let ([idle, busy], mut text) = (names.map(|name| File::open(name).ok()), vec![0; len]);
     Box::new(move || Reading {
         idle: read(&idle, &mut text, |text| match &own {
             Some(own) => Some(own.mean_idle_ticks(text) / ticks_per_s as f64),
-            None => Some(text.split_ascii_whitespace().nth(1)?.parse::<f64>().ok()? / online as f64),
+            None => {
+                Some(text.split_ascii_whitespace().nth(1)?.parse::<f64>().ok()? / online as f64)
+            }
         }),
         busy: read(&busy, &mut text, |text| match &own {
             Some(own) => Some(own.mean_busy_ns(text)? / 1e9),

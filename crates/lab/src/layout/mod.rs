@@ -191,6 +191,14 @@ impl Layout {
         }
     }
 
+    /// How far that wait grows. Only in a throng does waking up cost so much that the longest pays.
+    pub(crate) fn longest_batch_wait_ms(&self) -> f64 {
+        match self.nodes.len() / self.machines.len().max(1) {
+            THRONG.. => 48.0,
+            _ => tessa_config::Settings::default().longest_batch_wait_ms,
+        }
+    }
+
     /// The index of the node with this name.
     pub fn place_of(&self, name: &str) -> Option<usize> {
         self.nodes.iter().position(|node| node.name == name)

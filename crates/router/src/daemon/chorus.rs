@@ -11,7 +11,7 @@ use tessa_clock::Mono;
 const VOICES: usize = 4;
 /// Replicas take their next step so long after the tick.
 const LASTS: Duration = Duration::from_millis(150);
-/// The longest that a crowded machine lets packets gather under load, so replicas allow for it.
+/// A crowded machine lets packets gather as long under load, so replicas allow for it.
 const IDLE_WAIT: Duration = Duration::from_millis(32);
 /// A router is idle when it has had no endpoint's packet for so long: over two ticks.
 const IDLE_AFTER: Duration = Duration::from_secs(1);

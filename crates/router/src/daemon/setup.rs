@@ -25,7 +25,7 @@ pub struct Setup {
     /// The longest datagram on each link, by its far end.
     pub limits: Vec<(SocketAddr, u16)>,
     pub batch_wait: Duration,
-    pub batch_wait_grows: bool,
+    pub longest_batch_wait: Duration,
     pub is_core: bool,
     pub threads: usize,
     pub lane_ports: Option<PortRange>,
@@ -120,7 +120,7 @@ impl Setup {
         let usual_threads = cores.map_or(1, |cores| cores.get().min(MAX_LANES));
         Ok(Setup {
             limits: table.links.iter().filter_map(|link| link.interface()).map(limit).collect(),
-            batch_wait_grows: settings.batch_wait_grows,
+            longest_batch_wait: settings.longest_batch_wait(),
             is_core: topology.core,
             table: Arc::new(table.with_lines(settings)),
             batch_wait: settings.batch_wait(),

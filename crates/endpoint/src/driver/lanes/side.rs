@@ -76,7 +76,7 @@ impl SideLane {
             engine,
             socket,
             clock,
-            pacer: Pacer::new(settings.batch_wait(), settings.batch_wait_grows),
+            pacer: Pacer::new(settings.batch_wait(), settings.longest_batch_wait()),
             advanced: Mono(0),
             tether,
             parcels,
