@@ -125,6 +125,13 @@ impl Settings {
         Duration::from_secs_f64(ms / 1e3)
     }
 
+    /// What a host takes each router to add to a round trip, when it chooses a path. Routers are expected to wait as the
+    /// host does. A peer keeps its path while the load changes, so a wait that grows counts as on a busy machine
+    /// (journal/counting-routers.md).
+    pub fn router_delay(&self) -> Duration {
+        self.batch_wait().max(self.longest_batch_wait() / 4)
+    }
+
     /// `segment_lifetime_s` as a duration.
     pub fn segment_lifetime(&self) -> Duration {
         Duration::from_secs_f64(self.segment_lifetime_s)

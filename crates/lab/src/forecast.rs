@@ -27,6 +27,40 @@ const LOOK_BACK_S: f64 = 5.0;
 /// Messages a second between two nodes, both ways together, with the lower index first.
 pub(crate) type Traffic = BTreeMap<(usize, usize), f64>;
 
+/// What senders take a lab's routers to add to a round trip.
+#[derive(Clone)]
+pub(crate) struct Routers {
+    each: Duration,
+    /// By the slot of a link's end, its router.
+    of_ends: Vec<usize>,
+}
+
+impl Routers {
+    pub fn of(layout: &Layout) -> Routers {
+        Routers { each: layout.batching().router_delay(), of_ends: layout.end_routers.clone() }
+    }
+
+    /// For the path that leaves by the ends with these `slots`.
+    fn delay(&self, slots: &[usize]) -> Duration {
+        let is_one = |[came, goes]: &&[usize; 2]| self.of_ends[came ^ 1] == self.of_ends[*goes];
+        self.each * (2 * slots.len() - slots.array_windows().filter(is_one).count()) as u32
+    }
+}
+
+/// A path that some peer may choose.
+struct Candidate {
+    /// Its round trip, and what its routers add to that.
+    rtt: Duration,
+    in_routers: Duration,
+    slots: Vec<usize>,
+}
+
+impl Candidate {
+    fn cost(&self, draw: u8) -> Duration {
+        self.rtt + spread(self.rtt, draw) + self.in_routers
+    }
+}
+
 /// A path for each flow.
 pub(crate) struct Forecast<'a> {
     flows: &'a Flows,
@@ -36,8 +70,8 @@ pub(crate) struct Forecast<'a> {
 
 impl<'a> Forecast<'a> {
     /// The paths while the links with the indices `down` are out.
-    pub fn new(flows: &'a Flows, down: &[usize]) -> Result<Forecast<'a>> {
-        let world = world(&flows.setup)?;
+    pub fn new(flows: &'a Flows, routers: &Routers, down: &[usize]) -> Result<Forecast<'a>> {
+        let world = world(&flows.setup, routers)?;
         // By destination and then source, since one search serves all paths to a network.
         let mut routes = BTreeMap::<usize, BTreeMap<usize, Vec<usize>>>::new();
         for (index, flow) in flows.flows.iter().enumerate() {
@@ -47,14 +81,13 @@ impl<'a> Forecast<'a> {
         let route = |(to, sources): &(usize, BTreeMap<usize, Vec<usize>>)| {
             let (mut reach, mut routed) = (world.reach(down), Vec::new());
             for (&from, own) in sources {
-                let candidates = candidates(&world, &mut reach, from, *to);
+                let candidates = candidates(&world, &mut reach, routers, from, *to);
                 routed.extend(own.iter().filter_map(|&index| {
                     let flow = &flows.flows[index];
                     let hosts = [flow.from, flow.to].map(|end| flows.endpoints[end].host);
                     let draw = |path| FixedState::with_seed(0).hash_one((hosts, path)) as u8;
-                    let best =
-                        candidates.iter().min_by_key(|(rtt, path)| *rtt + spread(*rtt, draw(path)));
-                    Some((index, best?.1.clone()))
+                    let best = candidates.iter().min_by_key(|it| it.cost(draw(&it.slots)));
+                    Some((index, best?.slots.clone()))
                 }));
             }
             routed
@@ -97,31 +130,32 @@ impl<'a> Forecast<'a> {
     }
 }
 
-/// The topology, with each link's toll in its latency.
-fn world(setup: &Setup) -> Result<World> {
-    let mut setup = setup.clone();
-    setup.links.iter_mut().for_each(|link| link.latency_us += TOLL_US);
+/// The topology, with each link's toll in its latency, and the one router that each link adds at least.
+fn world(setup: &Setup, routers: &Routers) -> Result<World> {
+    let (mut setup, toll_us) = (setup.clone(), TOLL_US + routers.each.as_micros() as u32 / 2);
+    setup.links.iter_mut().for_each(|link| link.latency_us += toll_us);
     Ok(World::new(&setup)?)
 }
 
-/// The paths that some peer may prefer to the fastest, each with its round trip and its slots.
+/// The paths that some peer may prefer to the fastest.
 fn candidates(
     world: &World,
     reach: &mut Reach,
+    routers: &Routers,
     from: usize,
     to: usize,
-) -> Vec<(Duration, Vec<usize>)> {
-    let rtt = |path: &[Exit]| -> Duration {
-        let latency = |exit: &Exit| world.graph.links()[exit.link].latency_us;
-        path.iter().map(|exit| 2 * Duration::from_micros(latency(exit).into())).sum()
+) -> Vec<Candidate> {
+    let candidate = |path: &Vec<Exit>| {
+        let latency =
+            |exit: &Exit| Duration::from_micros(world.graph.links()[exit.link].latency_us.into());
+        let rtt = path.iter().map(|exit| (2 * latency(exit)).saturating_sub(routers.each)).sum();
+        let slots = Vec::from_iter(path.iter().map(|exit| exit.slot as usize));
+        Candidate { rtt, in_routers: routers.delay(&slots), slots }
     };
     let search = reach.towards(from, to);
-    let Some(least) = search.paths(from, 1).first().map(|path| rtt(path)) else {
-        return Vec::new();
-    };
-    let most_us = (least + spread(least, u8::MAX)).as_micros() as u64 / 2;
-    let paths = search.paths_within(from, most_us, MOST_PATHS).into_iter();
-    paths.map(|path| (rtt(&path), path.iter().map(|exit| exit.slot as usize).collect())).collect()
+    let Some(first) = search.paths(from, 1).first().map(candidate) else { return Vec::new() };
+    let most_us = (first.cost(u8::MAX) - routers.each).as_micros() as u64 / 2;
+    search.paths_within(from, most_us, MOST_PATHS).iter().map(candidate).collect()
 }
 
 #[cfg(test)]
@@ -131,6 +165,7 @@ mod tests {
 
     use super::*;
     use crate::Scenario;
+    use crate::layout::Underlay;
     use crate::sim::{self, Blueprint};
     use crate::topology::Shape;
 
@@ -143,7 +178,9 @@ mod tests {
         network.run_for(Duration::from_secs(70));
         let routes = network.keep_routes(6).paths(&mut network);
 
-        let world = world(&crate::traffic::setup(&scenario)).unwrap();
+        let layout = Layout::unplaced(&scenario, Vec::new(), Underlay::default());
+        let routers = Routers::of(&layout);
+        let world = world(&crate::traffic::setup(&scenario), &routers).unwrap();
         let (mut reach, mut rng) = (world.reach(&[]), Rng::with_seed(0));
         let exits = |path: &Path| {
             let ends = path.hops().iter().map(|hop| End(Name(hop.isd_as.0), hop.egress));
@@ -155,15 +192,18 @@ mod tests {
             let real = Vec::from_iter(paths.iter().map(|path| {
                 let toll = Duration::from_micros(TOLL_US.into()) * (path.hops().len() as u32 - 1);
                 let slots = exits(path).into_iter().map(|exit| exit.slot as usize);
-                (2 * (path.latency() + toll), Vec::from_iter(slots))
+                let (rtt, in_routers) =
+                    (2 * (path.latency() + toll), routers.each * path.routers().into());
+                Candidate { rtt, in_routers, slots: slots.collect() }
             }));
             let ends = exits(&paths[0]);
             let (from, to) = (ends[0].from_network, ends[ends.len() - 1].to_network);
-            for (side, paths) in [real, candidates(&world, &mut reach, from, to)].iter().enumerate()
+            for (side, paths) in
+                [real, candidates(&world, &mut reach, &routers, from, to)].iter().enumerate()
             {
                 for _ in 0..100 {
-                    let best = paths.iter().min_by_key(|(rtt, _)| *rtt + spread(*rtt, rng.u8(..)));
-                    best.unwrap().1.iter().for_each(|slot| picks[slot / 2][side] += 1);
+                    let best = paths.iter().min_by_key(|it| it.cost(rng.u8(..)));
+                    best.unwrap().slots.iter().for_each(|slot| picks[slot / 2][side] += 1);
                 }
             }
         }

@@ -61,3 +61,17 @@ fn a_busy_flow_leaves_a_router_of_the_receiver_after_one_timeout() {
     let worst = worst_delay_as_a_router_dies(BOB, 90, false);
     assert!(worst <= ms(3 * 132 + 45), "{worst:?} is past the first row of promise 4");
 }
+
+#[test]
+fn a_host_whose_routers_wait_takes_a_slower_line_past_fewer_of_them() {
+    let takes_the_direct_line = |router_delay| {
+        let mut world = World::new(&[(ALICE, BOB, 12), (ALICE, NEAR, 2), (NEAR, BOB, 2)], 1);
+        for network in [ALICE, BOB] {
+            world.start(network, Default::default());
+        }
+        world.host(ALICE).set_router_delay(ms(router_delay));
+        stream(&mut world, 200, ms(10), 2 * SECOND);
+        world.messages.last().unwrap().last_use(1).is_some()
+    };
+    assert_eq!([0, 12].map(takes_the_direct_line), [false, true]);
+}

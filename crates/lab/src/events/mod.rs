@@ -13,7 +13,7 @@ use fastrand::Rng;
 use tessa_clock::{Clock, Wall};
 
 use crate::Scenario;
-use crate::forecast::Forecast;
+use crate::forecast::{Forecast, Routers};
 use crate::keeper::Fault;
 use crate::keeper::harm;
 use crate::launch::Lab;
@@ -30,7 +30,8 @@ pub fn play_now(lab: &Lab, event: &Event) -> Result<String> {
         let mut scenario = lab.dir.scenario()?;
         // At this rate every flow counts, also in a lab that was started with no load.
         scenario.replace(Some(1e12), None);
-        senders = Forecast::new(&Flows::draw(&scenario)?, &[])?.senders();
+        senders =
+            Forecast::new(&Flows::draw(&scenario)?, &Routers::of(&lab.layout), &[])?.senders();
     }
     let choice = choose(&event.action, &lab.layout, &senders, &mut Rng::new())?;
     if let Some(fault) = fault(&event.action, &choice, fastrand::u64(..)) {

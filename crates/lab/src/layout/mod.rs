@@ -10,6 +10,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 pub use dir::LabDir;
 pub(crate) use dir::remove;
 use serde::{Deserialize, Serialize};
+use tessa_config::Settings;
 use tessa_wire::{IfId, IsdAs};
 
 use crate::scenario::{MachineSpec, Scenario};
@@ -186,16 +187,21 @@ impl Layout {
     pub(crate) fn batch_wait_ms(&self) -> f64 {
         match (self.underlay.batch_wait_ms, self.machines.len(), self.is_small()) {
             (Some(ms), ..) => ms.into(),
-            (None, 1, true) => tessa_config::Settings::default().batch_wait_ms,
+            (None, 1, true) => Settings::default().batch_wait_ms,
             _ => 4.0,
         }
     }
 
-    /// How far that wait grows. Only in a throng does waking up cost so much that the longest pays.
-    pub(crate) fn longest_batch_wait_ms(&self) -> f64 {
-        match self.nodes.len() / self.machines.len().max(1) {
-            THRONG.. => 48.0,
-            _ => tessa_config::Settings::default().longest_batch_wait_ms,
+    /// The default settings, with that wait and its growth. Only in a throng does waking up cost so much that the
+    /// longest pays.
+    pub(crate) fn batching(&self) -> Settings {
+        let usual = Settings::default();
+        let is_throng = self.nodes.len() / self.machines.len().max(1) >= THRONG;
+        Settings {
+            batch_wait_ms: self.batch_wait_ms(),
+            batch_wait_grows: !self.is_small(),
+            longest_batch_wait_ms: if is_throng { 48.0 } else { usual.longest_batch_wait_ms },
+            ..usual
         }
     }
 

@@ -49,7 +49,7 @@ pub fn write(scenario: &Scenario, fleet: &Fleet, underlay: Underlay, dir: &Path)
 
     let mut layout = Layout::unplaced(scenario, machines, underlay);
     let flows = Flows::draw(scenario)?;
-    let mut outlook = Outlook::new(&flows);
+    let mut outlook = Outlook::new(&flows, &layout);
     layout.choices = settle_events(scenario, &layout, &mut outlook)?;
     let traffic = outlook.heaviest(scenario, &layout)?;
     let demands = work::demands(&layout, &traffic, &scenario.load);

@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use anyhow::Result;
 
 use crate::events::{self};
-use crate::forecast::{Forecast, Traffic};
+use crate::forecast::{Forecast, Routers, Traffic};
 use crate::layout::{Choice, Senders};
 use crate::scenario::{Action, Event};
 use crate::traffic::Flows;
@@ -24,12 +24,13 @@ const SURGE: f64 = 2.0;
 /// Forecasts, by the links that are out.
 pub(super) struct Outlook<'a> {
     flows: &'a Flows,
+    routers: Routers,
     known: BTreeMap<Vec<usize>, Forecast<'a>>,
 }
 
 impl<'a> Outlook<'a> {
-    pub fn new(flows: &'a Flows) -> Outlook<'a> {
-        Outlook { flows, known: BTreeMap::new() }
+    pub fn new(flows: &'a Flows, layout: &Layout) -> Outlook<'a> {
+        Outlook { flows, routers: Routers::of(layout), known: BTreeMap::new() }
     }
 
     /// The forecast while the links `down` are out. Each holds a path for every flow, so few stay.
@@ -38,7 +39,7 @@ impl<'a> Outlook<'a> {
         Ok(match self.known.entry(down) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => {
-                let forecast = Forecast::new(self.flows, new.key())?;
+                let forecast = Forecast::new(self.flows, &self.routers, new.key())?;
                 new.insert(forecast)
             }
         })

@@ -203,7 +203,7 @@ mod tests {
 
     use super::*;
     use crate::Scenario;
-    use crate::forecast::Forecast;
+    use crate::forecast::{Forecast, Routers};
     use crate::layout::{Machine, Underlay};
     use crate::traffic::Flows;
 
@@ -218,8 +218,9 @@ mod tests {
         scenario.load.messages_per_s = 200_000.0;
         let machines = vec![Machine { name: String::new(), ip: [0; 4].into() }; speeds.len()];
         let mut layout = Layout::unplaced(&scenario, machines, Underlay::default());
-        let traffic =
-            Forecast::new(&Flows::draw(&scenario).unwrap(), &[]).unwrap().traffic(&layout);
+        let traffic = Forecast::new(&Flows::draw(&scenario).unwrap(), &Routers::of(&layout), &[])
+            .unwrap()
+            .traffic(&layout);
         let fleet = Fleet {
             names: vec![String::new(); speeds.len()],
             cores: cores.to_vec(),

@@ -75,11 +75,8 @@ fn without_nodes(dir: &LabDir, layout: &Layout, network: &Network) -> Member {
         settings: Settings {
             bundles: !layout.underlay.plain,
             underlay_mtu: layout.underlay.mtu,
-            batch_wait_ms: layout.batch_wait_ms(),
-            batch_wait_grows: !layout.is_small(),
-            longest_batch_wait_ms: layout.longest_batch_wait_ms(),
             segment_lifetime_s: layout.segment_lifetime_s.into(),
-            ..Settings::default()
+            ..layout.batching()
         },
     }
 }

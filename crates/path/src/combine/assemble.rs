@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
 use tessa_clock::Wall;
-use tessa_wire::{HopField, IfId, InfoField, RawPath, hop_expiry};
+use tessa_wire::{HopField, IfId, InfoField, IsdAs, RawPath, hop_expiry};
 
 use super::graph::{By, Crossing, Piece};
 use super::{Path, PathHop};
@@ -92,10 +92,19 @@ impl<'a> Legs<'a> {
         let expiry = self.legs.iter().map(Leg::expiry).min()?;
         let mtu = self.legs.iter().flat_map(Leg::mtus).filter(|&mtu| mtu != 0).min()?;
         let mut path = Path::new(&hops, raw, expiry, mtu, latency);
+        path.routers -= hops.iter().filter(|hop| self.is_one_router(hop)).count() as u8;
         for (slot, leg) in path.segments.iter_mut().zip(&self.legs) {
             *slot = Some(leg.segment.clone());
         }
         Some(path)
+    }
+
+    /// Whether the entries say that packets enter and leave a network by the same router.
+    fn is_one_router(&self, hop: &PathHop) -> bool {
+        let router = |id| self.legs.iter().find_map(|leg| leg.router(hop.isd_as, id));
+        hop.ingress != 0
+            && hop.egress != 0
+            && router(hop.ingress).is_some_and(|tag| Some(tag) == router(hop.egress))
     }
 }
 
@@ -114,6 +123,19 @@ impl<'a> Leg<'a> {
     /// The interface on the origin's side that the path really uses.
     fn interface_above(&self, index: usize, entry: &Hop) -> IfId {
         if index == 0 { self.peer.map_or(0, |peer| peer.ingress) } else { entry.ingress }
+    }
+
+    /// The tag of the router that has an interface, if this leg names it.
+    fn router(&self, isd_as: IsdAs, id: IfId) -> Option<u16> {
+        let (index, entry) =
+            self.entries().iter().enumerate().find(|(_, it)| it.isd_as == isd_as)?;
+        let tag = match self.peer.filter(|peer| index == 0 && peer.ingress == id) {
+            Some(_) => self.segment.peer_router(self.cut, id),
+            None if entry.ingress == id => entry.ingress_router,
+            None if entry.egress == id => entry.egress_router,
+            None => 0,
+        };
+        (tag != 0).then_some(tag)
     }
 
     fn fields(&self) -> (InfoField, SmallVec<[HopField; 8]>) {

@@ -19,6 +19,7 @@ pub struct Path {
     expiry: Wall,
     latency_us: u32,
     mtu: u16,
+    pub(super) routers: u8,
     pub(super) segments: [Option<Verified<Segment>>; 3],
 }
 
@@ -30,7 +31,16 @@ impl Path {
     /// A path that no segments stand behind. [`combine`](super::combine) makes verified ones.
     pub fn new(hops: &[PathHop], raw: RawPath, expiry: Wall, mtu: u16, latency: Duration) -> Path {
         let latency_us = u32::try_from(latency.as_micros()).unwrap_or(u32::MAX);
-        Path { hops: hops.into(), raw, expiry, latency_us, mtu, segments: Default::default() }
+        let routers = u8::try_from(2 * hops.len().saturating_sub(1)).unwrap_or(u8::MAX);
+        Path {
+            hops: hops.into(),
+            raw,
+            expiry,
+            latency_us,
+            mtu,
+            routers,
+            segments: Default::default(),
+        }
     }
 
     /// The path that stays inside one network.
@@ -79,6 +89,11 @@ impl Path {
     /// The one-way latency that its networks declare.
     pub fn latency(&self) -> Duration {
         Duration::from_micros(self.latency_us.into())
+    }
+
+    /// How many routers it passes: one at each end of each link, unless a network declares that two of those are one.
+    pub fn routers(&self) -> u8 {
+        self.routers
     }
 
     /// The signed segments that it was built from, in the order of travel.

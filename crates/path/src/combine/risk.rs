@@ -66,8 +66,7 @@ impl Segment {
 }
 
 impl Path {
-    /// What it depends on, but for the networks and domains at its two ends. Entries do not name
-    /// the routers of a peering link.
+    /// What it depends on, but for the networks and domains at its two ends, and the routers of a peering link.
     pub fn risks(&self) -> Risks {
         let [src, transit @ .., dst] = self.hops() else { return Risks::new() };
         let links = SmallVec::<[Link; 8]>::from_iter(self.links());

@@ -4,12 +4,13 @@ use std::time::Duration;
 use tessa_wire::LinkTo;
 
 use super::*;
+use crate::Port;
 use crate::set::{Breadth, SetKind, SetName};
 use crate::testing::{self, Net, ia};
 
 /// Links written as `a=b` (core), `a>b` (parent and child) or `a~b` (peers), each with an optional
 /// `/latency` in milliseconds.
-fn net(links: &str) -> Net {
+fn links(links: &str) -> Vec<testing::Link> {
     let link = |text: &str| {
         let (ends, latency) = text.split_once('/').unwrap_or((text, "1"));
         let kinds = [('=', LinkTo::Core), ('>', LinkTo::Child), ('~', LinkTo::Peer)];
@@ -17,7 +18,11 @@ fn net(links: &str) -> Net {
             kinds.iter().find_map(|(c, k)| Some((ends.split_once(*c)?, *k))).unwrap();
         testing::Link::new(ia(a), ia(b), kind).latency_ms(latency.parse().unwrap())
     };
-    Net::new(&links.split_whitespace().map(link).collect::<Vec<_>>())
+    links.split_whitespace().map(link).collect()
+}
+
+fn net(text: &str) -> Net {
+    Net::new(&links(text))
 }
 
 /// Peering from core to leaf, across domains and above both ends; parallel links; shortcuts.
@@ -262,4 +267,39 @@ fn a_subset_keeps_the_fastest_and_the_one_way_around_a_shared_link() {
     let mut latencies: Vec<_> = kept.iter().map(|segment| segment.latency_us() / 1000).collect();
     latencies.sort();
     assert_eq!(latencies, [2, 2, 400]);
+}
+
+#[test]
+fn a_path_counts_the_routers_that_its_networks_declare() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let links = links(TANGLE).into_iter().map(|link| link.routers(rng.u16(0..3), rng.u16(0..3)));
+    let mut net = Net::new(&Vec::from_iter(links));
+    let (shelves, policy) = (Shelves::of(&mut net), Policy::default());
+    let router = |isd_as, id| {
+        let port = net.ports(isd_as).iter().find(|(port, _)| port.id == id);
+        port.map(|(port, _)| port.router).filter(|&tag| tag != 0)
+    };
+    let mut shared_at_peerings = 0;
+    for (src, dst) in
+        [("1-7", "2-3"), ("1-7", "1-6"), ("1-6", "3-2"), ("2-3", "1-5"), ("1-1", "1-2")]
+    {
+        for path in combine(&shelves.query(src, dst, &policy)) {
+            let is_shared = |hop: &&PathHop| {
+                let [ingress, egress] = [hop.ingress, hop.egress].map(|id| router(hop.isd_as, id));
+                ingress.is_some() && ingress == egress
+            };
+            let shared = Vec::from_iter(path.hops().iter().filter(is_shared));
+            assert_eq!(
+                usize::from(path.routers()),
+                2 * path.links().count() - shared.len(),
+                "{path}"
+            );
+            let is_peering = |hop: &PathHop, (port, to): &(Port, LinkTo)| {
+                *to == LinkTo::Peer && [hop.ingress, hop.egress].contains(&port.id)
+            };
+            let peers = |hop: &&PathHop| net.ports(hop.isd_as).iter().any(|it| is_peering(hop, it));
+            shared_at_peerings += shared.into_iter().filter(peers).count();
+        }
+    }
+    assert!(shared_at_peerings > 0);
 }

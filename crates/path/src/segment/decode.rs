@@ -230,6 +230,14 @@ pub(super) fn link_latency_us(body: &[u8], interface: IfId) -> u32 {
     latency.and_then(|latency| look_up(latency, INTER, interface)).unwrap_or(0)
 }
 
+/// The tag that a body gives the router of the peering link behind `interface`.
+pub(super) fn peer_router(body: &[u8], interface: IfId) -> Option<u16> {
+    let routers = repeated(Record::<6>::read(body).ok()?.bytes(6), ROUTERS).last()?.ok()?;
+    let (tags, _) = Record::<3>::read(routers).ok()?.bytes(3).as_chunks();
+    let (_, tag) = peers(body).zip(tags).find(|(peer, _)| peer.ingress == interface)?;
+    Some(u16::from_be_bytes(*tag))
+}
+
 /// The key that a body announces for busy notices.
 pub(super) fn notice_key(body: &[u8]) -> Option<NoticeKey> {
     let key = repeated(Record::<6>::read(body).ok()?.bytes(6), NOTICE_KEY).last()?.ok()?;

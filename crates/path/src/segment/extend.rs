@@ -197,11 +197,22 @@ impl Extender<'_> {
             mtu: self.mtu_towards(egress).into(),
             extensions: Some(pb::PathSegmentExtensions {
                 static_info: Some(pb::StaticInfoExtension { latency: Some(latency) }),
-                routers: Some(routers(ingress, egress).map(u32::from))
-                    .filter(|tags| *tags != [0; 2])
-                    .map(|[ingress, egress]| pb::RouterExtension { ingress, egress }),
+                routers: self.router_tags(routers(ingress, egress)),
                 notice_key: Bytes::copy_from_slice(&self.hop_key.notices().key().0),
             }),
+        })
+    }
+
+    /// The peers' tags are no part of a [`Stamp`], which every release must compute alike. They only order paths, so
+    /// a change to them can wait until the entry is next signed.
+    fn router_tags(&self, [ingress, egress]: [u16; 2]) -> Option<pb::RouterExtension> {
+        let peers = self.peers.iter().map(|peer| peer.router);
+        let is_named = peers.clone().chain([ingress, egress]).any(|tag| tag != 0);
+        let peers = peers.flat_map(u16::to_be_bytes).collect();
+        is_named.then(|| pb::RouterExtension {
+            ingress: ingress.into(),
+            egress: egress.into(),
+            peers,
         })
     }
 

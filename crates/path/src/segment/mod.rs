@@ -213,6 +213,11 @@ impl Segment {
         decode::link_latency_us(self.body(index), ingress)
     }
 
+    /// The [tag](Hop::ingress_router) of that link's router, or 0.
+    pub fn peer_router(&self, index: usize, ingress: IfId) -> u16 {
+        decode::peer_router(self.body(index), ingress).unwrap_or(0)
+    }
+
     /// What checks the busy notices that hop `index` draws. A member without it reports no queues.
     pub fn notice_key(&self, index: usize) -> Option<NoticeKey> {
         decode::notice_key(self.body(index))

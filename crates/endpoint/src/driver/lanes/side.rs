@@ -70,6 +70,7 @@ impl SideLane {
         tether: Tether,
     ) -> SideLane {
         engine.set_routers(tether.charter.routers.iter().copied());
+        engine.set_router_delay(settings.router_delay());
         let (parcels, asked, routes, notices, backlog, poller, shed_at) = Default::default();
         SideLane {
             round: (clock.mono(), Batch::default()),

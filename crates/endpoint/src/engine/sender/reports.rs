@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessa_clock::Mono;
@@ -29,6 +30,10 @@ pub(crate) struct LinkNotice {
 }
 
 impl Sender {
+    pub fn set_router_delay(&mut self, delay: Duration) {
+        self.shared.paths.routes.router_delay = delay;
+    }
+
     /// Takes the network's routers, and looks at every path again.
     pub fn set_routers(&mut self, routers: BTreeMap<IfId, SocketAddr>) {
         let routes = &mut self.shared.paths.routes;

@@ -203,7 +203,8 @@ impl PathHealth {
         // Ordinary batching is left out, so that a calm network's paths can be forecast.
         let usual = candidate.announced + TOGETHER * candidate.nodes.into();
         let batching = node_delay.saturating_sub(4 * TOGETHER) * candidate.nodes.into();
-        let delay = (usual + spread(usual, (hash >> 24) as u8) + batching).as_secs_f32();
+        let delay = (usual + spread(usual, (hash >> 24) as u8) + batching + candidate.in_routers)
+            .as_secs_f32();
         Some(Rating { delay, owed: it.owed.max(it.owed_by_suspects), ..it })
     }
 

@@ -62,6 +62,8 @@ pub struct Routes {
     pub requests: VecDeque<Request>,
     /// The router that owns each of this network's interfaces.
     pub routers: BTreeMap<IfId, SocketAddr>,
+    /// What each router on a path is taken to add to its round trip.
+    pub router_delay: Duration,
     /// The second policy is that of both ends, for a route that it steers.
     by_purpose: BTreeMap<(IsdAs, Policy, Option<Policy>), RouteKey>,
     /// Routes that have lost their last peer, and until when each is kept.
@@ -108,6 +110,8 @@ pub struct Candidate {
     pub announced: Duration,
     /// The networks on it. Each delays a packet about as much, whether by a host or a router.
     pub nodes: u8,
+    /// What its routers are taken to add besides.
+    pub in_routers: Duration,
     index: u32,
     /// Where its parts are: first the router and the links, so many, and then the transit networks,
     /// the borders and the far routers.
@@ -255,6 +259,7 @@ impl Routes {
                 is_shared: both.as_ref().is_some_and(|it| it.check(hops).is_ok()),
                 announced: path.latency() * 2,
                 nodes: hops.len() as u8,
+                in_routers: self.router_delay * path.routers().into(),
                 index,
                 parts: first as u32..route.parts.len() as u32,
                 links,
