@@ -38,6 +38,7 @@ pub struct Collector {
     arrivals: Vec<(usize, Nanos, u32, u32)>,
     next_source: usize,
     paths: u32,
+    made: Nanos,
     start: Nanos,
     /// See [`tap::replica_keys`].
     replicas: foldhash::HashSet<u64>,
@@ -57,6 +58,8 @@ struct Source {
 
 #[derive(Default)]
 struct Host {
+    /// In the figures.
+    number: usize,
     /// The flows that it sends, from their start.
     flows: Vec<(u32, Cursor)>,
     /// The history's number for each of its paths.
@@ -101,6 +104,7 @@ impl Collector {
         let rate = |flow: u32| peak * flows.flows[flow as usize].messages_per_s;
         let total: f64 = (0..flows.flows.len() as u32).map(rate).sum();
         let one_in = (total / layout.machines.len().max(1) as f64 / FOLLOWED_PER_S).ceil().max(1.0);
+        let mut figures = Figures::new(scenario, layout.machines.len(), flows.listed());
         let mut sources = Vec::new();
         for (index, node) in
             layout.nodes.iter().enumerate().filter(|(_, n)| n.machine == options.machine)
@@ -112,6 +116,7 @@ impl Collector {
                 // A message takes nine words at its sender and three at its receiver.
                 let words = BACKLOG_S * 9.0 * routes.map(|route| rate(route.flow)).sum::<f64>();
                 host = Some(Host {
+                    number: figures.add_host(node.name.clone()),
                     flows: duty.outgoing.iter().map(|out| (out.route.flow, out.cursor)).collect(),
                     reachable: duty.outgoing.iter().filter(|out| out.reachable).count(),
                     ..Host::default()
@@ -134,13 +139,14 @@ impl Collector {
             schedule: Schedule::new(scenario, flows.listed()),
             sources,
             judge: Judge::new(&flows.setup)?,
-            figures: Figures::new(scenario, layout.machines.len(), flows.listed()),
+            figures,
             watchlist: Watchlist::new(Arc::clone(&layout), options.machine),
             history: history.map(|file| BufWriter::with_capacity(1 << 20, file)),
             unnumbered: Unnumbered::default(),
             arrivals: Vec::new(),
             next_source: 0,
             paths: 0,
+            made: now(),
             start: 0,
             replicas: tap::replica_keys(&layout),
             pace: Pace::new(now()),
@@ -282,6 +288,7 @@ impl Collector {
                 *path = host.path(*path);
                 lost.iter_mut().for_each(|lost| lost.path = host.path(lost.path));
             }
+            (Fact::Deliver { due, .. }, Some(host)) => self.figures.received(host.number, t, *due),
             (Fact::Path { path, .. }, Some(host)) => {
                 host.paths.push(self.paths);
                 (*path, self.paths) = (self.paths, self.paths + 1);
@@ -299,6 +306,9 @@ impl Collector {
                 (host.starts, host.paths, host.done) = (host.starts + 1, Vec::new(), false)
             }
             Note::Connected { flows, ready, waiting } => {
+                if ready {
+                    self.figures.ready(host.number, t.saturating_sub(self.made));
+                }
                 (host.connected, host.ready, host.waiting) = (flows, ready, waiting)
             }
             Note::Trail(trail) => {

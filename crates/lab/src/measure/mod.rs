@@ -2,6 +2,7 @@
 
 mod cost;
 mod counters;
+mod spending;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ pub(crate) use cost::Usage;
 use cost::{Cpu, Memory, Process};
 pub use counters::ControlWork;
 use counters::Counters;
+use spending::Counts;
 
 use crate::Layout;
 use crate::keeper::{Keeper, State};
@@ -37,6 +39,11 @@ impl<'a> Meter<'a> {
     /// CPU time so far. The keeper and this process count under the role `lab`.
     pub fn cpu(&self) -> Result<CpuSeconds> {
         Ok(lock(&self.cpu).sample(&self.processes()?))
+    }
+
+    /// What each process and the processors have spent their time on so far.
+    pub fn counts(&self) -> Result<Counts> {
+        Ok(Counts::read(self.processes()?))
     }
 
     /// The peak of memory so far, in MiB, to within the share `tolerance`.

@@ -9,8 +9,10 @@ use tessa_check::history::{Asker, Fact, Lookup, Nanos, Outcome, Record, SECOND};
 use super::flows::Listed;
 use super::histogram::Histogram;
 use super::stories::Stories;
+use super::time::{Followed, Phases, StageSums};
 use crate::Scenario;
 use crate::scenario::Action;
+use crate::topology::Link;
 use crate::traffic::{Counted, Trail};
 
 /// One machine's figures, or those of several together. Times are in microseconds.
@@ -31,6 +33,15 @@ pub struct Figures {
     pub(super) step: Nanos,
     pub(super) timeline: Vec<Step>,
     pub(super) stories: Stories,
+    #[serde(default)]
+    pub(super) phases: Phases,
+    #[serde(default)]
+    pub(super) stages: Vec<StageSums>,
+    #[serde(skip)]
+    followed: Followed,
+    /// By link.
+    #[serde(skip)]
+    latencies: Vec<Nanos>,
     pub(super) details: BTreeMap<String, u64>,
     pub(super) remarks: Vec<String>,
     #[serde(skip)]
@@ -99,6 +110,7 @@ impl Figures {
             },
             ..EventFigures::default()
         };
+        let latency = |link: &Link| (link.latency_ms * 1e6) as Nanos;
         let duration = scenario.duration_s * 1e9;
         let most = if machines > 1 { MAX_STEPS_IN_PART } else { MAX_STEPS };
         let step = STEP * (duration / STEP as f64 / most).ceil().max(1.0) as u64;
@@ -106,6 +118,9 @@ impl Figures {
             events: scenario.events.iter().map(event).collect(),
             listed: Listed::new(scenario.load.flows.len(), listed),
             stories: Stories::new(scenario),
+            phases: Phases::new(scenario),
+            followed: Followed::new(scenario),
+            latencies: scenario.topology.links.iter().map(latency).collect(),
             step,
             timeline: vec![Step::default(); (duration / step as f64).ceil() as usize],
             ..Figures::default()
@@ -115,6 +130,7 @@ impl Figures {
     /// Takes in a line of the history.
     #[inline]
     pub(crate) fn observe(&mut self, &Record { t, ref fact }: &Record) {
+        self.followed.observe(t, fact);
         match *fact {
             Fact::Deliver { flow, seq, due, .. } => {
                 let delay = t.saturating_sub(due).div_ceil(1000);
@@ -140,6 +156,22 @@ impl Figures {
             Fact::Lookup(ref lookup) if lookup.by != Asker::Checker => self.lookup(t, lookup),
             _ => {}
         }
+    }
+
+    /// Returns the number by which a host of this machine is known here.
+    pub(crate) fn add_host(&mut self, name: String) -> usize {
+        self.phases.add_host(name)
+    }
+
+    /// All of a host's flows had paths and sessions so long after the hosts were set up.
+    pub(crate) fn ready(&mut self, host: usize, after: Nanos) {
+        self.phases.ready(host, after);
+    }
+
+    /// At `t`, a host received a message.
+    #[inline]
+    pub(crate) fn received(&mut self, host: usize, t: Nanos, due: Nanos) {
+        self.phases.delivered(host, due.saturating_sub(self.start), t.saturating_sub(due));
     }
 
     #[inline]
@@ -222,6 +254,11 @@ impl Figures {
             }
         }
         self.listed.close(judge.traffic());
+        let latency = |path| {
+            judge.traffic().path(path).iter().map(|slot| self.latencies[*slot as usize / 2]).sum()
+        };
+        self.stages = self.followed.close(&latency).into();
+        self.stages.extend(self.stories.stages(&latency));
         self.stories.tell(self.start, judge, describe);
     }
 
@@ -242,6 +279,8 @@ impl Figures {
         self.timeline.truncate(other.timeline.len());
         self.timeline.iter_mut().zip(&other.timeline).for_each(|(step, other)| step.merge(other));
         self.stories.merge(other.stories);
+        self.phases.merge(other.phases);
+        self.stages.iter_mut().zip(&other.stages).for_each(|(sums, other)| sums.merge(other));
         other.details.iter().for_each(|(name, count)| self.detail(name, *count));
         other.remarks.into_iter().for_each(|remark| self.remark(remark));
     }

@@ -45,6 +45,8 @@ impl Report {
 {rates}
 {events}
 {machines}
+<h2>Where the time went</h2>
+<pre>{time}</pre>
 <h2>Domains</h2>
 <p class="quiet">The cores and the links between them. <b class="failed">Red</b> links were cut or degraded.</p>
 {map}
@@ -62,6 +64,7 @@ impl Report {
             machines = String::from_iter(
                 self.machine_tables().map(|it| format!("<pre>{}</pre>", escaped(&it)))
             ),
+            time = escaped(&self.time.text()),
             map = self.map.svg(),
             stories = escaped(&stories.collect::<Vec<_>>().join("\n\n")),
         )

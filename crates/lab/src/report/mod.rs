@@ -11,6 +11,7 @@ mod missing;
 mod part;
 mod stories;
 mod text;
+mod time;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use stories::Story;
 use tessa_check::{Counts, Promises, Verdict, judge_history};
 pub use text::promises_text;
+pub use time::{Phase, Processors, Spending, Spent, Stages, TimeReport};
 
 /// What a run showed. Its `Display` is the summary for people.
 #[derive(Clone, Debug, Serialize)]
@@ -48,6 +50,7 @@ pub struct Report {
     pub lookups: Lookups,
     pub control: Control,
     pub cost: Cost,
+    pub time: TimeReport,
     pub events: Vec<EventReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub harm: Option<HarmReport>,
@@ -252,6 +255,11 @@ impl Report {
             },
             control: measured.control,
             cost,
+            time: TimeReport {
+                spending: measured.spending.rounded(),
+                phases: figures.phases.rows(),
+                messages: figures.stages.iter().filter_map(|it| it.row()).collect(),
+            },
             events: events.collect(),
             harm,
             traffic,

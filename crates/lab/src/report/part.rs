@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessa_check::{Findings, MAX_MACHINES_APART, mix};
 
 use super::map::Map;
-use super::{Figures, Period, Size};
+use super::{Figures, Period, Size, Spending};
 use crate::{Layout, Scenario};
 
 /// The version of a part's file.
@@ -48,6 +48,9 @@ pub struct Measured {
     pub control: Control,
     /// CPU and memory.
     pub cost: Cost,
+    /// What the time of processes and processors went on.
+    #[serde(default)]
+    pub spending: Spending,
     /// By event: the signatures made in the 5 s after it.
     pub signatures_made: BTreeMap<usize, u64>,
     /// By event: what a flood really offered.
@@ -139,9 +142,10 @@ impl Part {
     /// or verdict is.
     pub fn save(&self, path: &Path) -> Result<()> {
         let mut file = File { part_version: VERSION, part: self.clone() };
-        let savings: [fn(&mut Part); 5] = [
+        let savings: [fn(&mut Part); 6] = [
             |part| part.figures.stories.shorten(),
             |part| part.map = Map::default(),
+            |part| part.figures.phases = Default::default(),
             |part| part.figures.details.clear(),
             |part| part.figures.timeline.clear(),
             |part| {
@@ -190,6 +194,7 @@ impl Measured {
         cost.memory_mib += other.cost.memory_mib;
         cost.batch_wait_ms = cost.batch_wait_ms.max(other.cost.batch_wait_ms);
         add(&mut cost.cores_by_role, other.cost.cores_by_role);
+        self.spending.merge(other.spending);
         add(&mut self.signatures_made, other.signatures_made);
         add(&mut self.achieved_per_s, other.achieved_per_s);
         self.remarks.extend(other.remarks);

@@ -12,6 +12,7 @@ use tessa_check::history::{Attempt, Nanos};
 use tessa_check::{Judge, window_of};
 
 use super::millis;
+use super::time::{Latencies, StageSums};
 use crate::Scenario;
 use crate::traffic::Trail;
 
@@ -55,6 +56,7 @@ struct Period {
     /// When its messages are due, from time 0.
     #[serde(skip)]
     due: Range<Nanos>,
+    /// How many of them get a story.
     #[serde(skip)]
     room: usize,
     /// The slowest first: delay in microseconds, flow, number and due time. One for each flow.
@@ -69,9 +71,11 @@ struct Period {
 struct Sent(u32, f64, f64, Vec<(f64, String)>);
 
 const MAX_SLOWEST: usize = 12;
+/// So many flows' slowest messages of each period are kept, to tell what their delay is made of.
+const MAX_RANKED: usize = 100;
 const MAX_FAILED: usize = 3;
 /// So many events get a story of their own.
-const MAX_EVENTS: usize = 8;
+pub(super) const MAX_EVENTS: usize = 8;
 /// For each period. A part has room for fewer.
 const MAX_TRAILS: usize = 1024;
 
@@ -87,15 +91,17 @@ impl Stories {
     /// A message that was `due` so long after time 0 took `delay` microseconds.
     #[inline]
     pub fn delivered(&mut self, flow: u32, seq: u32, due: Nanos, delay: u64) {
-        for Period { due: period, room, delays, .. } in &mut self.periods {
-            if delays.get(*room - 1).is_some_and(|last| delay <= last.0) || !period.contains(&due) {
+        for Period { due: period, delays, .. } in &mut self.periods {
+            if delays.get(MAX_RANKED - 1).is_some_and(|last| delay <= last.0)
+                || !period.contains(&due)
+            {
                 continue;
             }
             delays.retain(|other| other.1 != flow || other.0 >= delay);
             if delays.iter().all(|other| other.1 != flow) {
                 let place = delays.partition_point(|other| other.0 >= delay);
                 delays.insert(place, (delay, flow, seq, due));
-                delays.truncate(*room);
+                delays.truncate(MAX_RANKED);
             }
         }
     }
@@ -114,6 +120,18 @@ impl Stories {
         }
     }
 
+    /// What the delay of each period's slowest messages is made of, where both ends are here.
+    pub fn stages(&self, latency: Latencies) -> impl Iterator<Item = StageSums> {
+        self.periods.iter().enumerate().map(move |(number, period)| {
+            let told = period.delays.iter().filter_map(|&(micros, flow, seq, _)| {
+                let trail = period.trails.iter().find(|it| (it.flow, it.seq) == (flow, seq))?;
+                Some((trail, micros * 1000))
+            });
+            let of = if number == 0 { "the run".to_owned() } else { format!("event {number}") };
+            StageSums::of(format!("slowest of {of}"), told, latency)
+        })
+    }
+
     /// Puts what was picked into words.
     pub fn tell(&mut self, start: Nanos, judge: &Judge, describe: impl Fn(u32) -> String) {
         let bare = |flow, seq, due: Nanos| Story {
@@ -124,10 +142,11 @@ impl Stories {
         };
         let mut ranked = Vec::new();
         for period in &mut self.periods {
-            period.slowest =
-                Vec::from_iter(period.delays.iter().map(|&(delay, flow, seq, due)| {
+            period.slowest = Vec::from_iter(period.delays.iter().take(period.room).map(
+                |&(delay, flow, seq, due)| {
                     (flow, Story { delay_ms: Some(millis(delay)), ..bare(flow, seq, due) })
-                }));
+                },
+            ));
             period.rank_trails();
             ranked.extend(period.trails.drain(..).enumerate());
         }

@@ -30,7 +30,7 @@ pub enum Note {
 }
 
 /// The story of one message, as its sender saw it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Trail {
     pub flow: u32,
     pub seq: u32,

@@ -37,7 +37,7 @@ pub struct RunArgs {
     #[arg(long, conflicts_with = "machine")]
     control: bool,
     /// Play this machine's share of the plan in DIR, and write its part to the --report file.
-    #[arg(long, value_name = "NAME", requires_all = ["dir", "start_at", "report"], conflicts_with_all = ["seed", "html"])]
+    #[arg(long, value_name = "NAME", requires_all = ["dir", "start_at", "report"], conflicts_with_all = ["seed", "html", "time"])]
     machine: Option<String>,
     /// Time 0 on every machine. Nodes start at once, so leave them time to get ready.
     #[arg(long, value_name = "UNIX_TIME", requires = "machine", value_parser = at_least_0)]
@@ -95,6 +95,9 @@ struct Output {
     /// Write it as one self-contained page, with charts.
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
+    /// Also print where the time went: that of processes, of hosts in each phase, and of messages.
+    #[arg(long)]
+    time: bool,
 }
 
 pub fn run(args: RunArgs) -> Result<ExitCode> {
@@ -156,6 +159,9 @@ fn conclude(parts: Vec<Part>, output: &Output) -> Result<ExitCode> {
     if let Some(path) = &output.html {
         fs::write(path, report.html())
             .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    if output.time {
+        write!(tessa_ops::stdout(), "\n{}", report.time.text())?;
     }
     write!(tessa_ops::stdout(), "\n{report}")?;
     Ok(if report.promises_held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
