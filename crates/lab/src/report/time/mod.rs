@@ -114,11 +114,11 @@ impl TimeReport {
             row(&format!("  {}", it.phase), &[&it.half_ms, &it.ninety_ms, &it.last_ms, &last]);
         }
         row("", &[]);
-        row("Messages, mean ms", &[&"delay", &"host late", &"held", &"lost", &"links", &"nodes"]);
+        row("Messages, mean ms", &[&"delay", &"host late", &"unsent", &"lost", &"links", &"nodes"]);
         for it in &self.messages {
-            let Stages { delay_ms, host_late_ms, held_ms, lost_ms, links_ms, nodes_ms, .. } = it;
+            let Stages { delay_ms, host_late_ms, unsent_ms, lost_ms, links_ms, nodes_ms, .. } = it;
             let label = format!("  {}", it.messages);
-            row(&label, &[delay_ms, host_late_ms, held_ms, lost_ms, links_ms, nodes_ms]);
+            row(&label, &[delay_ms, host_late_ms, unsent_ms, lost_ms, links_ms, nodes_ms]);
         }
         text
     }

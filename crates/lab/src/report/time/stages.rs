@@ -17,7 +17,7 @@ pub struct Stages {
     pub count: u64,
     pub delay_ms: f64,
     pub host_late_ms: f64,
-    pub held_ms: f64,
+    pub unsent_ms: f64,
     pub lost_ms: f64,
     pub links_ms: f64,
     pub nodes_ms: f64,
@@ -68,7 +68,7 @@ impl StageSums {
 
     pub fn row(&self) -> Option<Stages> {
         let delay_ms = millis(self.sums.iter().sum::<u64>().checked_div(self.count)?);
-        let [host_late_ms, held_ms, lost_ms, links_ms, nodes_ms] =
+        let [host_late_ms, unsent_ms, lost_ms, links_ms, nodes_ms] =
             self.sums.map(|sum| millis(sum / self.count));
         let (messages, count) = (self.name.clone(), self.count);
         Some(Stages {
@@ -76,7 +76,7 @@ impl StageSums {
             count,
             delay_ms,
             host_late_ms,
-            held_ms,
+            unsent_ms,
             lost_ms,
             links_ms,
             nodes_ms,
@@ -164,7 +164,7 @@ mod tests {
         }
         let it = followed.close(&|path| Nanos::from(path) * MS)[1].row().unwrap();
         assert_eq!(
-            [it.delay_ms, it.host_late_ms, it.held_ms, it.lost_ms, it.links_ms, it.nodes_ms],
+            [it.delay_ms, it.host_late_ms, it.unsent_ms, it.lost_ms, it.links_ms, it.nodes_ms],
             [200.0, 3.0, 7.0, 100.0, 40.0, 50.0]
         );
     }
