@@ -9,6 +9,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 - [Where the time goes in the main job](where-the-time-goes.md)
 - [A second reading of the tests that the plain rules changed](second-reading.md)
+- [An application's outage costs time, not outcomes](an-applications-outage.md)
 - [Every request names its log](naming-the-log.md)
 - [Splitting the sender's state, with no change of behaviour](splitting-the-sender.md)
 - [A disk that went back](a-disk-that-went-back.md)

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from harness.isolation import may_make_namespaces, play
+from harness.proxies import find
 from harness.setting import BIN, LAST_RELEASE
 from harness.verdict import Fault, Unsure
 
@@ -35,6 +36,8 @@ def pytest_runtest_setup(item: pytest.Item) -> None:
         pytest.skip("it needs the right to make namespaces")
     if item.get_closest_marker("full_only") and not item.config.getoption("--full"):
         pytest.skip("it runs only with --full")
+    if item.get_closest_marker("proxies") and not (find("nginx") and find("haproxy")):
+        pytest.skip("it needs nginx and HAProxy, which tests/system/prepare unpacks")
     if item.get_closest_marker("upgrade") and not Path(LAST_RELEASE).exists():
         pytest.skip(f"NO UPGRADE IS TESTED, since {LAST_RELEASE} is missing: see what tests/system/prepare says")
 

@@ -11,6 +11,7 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use socket2::{SockRef, Socket, Type};
 
 /// Some of the values of `tcpi_state`.
+const ESTABLISHED: u8 = 1;
 const SYN_RECEIVED: u8 = 3;
 pub(crate) const CLOSED: u8 = 7;
 const LISTENING: u8 = 10;
@@ -57,6 +58,22 @@ fn has(socket: &impl AsFd, event: PollFlags) -> io::Result<bool> {
 pub(crate) fn info(socket: &impl AsFd) -> io::Result<libc::tcp_info> {
     // SAFETY: the structure holds only integers.
     unsafe { option(socket, libc::IPPROTO_TCP, libc::TCP_INFO) }
+}
+
+/// How many bytes have passed each way. The other side's end counts as one.
+#[derive(Clone, Copy)]
+pub(crate) struct Counts {
+    pub acknowledged: u64,
+    pub received: u64,
+    pub is_open: bool,
+}
+
+pub(crate) fn counts(socket: &impl AsFd) -> io::Result<Counts> {
+    info(socket).map(|it| Counts {
+        acknowledged: it.tcpi_bytes_acked,
+        received: it.tcpi_bytes_received,
+        is_open: it.tcpi_state == ESTABLISHED,
+    })
 }
 
 /// # Safety

@@ -39,7 +39,10 @@ class Delivery:
 
 
 class Application:
-    """Records what it is POSTed. `answer` may take its time and set the reply's body, and returns the status."""
+    """Records what it is POSTed. `answer` may take its time and set the reply's body, and returns the status.
+
+    It is also asked about the gateway's probes, which have no key.
+    """
 
     def __init__(self, answer: Callable[[Delivery], int] = lambda delivery: 204) -> None:
         self.port, self.answer = next(PORTS), answer
@@ -56,10 +59,11 @@ class Application:
 
     def converse(self, connection: socket.socket) -> None:
         with connection.makefile("rb") as stream:
-            while stream.readline():
+            while first := stream.readline():
                 lines = iter(lambda: stream.readline().decode().strip(), "")
                 headers = {name.lower(): value for name, _, value in (it.partition(": ") for it in lines)}
-                self.deliveries.append(delivery := Delivery(headers, time.time()))
+                delivery = Delivery({"content-length": "0"} | headers, time.time())
+                self.deliveries += [] if first.startswith(b"OPTIONS ") else [delivery]
                 self.serve(connection, stream, delivery)
 
     def serve(self, connection: socket.socket, stream: BufferedReader, delivery: Delivery) -> None:

@@ -19,7 +19,14 @@ class Firewall:
 
     def drop(self, *matches: str) -> int:
         """Drops the arriving packets that any of these expressions match. Returns what `heal` takes."""
-        table, rules = next(self.numbers), "".join(f"{it} drop\n" for it in matches)
+        return self._add("drop", matches)
+
+    def reject(self, *matches: str) -> int:
+        """The same for TCP, with a reset, as if nobody listened."""
+        return self._add("reject with tcp reset", matches)
+
+    def _add(self, action: str, matches: Sequence[str]) -> int:
+        table, rules = next(self.numbers), "".join(f"{it} {action}\n" for it in matches)
         self._load(f"table inet drop{table} {{\nchain c {{\ntype filter hook input priority 0;\n{rules}}}\n}}\n")
         self.tables.add(table)
         return table
@@ -35,7 +42,7 @@ class Firewall:
 
 
 FIREWALL = Firewall()
-drop, heal = FIREWALL.drop, FIREWALL.heal
+drop, reject, heal = FIREWALL.drop, FIREWALL.reject, FIREWALL.heal
 
 
 def drop_towards(*addresses: Sequence[object]) -> int:

@@ -8,7 +8,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::{Report, SendError};
-use crate::pacing::{Fate, Lines, Seat};
+use crate::pacing::{Fate, Lines, Past, Seat};
 use crate::{Address, NotSent};
 
 /// Whether a message yields to others.
@@ -63,7 +63,7 @@ impl Bulk {
         let seat = self.lines.lock().expect("nothing panics while it holds them").seat(
             to,
             true,
-            false,
+            Past::Untried,
             Default::default(),
         );
         let mut turn = Turn { seat: None, fate: Fate::Withdrawn, clock };

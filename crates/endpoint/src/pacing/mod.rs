@@ -29,7 +29,13 @@ pub struct Lines<R, T> {
     in_use: usize,
 }
 
+/// Messages that the receiver has put off have a queue of their own, so that they take no other's place.
 struct Line<T> {
+    usual: Queue<T>,
+    deferred: Queue<T>,
+}
+
+struct Queue<T> {
     /// By whether they have had a turn before, and then oldest first. Each has its body's length.
     waiting: BTreeMap<Ticket, (T, usize)>,
     /// Those that hold a place in the window, with their lengths and its epoch.
@@ -41,8 +47,6 @@ struct Line<T> {
     answered_at: Mono,
     /// Since when no turn has succeeded, and why the last has not.
     failure: Option<(Mono, String)>,
-    /// Whether that was about its message alone.
-    is_deferral: bool,
     not_before: Mono,
     /// The last to have another turn. While the line fails, those go round.
     last_again: Ticket,
@@ -56,11 +60,23 @@ const FIRST_AGAIN: Ticket = (true, Wall(0), 0);
 /// A message's place, from joining the line until what it sent is settled. It must [`leave`](Self::leave).
 pub struct Seat<T> {
     line: Arc<Mutex<Line<T>>>,
+    is_deferred: bool,
     ticket: Ticket,
     /// The window's, as its turn came.
     epoch: u64,
     /// When it began to leave.
     since: Option<Mono>,
+}
+
+/// What came of a message's last turn.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Past {
+    /// It has had none.
+    Untried,
+    /// It was in vain.
+    Failed,
+    /// The receiver put it off.
+    Deferred,
 }
 
 /// What came of a turn.
@@ -69,7 +85,7 @@ pub enum Fate {
     Answered,
     /// It has not, for this reason, so the line pauses.
     Failed(String),
-    /// It has put this message off. It may take others, so those that have had no turn do not pause.
+    /// It has put this message off. It may take others, so only those that it has put off pause.
     Deferred(String),
     /// Nothing that says anything about the receiver.
     Withdrawn,
@@ -83,15 +99,17 @@ impl<R, T> Default for Lines<R, T> {
 
 impl<R: Ord, T> Lines<R, T> {
     /// One that has yet to [`join`](Seat::join). It goes after those that have waited `since` earlier, or
-    /// as long. It `is_again` if its message has had a turn in vain.
-    pub fn seat(&mut self, to: R, is_bulk: bool, is_again: bool, since: Wall) -> Seat<T> {
+    /// as long.
+    pub fn seat(&mut self, to: R, is_bulk: bool, past: Past, since: Wall) -> Seat<T> {
         if self.all.len() >= 2 * self.in_use + MAX_EMPTY {
             self.all.retain(|_, line| Arc::strong_count(line) > 1);
             self.in_use = self.all.len();
         }
-        let new = || Arc::new(Mutex::new(Line::new(is_bulk)));
+        let queue = || Queue::new(is_bulk);
+        let new = || Arc::new(Mutex::new(Line { usual: queue(), deferred: queue() }));
         let line = Arc::clone(self.all.entry((to, is_bulk)).or_insert_with(new));
-        Seat { line, ticket: (is_again, since, 0), epoch: 0, since: None }
+        let (is_deferred, ticket) = (past == Past::Deferred, (past != Past::Untried, since, 0));
+        Seat { line, is_deferred, ticket, epoch: 0, since: None }
     }
 }
 
@@ -99,31 +117,34 @@ impl<T> Seat<T> {
     /// Goes to the end of the line, with a body of so many `bytes`.
     pub fn join(&mut self, who: T, bytes: usize, now: Mono) -> Vec<T> {
         let mut line = lock(&self.line);
-        (line.seats, line.last_number) = (line.seats + 1, line.last_number + 1);
-        self.ticket.2 = line.last_number;
-        line.waiting.insert(self.ticket, (who, bytes.min(MAX_MESSAGE)));
-        line.fill(now)
+        let queue = line.queue(self.is_deferred);
+        (queue.seats, queue.last_number) = (queue.seats + 1, queue.last_number + 1);
+        self.ticket.2 = queue.last_number;
+        queue.waiting.insert(self.ticket, (who, bytes.min(MAX_MESSAGE)));
+        queue.fill(now)
     }
 
     /// From when it may go, if its turn has come.
     pub fn turn(&mut self) -> Option<Mono> {
-        let line = lock(&self.line);
-        self.epoch = line.going.get(&self.ticket)?.1;
-        Some(if line.is_deferral && !self.ticket.0 { Mono::default() } else { line.not_before })
+        let mut line = lock(&self.line);
+        let queue = line.queue(self.is_deferred);
+        self.epoch = queue.going.get(&self.ticket)?.1;
+        Some(queue.not_before)
     }
 
     /// Why the line's last turn has failed, if it has.
     pub fn failure(&self) -> Option<String> {
-        let line = lock(&self.line);
-        let is_held = line.unsettled() >= MAX_UNSETTLED;
+        let mut line = lock(&self.line);
+        let queue = line.queue(self.is_deferred);
+        let is_held = queue.unsettled() >= MAX_UNSETTLED;
         let held = || format!("{MAX_UNSETTLED} earlier messages to its receiver are unknown");
-        is_held.then(held).or_else(|| line.failure.as_ref().map(|(_, why)| why.clone()))
+        is_held.then(held).or_else(|| queue.failure.as_ref().map(|(_, why)| why.clone()))
     }
 
     /// Whether it is worth sending with so much time `left`, having `waited`. At the head of a long line, each
     /// would otherwise leave just too late to be answered.
     pub fn has_time(&self, left: Duration, waited: Duration) -> bool {
-        left >= lock(&self.line).window.patience().min(waited)
+        left >= lock(&self.line).queue(self.is_deferred).window.patience().min(waited)
     }
 
     /// It begins to leave.
@@ -134,27 +155,39 @@ impl<T> Seat<T> {
     /// Lets others pass if its answer is late. Until then, returns when that will be.
     pub fn lapse(&self, now: Mono) -> Result<Vec<T>, Mono> {
         let mut line = lock(&self.line);
-        let since = self.since.filter(|_| line.going.contains_key(&self.ticket));
-        match since.map(|since| since + line.window.patience()) {
+        let queue = line.queue(self.is_deferred);
+        let since = self.since.filter(|_| queue.going.contains_key(&self.ticket));
+        match since.map(|since| since + queue.window.patience()) {
             None => Ok(Vec::new()),
             Some(at) if now < at => Err(at),
-            Some(_) => Ok(line.step_aside(self.ticket, now)),
+            Some(_) => Ok(queue.step_aside(self.ticket, now)),
         }
     }
 
     /// Its offers are over.
     pub fn finish(&mut self, fate: Fate, now: Mono) -> Vec<T> {
         let line = &mut *lock(&self.line);
+        // They share the pause, so that each has another turn within it.
+        let (sharers, is_first) =
+            (1 + line.deferred.waiting.len() as u32, line.deferred.seats == 0);
+        let queue = line.queue(self.is_deferred);
+        let is_alone = queue.failure.is_some() || queue.window.size() == 1;
         match (fate, self.since.take()) {
-            (Fate::Answered, Some(since)) => {
-                line.window.observe(self.epoch, now - since, !line.waiting.is_empty());
-                (line.answered_at, line.failure, line.not_before) = (now, None, now);
+            (Fate::Answered, Some(since)) => queue.observe(self.epoch, now - since, true, now),
+            (Fate::Failed(why), _) => queue.fail(self.epoch, why, 1, now),
+            (Fate::Deferred(why), _) if self.is_deferred && is_alone => {
+                queue.fail(self.epoch, why, sharers, now);
             }
-            (Fate::Failed(why), _) => line.fail(self.epoch, why, false, now),
-            (Fate::Deferred(why), _) => line.fail(self.epoch, why, true, now),
+            (Fate::Deferred(why), Some(since)) => {
+                queue.observe(self.epoch, now - since, false, now);
+                if is_first {
+                    line.deferred.failure = None;
+                    line.deferred.fail(line.deferred.window.epoch, why, 1, now);
+                }
+            }
             _ => {}
         }
-        line.step_aside(self.ticket, now)
+        line.queue(self.is_deferred).step_aside(self.ticket, now)
     }
 
     /// Whether it has begun to leave, and is not [finished](Self::finish).
@@ -165,16 +198,23 @@ impl<T> Seat<T> {
     /// What it sent, if anything, is settled.
     pub fn leave(mut self, fate: Fate, now: Mono) -> Vec<T> {
         let mut line = lock(&self.line);
-        line.seats -= 1;
-        line.waiting.remove(&self.ticket);
+        let queue = line.queue(self.is_deferred);
+        queue.seats -= 1;
+        queue.waiting.remove(&self.ticket);
         drop(line);
         self.finish(fate, now)
     }
 }
 
 impl<T> Line<T> {
-    fn new(is_bulk: bool) -> Line<T> {
-        Line {
+    fn queue(&mut self, is_deferred: bool) -> &mut Queue<T> {
+        if is_deferred { &mut self.deferred } else { &mut self.usual }
+    }
+}
+
+impl<T> Queue<T> {
+    fn new(is_bulk: bool) -> Queue<T> {
+        Queue {
             waiting: BTreeMap::new(),
             going: BTreeMap::new(),
             going_bytes: 0,
@@ -183,19 +223,22 @@ impl<T> Line<T> {
             window: Window::new(is_bulk),
             answered_at: Mono::default(),
             failure: None,
-            is_deferral: false,
             not_before: Mono::default(),
             last_again: FIRST_AGAIN,
         }
     }
 
-    /// Deferred messages share the pause, so that each has another turn within it.
-    fn fail(&mut self, epoch: u64, why: String, is_deferral: bool, now: Mono) {
+    /// The receiver has answered, whether or not the message `is_taken`.
+    fn observe(&mut self, epoch: u64, took: Duration, is_taken: bool, now: Mono) {
+        self.window.observe(epoch, took, is_taken, !self.waiting.is_empty());
+        (self.answered_at, self.failure, self.not_before) = (now, None, now);
+    }
+
+    fn fail(&mut self, epoch: u64, why: String, sharers: u32, now: Mono) {
         self.window.fail(epoch);
         let began = self.failure.take().map_or(now, |(began, _)| began);
-        let sharers = if is_deferral { 1 + self.waiting.len() as u32 } else { 1 };
         self.not_before = now + ((now - began) / 8 / sharers).clamp(PAUSES.0, PAUSES.1);
-        (self.failure, self.is_deferral) = (Some((began, why)), is_deferral);
+        self.failure = Some((began, why));
     }
 
     fn unsettled(&self) -> usize {
@@ -253,10 +296,28 @@ mod tests {
     fn the_oldest_goes_next_in_whatever_order_they_joined() {
         let mut lines = Lines::default();
         let [first, _, _, _] = [5, 9, 2, 7].map(|since| {
-            let mut seat = lines.seat((), false, false, Wall(since));
+            let mut seat = lines.seat((), false, Past::Untried, Wall(since));
             seat.join(since, 0, Mono::START);
             seat
         });
         assert_eq!(first.leave(Fate::Withdrawn, Mono::START), [2]);
+    }
+
+    #[test]
+    fn a_message_that_was_put_off_takes_no_place_of_an_untried_one() {
+        let (mut lines, mut now) = (Lines::default(), Mono::START);
+        let mut join = |past, now| {
+            let mut seat = lines.seat((), false, past, Wall(0));
+            assert!(seat.join(past, 0, now) == [past]);
+            seat.set_out(now);
+            seat
+        };
+        for _ in 0..2 {
+            now += Duration::from_secs(60);
+            join(Past::Deferred, now).leave(Fate::Deferred(String::new()), now);
+        }
+        let [mut paused, mut new] = [Past::Deferred, Past::Untried].map(|past| join(past, now));
+        assert_eq!(paused.turn(), Some(now + PAUSES.1));
+        assert!(new.turn().is_some_and(|at| at <= now));
     }
 }

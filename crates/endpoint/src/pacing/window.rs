@@ -22,13 +22,22 @@ pub(super) struct Window {
     pub epoch: u64,
     /// How long those took.
     times: Vec<Duration>,
+    /// How many of them the receiver has put off.
+    deferred: usize,
     /// What one takes with no queue.
     base: Duration,
 }
 
 impl Window {
     pub fn new(is_bulk: bool) -> Window {
-        Window { is_bulk, size: 1.0, epoch: 0, times: Vec::new(), base: Duration::ZERO }
+        Window {
+            is_bulk,
+            size: 1.0,
+            epoch: 0,
+            times: Vec::new(),
+            deferred: 0,
+            base: Duration::ZERO,
+        }
     }
 
     pub fn size(&self) -> usize {
@@ -40,9 +49,10 @@ impl Window {
         LEAST_PATIENCE.max(4 * self.base)
     }
 
-    /// The window grows only while it `is_needed`.
-    pub fn observe(&mut self, epoch: u64, took: Duration, is_needed: bool) {
+    /// The window grows only while it `is_needed`, and to twice as many as were taken at most.
+    pub fn observe(&mut self, epoch: u64, took: Duration, is_taken: bool, is_needed: bool) {
         self.times.extend((epoch == self.epoch).then_some(took));
+        self.deferred += usize::from(epoch == self.epoch && !is_taken);
         if self.times.len() < self.size() {
             return;
         }
@@ -54,7 +64,8 @@ impl Window {
             _ if is_surprise && self.times.len() < PROOF => return,
             _ => self.base.min((self.base + mean) / 2),
         };
-        let most = if is_needed { 2.0 } else { 1.0 };
+        let taken = 1.0 - self.deferred as f64 / self.times.len() as f64;
+        let most = f64::min(2.0 * taken, if is_needed { 2.0 } else { 1.0 });
         self.scale(self.with_queue(self.base).div_duration_f64(mean).min(most).max(0.5));
     }
 
@@ -79,5 +90,6 @@ impl Window {
     fn scale(&mut self, by: f64) {
         (self.size, self.epoch) = ((self.size * by).clamp(1.0, MAX_WINDOW as f64), self.epoch + 1);
         self.times.clear();
+        self.deferred = 0;
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
-use hyper::client::conn::http1::{self, Builder, SendRequest};
+use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{CONTENT_LENGTH, HOST};
 use hyper::http::response::Parts;
 use hyper::{HeaderMap, Method, Request, Response, StatusCode, Uri};
@@ -22,7 +22,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::answer::Reading;
 use super::gate::Gate;
-use super::site::Site;
+use super::holds::Holds;
+use super::site::{Site, client};
 use super::threads::MAX_THREADS;
 use crate::cutoff;
 use crate::settle::receiver::MAX_REQUESTS;
@@ -34,8 +35,6 @@ pub(super) const KEEP_IDLE: Duration = Duration::from_secs(1);
 const MAX_REPLY_TIME: Duration = Duration::from_secs(60);
 /// The most replies whose bodies are being read. Past it, a reply's connection is closed.
 const MAX_FINISHING: usize = 1024;
-/// A reply with more is none.
-const MAX_REPLY_HEADERS: usize = 1000;
 /// The most connections that are not idle.
 pub(super) const MAX_CONNECTIONS: usize = MAX_REQUESTS[0] + MAX_REQUESTS[1] + MAX_FINISHING;
 /// How often the kernel is asked whether it still holds a part of a request. It has no event for that.
@@ -56,8 +55,7 @@ pub struct Application {
     finishing: Semaphore,
     /// When the last connection was made, unless a later try has failed.
     reached_at: Mutex<Option<Instant>>,
-    /// The status of the last reply, if that may be a proxy's refusal. No mere connection shows whether it has ended.
-    refusal: Mutex<Option<StatusCode>>,
+    pub(super) holds: Holds,
 }
 
 /// It has no task of its own, and works only within [`drive`]. Dropping it closes it.
@@ -105,7 +103,7 @@ impl From<Site> for Application {
             last_late: Mutex::default(),
             finishing: Semaphore::new(MAX_FINISHING),
             reached_at: Mutex::default(),
-            refusal: Mutex::default(),
+            holds: Holds::default(),
         }
     }
 }
@@ -124,9 +122,6 @@ impl Application {
         headers
             .extend([(HOST, self.site.host_header.clone()), (CONTENT_LENGTH, body.len().into())]);
         let head = head(&method, &self.site.path, &headers);
-        // The gate writes the real one.
-        let mut request = Request::new(Empty::new());
-        *request.method_mut() = method;
         let limit = Instant::from_std(permit.hand_over_by.instant());
         loop {
             lapse(permit).map_or(Ok(()), Err)?;
@@ -147,9 +142,14 @@ impl Application {
             if drive(&mut connection.io, connection.sender.ready()).await.is_err() && !is_new {
                 continue;
             }
-            connection.gate.open(permit.clone(), head.clone(), body.clone());
+            if !connection.gate.open(permit.clone(), head.clone(), body.clone()) {
+                continue;
+            }
+            // The gate writes the real one.
+            let mut request = Request::new(Empty::new());
+            *request.method_mut() = method.clone();
             let (began, mut is_written) = (Instant::now(), false);
-            let sending = drive(&mut connection.io, connection.sender.try_send_request(request));
+            let sending = drive(&mut connection.io, connection.sender.send_request(request));
             let answered = async {
                 let mut sending = pin!(sending);
                 match timeout_at(limit, &mut sending).await {
@@ -160,21 +160,16 @@ impl Application {
                     answered => answered,
                 }
             };
-            let (unwritten, why) = match answered.await {
+            let (has_ended, why) = match answered.await {
                 Ok(Ok(reply)) => return connection.conclude(reply, limit).await,
-                Ok(Err(mut error)) => {
-                    let (unwritten, why) = (error.take_message(), error.into_error());
-                    (unwritten, format!("the application gave no answer: {why}"))
-                }
-                Err(_) => (None, "the application did not answer in time".to_owned()),
+                Ok(Err(why)) => (true, format!("the application gave no answer: {why}")),
+                Err(_) => (false, "the application did not answer in time".to_owned()),
             };
-            request = match unwritten {
-                _ if is_written || connection.gate.may_have_been_read() => {
-                    return Err(Failure::Unanswered(why));
-                }
-                Some(request) if !is_new => request,
-                _ => return Err(lapse(permit).unwrap_or(Failure::Unseen(why))),
-            };
+            if is_written || connection.gate.may_have_been_read() {
+                return Err(Failure::Unanswered(why));
+            } else if is_new || !has_ended {
+                return Err(lapse(permit).unwrap_or(Failure::Unseen(why)));
+            }
         }
     }
 
@@ -231,19 +226,14 @@ impl Application {
         for idle in &self.idle {
             lock(idle).retain(|(since, _)| Deadline::now() - *since < KEEP_IDLE);
         }
-    }
-
-    pub(super) fn note_refusal(&self, status: Option<StatusCode>) {
-        *lock(&self.refusal) = status;
+        self.holds.tidy();
     }
 
     /// What keeps messages from it, or soon will. It is tried here, so that the alarm begins and ends without a message.
     pub(super) async fn trouble(&self) -> Vec<String> {
         let mut all = Vec::from_iter(cutoff::prepare().err().map(|error| error.to_string()));
         all.extend(self.site.tls.iter().flat_map(|tls| tls.trouble()));
-        all.extend(lock(&self.refusal).map(|status| {
-            format!("the application's server answered {status}, which decides no payment; only 409 and 422 reject one")
-        }));
+        all.extend(self.holds.trouble());
         if lock(&self.reached_at).is_none_or(|at| at.elapsed() > CHECK_AFTER) {
             all.extend(self.connect(CHECK_TIMEOUT).await.err());
         }
@@ -253,13 +243,8 @@ impl Application {
     async fn connect(&self, patience: Duration) -> Result<Connection, String> {
         let connecting = async {
             let gate = Box::pin(Gate::to(&self.site, patience)).await?;
-            let (sender, io) = Builder::new()
-                .max_headers(MAX_REPLY_HEADERS)
-                .allow_obsolete_multiline_headers_in_responses(true)
-                .allow_spaces_after_header_name_in_responses(true)
-                .handshake(TokioIo::new(gate.clone()))
-                .await
-                .map_err(io::Error::other)?;
+            let (sender, io) =
+                client().handshake(TokioIo::new(gate.clone())).await.map_err(io::Error::other)?;
             io::Result::Ok(Connection { sender, gate, io: Some(Box::new(io)) })
         };
         let result = (connecting.await).map_err(|error| {

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, LOCATION, RETRY_AFTER};
 use hyper::{HeaderMap, Method, StatusCode};
 use tessa_endpoint::{
     Address, Deadline, HostError, IsdAs, MAX_LATENESS, Message, Pending, Permit, Reply,
@@ -15,6 +15,7 @@ use tokio::task::coop::consume_budget;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::application::{Failure, KEEP_IDLE, Times};
+use super::holds::Came;
 use super::label::{KEY, Label};
 use super::{Application, Gateway, STOP_POLL};
 use crate::meter::Outcome;
@@ -214,9 +215,16 @@ pub(super) async fn run(gateway: &Arc<Gateway>) {
             act(gateway, gateway.receiver.feed(hear).1);
         }
     };
+    let probing = async {
+        match &gateway.options.application {
+            Some(application) => application.holds.watch(&application.site).await,
+            None => std::future::pending().await,
+        }
+    };
     tokio::select! {
         biased;
         never = hearing => never,
+        never = probing => never,
         never = gateway.receiver.run(&gateway.book.0, |actions| act(gateway, actions)) => never,
     }
 }
@@ -279,7 +287,19 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
     };
     // A wait that ends in declining must end while the sender still listens.
     let begin_by = permit.answer_by.max(Deadline::after(LEAST_WAIT)).min(permit.hand_over_by);
-    let is_call = !request.key.is_plain();
+    let (is_call, is_void) = (!request.key.is_plain(), request.message.is_none());
+    let (holds, decline) =
+        (&application.holds, |why, text| gateway.answers.add(job, Answer::NotTaken(why, text)));
+    if holds.is_put_off(&request.key, is_void) {
+        return decline(Why::PutOff, "the application's Retry-After has not passed".to_owned());
+    }
+    let pass = match has_ledger {
+        true => None,
+        false => match holds.pass(request.from.isd_as, begin_by).await {
+            Ok(pass) => Some(pass),
+            Err(why) => return decline(Why::Unreachable, why),
+        },
+    };
     let late = if is_call { MAX_LATE_ANSWER } else { Duration::ZERO };
     let headers = headers(&request, has_ledger, permit.hand_over_by);
     let (method, body) = match &request.message {
@@ -290,12 +310,29 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
     let mut reply = match application.ask(thread, method, headers, body, &times).await {
         Ok(reply) => reply,
         Err(Failure::Unseen(why)) => {
-            return gateway.answers.add(job, Answer::NotTaken(Why::Unreachable, why));
+            holds.note(pass, Came::NotTaken);
+            return decline(Why::Unreachable, why);
         }
-        Err(Failure::Unanswered(why)) => return gateway.answers.add(job, Answer::Unanswered(why)),
+        Err(Failure::Unanswered(why)) => {
+            holds.note(pass, Came::Undecided(None, &why));
+            return gateway.answers.add(job, Answer::Unanswered(why));
+        }
     };
     let patience = (times.permit.answer_by.left() / 2).clamp(BODY_WAIT.0, BODY_WAIT.1);
-    let answer = match meaning(reply.status, &reply.headers, has_ledger) {
+    let meant = meaning(reply.status, &reply.headers, has_ledger);
+    let came = match &meant {
+        Answer::Decided(..) => Came::Decided,
+        Answer::NotTaken(_, why) if REFUSES_ALL.contains(&reply.status) => Came::Refused(why),
+        Answer::NotTaken(..) => {
+            holds.put_off(&request.key, is_void, &reply.headers);
+            Came::NotTaken
+        }
+        // That has an alarm of its own.
+        Answer::Taken(_) => Came::NotTaken,
+        Answer::Unanswered(why) => Came::Undecided(Some(reply.status), why),
+    };
+    holds.note(pass, came);
+    let answer = match meant {
         Answer::Decided(state @ (State::Acknowledged | State::Rejected(_)), _) if is_call => {
             Answer::Decided(state, reply.read(patience).await.map(Arc::new))
         }
@@ -305,10 +342,6 @@ async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>
         }
         answer => answer,
     };
-    let is_refusal = reply.status.is_client_error()
-        && !REJECTS.contains(&reply.status)
-        && !PUTS_OFF.contains(&reply.status);
-    application.note_refusal((is_refusal && !has_ledger).then_some(reply.status));
     drop(request);
     gateway.answers.add(job, answer);
     application.finish(thread, reply).await;
@@ -341,8 +374,11 @@ fn headers(request: &Request, has_ledger: bool, limit: Deadline) -> HeaderMap {
 const REJECTS: [StatusCode; 2] = [StatusCode::CONFLICT, StatusCode::UNPROCESSABLE_ENTITY];
 /// These ask for the request again later.
 const PUTS_OFF: [StatusCode; 2] = [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS];
-/// These refuse the method or the connection, whatever the message.
-const REFUSES_ALL: [StatusCode; 4] = [
+/// These refuse the URL, the method or the connection, whatever the message. Other redirects can follow an action.
+const REFUSES_ALL: [StatusCode; 7] = [
+    StatusCode::MOVED_PERMANENTLY,
+    StatusCode::TEMPORARY_REDIRECT,
+    StatusCode::PERMANENT_REDIRECT,
     StatusCode::METHOD_NOT_ALLOWED,
     StatusCode::PROXY_AUTHENTICATION_REQUIRED,
     StatusCode::MISDIRECTED_REQUEST,
@@ -356,7 +392,13 @@ fn meaning(status: StatusCode, headers: &HeaderMap, has_ledger: bool) -> Answer 
     let refusal = status.is_client_error().then_some(status.as_u16());
     let word = headers.get(OUTCOME).filter(|_| has_ledger).map(HeaderValue::as_bytes);
     let decided = |state| Answer::Decided(state, None);
-    let answered = || format!("the application answered {status}");
+    let answered = || match headers.get(LOCATION).filter(|_| status.is_redirection()) {
+        Some(to) => {
+            let to = String::from_utf8_lossy(to.as_bytes());
+            format!("the application answered {status}, which leads to {to:.200}")
+        }
+        None => format!("the application answered {status}"),
+    };
     match word {
         Some(b"acknowledged") => decided(State::Acknowledged),
         Some(b"rejected") => decided(State::Rejected(refusal.unwrap_or(422))),
@@ -371,6 +413,9 @@ fn meaning(status: StatusCode, headers: &HeaderMap, has_ledger: bool) -> Answer 
         None if status.is_success() => decided(State::Acknowledged),
         None if REJECTS.contains(&status) => decided(State::Rejected(status.as_u16())),
         None if REFUSES_ALL.contains(&status) => Answer::NotTaken(Why::NotTaken, answered()),
+        None if status.is_client_error() => {
+            Answer::Unanswered(answered() + ", and only 409 and 422 reject a payment")
+        }
         None => Answer::Unanswered(answered()),
     }
 }
@@ -400,6 +445,9 @@ mod tests {
             (429, None, State::Returned, State::Returned),
             (503, Some((RETRY_AFTER, "1")), State::Returned, State::Returned),
             (503, None, State::Handed, State::Handed),
+            (301, None, State::Returned, State::Handed),
+            (307, None, State::Returned, State::Handed),
+            (303, None, State::Handed, State::Handed),
             (302, None, State::Handed, State::Handed),
             (500, Some((OUTCOME, "acknowledged")), State::Handed, State::Acknowledged),
             (200, Some((OUTCOME, "rejected")), State::Acknowledged, State::Rejected(422)),

@@ -4,6 +4,7 @@
 //! and what it writes only tells the gate to begin.
 
 use std::future::poll_fn;
+use std::io::ErrorKind::UnexpectedEof;
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::pin::Pin;
 use std::sync::atomic::AtomicBool;
@@ -44,6 +45,9 @@ struct Shared {
     opening: Mutex<Option<Opening>>,
     /// The kernel tells of a reset once. If it has told a write, the read would see an orderly end.
     was_reset: AtomicBool,
+    has_been_answered: AtomicBool,
+    /// Whether the server has closed its side in order.
+    has_ended: AtomicBool,
 }
 
 /// The passage of one request.
@@ -56,6 +60,8 @@ struct Opening {
     has_begun: bool,
     /// A paused process's kernel goes on sending. So a long request's last byte is written only when the rest has left.
     is_long: bool,
+    /// The connection's counters before its first byte, if an earlier request was answered there.
+    before: Option<tcp::Counts>,
 }
 
 impl Gate {
@@ -74,6 +80,8 @@ impl Gate {
             tls,
             opening: Mutex::default(),
             was_reset: false.into(),
+            has_been_answered: false.into(),
+            has_ended: false.into(),
         })))
     }
 
@@ -82,17 +90,32 @@ impl Gate {
         self.0.tls().is_some_and(|tls| tls.is_outdated())
     }
 
-    pub fn open(&self, permit: Permit, head: Bytes, body: Bytes) {
+    /// Returns false if the server has closed the connection, though the runtime has not heard of that.
+    pub fn open(&self, permit: Permit, head: Bytes, body: Bytes) -> bool {
         let (is_long, rest) = (body.len() > SHORT_BODY, head.chain(body));
-        *self.0.opening() =
-            Some(Opening { permit, rest, is_awaited: false, has_begun: false, is_long });
+        let is_kept = self.0.has_been_answered.load(Relaxed);
+        let before = is_kept.then(|| tcp::counts(&self.0.socket).ok()).flatten();
+        let opening =
+            Opening { permit, rest, is_awaited: false, has_begun: false, is_long, before };
+        let is_open = before.is_none_or(|it| it.is_open);
+        *self.0.opening() = is_open.then_some(opening);
+        is_open
     }
 
     /// Whether the application can have seen a part of the request, which has failed.
     pub fn may_have_been_read(&self) -> bool {
         let socket = SockRef::from(&self.0.socket);
-        self.0.opening().as_ref().is_some_and(|it| it.has_begun)
+        self.0.opening().as_ref().is_some_and(|it| it.has_begun && !self.has_crossed_a_close(it))
             && !self.0.tls().is_some_and(|mut tls| tls.was_refused(&mut &*socket))
+    }
+
+    /// Whether the server closed the connection, as an idle one, before any of the request had reached it: its end
+    /// has acknowledged no byte. A reset shows nothing, since it may follow a request that was read.
+    fn has_crossed_a_close(&self, Opening { before, .. }: &Opening) -> bool {
+        self.0.has_ended.load(Relaxed)
+            && before.zip(tcp::counts(&self.0.socket).ok()).is_some_and(|(before, now)| {
+                now.acknowledged == before.acknowledged && now.received > before.received
+            })
     }
 
     fn has_more(&self) -> bool {
@@ -216,7 +239,14 @@ impl AsyncRead for Gate {
                 Ok(()) if into.filled().len() == before && self.0.was_reset.load(Relaxed) => {
                     return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
                 }
-                read => return Poll::Ready(read),
+                read => {
+                    let has_read = into.filled().len() > before;
+                    self.0.has_been_answered.fetch_or(has_read, Relaxed);
+                    // That is TLS's word for an end with no notice.
+                    let is_end = read.as_ref().err().is_none_or(|it| it.kind() == UnexpectedEof);
+                    self.0.has_ended.fetch_or(is_end && !has_read, Relaxed);
+                    return Poll::Ready(read);
+                }
             }
             ready!(self.0.socket.poll_read_ready(cx))?;
         }

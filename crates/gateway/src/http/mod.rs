@@ -14,11 +14,13 @@ mod deliver;
 mod driver;
 mod gate;
 mod guard;
+mod holds;
 mod keys;
 mod label;
 mod lapses;
 mod names;
 mod operator;
+mod outage;
 mod outcomes;
 mod post;
 mod query;
@@ -164,10 +166,12 @@ impl Gateway {
         &self.station
     }
 
-    /// Reads its TLS files again. Where that fails the old ones stay, with an alarm.
+    /// Reads its TLS files again. Where that fails the old ones stay, with an alarm. An application that seemed to
+    /// be down gets the next message.
     pub fn reload_tls(&self) {
         self.options.tls.iter().for_each(ServerTls::reload);
         self.options.application.iter().flat_map(|it| &it.site.tls).for_each(|tls| tls.reload());
+        self.options.application.iter().for_each(|it| it.holds.forget());
     }
 
     /// Takes a policy that has been read again. If that failed, the old one stays, with an alarm.

@@ -3,21 +3,17 @@
 use std::io;
 use std::time::Duration;
 
-use bytes::Bytes;
-use http_body_util::{BodyExt, Empty, Limited};
-use hyper::client::conn::http1::handshake;
-use hyper::header::{AUTHORIZATION, HOST};
+use http_body_util::{BodyExt, Limited};
+use hyper::header::AUTHORIZATION;
 use hyper::http::request::Builder;
 use hyper::{Request, StatusCode};
-use hyper_util::rt::TokioIo;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
 use tessa_endpoint::IsdAs;
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::server::TESSA_LOG;
-use super::{Site, Stream};
+use super::site::{AnyError, Site};
 
 /// A gateway answers after one sync, or says that it cannot.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -64,15 +60,7 @@ async fn ask(at: &Site, token: Option<&str>, mut request: Builder) -> io::Result
         request = request.header(AUTHORIZATION, format!("Bearer {}", token.trim()));
     }
     let exchange = async {
-        let socket = TcpStream::connect(&at.server).await?;
-        let stream: Box<dyn Stream> = match &at.tls {
-            Some(tls) => Box::new(tls.connect(socket).await?),
-            None => Box::new(socket),
-        };
-        let (mut sender, connection) = handshake(TokioIo::new(stream)).await?;
-        tokio::spawn(connection);
-        let request = request.header(HOST, &at.host_header).body(Empty::<Bytes>::new())?;
-        let (head, body) = sender.send_request(request).await?.into_parts();
+        let (head, body) = at.send(request).await?.into_parts();
         let body = Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes();
         match (head.status, serde_json::from_slice::<Value>(&body)) {
             (StatusCode::OK, Ok(reply)) => Ok(reply),
@@ -82,7 +70,5 @@ async fn ask(at: &Site, token: Option<&str>, mut request: Builder) -> io::Result
             }
         }
     };
-    timeout(PATIENCE, exchange)
-        .await?
-        .map_err(io::Error::other::<Box<dyn std::error::Error + Send + Sync>>)
+    timeout(PATIENCE, exchange).await?.map_err(io::Error::other::<AnyError>)
 }

@@ -2,10 +2,24 @@
 
 use std::path::PathBuf;
 
-use hyper::Uri;
-use hyper::header::HeaderValue;
+use bytes::Bytes;
+use http_body_util::Empty;
+use hyper::body::Incoming;
+use hyper::client::conn::http1;
+use hyper::header::{HOST, HeaderValue};
+use hyper::http::request::Builder;
+use hyper::{Response, Uri};
+use hyper_util::rt::TokioIo;
+use tessa_endpoint::DEFAULT_TIMEOUT;
 
+use super::Stream;
 use super::tls::{ClientTls, Identity, TlsError};
+use crate::reach::reach;
+
+/// A reply with more is none.
+const MAX_REPLY_HEADERS: usize = 1000;
+
+pub(super) type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Where requests go, and with which TLS.
 pub struct Site {
@@ -62,6 +76,32 @@ impl Site {
             tls: is_tls.then(|| ClientTls::new(authority.host(), ca, identity)).transpose()?,
         })
     }
+
+    /// Makes a `request` with no body, on a connection of its own.
+    pub(super) async fn send(&self, request: Builder) -> Result<Response<Incoming>, AnyError> {
+        let socket = reach(&self.server, DEFAULT_TIMEOUT).await?;
+        // It is to end in order, and with no reset.
+        socket2::SockRef::from(&socket).set_linger(None)?;
+        let stream: Box<dyn Stream> = match &self.tls {
+            Some(tls) => Box::new(tls.connect(socket).await?),
+            None => Box::new(socket),
+        };
+        let (mut sender, connection) = client().handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(connection);
+        let request = request.header(HOST, &self.host_header).body(Empty::<Bytes>::new())?;
+        Ok(sender.send_request(request).await?)
+    }
+}
+
+/// Reads the heads that real servers write.
+pub(super) fn client() -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    builder
+        .max_headers(MAX_REPLY_HEADERS)
+        .title_case_headers(true)
+        .allow_obsolete_multiline_headers_in_responses(true)
+        .allow_spaces_after_header_name_in_responses(true);
+    builder
 }
 
 #[cfg(test)]

@@ -97,12 +97,15 @@ pub(crate) enum Why {
     NotTaken,
     #[error("its gateway does not know the name to lead there")]
     NotNamed,
+    /// It has not seen this offer, which leaves no doubt even before a ledger.
+    #[error("its application has asked for the message later")]
+    PutOff,
 }
 
 impl Why {
-    const ALL: [Why; 7] = {
+    const ALL: [Why; 8] = {
         use Why::*;
-        [Unreadable, NoApplication, NoRoom, NoTime, Unreachable, NotTaken, NotNamed]
+        [Unreadable, NoApplication, NoRoom, NoTime, Unreachable, NotTaken, NotNamed, PutOff]
     };
 
     /// Whether the same instance may take the message a little later.

@@ -570,7 +570,7 @@ impl Attempt {
                 ("its application has given no final answer".to_owned(), true, true)
             }
             Heard::Word(Word::Declined(why)) => {
-                self.is_deferred |= why == Why::NotTaken;
+                self.is_deferred |= matches!(why, Why::NotTaken | Why::PutOff);
                 (why.to_string(), why.may_pass(), false)
             }
             Heard::Unsent { why, may_pass } => (why, may_pass || offer.is_none(), false),

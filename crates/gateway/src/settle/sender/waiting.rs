@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 use tessa_endpoint::MAX_LATENESS;
-use tessa_endpoint::pacing::{Fate, Seat};
+use tessa_endpoint::pacing::{Fate, Past, Seat};
 
 use super::Action;
 use super::attempt::Attempt;
@@ -125,9 +125,13 @@ impl<W> Shared<W> {
                 (None, _) => return Some(now.mono),
             };
             // One that is turned down again and again must not hold the others up.
-            let since = if payment.was_deferred { now.wall } else { record.time };
+            let (past, since) = match (payment.was_deferred, payment.has_failed) {
+                (true, _) => (Past::Deferred, now.wall),
+                (false, true) => (Past::Failed, record.time),
+                (false, false) => (Past::Untried, record.time),
+            };
             let to = (Payee::of(record), record.to.len() > 1 && self.book.has_gap(record));
-            let mut seat = self.outbox.lines().seat(to, is_bulk, payment.has_failed, since);
+            let mut seat = self.outbox.lines().seat(to, is_bulk, past, since);
             let bytes = record.content.map_or(0, |content| content.bytes as usize);
             let keys = seat.join(record.key.clone(), bytes, now.mono);
             self.wake(keys.into_iter().filter(|key| *key != record.key));

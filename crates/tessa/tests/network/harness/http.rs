@@ -236,7 +236,7 @@ impl Application {
         })
     }
 
-    /// `answer` gives every byte of each reply.
+    /// `answer` gives every byte of each reply, but for those to probes.
     pub fn with_replies(
         address: &str,
         answer: impl Fn(&Http) -> Vec<u8> + Send + Sync + 'static,
@@ -251,6 +251,9 @@ impl Application {
                 thread::spawn(move || -> io::Result<()> {
                     loop {
                         let request = Http::read(&mut socket)?;
+                        if request.first_line.starts_with("OPTIONS ") {
+                            return socket.get_mut().write_all(b"HTTP/1.1 204 X\r\n\r\n");
+                        }
                         shared.0.lock().unwrap().push(request.clone());
                         socket.get_mut().write_all(&shared.1(&request))?;
                     }
