@@ -7,7 +7,7 @@
 //! | `workloads`, `troubles` | All that run on real routers; all that run on receipts alone. By default both |
 //! | `fleet` | All in which one of many machines is harmed |
 //! | A name from those lists | Only those that are named |
-//! | `older`, `stock` | The workloads' routers are those of release 0.3, or the reference's |
+//! | `stock` | The workloads' routers are the reference's |
 //! | A number | The workloads' meshes are so many times as large |
 //! | `hashes` | Prints each run's hash and no figures, to compare two builds. Alone, it plays every kind |
 //! | `mixed` | With `hashes`, the runs of mixed use |
@@ -42,7 +42,6 @@ fn main() -> Result<(), Box<dyn Error>> {
             "workloads" => workloads.extend(Workload::ALL),
             "fleet" => workloads.extend(Fleet::ALL.map(Workload::Fleet)),
             "troubles" => troubles.extend(Trouble::ALL),
-            "older" => setting.routers = Make::Older,
             "stock" => setting.routers = Make::Stock,
             "trace" => tracing_subscriber::fmt()
                 .without_time()

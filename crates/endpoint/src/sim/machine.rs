@@ -5,11 +5,8 @@ use std::time::Duration;
 
 use tessa_clock::Mono;
 
-use super::network::UNDERLAY_HEADERS;
+use super::network::{IP_MTU, UNDERLAY_HEADERS};
 use super::node::{Datagram, NodeId};
-
-/// The largest IP packet, which routers and hosts fill with the packets that leave together.
-const IP_MTU: usize = 1500;
 
 /// A count of what has passed.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -13,6 +13,8 @@ use crate::Prefix;
 
 /// What IPv4 and UDP add to a packet between real routers.
 pub(super) const UNDERLAY_HEADERS: usize = 28;
+/// The largest IP packet, which routers and hosts fill with the packets that leave together.
+pub(super) const IP_MTU: usize = 1500;
 
 /// A link between two networks. Its number, counted from 1, is the interface at both ends.
 #[derive(Clone, Debug)]

@@ -33,9 +33,7 @@ pub enum Make {
     /// Ours.
     #[default]
     Present,
-    /// Ours of release 0.3, which say nothing of their queues.
-    Older,
-    /// The reference router, which also says nothing of a link until it is down.
+    /// The reference router, which says nothing of its queues, nor of a link until it is down.
     Stock,
     /// Ours, but they say that they are hopelessly overloaded, and that their neighbours' routers are.
     Lying,
@@ -141,7 +139,7 @@ impl Router {
         for (mut packet, load) in round.packets {
             self.forwarder.set_backlog(match self.make {
                 Make::Present => load,
-                Make::Older | Make::Stock => Load::IDLE,
+                Make::Stock => Load::IDLE,
                 Make::Lying => LIE,
             });
             self.forwarder.handle(now, packet.route, &mut packet.bytes, &mut self.out);

@@ -11,10 +11,10 @@ use super::classes::{Class, Harmed};
 use super::run::{Capacity, Run};
 use crate::Outcome;
 use crate::sim::Record;
+use crate::sim::network::IP_MTU;
 use crate::sim::trial::crosses;
 
-/// The largest IP packet, and what the headers of one take besides its hop fields.
-const IP_MTU: usize = 1500;
+/// What the headers of an IP packet take besides its hop fields.
 const HEADERS: usize = 137;
 const HOP_FIELD: usize = 12;
 /// The delays of larger messages are mostly their own doing, and do not count.
