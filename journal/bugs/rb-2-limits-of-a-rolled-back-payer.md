@@ -14,4 +14,4 @@
 
 Two further limits were found later, and are in [the design's entry](../a-disk-that-went-back.md#what-is-left): a stored message that the operator or a move has ended, and a held-up offer that its instance's log lacks. Each has an expected failure.
 
-**A lead, by reading only.** A round that is named by the deadline, and then fails, moves 1 ms past it. After a rollback it could pass the void of a lost early end, and so pay a key that was told `not_sent`. No seed has shown this.
+A round could also pass the void of a lost early end. That is [RB-6](rb-6-a-round-passed-a-lost-void.md), which is fixed but for resent messages.

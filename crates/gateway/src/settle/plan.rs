@@ -22,7 +22,7 @@ const THIN_LINES: (u32, u32) = (32 << 10, 1 << 10);
 /// A message may be offered again in a round that ends so soon, since any receiver remembers a key for 10 minutes.
 pub(super) const REMEMBERED: Duration = Duration::from_secs(512);
 /// Deadlines are told in these.
-pub(super) const STEP: Duration = Duration::from_millis(1);
+const STEP: Duration = Duration::from_millis(1);
 /// All the instances of a former try and of its name, twice over.
 const MAX_OTHERS: usize = 128;
 /// A round's deadline stays so far before its message's if it can, so that few outrun that.
@@ -131,6 +131,17 @@ impl Record {
         self.voided = self.voided.max(self.round());
     }
 
+    /// How far a void may reach that leaves a name for one more round, and for another in each second `from` then on.
+    pub(super) fn short_of_deadline(&self, from: Wall) -> Wall {
+        self.deadline - Duration::from_millis((self.deadline - from).as_secs() + 1)
+    }
+
+    /// Whether its rounds have used up the last name that its deadline covers.
+    pub fn is_out_of_rounds(&self) -> bool {
+        let last = self.plan.as_ref().and_then(|plan| plan.round);
+        self.kept().is_some() && last == Some(self.deadline) && self.voided == self.deadline
+    }
+
     /// Notes that somebody else has voided the last round, who may not have voided the whole try. Returns whether a
     /// later round can tell.
     ///
@@ -141,7 +152,7 @@ impl Record {
         let excess = round - self.deadline;
         let skipped = match () {
             () if self.kept().is_none() => return false,
-            () if round < self.deadline => self.deadline - STEP,
+            () if round < self.deadline => self.short_of_deadline(round),
             () if has_predecessor && (STEP..lasts).contains(&excess) => round + excess - STEP,
             () => return false,
         };

@@ -13,7 +13,6 @@ use super::turn::Shared;
 use crate::log::Stage;
 use crate::settle::book::Last;
 use crate::settle::foreign::Inquiry;
-use crate::settle::plan::STEP;
 use crate::settle::{Arbiter, Key, NoOutcome, Record, SETTLE_WAIT};
 
 /// What an inherited try waits for.
@@ -33,9 +32,9 @@ impl Record {
         self.marks.is_inherited && self.kept().is_some()
     }
 
-    /// How far its voids reach. Those of a held message leave the original a last round.
+    /// How far its voids reach. Those of a held message leave the original some rounds.
     pub(super) fn reach_of_void(&self) -> Wall {
-        if self.is_held() { self.deadline - STEP } else { self.round() }
+        if self.is_held() { self.short_of_deadline(self.time) } else { self.round() }
     }
 }
 
@@ -91,10 +90,11 @@ impl<W> Sender<W> {
         let is_meant = |it: &Record| it.kept().is_some() && shared.book.has_gap(it);
         let taken = payment.filter(|it| is_meant(&it.record)).ok_or_else(not_held).map(|payment| {
             payment.attempt.take_if(|_| payment.record.is_held());
-            payment.sweep = None;
+            (payment.sweep, payment.may_have_ended) = (None, false);
             shared.put(payment, Stage::Open, |record| {
                 if record.is_held() {
                     record.void_round();
+                    record.plan_mut().round = None;
                     (record.from, record.bound, record.reason) = (shared.address, None, None);
                 }
                 (record.marks.is_inherited, record.marks.run) = (false, shared.book.run());

@@ -157,6 +157,7 @@ impl<W> Sender<W> {
             if !is_stored || payment.record.bound.is_some() || payment.record.is_held() {
                 payment.attempt = Some(Box::new(Attempt::resume(&payment.record)));
             }
+            payment.may_have_ended = true;
             payment.overdue = (!is_stored).then_some(now.mono + MAX_LATENESS);
             sender.shared.open_tries.add(payment.mark);
             sender.payments.insert(key.clone(), payment);

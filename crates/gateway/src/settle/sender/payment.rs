@@ -28,6 +28,8 @@ pub(super) struct Payment<W> {
     pub unsent: Option<Box<Attempt>>,
     /// There is one once the instances of a key with a gap have been asked.
     pub sweep: Option<Box<Sweep>>,
+    /// Whether the try is from before this start, so that a lost record may have ended it.
+    pub may_have_ended: bool,
     pub seat: Option<Seat<Key>>,
     /// Whether a round of it has been offered in vain.
     pub has_failed: bool,
@@ -84,6 +86,7 @@ impl<W> Payment<W> {
             attempt: None,
             unsent: None,
             sweep: None,
+            may_have_ended: false,
             seat: None,
             has_failed: false,
             hung: Vec::new(),
@@ -102,7 +105,7 @@ impl<W> Payment<W> {
     /// A stored message has no attempt yet, and is not overdue while it is stored.
     pub fn begin(&mut self, unsent: Option<Box<Attempt>>, now: Now) {
         (self.due, self.is_clock_ahead) = (self.stored_until(now), false);
-        self.mark = Mark::of(&self.record);
+        (self.mark, self.may_have_ended) = (Mark::of(&self.record), false);
         self.sweep.iter_mut().for_each(|sweep| sweep.ending = None);
         self.overdue = unsent.as_ref().map(|attempt| attempt.ends() + MAX_LATENESS);
         (self.unsent, self.began) = (unsent, now.mono);

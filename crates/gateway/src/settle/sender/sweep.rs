@@ -9,6 +9,7 @@
 //! - It is "not sent" only once all have voided the try.
 //!
 //! For the same reason a stored message that ends before its deadline is swept. A snapshot would bring it back.
+//! That void reaches its deadline, so no round of a message from before this start steps over that.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -159,6 +159,10 @@ impl<W> Shared<W> {
                     }
                     return until.into_iter().chain(swept.err().flatten()).min();
                 }
+                Step::Bind(..) if payment.may_have_ended && payment.record.is_out_of_rounds() => {
+                    let why = "it is void up to its deadline, and may have ended before a restart";
+                    self.end(payment, Proof::Untaken, Some(why.to_owned()), now);
+                }
                 Step::Bind(to, arbiter) => {
                     attempt.usual_route = self.routes.get(&to).cloned().unwrap_or_default();
                     let next = (Some((to, arbiter)), attempt.route_to_record());

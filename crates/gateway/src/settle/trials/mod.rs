@@ -160,9 +160,7 @@ fn a_void_of_a_forgotten_key_is_not_answered_from_a_later_record() {
     [4545, 4849, 5809].into_iter().for_each(|seed| _ = trial(seed, false).unwrap());
 }
 
-/// RB-5.
 #[test]
-#[should_panic(expected = "a round is too far past its deadline")]
 fn rounds_stay_near_their_deadline_beside_another_gateways_void() {
     trial(802_258, true).unwrap();
 }

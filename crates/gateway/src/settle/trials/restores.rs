@@ -12,7 +12,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(86_400);
 
 impl World {
-    fn restore_sender(&mut self, backup: SimDisk) {
+    pub fn restore_sender(&mut self, backup: SimDisk) {
         let node = &mut self.senders[0];
         (node.process, node.disk, node.is_restored) = (None, backup, true);
         self.start(0).unwrap();
@@ -223,6 +223,45 @@ fn a_copy_that_is_only_tried_out_ends_no_message_of_the_original() {
         world.start(0).unwrap();
         world.run_for(20 * SECOND);
         assert_eq!(world.count(0..1, State::Acknowledged), 1);
+    }
+}
+
+#[test]
+fn a_copy_that_is_tried_out_leaves_the_original_rounds_for_an_hour_of_being_put_off() {
+    let mut world = World::calm_with_ledger(true);
+    let (backup, original) = (world.back_up_stored(1), world.senders[0].disk.clone());
+    world.unreachable = None;
+    world.restore_sender(backup);
+    world.run_for(20 * SECOND);
+    (world.senders[0].process, world.senders[0].disk) = (None, original);
+    world.defers = |_, _| true;
+    world.start(0).unwrap();
+    world.run_for(3600 * SECOND);
+    world.defers = |_, _| false;
+    world.run_for(60 * SECOND);
+    assert_eq!(world.count(0..1, State::Acknowledged), 1);
+}
+
+/// RB-5. Only a resent message has a reason to pass that void, whichever of its offers is lost.
+#[test]
+#[should_panic(expected = "a round is too far past its deadline")]
+fn a_new_message_in_a_restored_log_ends_at_another_gateways_later_void() {
+    for lost_after in 0..50 {
+        let mut world = World::calm_with_ledger(true);
+        world.restore_sender(world.senders[0].disk.backup());
+        world.books.transact(
+            [1; 16],
+            (0, 0),
+            world.senders[0].now(world.now).wall + 2 * DAY,
+            None,
+            None,
+        );
+        world.store(0..1, DAY, false);
+        world.run_for(SECOND / 100 * lost_after);
+        world.receivers[0].crash(world.now, None, true);
+        world.start(2).unwrap();
+        world.run_for(200 * SECOND);
+        assert_eq!(world.count(0..1, State::Void), 1);
     }
 }
 

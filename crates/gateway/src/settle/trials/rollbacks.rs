@@ -155,6 +155,50 @@ fn a_stored_repeat_is_not_booked_beside_a_lost_try_that_a_slow_ledger_still_hold
     assert_eq!(states, [Ok(State::Acknowledged), Ok(State::Acknowledged)]);
 }
 
+/// The message follows a key that fails, so it is told "not sent". That key's next try is paid.
+fn lose_an_early_end(world: &mut World, snapshot: &SimDisk) {
+    world.unreachable = Some(0);
+    world.store(1..2, SECOND, false);
+    world.run_for(5 * SECOND);
+    world.unreachable = None;
+    assert_eq!(world.told(Asked::Get), State::Void);
+    world.roll_back(snapshot);
+    world.store(1..2, DAY, false);
+}
+
+#[test]
+fn no_round_passes_the_void_of_a_lost_early_end_whenever_the_gateway_restarts() {
+    for restart_after in 0..100 {
+        let mut world = World::calm_with_ledger(restart_after % 2 == 0);
+        world.books.leads.insert((0, 0), (1, 0));
+        world.store(0..1, DAY, false);
+        world.run_for(SECOND);
+        let snapshot = world.senders[0].disk.snapshot();
+        lose_an_early_end(&mut world, &snapshot);
+        world.run_for(SECOND / 100 * restart_after);
+        world.restart_sender();
+        world.store(1..2, DAY, false);
+        world.run_for(60 * SECOND);
+        assert_eq!(world.told(Asked::Get), State::Void);
+    }
+}
+
+/// RB-2. Its rounds begin past its deadline, and the lost end has voided none of those.
+#[test]
+#[should_panic(expected = "a false not_sent")]
+fn no_round_of_a_resent_message_passes_the_void_of_a_lost_early_end() {
+    let mut world = World::calm_with_ledger(true);
+    world.books.leads.insert((0, 0), (1, 0));
+    world.store(0..1, DAY, false);
+    world.run_for(SECOND);
+    world.restore_sender(world.senders[0].disk.backup());
+    world.force((0, 0));
+    world.run_for(SECOND);
+    let snapshot = world.senders[0].disk.snapshot();
+    lose_an_early_end(&mut world, &snapshot);
+    assert_eq!(world.told(Asked::Get), State::Void);
+}
+
 #[test]
 fn a_sweep_that_has_learnt_an_instances_arbiter_asks_it_at_once() {
     trial(911_756).unwrap();
