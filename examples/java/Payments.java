@@ -267,6 +267,8 @@ public final class Payments {
         reply = ask(gateway, "messages/" + key + query, request.copy().DELETE());
       }
       boolean isFinal = reply.status < 500 && !field(reply.json, "outcome").equals("unknown");
+      // A repeat asks again for an answer that has not got through.
+      isFinal &= !field(reply.json, "missing").equals("undelivered");
       isFinal |= reply.status == 503 && newDeadline.equals(deadline);
       if (isFinal || Instant.now().isAfter(giveUp)) {
         return reply.json;

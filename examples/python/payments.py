@@ -166,6 +166,8 @@ def send(gateway: str, to: str, note: Path, body: bytes) -> dict[str, Any]:
         if status == 421 and all(it[2] == terms for it in lines):
             status, reply = ask(gateway, "DELETE", f"messages/{key}?{query}", headers)
         is_final = status < 500 and reply.get("outcome") != "unknown"
+        # A repeat asks again for an answer that has not got through.
+        is_final &= (reply.get("answer") or {}).get("missing") != "undelivered"
         if is_final or (status == 503 and new_deadline == deadline) or time.monotonic() > give_up:
             return reply
         time.sleep(0.5)
