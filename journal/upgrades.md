@@ -59,8 +59,8 @@ The code served peers of 0.1, 0.3 and the build 4f7809c1, in some twenty places.
 | All of 0.4 | Written anew by 0.4 in each run. **Commit a copy before the next release takes its place** |
 | A version 1 log's tag | `4f7809c1/quoted`. Git keeps no extended attributes, so a file has its name |
 | Keys in quotes | The same log |
-| Revocations without an address | **None.** A test signs one as 0.3 did |
-| A replica's names from before claims | **None.** Only builds between 0.3 and 0.4 wrote them |
+| Revocations without an address | `control/tests/revoked-through-0.3` |
+| A replica's names from before claims | `control/tests/names-of-4f7809c1` |
 
 ## A second reading
 
