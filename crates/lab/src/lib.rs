@@ -15,6 +15,7 @@ pub mod node;
 mod parallel;
 pub mod plan;
 mod provision;
+pub mod remote;
 pub mod report;
 pub mod run;
 pub mod scenario;

@@ -36,7 +36,8 @@ pub struct Lab {
 /// Starts routers and replicas, and waits until paths are ready.
 pub fn up(scenario: &Scenario, dir: &Path, underlay: Underlay, progress: &Progress) -> Result<Lab> {
     let lab = Lab::create(scenario, Some(dir), underlay, progress)?;
-    lab.start_network(&Meter::new(&lab.layout, &lab.keeper), None, progress)?;
+    lab.start_routers(None, progress)?;
+    lab.start_replicas(&Meter::new(&lab.layout, &lab.keeper), None, progress)?;
     lab.keeper.save_disks(lab.nodes(Role::Control))?;
     Ok(lab)
 }
@@ -60,7 +61,7 @@ impl Lab {
         if let Some(Ok(earlier)) = dir.map(|dir| LabDir::new(dir)?.layout()) {
             ensure!(
                 !earlier.is_plan(),
-                "that folder holds a plan; run it with --machine and --start-at, or use another"
+                "that folder holds a plan; run it with --machine, or use another"
             );
         }
         let layout = Layout::local(scenario, underlay)?;
@@ -91,7 +92,8 @@ impl Lab {
         let path = dir.path();
         std::fs::create_dir_all(path).with_context(|| format!("cannot make {}", path.display()))?;
         let (keeper, tether) = Keeper::spawn(&dir, temporary)?;
-        stop_on_interrupt(Keeper::connect(&dir)?)?;
+        let stopper = Keeper::connect(&dir)?;
+        on_interrupt(move || drop(stopper.down()))?;
         Ok(Lab { dir, layout, machine, keeper, tether: Some(tether) })
     }
 
@@ -163,12 +165,12 @@ impl Lab {
     }
 }
 
-/// On Ctrl-C or SIGTERM, this process ends only once the lab's processes have.
-fn stop_on_interrupt(keeper: Keeper) -> Result<()> {
+/// On Ctrl-C or SIGTERM, this process ends only once it has done that `chore`.
+pub(crate) fn on_interrupt(chore: impl FnOnce() + Send + 'static) -> Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     std::thread::spawn(move || {
         if let Some(signal) = signals.forever().next() {
-            let _ = keeper.down();
+            chore();
             let _ = signal_hook::low_level::emulate_default_handler(signal);
         }
     });

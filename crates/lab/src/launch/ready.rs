@@ -17,20 +17,29 @@ use crate::parallel;
 const QUIET: Duration = Duration::from_millis(1500);
 
 impl Lab {
-    /// Among many machines nobody knows when the others start, so a machine waits until the
-    /// `deadline` and then goes on regardless.
-    pub(crate) fn start_network(
+    /// With a `deadline`, nobody knows when the other machines start, so it does not wait for the links.
+    pub(crate) fn start_routers(
         &self,
-        meter: &Meter,
         deadline: Option<Instant>,
         progress: &Progress,
     ) -> Result<()> {
-        let (routers, replicas) = (self.nodes(Role::Router), self.nodes(Role::Control));
+        let routers = self.nodes(Role::Router);
         progress.say(format_args!("starting {} routers", routers.len()));
         self.keeper.start(routers.clone())?;
         if deadline.is_none() {
             self.await_links(routers, progress)?;
         }
+        Ok(())
+    }
+
+    /// Returns when paths are ready. With a `deadline` it waits until then, and goes on regardless.
+    pub(crate) fn start_replicas(
+        &self,
+        meter: &Meter,
+        deadline: Option<Instant>,
+        progress: &Progress,
+    ) -> Result<()> {
+        let replicas = self.nodes(Role::Control);
         progress.say(format_args!("starting {} control replicas", replicas.len()));
         self.keeper.start(replicas.clone())?;
         self.await_paths(&replicas, meter, deadline, progress)

@@ -27,29 +27,28 @@ pub struct Offset {
     pub error: Nanos,
 }
 
-/// The first machine answers the others on this port, just below the nodes' own.
+/// Each machine answers the others on this port, just below the nodes' own.
 pub const PORT: u16 = 1999;
 const EVERY: Duration = Duration::from_millis(500);
 const KEPT: usize = 16;
 
 impl Clocks {
-    /// The first of several machines answers, and the others ask.
+    /// Of several machines, all but the first ask it. All answer, so that witnesses can time the way to them.
     pub fn start(machines: &[Machine], machine: usize) -> io::Result<Clocks> {
         let samples =
             Arc::new(Mutex::new(VecDeque::from_iter((machine == 0).then(Offset::default))));
         if machines.len() > 1 {
             let first = SocketAddr::new(machines[0].ip, PORT);
-            let socket = UdpSocket::bind(if machine == 0 {
-                first
-            } else {
-                (machines[machine].ip, 0).into()
-            })?;
-            socket.set_read_timeout(Some(EVERY))?;
-            let samples = Arc::downgrade(&samples);
-            let work = move || {
-                if machine == 0 { answer(&socket, &samples) } else { ask(&socket, first, &samples) }
-            };
-            thread::Builder::new().name("clocks".into()).spawn(work)?;
+            for port in [PORT].into_iter().chain((machine > 0).then_some(0)) {
+                let socket = UdpSocket::bind((machines[machine].ip, port))?;
+                socket.set_read_timeout(Some(EVERY))?;
+                let samples = Arc::downgrade(&samples);
+                let work = move || match port {
+                    PORT => answer(&socket, &samples),
+                    _ => ask(&socket, first, &samples),
+                };
+                thread::Builder::new().name("clocks".into()).spawn(work)?;
+            }
         }
         Ok(Clocks(samples))
     }

@@ -105,6 +105,9 @@ impl Collector {
         let total: f64 = (0..flows.flows.len() as u32).map(rate).sum();
         let one_in = (total / layout.machines.len().max(1) as f64 / FOLLOWED_PER_S).ceil().max(1.0);
         let mut figures = Figures::new(scenario, layout.machines.len(), flows.listed());
+        if machines > 1 {
+            figures.among_many(share.machine);
+        }
         let mut sources = Vec::new();
         for (index, node) in
             layout.nodes.iter().enumerate().filter(|(_, n)| n.machine == options.machine)

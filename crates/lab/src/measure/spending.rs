@@ -11,7 +11,6 @@ use crate::report::{Processors, Spending, Spent};
 pub(crate) struct Counts {
     at: Instant,
     by_process: BTreeMap<Process, [f64; 5]>,
-    /// Idle, idle with a process waiting for a disk, and stolen, in seconds.
     processors: [f64; 3],
 }
 
@@ -66,7 +65,8 @@ fn of_process(pid: i32) -> Option<[f64; 5]> {
     Some([seconds(own_code?), seconds(kernel?), waited, faults?, on_disk])
 }
 
-fn of_processors() -> Option<[f64; 3]> {
+/// Seconds that the processors were idle, idle with a process waiting for a disk, and stolen.
+pub(crate) fn of_processors() -> Option<[f64; 3]> {
     let stat = fs::read_to_string("/proc/stat").ok()?;
     let [idle, disk, stolen] = [4, 5, 8].map(|field| number(&stat, field).map(seconds));
     Some([idle?, disk?, stolen?])

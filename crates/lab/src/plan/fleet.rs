@@ -6,7 +6,7 @@ use super::work::Work;
 
 const MAX_MACHINES: usize = 4096;
 const MAX_SPEED_RATIO: f64 = 100.0;
-const USUAL_CORES: u16 = 4;
+pub(crate) const USUAL_CORES: u16 = 4;
 /// With more of its cores in use, a machine stalls now and then.
 const USABLE: f64 = 0.75;
 

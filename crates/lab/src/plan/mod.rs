@@ -1,4 +1,4 @@
-//! One lab over many machines that share no disk and take no remote commands.
+//! One lab over many machines that share no disk.
 
 mod fleet;
 mod outlook;
@@ -13,6 +13,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 
 pub use self::fleet::Fleet;
+pub(crate) use self::fleet::USUAL_CORES;
 use self::outlook::{Outlook, settle_events};
 use self::work::Work;
 use crate::forecast::Traffic;

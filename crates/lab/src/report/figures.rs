@@ -10,6 +10,7 @@ use super::flows::Listed;
 use super::histogram::Histogram;
 use super::stories::Stories;
 use super::time::{Followed, Phases, StageSums};
+use super::witnesses::Pairs;
 use crate::Scenario;
 use crate::scenario::Action;
 use crate::topology::Link;
@@ -37,6 +38,8 @@ pub struct Figures {
     pub(super) phases: Phases,
     #[serde(default)]
     pub(super) stages: Vec<StageSums>,
+    #[serde(default)]
+    pub(super) pairs: Pairs,
     #[serde(skip)]
     followed: Followed,
     /// By link.
@@ -119,6 +122,7 @@ impl Figures {
             listed: Listed::new(scenario.load.flows.len(), listed),
             stories: Stories::new(scenario),
             phases: Phases::new(scenario),
+            pairs: Pairs::new(scenario),
             followed: Followed::new(scenario),
             latencies: scenario.topology.links.iter().map(latency).collect(),
             step,
@@ -131,6 +135,7 @@ impl Figures {
     #[inline]
     pub(crate) fn observe(&mut self, &Record { t, ref fact }: &Record) {
         self.followed.observe(t, fact);
+        self.pairs.observe(t, fact);
         match *fact {
             Fact::Deliver { flow, seq, due, .. } => {
                 let delay = t.saturating_sub(due).div_ceil(1000);
@@ -156,6 +161,11 @@ impl Figures {
             Fact::Lookup(ref lookup) if lookup.by != Asker::Checker => self.lookup(t, lookup),
             _ => {}
         }
+    }
+
+    /// This is the `machine` of that number among many.
+    pub(crate) fn among_many(&mut self, machine: u16) {
+        self.pairs.count_for(machine);
     }
 
     /// Returns the number by which a host of this machine is known here.
@@ -280,6 +290,7 @@ impl Figures {
         self.timeline.iter_mut().zip(&other.timeline).for_each(|(step, other)| step.merge(other));
         self.stories.merge(other.stories);
         self.phases.merge(other.phases);
+        self.pairs.merge(other.pairs);
         self.stages.iter_mut().zip(&other.stages).for_each(|(sums, other)| sums.merge(other));
         other.details.iter().for_each(|(name, count)| self.detail(name, *count));
         other.remarks.into_iter().for_each(|remark| self.remark(remark));

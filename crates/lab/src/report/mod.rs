@@ -12,6 +12,7 @@ mod part;
 mod stories;
 mod text;
 mod time;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -30,6 +31,7 @@ pub use stories::Story;
 use tessa_check::{Counts, Promises, Verdict, judge_history};
 pub use text::promises_text;
 pub use time::{Phase, Processors, Spending, Spent, Stages, TimeReport};
+pub use witnesses::{Fared, FleetReport, Witness};
 
 /// What a run showed. Its `Display` is the summary for people.
 #[derive(Clone, Debug, Serialize)]
@@ -56,6 +58,8 @@ pub struct Report {
     pub harm: Option<HarmReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub traffic: Option<TrafficReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fleet: Option<FleetReport>,
     pub remarks: Vec<String>,
     pub details: BTreeMap<String, u64>,
     pub slowest: Vec<Story>,
@@ -263,6 +267,7 @@ impl Report {
             events: events.collect(),
             harm,
             traffic,
+            fleet: FleetReport::new(measured.witnesses, &figures.pairs),
             timeline: Timeline {
                 step_ms: (figures.step / 1_000_000) as f64,
                 delivered_per_s: steps
@@ -281,10 +286,14 @@ impl Report {
         }
     }
 
-    /// The tables of a run with emulated machines.
+    /// The tables of a run with emulated machines, or on many.
     fn machine_tables(&self) -> impl Iterator<Item = String> {
         let harm = self.harm.iter().map(|harm| harm.text(self.duration_s));
-        self.traffic.iter().map(TrafficReport::text).chain(harm)
+        self.traffic
+            .iter()
+            .map(TrafficReport::text)
+            .chain(harm)
+            .chain(self.fleet.iter().map(FleetReport::text))
     }
 
     /// Writes the report as JSON.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessa_check::{Findings, MAX_MACHINES_APART, mix};
 
 use super::map::Map;
-use super::{Figures, Period, Size, Spending};
+use super::{Figures, Period, Size, Spending, Witness};
 use crate::{Layout, Scenario};
 
 /// The version of a part's file.
@@ -58,6 +58,9 @@ pub struct Measured {
     /// Among emulated machines: the traffic before their harm, and during it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub traffic: Vec<Period>,
+    /// Among many machines: what each one's witness saw.
+    #[serde(default)]
+    pub witnesses: Vec<Witness>,
     /// What a reader of the report should know, such as that a node crashed.
     pub remarks: Vec<String>,
 }
@@ -142,12 +145,13 @@ impl Part {
     /// or verdict is.
     pub fn save(&self, path: &Path) -> Result<()> {
         let mut file = File { part_version: VERSION, part: self.clone() };
-        let savings: [fn(&mut Part); 6] = [
+        let savings: [fn(&mut Part); 7] = [
             |part| part.figures.stories.shorten(),
             |part| part.map = Map::default(),
             |part| part.figures.phases = Default::default(),
             |part| part.figures.details.clear(),
             |part| part.figures.timeline.clear(),
+            |part| part.figures.pairs.forget(),
             |part| {
                 part.findings.forget_peers();
                 part.machines.clear();
@@ -195,6 +199,7 @@ impl Measured {
         cost.batch_wait_ms = cost.batch_wait_ms.max(other.cost.batch_wait_ms);
         add(&mut cost.cores_by_role, other.cost.cores_by_role);
         self.spending.merge(other.spending);
+        self.witnesses.extend(other.witnesses);
         add(&mut self.signatures_made, other.signatures_made);
         add(&mut self.achieved_per_s, other.achieved_per_s);
         self.remarks.extend(other.remarks);

@@ -3,8 +3,11 @@
 mod backing;
 mod census;
 mod machines;
+mod meeting;
 mod play;
 mod sampling;
+mod together;
+mod witness;
 
 use std::path::PathBuf;
 use std::thread::{self, sleep};
@@ -13,7 +16,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use tessa_clock::{Clock, Wall};
 
-use self::census::Census;
+use self::meeting::Meetings;
+pub(crate) use self::play::BEGINS;
 use crate::events::{self};
 use crate::keeper::Keeper;
 use crate::launch::{Advance, Lab, PATIENCE, Progress, ensure_room};
@@ -46,14 +50,15 @@ pub struct Options {
     pub control: bool,
     /// Where to write the history.
     pub history: Option<PathBuf>,
-    /// In a plan for many machines: which this is, and time 0.
-    pub share: Option<(String, Wall)>,
+    /// In a plan for many machines: which this is, and time 0 unless that is when all are ready.
+    pub share: Option<(String, Option<Wall>)>,
 }
 
 /// Plays this machine's share of a scenario, and stops what it started.
 pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
     tessa_ops::map_large_blocks();
-    let time_0 = options.share.as_ref().map(|(_, at)| instant_of(*at)).transpose()?;
+    let fixed = options.share.as_ref().and_then(|(_, at)| *at);
+    let time_0 = fixed.map(instant_of).transpose()?;
     let (lab, scenario) = open(&mut options, progress)?;
 
     lab.keeper.begin_run()?;
@@ -63,20 +68,22 @@ pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
     let load = Load::prepare(&lab.dir, &lab.layout, &scenario, &load_options)?;
     let meter = Meter::new(&lab.layout, &lab.keeper);
     let machines = &lab.layout.machines;
-    let census = (machines.len() > 1)
-        .then(|| Census::open((machines[0].ip, load::PORT).into(), lab.machine, machines.len()))
+    let meetings = (machines.len() > 1)
+        .then(|| Meetings::open((machines[0].ip, load::PORT).into(), lab.machine, machines.len()))
         .transpose()?;
-    let census = census.as_ref();
+    let meetings = meetings.as_ref();
     let is_control = options.control;
     let stage = Stage {
         lab: &lab,
         scenario: &scenario,
         load: &load,
         meter: &meter,
-        census,
+        meetings,
         progress,
         is_control,
     };
+
+    let wait_for_all = |has| fixed.map_or_else(|| stage.wait_for_all(has), Ok);
 
     let mut remarks = Vec::new();
     if is_control {
@@ -86,7 +93,11 @@ pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
         // The first half of the time is for beaconing, and the rest for the hosts' lookups.
         let deadline =
             time_0.map(|at| Instant::now() + at.saturating_duration_since(Instant::now()) / 2);
-        lab.start_network(&meter, deadline, progress)?;
+        wait_for_all("joined")?;
+        lab.start_routers(deadline, progress)?;
+        wait_for_all("brought up its links")?;
+        lab.start_replicas(&meter, deadline, progress)?;
+        wait_for_all("got its paths")?;
     }
     meter.memory_mib(0.0)?;
     let (backing, started) = thread::scope(|scope| {
@@ -100,7 +111,7 @@ pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
     meter.control()?;
 
     let ready_s = (progress.elapsed() + IDLE).as_secs_f64();
-    let wall = options.share.map_or_else(|| Clock::system().now().wall + IDLE, |(_, at)| at);
+    let wall = wait_for_all("connected its flows")?;
     let (ahead, now) = (load.start(wall), Clock::system().now().wall);
     let time_0 = Instant::now() + (ahead - now) - (now - ahead);
     let mut measured = stage.play(time_0, wall, backing)?;
@@ -207,7 +218,7 @@ struct Stage<'a> {
     load: &'a Load,
     meter: &'a Meter<'a>,
     /// Among many machines.
-    census: Option<&'a Census>,
+    meetings: Option<&'a Meetings>,
     progress: &'a Progress,
     is_control: bool,
 }

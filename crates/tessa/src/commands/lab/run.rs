@@ -7,8 +7,10 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use tessa_clock::Wall;
+use tessa_lab::Scenario;
 use tessa_lab::launch::Progress;
 use tessa_lab::plan::Fleet;
+use tessa_lab::remote::{self, Machines};
 use tessa_lab::report::{self, Part, Report};
 use tessa_lab::run::Options;
 
@@ -36,10 +38,16 @@ pub struct RunArgs {
     /// Leave out the harm to machines, and report as if it had been done.
     #[arg(long, conflicts_with = "machine")]
     control: bool,
+    /// Play it on the machines that FILE lists, one a line. They are reached by ssh.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["machine", "dir", "history", "control", "ignore_memory"])]
+    machines: Option<PathBuf>,
+    /// Replaces ~/.ssh/config for those.
+    #[arg(long, value_name = "FILE", requires = "machines")]
+    ssh_config: Option<PathBuf>,
     /// Play this machine's share of the plan in DIR, and write its part to the --report file.
-    #[arg(long, value_name = "NAME", requires_all = ["dir", "start_at", "report"], conflicts_with_all = ["seed", "html", "time"])]
+    #[arg(long, value_name = "NAME", requires_all = ["dir", "report"], conflicts_with_all = ["seed", "html", "time"])]
     machine: Option<String>,
-    /// Time 0 on every machine. Nodes start at once, so leave them time to get ready.
+    /// Time 0 on every machine, whether or not all are there and ready [default: when they are].
     #[arg(long, value_name = "UNIX_TIME", requires = "machine", value_parser = at_least_0)]
     start_at: Option<f64>,
 }
@@ -107,7 +115,16 @@ pub fn run(args: RunArgs) -> Result<ExitCode> {
     for path in [&args.output.report, &args.output.html, &args.history].into_iter().flatten() {
         check_writable(path)?;
     }
-    let share = args.machine.zip(args.start_at.map(|seconds| Wall((seconds * 1e9) as u64)));
+    if let Some(list) = &args.machines {
+        let (machines, config) = (Machines::read(list)?, args.ssh_config.as_deref());
+        let mut scenario = scenario.unwrap_or_else(Scenario::built_in);
+        scenario.replace(args.changes.rate, args.changes.seed);
+        let underlay = args.underlay.underlay().unwrap_or_default();
+        let parts = remote::run(&scenario, &machines, underlay, config, &progress)?;
+        return conclude(parts, &args.output);
+    }
+    let time_0 = args.start_at.map(|seconds| Wall((seconds * 1e9) as u64));
+    let share = args.machine.map(|name| (name, time_0));
     let part_file = args.output.report.as_ref().filter(|_| share.is_some());
     let options = Options {
         scenario,
