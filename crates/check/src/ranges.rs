@@ -29,8 +29,8 @@ impl Runs {
         if run.is_empty() {
             return;
         }
-        let first = self.above.partition_point(|r| r.end < run.start);
-        let last = self.above.partition_point(|r| r.start <= run.end);
+        let first = self.passing(|r| r.end < run.start);
+        let last = self.passing(|r| r.start <= run.end);
         let touching = self.above.drain(first..last);
         let run = touching.fold(run, |run, r| run.start.min(r.start)..run.end.max(r.end));
         if run.start <= self.floor {
@@ -40,9 +40,23 @@ impl Runs {
         }
     }
 
+    /// How many runs at the start pass a test that all later ones fail.
+    ///
+    /// New numbers are near the end. Under overload a flow has thousands of runs, and a search from the middle
+    /// would wait for memory a dozen times.
+    #[inline]
+    fn passing(&self, test: impl Fn(&Range<u32>) -> bool) -> usize {
+        let mut tail = 4;
+        while tail < self.above.len() && !test(&self.above[self.above.len() - tail]) {
+            tail *= 4;
+        }
+        let passed = self.above.len().saturating_sub(tail);
+        passed + self.above[passed..].partition_point(test)
+    }
+
     /// Whether `n` is in the set.
     pub fn contains(&self, n: u32) -> bool {
-        let next = || self.above.get(self.above.partition_point(|r| r.end <= n));
+        let next = || self.above.get(self.passing(|r| r.end <= n));
         n < self.floor || next().is_some_and(|r| r.start <= n)
     }
 

@@ -9,7 +9,9 @@ use tessa_wire::notice::{Notice, is_from_router};
 use tessa_wire::scmp::ScmpError;
 use tessa_wire::{Packet, Scmp, protocol};
 
+use super::ahead::look_ahead;
 use super::receive::Arrival;
+use super::sender::{Sender, SessionKey, Work};
 use super::{Engine, FETCHED_TOGETHER, context};
 use crate::Refusal;
 use crate::packet::{Kind, Prefix, VERSION};
@@ -38,7 +40,7 @@ impl Engine {
         self.receive_all(via, &[bytes], trust, now);
     }
 
-    /// Takes several packets, faster than one by one: their sessions are fetched from memory together.
+    /// Takes several packets, faster than one by one: their sessions are loaded ahead.
     pub fn receive_all(
         &mut self,
         via: SocketAddr,
@@ -51,21 +53,21 @@ impl Engine {
         self.receiver.addressed_at = self.receiver.addressed_at.min(now.mono);
         for packets in packets.chunks(FETCHED_TOGETHER) {
             let mut parsed = SmallVec::<[_; FETCHED_TOGETHER]>::new();
-            let [mut data, mut receipts] =
-                [(); 2].map(|()| SmallVec::<[_; FETCHED_TOGETHER]>::new());
             for packet in packets {
                 parsed.push(Parsed::new(via, packet.as_ref()));
             }
-            for Prefix { kind, session, .. } in parsed.iter().flatten().filter_map(Parsed::prefix) {
-                match kind {
-                    Kind::Data => data.push(session),
-                    Kind::Receipt => receipts.push(session),
-                    _ => {}
-                }
-            }
-            self.receiver.prefetch(&data);
-            self.sender.prefetch(&receipts);
-            for (packet, bytes) in parsed.iter().zip(packets) {
+            let sessions: SmallVec<[_; FETCHED_TOGETHER]> =
+                parsed.iter().map(|it| self.session_of(it.as_ref()?.prefix()?)).collect();
+            for (turn, (packet, bytes)) in parsed.iter().zip(packets).enumerate() {
+                look_ahead::<{ Sender::STEPS }, _>(
+                    &sessions,
+                    turn,
+                    |step, session| match *session {
+                        Some(Session::In(id)) => self.receiver.load_for_data(step, id),
+                        Some(Session::Out(key)) => _ = self.sender.load(step, key, Work::Receipt),
+                        None => {}
+                    },
+                );
                 let kind = packet.as_ref().and_then(Parsed::prefix).map(|prefix| prefix.kind);
                 if let (Some(held), Some(Kind::Hello | Kind::Welcome)) = (&mut self.held, kind) {
                     // Past the limit, it is sent again as if it had been lost.
@@ -75,6 +77,16 @@ impl Engine {
                     self.sender.out_mut().stats.rejected += 1;
                 }
             }
+        }
+    }
+
+    /// The session that a packet will need. Looked up together, they wait for their tables only once.
+    #[inline]
+    fn session_of(&self, Prefix { kind, session, .. }: Prefix) -> Option<Session> {
+        match kind {
+            Kind::Data => self.receiver.knows(session).then_some(Session::In(session)),
+            Kind::Receipt => self.sender.session_named(session).map(Session::Out),
+            _ => None,
         }
     }
 
@@ -129,6 +141,12 @@ impl Engine {
         }
         Some(())
     }
+}
+
+#[derive(Clone, Copy)]
+enum Session {
+    In(u64),
+    Out(SessionKey),
 }
 
 /// A received packet, with its headers read.

@@ -199,6 +199,13 @@ impl Incoming {
         !self.networks.is_empty()
     }
 
+    /// Starts loading what it needs to note a message's end.
+    #[inline]
+    pub fn prefetch_to_note(&self) {
+        tessa_underlay::prefetch(&self.inbox);
+        tessa_underlay::prefetch(&self.notes);
+    }
+
     pub fn owes_receipt(&self) -> bool {
         !self.notes.is_empty() || !self.answers.is_empty()
     }

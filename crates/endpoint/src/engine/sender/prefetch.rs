@@ -1,85 +1,88 @@
-//! Loads what a batch of messages or receipts will need, a step at a time for all of them.
-//!
-//! Each message follows half a dozen pointers into memory that a busy machine has long evicted.
-//! Followed one message after another, every pointer is a wait; side by side, the waits overlap.
+//! The steps from a session to all that its messages and receipts need. See [`ahead`](crate::engine::ahead).
 
-use smallvec::SmallVec;
 use tessa_underlay::prefetch;
 
-use super::Peers;
-use super::paths::{PathState, PathTable};
-use super::sessions::{Session, SessionKey, Sessions};
-use crate::engine::FETCHED_TOGETHER;
-use crate::engine::channel::Channel;
+use super::Sender;
+use super::paths::PathState;
+use super::peer::Peer;
+use super::sessions::{Message, Session, SessionKey};
+use crate::engine::ahead::Slots;
 
 /// Few receipts at the peak are for more messages.
 const ACKED_TOGETHER: usize = 2;
 
-type Batch<T> = SmallVec<[T; FETCHED_TOGETHER]>;
-
-/// The tables that a message's pointers lead through.
-#[derive(Clone, Copy)]
-pub(super) struct Prefetcher<'a> {
-    pub sessions: &'a Sessions,
-    pub peers: &'a Peers,
-    pub paths: &'a PathTable,
+/// Where the sender's records lie.
+#[derive(Default)]
+pub(super) struct Records {
+    sessions: Slots<Session>,
+    peers: Slots<Peer>,
+    paths: Slots<PathState>,
+    messages: Slots<Message>,
 }
 
-impl<'a> Prefetcher<'a> {
-    /// Starts loading what the receipts of these sessions will need.
+/// What is about to happen in a session.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Work {
+    Message,
+    Receipt,
+}
+
+impl Sender {
+    /// The steps that [`load`](Self::load) takes.
+    pub const STEPS: usize = 5;
+
+    /// The session with this name on the wire.
     #[inline]
-    pub fn for_receipts(self, ids: &[u64]) {
-        let (mut sessions, mut paths) = (Batch::new(), Batch::new());
-        self.find(ids.iter().filter_map(|id| self.sessions.by_id.get(id).copied()), &mut sessions);
-        self.follow(&sessions, Channel::prefetch_to_open, &mut paths);
-        let oldest = sessions.iter().flat_map(|it| it.messages.values().take(ACKED_TOGETHER));
-        let messages: SmallVec<[_; ACKED_TOGETHER * FETCHED_TOGETHER]> =
-            oldest.map(|&key| &self.sessions.messages[key]).collect();
-        messages.iter().for_each(|&message| prefetch(message));
-        paths.iter().for_each(|state| state.path.prefetch_count());
+    pub fn session_named(&self, id: u64) -> Option<SessionKey> {
+        self.sessions.by_id.get(&id).copied()
     }
 
-    /// Starts loading what sending a message in each of these sessions will need.
-    #[inline]
-    pub fn for_messages(self, keys: impl Iterator<Item = SessionKey>) {
-        let (mut sessions, mut paths) = (Batch::new(), Batch::new());
-        self.find(keys, &mut sessions);
-        self.follow(&sessions, Channel::prefetch_to_send, &mut paths);
-        for state in &paths {
-            prefetch(&*state.path);
-            state.path.prefetch_count();
+    /// Starts loading some of what `work` needs. A step reads only what those before it have loaded.
+    #[inline(always)]
+    pub fn load(&self, step: usize, key: SessionKey, work: Work) -> Option<()> {
+        let Sender { records, sessions, peers, shared, .. } = self;
+        if step == 0 {
+            records.sessions.prefetch(&sessions.all, key);
+            sessions.prefetch_chore(key);
+            return None;
         }
-        paths.iter().for_each(|state| prefetch(state.path.raw().as_bytes()));
+        let session = sessions.all.get(key)?;
+        if step == 1 {
+            records.peers.prefetch(peers, session.peer);
+            session.messages.prefetch();
+            return None;
+        }
+        let peer = peers.get(session.peer)?;
+        let path = peer.paths().current?;
+        match (step, work) {
+            (2, _) => {
+                records.paths.prefetch(shared.paths.states(), path);
+                peer.recovery().flight().prefetch();
+            }
+            (3, Work::Message) => {
+                let path = &shared.paths[path].path;
+                prefetch(&**path);
+                path.prefetch_count();
+                session.channel()?.prefetch_to_send();
+            }
+            (3, Work::Receipt) => {
+                shared.paths[path].path.prefetch_count();
+                session.channel()?.prefetch_to_open();
+            }
+            (_, Work::Message) => {
+                prefetch(shared.paths[path].path.raw().as_bytes());
+                records.messages.prefetch(&sessions.messages, sessions.vacant_after_next()?);
+            }
+            (_, Work::Receipt) => {
+                let oldest = session.messages.values().take(ACKED_TOGETHER);
+                oldest.for_each(|&key| records.messages.prefetch(&sessions.messages, key));
+            }
+        }
+        None
     }
 
     /// Starts loading what tending a session will need.
-    pub fn for_chore(self, key: SessionKey) {
-        let session = &self.sessions.all[key];
-        prefetch(session);
-        self.peers.get(session.peer).into_iter().for_each(prefetch);
-    }
-
-    #[inline]
-    fn find(self, keys: impl Iterator<Item = SessionKey>, found: &mut Batch<&'a Session>) {
-        let keys: Batch<_> = keys.collect();
-        found.extend(keys.iter().map(|&key| &self.sessions.all[key]));
-        found.iter().for_each(|&session| prefetch(session));
-    }
-
-    /// Goes from `sessions` to their channels and peers, and from those to their `paths`.
-    #[inline]
-    fn follow(
-        self,
-        sessions: &[&Session],
-        of_channel: impl Fn(&Channel),
-        paths: &mut Batch<&'a PathState>,
-    ) {
-        let peers: Batch<_> = sessions.iter().map(|it| &self.peers[it.peer]).collect();
-        peers.iter().for_each(|&peer| prefetch(peer));
-        sessions.iter().filter_map(|it| it.channel()).for_each(of_channel);
-        sessions.iter().for_each(|it| it.messages.prefetch());
-        peers.iter().for_each(|peer| peer.recovery().flight().prefetch());
-        paths.extend(peers.iter().filter_map(|peer| Some(&self.paths[peer.paths().current?])));
-        paths.iter().for_each(|&state| prefetch(state));
+    pub(super) fn load_for_chore(&self, key: SessionKey) {
+        [0, 1].into_iter().for_each(|step| _ = self.load(step, key, Work::Receipt));
     }
 }

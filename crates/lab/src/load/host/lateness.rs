@@ -1,6 +1,8 @@
 //! Tells how much of a late message's or lookup's time its host waited for a processor. No verdict rests on it.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 
 use tessa_check::history::{Nanos, SECOND};
 
@@ -11,6 +13,8 @@ const MILLISECOND: Nanos = SECOND / 1_000;
 
 #[derive(Default)]
 pub struct Lateness {
+    /// The kernel's figures for this thread. Opening them costs more than reading them.
+    figures: Option<File>,
     /// At each of these times, how long the thread had waited in all.
     readings: Vec<(Nanos, Nanos)>,
     /// By kind: how many were late, how long they took, and how long the host waited meanwhile.
@@ -22,7 +26,8 @@ impl Lateness {
     pub fn keep_up(&mut self, t: Nanos) {
         let (read_at, before) = self.readings.last().copied().unwrap_or_default();
         if t >= read_at + READ_EVERY {
-            self.readings.push((t, waited().unwrap_or(before)));
+            let waited = self.waited().unwrap_or(before);
+            self.readings.push((t, waited));
         }
     }
 
@@ -47,10 +52,15 @@ impl Lateness {
         let all = self.readings.last().map_or(0, |it| it.1 / MILLISECOND);
         each.chain([("host_processor_wait_ms".to_owned(), all)])
     }
-}
 
-fn waited() -> Option<Nanos> {
-    std::fs::read_to_string("/proc/thread-self/schedstat").ok()?.split(' ').nth(1)?.parse().ok()
+    fn waited(&mut self) -> Option<Nanos> {
+        if self.figures.is_none() {
+            self.figures = File::open("/proc/thread-self/schedstat").ok();
+        }
+        let mut text = [0; 64];
+        let len = self.figures.as_ref()?.read_at(&mut text, 0).ok()?;
+        str::from_utf8(&text[..len]).ok()?.split(' ').nth(1)?.parse().ok()
+    }
 }
 
 #[cfg(test)]

@@ -119,7 +119,13 @@ impl HostAdmission {
             || submission.leads
     }
 
-    /// Queues a message that may not, beside the bytes that are `held` for those under way. Returns it if it is refused.
+    /// Whether a message of `len` bytes that neither yields nor leads finds the queue closed.
+    #[inline]
+    pub fn refuses(&mut self, len: usize, now: Mono) -> bool {
+        !self.queue.is_empty() && len <= BULK as usize && self.queue.lines[0].refuses(now)
+    }
+
+    /// Queues a message that may not start, beside the bytes that are `held` for those under way. Returns it if it is refused.
     pub fn enqueue(
         &mut self,
         submission: Submission,

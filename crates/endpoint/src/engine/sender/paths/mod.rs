@@ -118,6 +118,11 @@ impl PathTable {
         self.states.remove(key);
     }
 
+    #[inline]
+    pub fn states(&self) -> &SlotMap<PathKey, PathState> {
+        &self.states
+    }
+
     /// The paths that some peer has a state for.
     pub fn in_use(&self) -> impl Iterator<Item = &SharedPath> {
         self.states.values().map(|it| &it.path)

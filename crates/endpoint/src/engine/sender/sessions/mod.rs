@@ -3,6 +3,7 @@
 //! Nothing here knows of paths' health, limits or retries. Only a function that is given [`Sessions`] to change
 //! can send a packet or end a message.
 
+mod chores;
 mod fate;
 mod hello;
 mod message;
@@ -11,7 +12,6 @@ mod session;
 mod signpost;
 mod turnstile;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -19,6 +19,7 @@ use slotmap::{SlotMap, new_key_type};
 use smallvec::SmallVec;
 use tessa_clock::Mono;
 
+use self::chores::Chores;
 pub use self::fate::End;
 pub use self::hello::{Hello, LEISURE};
 pub use self::message::{Message, charge};
@@ -53,14 +54,15 @@ pub struct Sessions {
     pub messages: Messages,
     /// What all messages count for.
     held: usize,
-    /// When each session must next be tended.
-    chores: BTreeSet<(Mono, SessionKey)>,
+    /// The slots that messages have left, which the next take from the last to the first.
+    vacant: Vec<MessageKey>,
+    chores: Chores,
 }
 
 impl Sessions {
     pub fn new(out: Outbox) -> Sessions {
-        let (traces, witnesses, all, by_id, messages, held, chores) = Default::default();
-        Sessions { out, traces, witnesses, all, by_id, messages, held, chores }
+        let (traces, witnesses, all, by_id, messages, held, vacant, chores) = Default::default();
+        Sessions { out, traces, witnesses, all, by_id, messages, held, vacant, chores }
     }
 
     /// What all messages count for against the limits on memory.
@@ -92,7 +94,7 @@ impl Sessions {
     /// Forgets a session that has no messages.
     pub fn remove(&mut self, key: SessionKey) -> Option<Session> {
         let session = self.all.remove(key)?;
-        self.chores.remove(&(session.wake, key));
+        self.chores.set(key, Mono::NEVER);
         session.id().and_then(|id| self.by_id.remove(&id));
         Some(session)
     }
@@ -102,15 +104,14 @@ impl Sessions {
     pub fn wake_by(&mut self, key: SessionKey, at: Mono) {
         let session = &mut self.all[key];
         if at < session.wake {
-            self.chores.remove(&(session.wake, key));
-            self.chores.insert((at, key));
+            self.chores.set(key, at);
             session.wake = at;
         }
     }
 
     /// When the next session must be tended.
     pub fn due(&self) -> Mono {
-        self.chores.first().map_or(Mono::NEVER, |&(at, _)| at)
+        self.chores.first().map_or(Mono::NEVER, |(at, _)| at)
     }
 
     /// The next session whose time has come.
@@ -121,9 +122,22 @@ impl Sessions {
 
     /// Takes that session off the agenda.
     pub fn pop_due(&mut self) {
-        if let Some((_, key)) = self.chores.pop_first() {
+        if let Some((_, key)) = self.chores.first() {
+            self.chores.set(key, Mono::NEVER);
             self.all[key].wake = Mono::NEVER;
         }
+    }
+
+    /// Starts loading its place there.
+    #[inline]
+    pub fn prefetch_chore(&self, key: SessionKey) {
+        self.chores.prefetch(key);
+    }
+
+    /// A key to the slot that the message after the next will take.
+    #[inline]
+    pub fn vacant_after_next(&self) -> Option<MessageKey> {
+        self.vacant.iter().nth_back(1).copied()
     }
 
     /// Gives a message its number in a session, and returns the whole of it as a piece. The caller adds its
@@ -134,6 +148,7 @@ impl Sessions {
         let number = session.next_message;
         (message.session, message.number) = (key, number);
         let message = self.messages.insert(message);
+        self.vacant.pop();
         session.next_message += 1;
         session.messages.insert(number, message);
         let piece = Piece::of(message, &self.messages[message]);
@@ -145,6 +160,7 @@ impl Sessions {
     /// Takes a message out of its session. The caller takes its charge off the peer.
     pub fn take(&mut self, key: MessageKey, now: Mono) -> Message {
         let message = self.messages.remove(key).expect("a session names only live messages");
+        self.vacant.push(key);
         let (session, charge) = (&mut self.all[message.session], charge(message.content.len()));
         session.messages.remove(message.number);
         session.held[usize::from(message.is_large())] -= charge;
