@@ -60,6 +60,36 @@ impl<V> Slots<V> {
     }
 }
 
+/// The slots that a map's values have left, which it gives to new ones from the last to the first.
+pub(super) struct Vacancies<K, V> {
+    keys: Vec<K>,
+    slots: Slots<V>,
+}
+
+impl<K, V> Default for Vacancies<K, V> {
+    fn default() -> Vacancies<K, V> {
+        Vacancies { keys: Vec::new(), slots: Slots::default() }
+    }
+}
+
+impl<K: Key, V> Vacancies<K, V> {
+    /// Inserts a value, and starts loading the slot of the next.
+    #[inline(always)]
+    pub fn insert(&mut self, map: &mut SlotMap<K, V>, value: V) -> K {
+        let key = map.insert(value);
+        self.keys.pop();
+        self.slots.address(map, key);
+        self.keys.last().into_iter().for_each(|&next| self.slots.prefetch(map, next));
+        key
+    }
+
+    #[inline(always)]
+    pub fn remove(&mut self, map: &mut SlotMap<K, V>, key: K) -> Option<V> {
+        self.keys.extend(map.contains_key(key).then_some(key));
+        map.remove(key)
+    }
+}
+
 /// The number of a key's slot. No two live keys of a map have the same.
 #[inline(always)]
 pub(super) fn place_of(key: impl Key) -> usize {
@@ -79,6 +109,17 @@ mod tests {
                 assert_eq!(steps[turn], [0, 1, 2]);
             }
         }
+    }
+
+    #[test]
+    fn a_map_fills_the_vacancy_that_is_loaded() {
+        let (mut map, mut vacancies) = (SlotMap::new(), Vacancies::default());
+        let keys = [(); 4].map(|()| vacancies.insert(&mut map, ()));
+        [1, 3, 3, 0].into_iter().for_each(|it| _ = vacancies.remove(&mut map, keys[it]));
+        while let Some(&next) = vacancies.keys.last() {
+            assert_eq!(place_of(vacancies.insert(&mut map, ())), place_of(next));
+        }
+        assert_eq!(map.len(), 4);
     }
 
     #[test]

@@ -3,6 +3,8 @@
 //! The first bytes hold the message's number and due time, masked. A message too short for that is
 //! *unnumbered*: its contents depend on its flow alone.
 
+use std::collections::VecDeque;
+
 use bytes::{Bytes, BytesMut};
 use fastrand::Rng;
 use tessa_check::history::Nanos;
@@ -14,7 +16,9 @@ use super::schedule::{Due, Schedule};
 pub const HEADER: u32 = crate::scenario::NUMBERED_FROM;
 /// Holds some 25 messages of the peak's sizes, so one that stays unsettled keeps little else.
 const BLOCK: usize = 16 << 10;
-/// Their mean length. So much room is loaded ahead of the next.
+/// The most blocks that wait to be used again.
+const KEPT: usize = 256;
+/// The mean length of a message. So much room is loaded ahead of the next.
 const USUAL: usize = 600;
 
 /// What arrived.
@@ -28,14 +32,37 @@ pub enum Arrival {
     Damaged,
 }
 
-/// The message of `size` bytes, cut from `block`. By the time that a message is settled its memory
-/// is cold, and freeing each by itself would wait for that.
-#[inline]
-pub fn make(schedule: &Schedule, flow: u32, due: Due, size: u32, block: &mut BytesMut) -> Bytes {
-    let room = size.next_multiple_of(8) as usize;
-    if block.capacity() < room {
-        *block = BytesMut::with_capacity(room.max(BLOCK));
+/// The memory that messages are cut from. By the time that one is settled its memory is cold, and freeing each by
+/// itself would wait for that.
+#[derive(Default)]
+pub struct Blocks {
+    present: BytesMut,
+    /// The oldest first. Each is used again once all its messages have been dropped.
+    used: VecDeque<BytesMut>,
+}
+
+impl Blocks {
+    #[cold]
+    fn turn(&mut self, room: usize) {
+        let room = room.max(BLOCK);
+        let next = self.used.pop_front_if(|it| it.try_reclaim(room));
+        if next.is_none() && self.used.len() >= KEPT {
+            // It is left to its messages.
+            self.used.pop_front();
+        }
+        let next = next.unwrap_or_else(|| BytesMut::with_capacity(room));
+        self.used.push_back(std::mem::replace(&mut self.present, next));
     }
+}
+
+/// The message of `size` bytes.
+#[inline]
+pub fn make(schedule: &Schedule, flow: u32, due: Due, size: u32, blocks: &mut Blocks) -> Bytes {
+    let room = size.next_multiple_of(8) as usize;
+    if blocks.present.capacity() < room {
+        blocks.turn(room);
+    }
+    let block = &mut blocks.present;
     tessa_underlay::prefetch_room(block, (room + USUAL).min(BLOCK));
     block.resize(room, 0);
     let (mut next, mut rest) = contents(schedule, flow, Some(due).filter(|_| size >= HEADER));
@@ -77,7 +104,7 @@ pub fn check(schedule: &Schedule, flow: u32, after: Nanos, body: &[u8]) -> Arriv
     let (mut expected, mut rest) = contents(schedule, flow, due);
     let (words, tail) = body.as_chunks();
     let mut next = || std::mem::replace(&mut expected, rest.u64(..));
-    let is_right = words.iter().all(|word| u64::from_le_bytes(*word) == next());
+    let is_right = words.iter().fold(0, |wrong, it| wrong | u64::from_le_bytes(*it) ^ next()) == 0;
     match due {
         _ if !is_right || !expected.to_le_bytes().starts_with(tail) => Arrival::Damaged,
         Some(due) => Arrival::Numbered(due),
@@ -97,7 +124,7 @@ mod tests {
         for size in [1, 8, 11, 12, 256, 259] {
             scenario.load.sizes = vec![(size, 1.0)];
             let schedule = Schedule::new(&scenario, []);
-            let body = make(&schedule, 1, due, size, &mut BytesMut::new());
+            let body = make(&schedule, 1, due, size, &mut Blocks::default());
             let check = |flow, body: &[u8]| check(&schedule, flow, due.after + 80_000_000, body);
             let intact = if size < HEADER { Arrival::Unnumbered } else { Arrival::Numbered(due) };
             assert_eq!((body.len(), check(1, &body)), (size as usize, intact));

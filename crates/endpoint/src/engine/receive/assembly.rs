@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use tessa_clock::Mono;
 
 use super::room::{Claim, Rooms};
@@ -26,16 +27,14 @@ pub(super) struct Assembly {
     pub label: u16,
     pub limit: Mono,
     pub networks: Networks,
-    /// Zeroed pages, which cost no memory until they are written.
-    pub bytes: Vec<u8>,
+    pub bytes: BytesMut,
     arrived: Ranges,
     grew: Mono,
 }
 
 impl Assembly {
-    pub fn new(claim: Claim, label: u16, now: Mono) -> Assembly {
-        let (bytes, networks, arrived) =
-            (vec![0; claim.len as usize], Networks::new(), Ranges::default());
+    pub fn new(claim: Claim, label: u16, bytes: BytesMut, now: Mono) -> Assembly {
+        let (networks, arrived) = Default::default();
         Assembly { claim, label, limit: now, networks, bytes, arrived, grew: now }
     }
 

@@ -1,4 +1,4 @@
-//! Memory for the messages that come in one packet.
+//! Memory for the messages that come in a few packets.
 
 use bytes::{Bytes, BytesMut};
 
@@ -29,6 +29,18 @@ impl Bodies {
         tessa_underlay::prefetch_room(block, bytes.len() + USUAL);
         block.extend_from_slice(bytes);
         block.split().freeze()
+    }
+
+    /// Room for a message that comes in parts. A long one gets fresh pages, which cost no memory until they
+    /// are written.
+    pub fn zeroed(&mut self, len: usize) -> BytesMut {
+        if len > BLOCK / 4 || self.blocks[0].capacity() < len && !self.turn() {
+            return BytesMut::zeroed(len);
+        }
+        let block = &mut self.blocks[0];
+        tessa_underlay::prefetch_room(block, len + USUAL);
+        block.resize(len, 0);
+        block.split()
     }
 
     /// Turns to an empty block, if there is one.

@@ -9,7 +9,7 @@ use super::sessions::{Message, Session, SessionKey};
 use crate::engine::ahead::Slots;
 
 /// Few receipts at the peak are for more messages.
-const ACKED_TOGETHER: usize = 2;
+const ACKED_TOGETHER: usize = 4;
 
 /// Where the sender's records lie.
 #[derive(Default)]
@@ -69,10 +69,7 @@ impl Sender {
                 shared.paths[path].path.prefetch_count();
                 session.channel()?.prefetch_to_open();
             }
-            (_, Work::Message) => {
-                prefetch(shared.paths[path].path.raw().as_bytes());
-                records.messages.prefetch(&sessions.messages, sessions.vacant_after_next()?);
-            }
+            (_, Work::Message) => prefetch(shared.paths[path].path.raw().as_bytes()),
             (_, Work::Receipt) => {
                 let oldest = session.messages.values().take(ACKED_TOGETHER);
                 oldest.for_each(|&key| records.messages.prefetch(&sessions.messages, key));

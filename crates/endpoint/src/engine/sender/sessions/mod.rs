@@ -28,6 +28,7 @@ pub use self::signpost::Signpost;
 use super::admission::Piece;
 use super::paths::PathState;
 use super::recovery::Cargo;
+use crate::engine::ahead::Vacancies;
 use crate::engine::channel::{Channel, Part};
 use crate::engine::outbox::{Outbox, Way};
 use crate::packet::{Note, Verdict};
@@ -54,8 +55,7 @@ pub struct Sessions {
     pub messages: Messages,
     /// What all messages count for.
     held: usize,
-    /// The slots that messages have left, which the next take from the last to the first.
-    vacant: Vec<MessageKey>,
+    vacant: Vacancies<MessageKey, Message>,
     chores: Chores,
 }
 
@@ -134,12 +134,6 @@ impl Sessions {
         self.chores.prefetch(key);
     }
 
-    /// A key to the slot that the message after the next will take.
-    #[inline]
-    pub fn vacant_after_next(&self) -> Option<MessageKey> {
-        self.vacant.iter().nth_back(1).copied()
-    }
-
     /// Gives a message its number in a session, and returns the whole of it as a piece. The caller adds its
     /// charge to the peer.
     #[inline]
@@ -147,8 +141,7 @@ impl Sessions {
         let (session, charge) = (&mut self.all[key], charge(message.content.len()));
         let number = session.next_message;
         (message.session, message.number) = (key, number);
-        let message = self.messages.insert(message);
-        self.vacant.pop();
+        let message = self.vacant.insert(&mut self.messages, message);
         session.next_message += 1;
         session.messages.insert(number, message);
         let piece = Piece::of(message, &self.messages[message]);
@@ -159,8 +152,8 @@ impl Sessions {
 
     /// Takes a message out of its session. The caller takes its charge off the peer.
     pub fn take(&mut self, key: MessageKey, now: Mono) -> Message {
-        let message = self.messages.remove(key).expect("a session names only live messages");
-        self.vacant.push(key);
+        let message = self.vacant.remove(&mut self.messages, key);
+        let message = message.expect("a session names only live messages");
         let (session, charge) = (&mut self.all[message.session], charge(message.content.len()));
         session.messages.remove(message.number);
         session.held[usize::from(message.is_large())] -= charge;
