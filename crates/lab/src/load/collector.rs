@@ -130,8 +130,7 @@ impl Collector {
             };
             let ring = ring.with_context(|| format!("cannot make the queue of {}", node.name))?;
             ring.sampling().store(one_in as u64, Relaxed);
-            let reader = if host.is_some() { Reader::emptying(ring) } else { Reader::new(ring) };
-            sources.push(Source { node: index, reader, host });
+            sources.push(Source { node: index, reader: Reader::new(ring), host });
         }
         let create = |path: &std::path::PathBuf| {
             File::create(path).with_context(|| format!("cannot write {}", path.display()))

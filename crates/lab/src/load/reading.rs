@@ -16,11 +16,8 @@ pub struct Reader {
     ring: Ring,
     /// Copied from the queue. The last note may not be whole yet.
     words: Vec<u64>,
-    /// How many of them have been read, and how many have been removed from the queue.
+    /// How many of them have been read.
     read: usize,
-    removed: usize,
-    /// So many may be removed before they are read.
-    ahead: usize,
     /// They are all that the queue held when this round came to it.
     is_all: bool,
 }
@@ -45,19 +42,11 @@ const STRIDE: Nanos = 2 * SECOND;
 const PATIENCE: Nanos = SECOND;
 /// So many words are taken from a queue at a time, which fit the processor's nearest cache.
 const PIECE: usize = 2048;
-/// A host's queue holds ten minutes, so one of so many parts holds more than [`PATIENCE`].
-const AHEAD_PARTS: usize = 512;
 
 impl Reader {
-    /// One that leaves unread notes in the queue, for the next run.
+    /// It leaves unread notes in the queue, for the next run.
     pub fn new(ring: Ring) -> Reader {
-        Reader { ring, words: Vec::new(), read: 0, removed: 0, ahead: 0, is_all: false }
-    }
-
-    /// One that also takes out the notes past the horizon. A busy host always has some, and a queue
-    /// that is never empty has its writer fault in new pages of the file for ever.
-    pub fn emptying(ring: Ring) -> Reader {
-        Reader { ahead: ring.capacity() / AHEAD_PARTS, ..Reader::new(ring) }
+        Reader { ring, words: Vec::new(), read: 0, is_all: false }
     }
 
     pub fn ring(&self) -> &Ring {
@@ -77,13 +66,11 @@ impl Reader {
                 }
                 None if !self.is_all => {
                     self.forget_read();
-                    self.is_all = self.copy(PIECE.max(self.unread()));
+                    let seen = self.words.len();
+                    self.is_all = self.ring.peek(seen, &mut self.words, PIECE.max(seen));
                 }
                 _ => {
                     self.forget_read();
-                    if self.unread() < self.ahead && self.copy(self.ahead - self.unread()) {
-                        self.remove(self.words.len());
-                    }
                     self.is_all = false;
                     return false;
                 }
@@ -93,29 +80,9 @@ impl Reader {
     }
 
     #[inline]
-    fn unread(&self) -> usize {
-        self.words.len() - self.read
-    }
-
-    #[inline]
-    fn copy(&mut self, most: usize) -> bool {
-        self.ring.peek(self.words.len() - self.removed, &mut self.words, most)
-    }
-
-    #[inline]
-    fn remove(&mut self, up_to: usize) {
-        self.ring.remove(up_to.saturating_sub(self.removed));
-        self.removed = self.removed.max(up_to);
-    }
-
-    #[inline]
     fn forget_read(&mut self) {
-        self.remove(self.read);
-        // It never moves more words than it forgets.
-        if self.read >= self.unread() {
-            self.removed -= self.read;
-            self.words.drain(..std::mem::take(&mut self.read));
-        }
+        self.ring.remove(self.read);
+        self.words.drain(..std::mem::take(&mut self.read));
     }
 }
 
@@ -233,10 +200,10 @@ mod tests {
     }
 
     #[test]
-    fn a_host_that_is_always_past_the_horizon_stays_on_the_first_page_of_its_queue() {
+    fn a_host_that_is_always_past_the_horizon_stays_on_the_first_pages_of_its_queue() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("notes");
-        let mut reader = Reader::emptying(Ring::create(&path, 1 << 16).unwrap());
+        let mut reader = Reader::new(Ring::create(&path, 1 << 16).unwrap());
         let mut notes = Vec::new();
         for t in 0..10_000 {
             let mut words = Vec::new();
@@ -245,6 +212,6 @@ mod tests {
             reader.read(t, usize::MAX, &mut notes);
         }
         assert!(notes.iter().map(|note| note.0).eq(5..10_000));
-        assert!(std::fs::read(path).unwrap()[4096..].iter().all(|&byte| byte == 0));
+        assert!(std::fs::read(path).unwrap()[3 * 4096..].iter().all(|&byte| byte == 0));
     }
 }
