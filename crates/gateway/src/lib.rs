@@ -5,6 +5,7 @@ pub mod audit;
 mod bodies;
 #[allow(unsafe_code)]
 pub mod cutoff;
+pub mod group;
 mod http;
 pub mod log;
 mod meter;

@@ -18,6 +18,7 @@ use tessa_endpoint::IsdAs;
 use tessa_ops::Snapshot;
 
 use crate::log::disk::{Access, if_found};
+use crate::log::outbox::{self, name};
 use crate::log::{Log, Seq, Shares};
 
 /// Clones share them. Only [`open`](Self::open), [`write`](Self::write), [`read`](Self::read) and
@@ -104,24 +105,21 @@ impl Bodies {
             file.messages += 1;
             files.messages.add(file.member, 1);
         }
-        for found in log.disk().list()? {
-            let number = found.split('.').next().and_then(|number| number.parse().ok());
-            if let Some(number) = number.filter(|&number| name(number) == found) {
-                let file = files.all.entry(number).or_default();
-                file.bytes = log.disk().open(&found, Access::Read)?.size()?;
-                file.needed_until = log.last();
-                if last_starts.get(&number).is_some_and(|&start| start <= file.bytes) {
-                    last_starts.remove(&number);
-                }
-                files.bytes.add(file.member, file.bytes);
+        for (number, bytes) in outbox::list(log.disk())? {
+            let file = files.all.entry(number).or_default();
+            (file.bytes, file.needed_until) = (bytes, log.last());
+            if last_starts.get(&number).is_some_and(|&start| start <= file.bytes) {
+                last_starts.remove(&number);
             }
+            files.bytes.add(file.member, file.bytes);
         }
         // Those that are left are gone or cut short. Other damage shows when the body is read.
         files
             .all
             .iter_mut()
             .for_each(|(number, it)| it.is_short = last_starts.contains_key(number));
-        files.last = files.all.keys().next_back().copied().unwrap_or(0);
+        files.last = files.all.keys().next_back().copied().unwrap_or(0).max(log.earlier_files());
+        log.share_removals(log.earlier_files(), files.all.keys().copied());
         Ok(Bodies { log: log.clone(), limits, files: Arc::new(Mutex::new(files)) })
     }
 
@@ -137,8 +135,12 @@ impl Bodies {
             let Ok(Place { file, offset }) = *place else { continue };
             runs.entry(file).or_insert((offset, Vec::new())).1.extend_from_slice(body);
         }
-        let failure = |(file, (at, bytes)): (_, (_, Vec<_>))| {
-            Some((file, self.append(file, at, &bytes).err()?))
+        let failure = |(file, (at, bytes)): (_, (u32, Vec<_>))| {
+            let bytes = Bytes::from(bytes);
+            let shared = |()| {
+                self.log.share_bodies(file, u64::from(at), bytes.clone()).map_err(io::Error::other)
+            };
+            Some((file, self.append(file, at, &bytes).and_then(shared).err()?))
         };
         let failures: BTreeMap<_, _> = runs.into_iter().filter_map(failure).collect();
         // A sync that has failed is not tried again.
@@ -189,9 +191,7 @@ impl Bodies {
 
     /// As much of a body as the disk has. The caller checks it against its digest.
     pub fn read(&self, place: Place, len: u32) -> io::Result<Bytes> {
-        let file = if_found(self.log.disk().open(&name(place.file), Access::Read))?;
-        let bytes = file.map(|file| file.read(place.offset.into(), len as usize)).transpose()?;
-        Ok(bytes.unwrap_or_default().into())
+        outbox::read(self.log.disk(), place.file, place.offset.into(), len as usize)
     }
 
     pub fn note_damage(&self, place: Place) {
@@ -208,8 +208,11 @@ impl Bodies {
 
     /// The upkeep. It may not run beside [`write`](Self::write).
     pub fn tidy(&self) {
-        self.remove_spent();
-        self.review_refusal();
+        // A lead that ended as the files were listed may have seen those of the next.
+        if !self.log.is_deposed() {
+            self.remove_spent();
+            self.review_refusal();
+        }
     }
 
     /// Removes the files that nothing needs. One that resists is tried again the next time.
@@ -220,7 +223,7 @@ impl Bodies {
         let spent: Vec<_> = spent.map(|(&number, _)| number).collect();
         files.growing.retain(|_, number| spent.binary_search(number).is_err());
         drop(files);
-        for number in spent {
+        for &number in &spent {
             if if_found(self.log.disk().remove(&name(number))).is_ok() {
                 let mut files = self.files();
                 let File { member, bytes, .. } = files.all.remove(&number).unwrap_or_default();
@@ -228,6 +231,10 @@ impl Bodies {
                     files.bytes.remove(member, bytes);
                 }
             }
+        }
+        if !spent.is_empty() {
+            let files = self.files();
+            self.log.share_removals(files.last, files.all.keys().copied());
         }
     }
 
@@ -299,8 +306,4 @@ impl std::fmt::Debug for Written {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.place.fmt(out)
     }
-}
-
-fn name(number: u64) -> String {
-    format!("{number:010}.outbox")
 }

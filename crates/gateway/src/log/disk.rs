@@ -89,7 +89,7 @@ impl dyn Disk {
     }
 
     /// Names the file in an error.
-    pub(super) fn failed(&self, name: &str) -> impl FnOnce(io::Error) -> LogError {
+    pub(crate) fn failed(&self, name: &str) -> impl FnOnce(io::Error) -> LogError {
         move |cause| LogError::Io { file: self.path().join(name), cause }
     }
 }

@@ -6,6 +6,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::{Buf, BufMut, Bytes};
 use tessa_endpoint::IsdAs;
 
+use super::index::KeyId;
+
 /// The longest record. The paths of a try take a few hundred bytes.
 pub const MAX_RECORD_BYTES: usize = 60 << 10;
 /// The longest text of a key, with room for what a gateway adds to a client's 255 bytes.
@@ -149,6 +151,14 @@ impl Item {
 }
 
 impl Stored {
+    pub(super) fn key_id(&self, secret: &[u8; 16]) -> Option<KeyId> {
+        if let Item::Entry(entry, _) = &self.item {
+            Some(KeyId::of(&entry.key, secret))
+        } else {
+            None
+        }
+    }
+
     /// The entry of a key that is final, if its retention may begin after its segment's end. Its client
     /// may repeat the request until the deadline.
     pub(super) fn early_final(&self) -> Option<&Entry> {

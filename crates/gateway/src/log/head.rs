@@ -13,6 +13,8 @@ use super::{LogError, Seq};
 
 /// Of the folder as a whole. Version 1 had no tag, and its readers do not know the records of version 2.
 pub(super) const VERSION: u32 = 2;
+/// That of a seat, which no gateway may run alone.
+pub(super) const SEAT_VERSION: u32 = 3;
 pub(super) const NAME: &str = "head";
 
 /// The name of a log, which no other has, and no copy of it keeps.
@@ -85,6 +87,17 @@ pub(super) struct Head {
     /// Whether the last start gave it its id.
     #[serde(default)]
     pub is_renamed: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<Membership>,
+}
+
+/// What all seats of a group have in their heads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Membership {
+    /// Random. A log that is founded twice has two.
+    pub id: LogId,
+    /// The log's id for the records before each of these.
+    pub earlier_ids: Vec<(Seq, LogId)>,
 }
 
 #[derive(Deserialize)]
@@ -113,6 +126,7 @@ impl Head {
             member: None,
             is_tagged: false,
             is_renamed: false,
+            group: None,
         }
     }
 
@@ -123,12 +137,20 @@ impl Head {
         let file = disk.path().join(NAME);
         let line = text.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
         if let Ok(Versioned { version }) = serde_json::from_slice(line)
-            && version > VERSION
+            && version > SEAT_VERSION
         {
             return Err(LogError::Newer { file, version });
         }
         let head = serde_json::from_slice(line).ok().filter(|_| text == with_checksum(line));
         head.map(Some).ok_or(LogError::Damaged { file, at: 0 })
+    }
+
+    pub fn earlier_ids(&self) -> &[(Seq, LogId)] {
+        self.group.as_ref().map_or(&[], |it| &it.earlier_ids)
+    }
+
+    pub fn id_of(&self, seq: Seq) -> LogId {
+        id_of(seq, self.earlier_ids(), self.id)
     }
 
     pub fn has_predecessor(&self) -> bool {
@@ -176,6 +198,11 @@ impl Head {
         };
         disk.replace(NAME, text).map_err(disk.failed(NAME))
     }
+}
+
+/// The id under which a record was first written.
+pub(super) fn id_of(seq: Seq, earlier: &[(Seq, LogId)], present: LogId) -> LogId {
+    earlier.iter().find(|(before, _)| seq < *before).map_or(present, |it| it.1)
 }
 
 /// The text of the tag that says how far a log is durable.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use super::disk::if_found;
 use super::entry::{Entry, Horizons, Item, LONGEST_TRY, Stage, millis, raise};
@@ -68,8 +68,8 @@ impl Keeper {
 
     fn note_refusals(&self) {
         self.shared.change(|table| {
-            let counts = std::mem::take(&mut table.refusals);
-            if !counts.is_empty() {
+            if table.may_put() && !table.refusals.is_empty() {
+                let counts = std::mem::take(&mut table.refusals);
                 table.enqueue_refusals(counts.into_iter().collect());
             }
         });
@@ -120,12 +120,27 @@ impl Keeper {
     /// Only time lets a key go, never a lack of room.
     fn forget(&mut self, now: Now) -> Result<(), LogError> {
         while let Some([oldest, next]) = self.ended_from(0) {
-            if self.is_kept(next.began.max(Duration::from_secs(self.head.kept_since)), now) {
+            let table = self.shared.table();
+            // A follower forgets what a leader has, since it can write no key again.
+            let is_released =
+                table.replica.as_ref().is_some_and(|it| next.first <= it.forget_below);
+            let (may_put, age) = (table.may_put(), table.age(self.shared.age + now.running));
+            drop(table);
+            let since = next.began.max(Duration::from_secs(self.head.kept_since));
+            if !is_released && (!may_put || self.is_kept(since, age)) {
                 break;
             }
             let summary = self.summary([oldest, next])?;
-            let Some(mut raised) = self.carry(&summary, [oldest, next], now)? else { break };
-            self.head.horizons.iter().for_each(|&(from, millis)| raise(&mut raised, from, millis));
+            let raised = match is_released {
+                true => Some(Horizons::new()),
+                false => self.carry(&summary, [oldest, next], age, now.wall)?,
+            };
+            let Some(mut raised) = raised else { break };
+            self.shared
+                .table()
+                .horizons
+                .iter()
+                .for_each(|(&from, &millis)| raise(&mut raised, from, millis));
             let mut ahead = self.head.ahead.clone();
             ahead.trim(&raised);
             let horizons = raised.clone().into_iter().collect();
@@ -138,7 +153,7 @@ impl Keeper {
             head.write(&*self.shared.disk)?;
             self.head = head;
             // First, so that whoever misses a key then sees a horizon that covers it.
-            self.shared.change(|table| (table.horizons, table.ahead) = (raised, ahead));
+            self.shared.change(|table| table.forget_below(next.first, raised, ahead));
             for places in summary.places.chunks(CHUNK) {
                 let index = &mut self.shared.table().index;
                 places.iter().for_each(|&(id, place)| index.remove(id, place));
@@ -155,9 +170,9 @@ impl Keeper {
         Ok(())
     }
 
-    /// Whether a retention that began at this running time still lasts.
-    fn is_kept(&self, since: Duration, now: Now) -> bool {
-        self.shared.age + now.running < since + LONGEST_TRY + self.shared.limits.keep
+    /// Whether a retention that began at this age of the log still lasts.
+    fn is_kept(&self, since: Duration, age: Duration) -> bool {
+        age < since + LONGEST_TRY + self.shared.limits.keep
     }
 
     /// Gives the segments that nothing needs any more the names that let their operator move them away.
@@ -181,10 +196,11 @@ impl Keeper {
         &self,
         summary: &Summary,
         [segment, next]: [Header; 2],
-        now: Now,
+        age: Duration,
+        wall: SystemTime,
     ) -> Result<Option<Horizons>, LogError> {
         let shared = &self.shared;
-        let is_ahead = |time| time > millis(now.wall + LONGEST_TRY);
+        let is_ahead = |time| time > millis(wall + LONGEST_TRY);
         let has_any = summary.has_early_finals
             || summary.horizons.values().copied().any(is_ahead)
             || summary.places.iter().any(|(_, place)| place.is_open());
@@ -200,7 +216,7 @@ impl Keeper {
             let left =
                 stored.early_final().and_then(|it| it.deadline.duration_since(stored.written).ok());
             let since = entry.kept_since.unwrap_or(next.began + left.unwrap_or_default());
-            if !(is_open || self.is_kept(since, now) || is_ahead(millis(entry.deadline))) {
+            if !(is_open || self.is_kept(since, age) || is_ahead(millis(entry.deadline))) {
                 raise(&mut horizons, entry.key.from, millis(entry.deadline));
                 continue;
             }

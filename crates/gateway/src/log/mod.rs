@@ -13,6 +13,7 @@
 //! [`synced`](Log::synced).
 
 mod ahead;
+pub(crate) mod batch;
 pub(crate) mod disk;
 mod entry;
 mod head;
@@ -20,9 +21,12 @@ mod history;
 mod index;
 mod keeper;
 mod limits;
+pub(crate) mod outbox;
 mod place;
 mod position;
 mod recover;
+pub(crate) mod replica;
+pub(crate) mod seat;
 mod segment;
 #[cfg(any(test, feature = "testing"))]
 pub mod sim;
@@ -58,6 +62,8 @@ pub use self::limits::{Limits, NoRoom};
 pub use self::place::{Place, known_folders};
 pub use self::position::Position;
 use self::recover::{Recovered, recover};
+pub use self::replica::Barrier;
+use self::replica::Lead;
 use self::segment::Scan;
 use self::table::{Known, Table};
 #[cfg(feature = "testing")]
@@ -65,9 +71,9 @@ pub(crate) use self::testing::read_as_each_file;
 use self::waiters::Waiters;
 use self::writer::Committer;
 
-/// An open log. Clones share it.
+/// An open log, or a group's lead on it. Clones share it.
 #[derive(Clone)]
-pub struct Log(Arc<Shared>);
+pub struct Log(Arc<Shared>, Option<Arc<Lead>>);
 
 /// What puts a log's records on its disk, once it is [started](Self::start).
 pub struct Writer {
@@ -77,6 +83,7 @@ pub struct Writer {
 }
 
 /// How a log is opened.
+#[derive(Clone)]
 pub struct Setup {
     pub limits: Limits,
     /// Gives the log a new id, which lets a copy be opened.
@@ -87,6 +94,8 @@ pub struct Setup {
     pub member: Option<IsdAs>,
     /// Whether it takes the place of one that is lost, if it is begun now.
     pub replaces_lost: bool,
+    /// Whether it is opened as a seat of its group.
+    pub is_seat: bool,
     /// When it is opened.
     pub now: SystemTime,
     /// The id and the secret, if new ones are needed. The first also names the run.
@@ -178,6 +187,16 @@ pub enum LogError {
         folder.display()
     )]
     Unsaved { folder: PathBuf, records: u64, why: String },
+    #[error("the log in {} belongs to a group, whose other seats may have gone on without it", .0.display())]
+    OfGroup(PathBuf),
+    #[error("the log in {} belongs to no group; found one on it, or give this seat an empty folder", .0.display())]
+    Lone(PathBuf),
+    #[error("the seat in {} has not caught up since its folder was empty; take another seat's", .0.display())]
+    Unfilled(PathBuf),
+    #[error("record {0} from another seat cannot be read, or does not follow this seat's last")]
+    Unfit(Seq),
+    #[error("this seat does not lead its group")]
+    Deposed,
 }
 
 struct Shared {
@@ -185,6 +204,8 @@ struct Shared {
     id: LogId,
     run: u64,
     former_ids: Vec<LogId>,
+    /// For a seat, those that records were first written under.
+    earlier_ids: Vec<(Seq, LogId)>,
     has_predecessor: bool,
     secret: [u8; 16],
     inherited: Seq,
@@ -213,6 +234,7 @@ impl Setup {
             member: None,
             now: SystemTime::now(),
             replaces_lost: false,
+            is_seat: false,
             random,
         }
     }
@@ -229,6 +251,7 @@ impl Setup {
             member: None,
             now: SystemTime::UNIX_EPOCH,
             replaces_lost: false,
+            is_seat: false,
             random,
         }
     }
@@ -237,13 +260,21 @@ impl Setup {
 impl Log {
     /// Opens the log on `disk`, or makes one.
     pub fn open(disk: impl Disk, setup: Setup) -> Result<(Log, Writer), LogError> {
-        let Recovered { head, mut table, age, end, forgotten } = recover(&disk, &setup)?;
+        Log::open_shared(Arc::new(disk), setup)
+    }
+
+    pub(crate) fn open_shared(
+        disk: Arc<dyn Disk>,
+        setup: Setup,
+    ) -> Result<(Log, Writer), LogError> {
+        let Recovered { head, mut table, age, end, forgotten } = recover(&*disk, &setup)?;
         (table.inherited, table.ahead) = (head.inherited, head.ahead.clone());
         let shared = Arc::new(Shared {
-            disk: Arc::new(disk),
+            disk,
             id: head.id,
             run: (u128::from_be_bytes(setup.random[0]) as u64).max(1),
             former_ids: head.replaces.clone(),
+            earlier_ids: head.earlier_ids().to_vec(),
             has_predecessor: head.has_predecessor(),
             secret: head.secret,
             inherited: head.inherited,
@@ -258,7 +289,7 @@ impl Log {
         });
         let committer = Committer::new(Arc::clone(&shared), end);
         let keeper = Keeper::new(Arc::clone(&shared), head, forgotten);
-        Ok((Log(Arc::clone(&shared)), Writer { shared, committer, keeper }))
+        Ok((Log(Arc::clone(&shared), None), Writer { shared, committer, keeper }))
     }
 
     pub fn id(&self) -> LogId {
@@ -266,13 +297,14 @@ impl Log {
     }
 
     /// A random number for this start, which a disk that goes back cannot repeat. It is never zero.
+    /// A group keeps its own for as long as none of its seats can have lost a record.
     pub fn run(&self) -> u64 {
-        self.0.run
+        self.1.as_ref().map_or(self.0.run, |lead| lead.run)
     }
 
     /// The id that clients get. It also names this run.
     pub fn run_id(&self) -> LogId {
-        self.0.id.with_run(self.0.run)
+        self.0.id.with_run(self.run())
     }
 
     /// Those that `--new-id` has replaced.
@@ -296,7 +328,8 @@ impl Log {
 
     /// For how long gateways have run on it, at least. A restart can set it back, to the start of a segment.
     pub fn age(&self) -> Duration {
-        self.0.age + self.0.table().running
+        let table = self.0.table();
+        table.age(self.0.age + table.running)
     }
 
     /// A key's last entry, synced or not. Only one that is final and synced is read from the disk.
@@ -324,12 +357,18 @@ impl Log {
 
     fn look_up(&self, key: &Key) -> Known {
         let id = KeyId::of(key, &self.0.secret);
-        self.0.table().look_up(id)
+        let table = self.0.table();
+        if self.1.is_some() && !table.is_led_by(self.1.as_ref()) {
+            Known::Deposed
+        } else {
+            table.look_up(id)
+        }
     }
 
     fn complete(&self, key: &Key, known: Known) -> Result<Option<(Entry, Seq)>, LogError> {
         let (segment, offset) = match known {
             Known::Nothing => return Ok(None),
+            Known::Deposed => return Err(LogError::Deposed),
             Known::Entry(entry, seq) => return Ok(Some((entry, seq))),
             Known::At { segment, offset } => (segment, offset),
         };
@@ -366,11 +405,12 @@ impl Log {
         self.0.table().admit_again(bytes as u64)
     }
 
-    /// Makes `entry` its key's last.
+    /// Makes `entry` its key's last. A lead that has ended gets a number which never becomes durable.
     pub fn put(&self, entry: Entry) -> Seq {
         assert!(entry.key.text.len() <= MAX_KEY_BYTES && entry.record.len() <= MAX_RECORD_BYTES);
         let id = KeyId::of(&entry.key, &self.0.secret);
-        self.0.change(|table| table.put(id, entry))
+        let is_ours = |table: &Table| table.is_led_by(self.1.as_ref());
+        self.0.change(|table| if is_ours(table) { table.put(id, entry) } else { Seq::MAX })
     }
 
     /// Counts a request that was refused with an HTTP `status`, and has no entry.
@@ -383,14 +423,18 @@ impl Log {
         self.0.table().last
     }
 
-    /// The records up to this one would survive a power cut.
+    /// The records up to this one would survive a power cut. For a lead, they are committed.
     pub fn durable(&self) -> Seq {
-        self.0.waiters.durable()
+        self.waiters().durable()
     }
 
     /// Waits until record `seq` would. On a broken disk, that is for ever.
     pub async fn synced(&self, seq: Seq) {
-        self.0.waiters.wait_for(seq).await;
+        self.waiters().wait_for(seq).await;
+    }
+
+    fn waiters(&self) -> &Waiters {
+        self.1.as_ref().map_or(&self.0.waiters, |lead| &lead.committed)
     }
 
     /// The entries of the open keys, oldest first.
@@ -444,6 +488,11 @@ impl Log {
 }
 
 impl Writer {
+    /// Commits one group, with no upkeep.
+    pub(crate) fn commit(&mut self, now: Now) -> Result<(), LogError> {
+        self.committer.step(now).map_err(self.shared.disk.failed(""))
+    }
+
     /// Commits one group and does the upkeep, for a caller that has the clock. What fails is tried
     /// again at the next step.
     pub fn step(&mut self, now: Now) {
@@ -462,7 +511,9 @@ impl Shared {
     fn change<T>(&self, change: impl FnOnce(&mut Table) -> T) -> T {
         let mut table = self.table();
         let result = change(&mut table);
-        if !table.queue.is_empty() && std::mem::take(&mut table.is_idle) {
+        let last = table.last;
+        table.leading().filter(|it| it.proposed < last).inspect(|it| it.lead.wanted.notify_one());
+        if table.has_work() && std::mem::take(&mut table.is_idle) {
             drop(table);
             self.work.notify_one();
         }

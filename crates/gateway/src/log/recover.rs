@@ -8,10 +8,11 @@ use super::entry::{Item, Stored, millis};
 use super::head::{self, Head};
 use super::index::{Index, KeyId};
 use super::keeper::Forgotten;
+use super::replica::Replica;
 use super::segment::{self, Header, Scan};
 use super::summary::Summary;
 use super::table::Table;
-use super::{LogError, LogId, Setup, tag};
+use super::{LogError, LogId, Setup, seat, tag};
 
 /// Version 1 did not record for how long a reply must hold, and a DELETE's holds for so long.
 const UNRECORDED: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -29,6 +30,9 @@ pub(super) struct Recovered {
 /// The last group may be in the page cache alone, where a failed sync has marked it clean. So it is
 /// queued, to be written to a new segment.
 pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogError> {
+    if let Some(head) = Head::read(disk)?.filter(|it| it.group.is_some()) {
+        seat::finish_skip(disk, &head)?;
+    }
     let (files, copied) = (segment::list(disk)?, || LogError::Copied(disk.path().to_owned()));
     let mut head = match Head::read(disk)? {
         Some(head) => admit(disk, &head, setup).map(|()| head)?,
@@ -90,11 +94,14 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
                 found => found?,
             };
             // A record keeps the id under which it was written, so an inherited one stays where it is.
+            // So does a seat's, which can begin no segment until it knows the log's age.
             if found.is_none()
-                && (setup.new_id || scan.next <= head.durable.min(head.inherited) + 1)
+                && (setup.new_id
+                    || setup.is_seat
+                    || scan.next <= head.durable.min(head.inherited) + 1)
             {
                 let from = unsure.first().map_or(scan.at, |(at, _)| *at);
-                if setup.new_id {
+                if setup.new_id || setup.is_seat {
                     write_again(disk, last.number, from..scan.at)?;
                 }
                 scan.synced_before = scan.next;
@@ -115,13 +122,15 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
     table.segments = headers.into();
     hold_open_keys(disk, &mut table, &head)?;
     for (_, stored) in unsure {
-        match stored.item {
-            Item::Entry(it, overdue) => {
-                _ = table.enqueue(KeyId::of(&it.key, &head.secret), it, overdue)
-            }
-            Item::Refusals(counts) => table.enqueue_refusals(counts),
-        }
-        table.queue.back_mut().expect("it has just been queued").written = Some(stored.written);
+        table.enqueue_stored(stored.key_id(&head.secret), stored);
+    }
+    // Whatever became of a seat's disk, the other seats know how far the log has come.
+    if setup.is_seat {
+        disk.sync_names().map_err(disk.failed(""))?;
+        table.replica =
+            Some(Box::new(Replica { committed: table.last, age, ..Replica::default() }));
+        head.durable = head.durable.min(table.durable);
+        return Ok(Recovered { head, table, age, end, forgotten });
     }
 
     let noted = Head {
@@ -129,6 +138,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         kept_since: if head.version == 1 { (age + UNRECORDED).as_secs() } else { head.kept_since },
         member: setup.member.or(head.member),
         is_tagged: true,
+        group: None,
         is_renamed: setup.new_id,
         ..head.clone()
     };
@@ -182,6 +192,8 @@ fn admit(disk: &dyn Disk, head: &Head, setup: &Setup) -> Result<(), LogError> {
         None => head.is_renamed && is_original && other_member.is_none(),
     };
     match other_member {
+        None if setup.is_seat && head.group.is_some() => Ok(()),
+        _ if head.group.is_some() && !setup.is_seat => Err(LogError::OfGroup(folder)),
         _ if setup.new_id && is_left_over => Err(LogError::Renamed { folder, id }),
         _ if setup.new_id => Ok(()),
         Some(member) => Err(LogError::OtherMember { folder, member }),
@@ -207,12 +219,13 @@ fn read_through(disk: &dyn Disk, segment: Header, next: Header) -> Result<(), Lo
     Ok(())
 }
 
-/// Has the next sync write these bytes, even if a failed one has marked them clean.
+/// Syncs these bytes, even if a failed sync has marked them clean.
 fn write_again(disk: &dyn Disk, number: u64, bytes: Range<u64>) -> Result<(), LogError> {
     let name = segment::name(number);
     let write = || {
         let file = disk.open(&name, Access::Write)?;
-        file.write(bytes.start, &file.read(bytes.start, (bytes.end - bytes.start) as usize)?)
+        file.write(bytes.start, &file.read(bytes.start, (bytes.end - bytes.start) as usize)?)?;
+        file.sync()
     };
     write().map_err(disk.failed(&name))
 }

@@ -6,6 +6,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use aws_lc_rs::digest::{SHA256, digest};
 use bytes::{Buf, BufMut, Bytes};
 
 use super::disk::{Access, Disk, DiskFile, if_found};
@@ -80,6 +81,12 @@ pub(super) fn numbers(disk: &dyn Disk) -> Result<Vec<u64>, LogError> {
 }
 
 impl Header {
+    pub fn new(id: LogId, secret: &[u8; 16], number: u64, first: Seq, age: Duration) -> Header {
+        let salt = digest(&SHA256, &[&secret[..], &number.to_be_bytes()].concat());
+        let salt = u32::from_be_bytes(*salt.as_ref().first_chunk().expect("SHA-256 has 32 bytes"));
+        Header { id, salt, number, first, began: Duration::from_millis(age.as_millis() as u64) }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut out = MAGIC.to_vec();
         out.put_u32(VERSION);

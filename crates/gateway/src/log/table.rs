@@ -7,9 +7,10 @@ use foldhash::HashMap;
 use tessa_endpoint::IsdAs;
 
 use super::ahead::Ahead;
-use super::entry::{Horizons, Item, Overdue};
+use super::entry::{Horizons, Item, Overdue, Stored, raise};
 use super::index::{Index, KeyId, MAX_SEGMENTS, Place};
 use super::limits::Shares;
+use super::replica::Replica;
 use super::segment::Header;
 use super::{Entry, Limits, NoRoom, Seq, Stage};
 
@@ -48,11 +49,19 @@ impl Live {
     }
 }
 
+/// A key's place in memory before a put, and whether it was looked through for being overdue.
+pub(super) struct Replaced(Live, bool);
+
 /// What is known of a key without the disk.
 pub(super) enum Known {
     Nothing,
+    /// The lead that asks has ended.
+    Deposed,
     Entry(Entry, Seq),
-    At { segment: u64, offset: u64 },
+    At {
+        segment: u64,
+        offset: u64,
+    },
 }
 
 pub(super) struct Table {
@@ -90,6 +99,7 @@ pub(super) struct Table {
     pub is_idle: bool,
     /// By HTTP status, since they were last recorded.
     pub refusals: BTreeMap<u16, u64>,
+    pub replica: Option<Box<Replica>>,
 }
 
 impl Table {
@@ -117,7 +127,13 @@ impl Table {
             is_closed: false,
             is_idle: false,
             refusals: BTreeMap::new(),
+            replica: None,
         }
+    }
+
+    /// The log's age, which for a lone log is its `own`.
+    pub fn age(&self, own: Duration) -> Duration {
+        self.replica.as_ref().map_or(own, |it| it.age)
     }
 
     pub fn look_up(&self, id: KeyId) -> Known {
@@ -221,7 +237,10 @@ impl Table {
 
     pub fn enqueue(&mut self, id: KeyId, entry: Entry, overdue: Overdue) -> Seq {
         self.last += 1;
-        self.hold(id, entry.clone(), self.last, overdue);
+        let (seq, replaced) = (self.last, self.hold(id, entry.clone(), self.last, overdue));
+        if let Some(leading) = self.leading() {
+            leading.replaced.push_back((seq, id, replaced));
+        }
         let item = Item::Entry(entry, overdue);
         self.queue.push_back(Queued { seq: self.last, id: Some(id), item, written: None });
         self.last
@@ -237,20 +256,57 @@ impl Table {
         });
     }
 
+    /// Queues the next record, which has been written before.
+    pub fn enqueue_stored(&mut self, id: Option<KeyId>, Stored { item, written, .. }: Stored) {
+        match item {
+            Item::Entry(it, overdue) => {
+                _ = self.enqueue(id.expect("an entry has a key"), it, overdue)
+            }
+            Item::Refusals(counts) => self.enqueue_refusals(counts),
+        }
+        self.queue.back_mut().expect("it has just been queued").written = Some(written);
+    }
+
     /// Keeps a key's last record in memory.
-    pub fn hold(&mut self, id: KeyId, entry: Entry, seq: Seq, overdue: Overdue) {
-        let old = self.recent.remove(&id).or_else(|| self.overdue.remove(&id));
-        let old = old.filter(|old| old.entry.stage == Stage::Open);
-        if let Some(old) = &old {
-            self.open.remove(old.entry.member, 1);
-        }
-        if entry.stage == Stage::Open {
-            self.open.add(entry.member, 1);
-        }
-        let since = old.and_then(|old| old.since);
+    pub fn hold(
+        &mut self,
+        id: KeyId,
+        entry: Entry,
+        seq: Seq,
+        overdue: Overdue,
+    ) -> Option<Replaced> {
+        let old = self.release(id);
+        let since =
+            old.as_ref().filter(|it| it.0.entry.stage == Stage::Open).and_then(|it| it.0.since);
         let is_watched = overdue == Overdue::No && entry.can_be_overdue();
-        let keys = if is_watched { &mut self.recent } else { &mut self.overdue };
-        keys.insert(id, Live { entry, seq, since });
+        self.keep(id, Live { entry, seq, since }, is_watched);
+        old
+    }
+
+    /// Undoes a key's last put.
+    pub fn take_back(&mut self, id: KeyId, replaced: Option<Replaced>) {
+        self.release(id);
+        if let Some(Replaced(live, is_watched)) = replaced
+            && (live.entry.stage == Stage::Open || live.seq > self.durable)
+        {
+            self.keep(id, live, is_watched);
+        }
+    }
+
+    fn keep(&mut self, id: KeyId, live: Live, is_watched: bool) {
+        if live.entry.stage == Stage::Open {
+            self.open.add(live.entry.member, 1);
+        }
+        if is_watched { &mut self.recent } else { &mut self.overdue }.insert(id, live);
+    }
+
+    fn release(&mut self, id: KeyId) -> Option<Replaced> {
+        let watched = self.recent.remove(&id).map(|live| Replaced(live, true));
+        let old = watched.or_else(|| Some(Replaced(self.overdue.remove(&id)?, false)))?;
+        if old.0.entry.stage == Stage::Open {
+            self.open.remove(old.0.entry.member, 1);
+        }
+        Some(old)
     }
 
     /// The next record has reached the disk, at `offset` of the last segment.
@@ -275,14 +331,28 @@ impl Table {
         let live = self.recent.get(&id).or_else(|| self.overdue.get(&id));
         if live.is_none_or(|it| it.seq <= self.durable && !it.keeps_its_number(self.inherited))
             && self.last - self.durable < MAX_WAITING / 2
+            && self.may_put()
         {
             let stage = if entry.stage == Stage::Open { Stage::Open } else { Stage::Noted };
             self.put(id, Entry { stage, ..entry.detached() });
         }
     }
 
+    /// Raises the horizons to cover the keys of the records before `first`, which are about to go.
+    pub fn forget_below(&mut self, first: Seq, horizons: Horizons, ahead: Ahead) {
+        horizons.into_iter().for_each(|(from, millis)| raise(&mut self.horizons, from, millis));
+        self.ahead = ahead;
+        if let Some(replica) = &mut self.replica {
+            replica.forget_below = replica.forget_below.max(first);
+            replica.leading.iter_mut().for_each(|it| it.has_forgotten = true);
+        }
+    }
+
     /// Records, once for each, the open tries that were over by `before`.
     pub fn note_overdue(&mut self, now: SystemTime, before: SystemTime) {
+        if !self.may_put() {
+            return;
+        }
         let open = self.recent.iter_mut().filter(|(_, live)| live.entry.stage == Stage::Open);
         let mut due: Vec<_> = open
             .filter(|(_, live)| !live.keeps_its_number(self.inherited))

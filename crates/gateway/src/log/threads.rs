@@ -65,7 +65,7 @@ impl Log {
         drop(stop);
         let _ = timeout(LAST_TRIES, stopped).await;
         let table = self.0.table();
-        if table.last == table.durable {
+        if !table.has_work() {
             return Ok(());
         }
         let why = table.failure.clone().unwrap_or("its disk does not answer".to_owned());
@@ -84,7 +84,7 @@ fn write(shared: &Shared, mut committer: Committer, steps: &AtomicU64, now: impl
     loop {
         let mut table = shared.table();
         table.is_stalled = false;
-        if table.last == table.durable {
+        if !table.has_work() {
             if table.is_closed {
                 drop(table);
                 // Marks the last group.

@@ -7,13 +7,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use aws_lc_rs::digest::{SHA256, digest};
-
+use super::batch::OutboxChange;
 use super::disk::{Access, DiskFile, if_found};
 use super::index::MAX_OFFSET;
 use super::segment::{self, HEADER_BYTES, Header};
 use super::table::Queued;
-use super::{Disk, Now, Shared, head};
+use super::{Disk, LogId, Now, Seq, Shared, head, outbox};
 
 const DRAFT: &str = "segment.new";
 /// A group takes no more records once it is so long: 60 ms of 100,000 payments a second. So the last
@@ -37,6 +36,10 @@ pub(super) struct Committer {
     ended: Option<(u64, u64)>,
     /// The records that are being written.
     group: Vec<Queued>,
+    /// For a seat, the changes to the outbox that go before them.
+    outbox: Vec<OutboxChange>,
+    /// The log's, as they were taken.
+    age: Duration,
     /// On a full disk, nothing is asked of it before.
     ask_at: Duration,
 }
@@ -55,14 +58,23 @@ struct Active {
 impl Committer {
     pub fn new(shared: Arc<Shared>, end: Option<u64>) -> Committer {
         let ended = shared.table().segments.back().map(|it| it.number).zip(end);
-        Committer { shared, active: None, ended, group: Vec::new(), ask_at: Duration::ZERO }
+        let (group, outbox, age, ask_at) = Default::default();
+        Committer { shared, active: None, ended, group, outbox, age, ask_at }
     }
 
     /// Commits one group, or else does what an idle log needs.
     pub fn step(&mut self, now: Now) -> io::Result<()> {
         let mut bytes: usize = self.group.iter().map(|it| it.item.most_bytes()).sum();
         let mut table = self.shared.table();
-        while let Some(queued) = table.queue.pop_front_if(|_| bytes < GROUP_BYTES) {
+        let is_aged = table.replica.as_ref().is_none_or(|it| it.is_aged);
+        table.replica.iter_mut().for_each(|it| self.outbox.append(&mut it.outbox));
+        self.age = table.age(self.shared.age + now.running);
+        // All records of a segment were first written under one id.
+        let renamed = self.shared.earlier_ids.iter().find(|it| it.0 > table.durable + 1);
+        let until = table.writable().min(renamed.map_or(Seq::MAX, |it| it.0 - 1));
+        while let Some(queued) =
+            table.queue.pop_front_if(|it| bytes < GROUP_BYTES && it.seq <= until)
+        {
             bytes += queued.item.most_bytes();
             self.group.push(Queued { written: queued.written.or(Some(now.wall)), ..queued });
         }
@@ -71,7 +83,9 @@ impl Committer {
 
         // A next segment that finds no room must not use up this one's turn to ask for some.
         let may_ask = now.running >= self.ask_at;
-        let result = self.write(next, needed, now).and_then(|offsets| self.tag().map(|()| offsets));
+        let result = outbox::change(&*self.shared.disk, &self.outbox)
+            .and_then(|()| if is_aged { self.write(next, needed, now) } else { Ok(Vec::new()) })
+            .and_then(|offsets| self.tag().map(|()| offsets));
         if result.is_err()
             && let Some(active) = self.active.take()
         {
@@ -81,7 +95,10 @@ impl Committer {
         let mut table = shared.table();
         table.failure = result.as_ref().err().map(io::Error::to_string);
         let offsets = result?;
-        let active = self.active.as_mut().expect("it has just been written to");
+        if let Some(replica) = &mut table.replica {
+            replica.outbox_changes.1 += self.outbox.drain(..).len() as u64;
+        }
+        let Some(active) = &mut self.active else { return Ok(()) };
         if table.segments.back() != Some(&active.header) {
             table.segments.pop_back_if(|last| last.number == active.header.number);
             table.segments.push_back(active.header);
@@ -113,6 +130,10 @@ impl Committer {
         self.shared.disk.set_tag(&head::tag(self.shared.id, last.seq))
     }
 
+    fn id_of(&self, seq: Seq) -> LogId {
+        head::id_of(seq, &self.shared.earlier_ids, self.shared.id)
+    }
+
     /// Whether a step has work although no record waits.
     pub fn has_chores(&self) -> bool {
         self.active.as_ref().is_none_or(|active| active.is_unmarked) || !self.ask_at.is_zero()
@@ -120,12 +141,16 @@ impl Committer {
 
     /// Puts the group on the disk, and returns where each record starts.
     fn write(&mut self, next: u64, needed: u64, now: Now) -> io::Result<Vec<u64>> {
-        let (limits, age) = (&self.shared.limits, self.shared.age + now.running);
+        let (limits, age) = (&self.shared.limits, self.age);
         if let Some(active) = &self.active
             && !active.is_in_place(&*self.shared.disk)
         {
             let name = segment::name(active.header.number);
             (self.active, self.shared.table().tampered) = (None, Some(name));
+        }
+        let id = self.id_of(next);
+        if let Some(active) = self.active.take_if(|it| it.header.id != id) {
+            self.ended = Some((active.header.number, active.len));
         }
         let is_due = self.active.as_ref().is_none_or(|it| {
             let is_old = age >= it.header.began + LONGEST_SEGMENT.min(limits.keep / 10);
@@ -165,10 +190,7 @@ impl Committer {
         // One that has no record is replaced.
         let last = shared.table().segments.back().copied();
         let number = last.map_or(1, |last| last.number + u64::from(last.first < first));
-        let salt = digest(&SHA256, &[&shared.secret[..], &number.to_be_bytes()].concat());
-        let salt = u32::from_be_bytes(*salt.as_ref().first_chunk().expect("SHA-256 has 32 bytes"));
-        let began = Duration::from_millis((shared.age + now.running).as_millis() as u64);
-        let header = Header { id: shared.id, salt, number, first, began };
+        let header = Header::new(self.id_of(first), &shared.secret, number, first, self.age);
         let file = shared.disk.create(DRAFT)?;
         file.write(0, &header.encode())?;
         let (len, sample) = (HEADER_BYTES, (0, header.encode()));
