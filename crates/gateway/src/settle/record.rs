@@ -11,6 +11,7 @@ use tessa_endpoint::courier::Answer;
 use tessa_endpoint::{Address, IsdAs, Name};
 
 use super::plan::Plan;
+use super::wire::{About, Question};
 use super::{NoOutcome, Route, Ruling};
 use crate::meter::Outcome;
 
@@ -269,6 +270,21 @@ impl Record {
     /// Whether a DELETE has learnt the key's verdict, and not of which message it is.
     pub fn hides_message(&self) -> bool {
         self.state.is_verdict() && self.content.is_none()
+    }
+
+    /// The call that voids its key at `arbiter`, up to the deadline `reach`.
+    pub(super) fn void_for(&self, arbiter: Arbiter, reach: Wall) -> Question {
+        let about = self.about(arbiter);
+        let about = About { deadline: reach, until: about.until.max(reach), ..about };
+        Question::Void { about, fingerprint: self.content.map(|it| it.fingerprint) }
+    }
+
+    /// What a call to `arbiter` says of its try.
+    pub(super) fn about(&self, arbiter: Arbiter) -> About {
+        let (opened, deadline) = (self.opened, self.round());
+        let until = self.deadline.max(deadline);
+        let (key, name) = (self.key.name.to_string(), self.key_name().cloned());
+        About { arbiter, opened, deadline, until, key, name }
     }
 
     /// Whether a sent key may have a further try.

@@ -164,7 +164,7 @@ impl<W> Shared<W> {
                     self.end(payment, Proof::Untaken, Some(why.to_owned()), now);
                 }
                 Step::Bind(to, arbiter) => {
-                    attempt.usual_route = self.routes.get(&to).cloned().unwrap_or_default();
+                    attempt.expect(self.routes.get(&to));
                     let next = (Some((to, arbiter)), attempt.route_to_record());
                     let lasts = attempt.ends() - now.mono;
                     payment.seat.iter_mut().for_each(|seat| seat.set_out(now.mono));
@@ -321,8 +321,7 @@ impl<W> Shared<W> {
         let mut attempt = record.kept().is_none().then(attempt);
         if let Some(attempt) = attempt.as_mut().filter(|_| !may_wait) {
             record.bound = attempt.first_choice(now.mono);
-            let usual = record.bound.and_then(|(to, _)| self.routes.get(&to));
-            attempt.usual_route = usual.cloned().unwrap_or_default();
+            attempt.expect(record.bound.and_then(|(to, _)| self.routes.get(&to)));
         }
         let seq = self.book.put(&record, Stage::Open);
         self.open_tries.add(Mark::of(&record));

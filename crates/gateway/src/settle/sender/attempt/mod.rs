@@ -3,21 +3,25 @@
 //! **Doubt** begins with an offer that is not proven to have done nothing, or with a restart. Only the
 //! arbiter's record ends it. Without doubt the try may move to another arbiter, or be voided here.
 
-use std::sync::Arc;
+mod states;
+mod ways;
+
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessa_clock::{Mono, Wall};
+use tessa_clock::Mono;
 use tessa_endpoint::Address;
 use tessa_endpoint::pacing::Fate;
 
+use self::states::{Body, Message, Offer, Phase, UnderWay, Voids};
+use self::ways::Ways;
 use super::destination::Destination;
 use super::instances::{Doubt, Instance, Instances};
 use super::roll::{PROBE_AFTER, Roll, Standing};
 use super::{Call, Heard, Sent};
 use crate::settle::plan::{Kept, MAX_OFFERING, REMEMBERED};
-use crate::settle::wire::{About, Question, Why, Word};
-use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Trail, Wishes};
+use crate::settle::wire::{Question, Why, Word};
+use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Wishes};
 
 /// The pause from one void to the next doubles within these. The longest lets a key settle within 5 s of
 /// its arbiter's return.
@@ -28,58 +32,16 @@ pub(super) const VOID_PAUSES: (Duration, Duration) =
 const LAPSE_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Attempt {
-    /// `None` once offering has stopped.
-    message: Option<Message>,
-    /// When it stops at the latest.
+    phase: Phase,
+    /// When offering stops at the latest.
     ends: Mono,
     instances: Instances,
-    /// Why it is not offered, if that is no instance's doing.
-    hindrance: Option<String>,
-    hindered_at: Mono,
+    offer: Offer,
+    voids: Voids,
     is_in_doubt: bool,
     /// Whether an application has answered an offer by putting it off. Before a ledger, that leaves doubt.
     is_deferred: bool,
-    /// A describe or an offer that is under way.
-    offering: Option<UnderWay>,
-    /// When to look whether that offer's instance is out.
-    check_at: Mono,
-    voiding: Option<UnderWay>,
-    /// When the next void may leave. Zero until one has left for the bound arbiter.
-    void_at: Mono,
-    void_pause: Duration,
-    /// Where its offers are known to have gone.
-    route: Route,
-    /// Where the last message to the bound instance went.
-    pub usual_route: Route,
-    /// That of the offer that is under way.
-    trail: Option<Arc<Trail>>,
-    /// Those of offers that were given up, by call, until their ends come.
-    given_up: Vec<(u64, Arc<Trail>)>,
-}
-
-struct Message {
-    kind: String,
-    body: Body,
-    protected: bool,
-    is_bulk: bool,
-    /// How many more offers it may have. A round has one for each instance, since its line paces the next.
-    offers: usize,
-}
-
-/// A stored one is read only once it has somewhere to go.
-enum Body {
-    Stored,
-    Loading,
-    Here(Bytes),
-}
-
-#[derive(Clone, Copy)]
-struct UnderWay {
-    id: u64,
-    to: Address,
-    began: Mono,
-    leave_by: Mono,
-    is_describe: bool,
+    ways: Ways,
 }
 
 /// What a try needs next.
@@ -114,14 +76,25 @@ impl Attempt {
         let &Kept { ref kind, protected, is_bulk, .. } = record.kept().expect("it is stored");
         let (kind, offers) = (kind.to_string(), to.len());
         let message = Message { kind, body: Body::Stored, protected, is_bulk, offers };
-        let route = record.route.clone().unwrap_or_default();
-        Attempt { route, ..Attempt::of(message, to, ends, known) }
+        let ways = Ways::after(record.route.clone().unwrap_or_default());
+        Attempt { ways, ..Attempt::of(message, to, ends, known) }
     }
 
     fn of(message: Message, to: &[Address], ends: Mono, known: &Roll) -> Attempt {
         let mut instances = Instances::default();
         instances.add(to, known);
-        Attempt { message: Some(message), ends, ..Attempt::idle(instances) }
+        let (phase, offer, voids, ways) =
+            (Phase::Offering(message), Offer::None, Voids::None, Ways::default());
+        Attempt {
+            phase,
+            ends,
+            instances,
+            offer,
+            voids,
+            is_in_doubt: false,
+            is_deferred: false,
+            ways,
+        }
     }
 
     /// After a restart nothing more is offered. So no offer leaves over a minute after its try's first,
@@ -134,28 +107,15 @@ impl Attempt {
         let mut route = record.route.clone().unwrap_or(Route::default().estimated(is_in_doubt));
         route.is_estimate |= record.marks.is_inherited;
         let restarted = || "the gateway was restarted before it was taken".to_owned();
-        let hindrance = Some(record.reason.clone().unwrap_or_else(restarted));
-        Attempt { is_in_doubt, hindrance, route, ..Attempt::idle(instances) }
-    }
-
-    fn idle(instances: Instances) -> Attempt {
         Attempt {
-            message: None,
+            phase: Phase::Settling(Some(record.reason.clone().unwrap_or_else(restarted))),
             ends: Mono::default(),
             instances,
-            hindrance: None,
-            hindered_at: Mono::default(),
-            is_in_doubt: false,
+            offer: Offer::None,
+            voids: Voids::None,
+            is_in_doubt,
             is_deferred: false,
-            offering: None,
-            check_at: Mono::default(),
-            voiding: None,
-            void_at: Mono::default(),
-            void_pause: VOID_PAUSES.0,
-            route: Route::default(),
-            usual_route: Route::default(),
-            trail: None,
-            given_up: Vec::new(),
+            ways: Ways::after(route),
         }
     }
 
@@ -169,7 +129,7 @@ impl Attempt {
     }
 
     fn in_use(&self, record: &Record) -> [Option<Address>; 3] {
-        let [offer, void] = [self.offering, self.voiding].map(|call| Some(call?.to));
+        let [offer, void] = [self.offer.call(), self.voids.call()].map(|call| Some(call?.to));
         [record.bound.map(|(to, _)| to), offer, void]
     }
 
@@ -191,9 +151,9 @@ impl Attempt {
                 let is_new = |to: &Address| self.addresses().take(known).all(|it| it != *to);
                 let added = listed.clone().filter(is_new).count();
                 self.instances.relist(listed, &self.in_use(record), roll);
-                if let (Some(message), Some(name)) = (&mut self.message, &record.name) {
+                if let (Some(message), Some(name)) = (self.phase.message_mut(), &record.name) {
                     message.offers = message.offers.saturating_add(added);
-                    if self.hindrance.take().is_some() || added > 0 {
+                    if self.phase.go_on() || added > 0 {
                         self.instances.reorder(&roll.in_turn(name, &service, now));
                     }
                 }
@@ -201,24 +161,22 @@ impl Attempt {
             }
             Destination::Nowhere { .. } if !record.added().is_empty() => {
                 self.instances.relist(record.added().iter().copied(), &self.in_use(record), roll);
-                self.hindrance.take_if(|_| self.message.is_some());
+                self.phase.go_on();
                 return;
             }
             Destination::Nowhere { why, may_pass } => (why, may_pass),
             Destination::Elsewhere(why) => (why, false),
         };
-        if self.message.is_some() {
-            if self.hindrance.replace(why).is_none() {
-                self.hindered_at = now;
-            }
-            let is_to_settle = self.is_in_doubt && self.hindered_at + LAPSE_PATIENCE <= now;
-            self.message.take_if(|_| !may_pass || is_to_settle);
+        if let Some(since) = self.phase.hinder(why, now)
+            && (!may_pass || self.is_in_doubt && since + LAPSE_PATIENCE <= now)
+        {
+            self.phase.settle();
         }
     }
 
     /// The id and the instance of the offer or describe that is under way.
     pub fn under_way(&self) -> Option<(u64, Address)> {
-        self.offering.map(|call| (call.id, call.to))
+        self.offer.call().map(|call| (call.id, call.to))
     }
 
     /// The arbiter for the try's first record, if it is known, which saves a sync.
@@ -229,7 +187,7 @@ impl Attempt {
 
     /// Whether the message could still leave.
     pub fn is_offering(&self) -> bool {
-        self.message.is_some() || self.offering.is_some()
+        self.phase.message().is_some() || self.offer.call().is_some()
     }
 
     pub fn ends(&self) -> Mono {
@@ -237,11 +195,11 @@ impl Attempt {
     }
 
     pub fn is_bulk(&self) -> bool {
-        self.message.as_ref().is_some_and(|message| message.is_bulk)
+        self.phase.message().is_some_and(|message| message.is_bulk)
     }
 
     pub fn awaits_answer(&self) -> bool {
-        self.offering.is_some_and(|call| !call.is_describe)
+        matches!(self.offer, Offer::Sent { .. })
     }
 
     pub fn may_have_arrived(&self) -> bool {
@@ -250,39 +208,38 @@ impl Attempt {
 
     /// Takes what came of [`Step::Load`].
     pub fn load(&mut self, body: Bytes) {
-        self.message.iter_mut().for_each(|message| message.body = Body::Here(body.clone()));
+        if let Some(message) = self.phase.message_mut() {
+            message.body = Body::Here(body);
+        }
     }
 
     /// Makes no further offer, since the one to `bound` could not leave.
     pub fn give_up(&mut self, bound: Doubt, why: String, now: Mono) {
-        if let (Some(_), Some((to, _))) = (self.message.take(), bound) {
+        if let (true, Some((to, _))) = (self.phase.settle(), bound) {
             self.instances.fail(to, why, true, now);
         }
     }
 
     /// Where its offers went, unless one is under way of which nothing is known yet.
     pub fn route(&self) -> Option<Route> {
-        let mut route = self.route.clone();
-        let given_up = self.given_up.iter().map(|(_, trail)| trail);
-        self.trail.iter().chain(given_up).for_each(|trail| route.add(&trail.route()));
-        route.is_estimate |= !self.given_up.is_empty();
-        (route.is_estimate || self.trail.is_none() || !route.networks().is_empty()).then_some(route)
+        self.ways.route()
     }
 
     /// What the log should have of that.
     pub fn route_to_record(&self) -> Option<Route> {
-        let mut route = self.route.clone();
+        let mut route = self.ways.known.clone();
         route.is_estimate |= self.is_offering();
         Some(route).filter(|route| !route.networks().is_empty())
     }
 
     /// Takes the way of the offer so far.
     pub fn trace(&mut self) {
-        self.trail.iter().for_each(|trail| self.route.add(&trail.route()));
+        self.ways.trace();
     }
 
-    fn may_lack_route(&self) -> bool {
-        self.route.is_estimate || self.trail.is_some()
+    /// Takes where the last message to the bound instance went.
+    pub fn expect(&mut self, route: Option<&Route>) {
+        self.ways.usual = route.cloned().unwrap_or_default();
     }
 
     pub fn failures(&self, record: &Record) -> String {
@@ -291,7 +248,7 @@ impl Attempt {
             false => "the timeout passed before it was tried",
         };
         let failures = |named: &[Address]| self.instances.failures(named, untried);
-        match record.bound.filter(|_| self.is_in_doubt || self.offering.is_some()) {
+        match record.bound.filter(|_| self.is_in_doubt || self.offer.call().is_some()) {
             _ if record.marks.is_inherited => super::inherited::reason(record),
             Some((to, _)) if self.instances.has_failed(to) => failures(&[to]),
             Some((to, Arbiter::Nobody)) if !self.is_offering() => {
@@ -300,7 +257,7 @@ impl Attempt {
                 )
             }
             Some((to, _)) => format!("{to}: it has not answered yet"),
-            None if let Some(why) = &self.hindrance => why.clone(),
+            None if let Some(why) = self.phase.hindrance() => why.clone(),
             None if record.name.is_some() => failures(&Vec::from_iter(self.addresses())),
             None => failures(&record.to),
         }
@@ -321,56 +278,78 @@ impl Attempt {
         now: Mono,
     ) -> Step {
         self.follow_name(record, roll, now);
-        let is_spent = self.message.as_ref().is_some_and(|it| it.offers == 0);
+        let is_spent = self.phase.message().is_some_and(|it| it.offers == 0);
         if now >= self.ends || record.voided == EVERY_TRY || is_spent {
-            self.message = None;
+            self.phase.settle();
         }
         let is_recorded = match self.is_offering() {
-            true => record.route.as_ref().unwrap_or(&Route::default()).covers(&self.route),
+            true => record.route.as_ref().unwrap_or(&Route::default()).covers(&self.ways.known),
             false => !self.is_in_doubt || record.route == self.route_to_record(),
         };
         if !is_recorded {
             return Step::KeepRoute;
         }
-        if self.message.is_some() {
-            if self.offering.is_some() {
-                return match self.check(record, roll, now) {
-                    Some(until) => Step::Wait(Some(until.min(self.ends))),
-                    None => self.step(record, may_leave, id, roll, now),
-                };
-            } else if self.hindrance.is_some() {
-                return Step::Wait(Some(self.ends.min(now + PROBE_AFTER)));
+        match (&self.phase, self.offer) {
+            (Phase::Settling(_), _) => self.settle(record, roll, now),
+            (Phase::Hindered { .. }, Offer::None) => {
+                Step::Wait(Some(self.ends.min(now + PROBE_AFTER)))
             }
-            self.instances.rank(roll, now);
-            // Once a void has left, an offer that found itself void could not tell whose void that is.
-            let has_voided = self.void_at > Mono::default();
-            if self.voiding.is_some() {
-                return Step::Wait(Some(self.ends));
-            } else if now < self.void_at {
-                return Step::Wait(Some(self.void_at.min(self.ends)));
-            } else if has_voided
-                || self.is_deferred && self.is_in_doubt && self.has_other_site(record, roll, now)
-            {
-                return Step::Void(self.instances.for_void(record.bound).address);
+            (Phase::Offering(_), Offer::None) => {
+                self.go_on(record, may_leave, id, roll, now).unwrap_or_else(|| {
+                    self.phase.settle();
+                    self.settle(record, roll, now)
+                })
             }
-            match self.offer(record, may_leave, id, now) {
-                Some(step) => return step,
-                None => self.message = None,
-            }
+            _ => match self.check(record, roll, now) {
+                Some(until) => Step::Wait(Some(until.min(self.ends))),
+                None => self.step(record, may_leave, id, roll, now),
+            },
         }
-        // A DELETE's void does not wait for the offer that is under way, but the end of the try does. At the
-        // deadline that offer is about to end by itself.
-        self.offering.take_if(|call| call.is_describe);
+    }
+
+    /// The step of a message that has no call under way. `None` if no instance is left to offer it to.
+    fn go_on(
+        &mut self,
+        record: &Record,
+        may_leave: bool,
+        id: u64,
+        roll: &Roll,
+        now: Mono,
+    ) -> Option<Step> {
+        self.instances.rank(roll, now);
+        Some(match self.voids {
+            Voids::UnderWay(..) => Step::Wait(Some(self.ends)),
+            Voids::Paused(pause) if now < pause.until => {
+                Step::Wait(Some(pause.until.min(self.ends)))
+            }
+            Voids::None
+                if !(self.is_deferred
+                    && self.is_in_doubt
+                    && self.has_other_site(record, roll, now)) =>
+            {
+                self.offer(record, may_leave, id, now)?
+            }
+            // Once a void has left, an offer that found itself void could not tell whose void that is.
+            _ => Step::Void(self.instances.for_void(record.bound).address),
+        })
+    }
+
+    /// The step of a try that makes no further offer.
+    fn settle(&mut self, record: &Record, roll: &Roll, now: Mono) -> Step {
+        if let Offer::Describing(_) = self.offer {
+            self.offer = Offer::None;
+        }
         // Nobody could be asked about a plain message that was withdrawn.
         if record.voided == EVERY_TRY && !matches!(record.bound, Some((_, Arbiter::Nobody))) {
-            self.trail.iter().for_each(|trail| trail.withdraw());
+            self.ways.trail.iter().for_each(|trail| trail.withdraw());
         }
-        match (self.offering, record.bound) {
-            (None, _) if !self.is_in_doubt => Step::End,
-            (Some(_), _) if record.voided != EVERY_TRY => Step::Wait(None),
-            (_, Some((_, Arbiter::Nobody))) => Step::Wait(None),
-            _ if self.voiding.is_some() => Step::Wait(None),
-            _ if now < self.void_at => Step::Wait(Some(self.void_at)),
+        match (self.offer, self.voids, record.bound) {
+            (Offer::None, ..) if !self.is_in_doubt => Step::End,
+            // A DELETE's void does not wait for the offer that is under way, but the end of the try does. At the
+            // deadline that offer is about to end by itself.
+            (Offer::Sent { .. }, ..) if record.voided != EVERY_TRY => Step::Wait(None),
+            (.., Some((_, Arbiter::Nobody))) | (_, Voids::UnderWay(..), _) => Step::Wait(None),
+            (_, Voids::Paused(pause), _) if now < pause.until => Step::Wait(Some(pause.until)),
             _ => {
                 self.instances.rank(roll, now);
                 record.bound.inspect(|&(_, arbiter)| self.instances.find(arbiter, roll));
@@ -381,7 +360,7 @@ impl Attempt {
 
     /// The instances that get no void, and are worth asking who decides there by now, since the others do not settle it.
     pub fn to_ask_again(&self, record: &Record) -> impl Iterator<Item = Address> {
-        self.instances.strangers(record.bound.filter(|_| self.void_pause == VOID_PAUSES.1))
+        self.instances.strangers(record.bound.filter(|_| self.voids.are_in_vain()))
     }
 
     /// An inherited try is voided at each instance in turn, until none is left.
@@ -400,7 +379,8 @@ impl Attempt {
 
     /// Nobody that it has called has the message, and it calls no more.
     pub fn stop(&mut self) {
-        (self.message, self.offering, self.is_in_doubt) = (None, None, false);
+        self.phase.settle();
+        (self.offer, self.is_in_doubt) = (Offer::None, false);
     }
 
     /// Its arbiter has said that it is void.
@@ -410,20 +390,19 @@ impl Attempt {
 
     /// Takes the arbiter's reply to a void of the try's own. Returns whether the try goes on at other arbiters.
     pub fn pass_over(&mut self, record: &Record) -> bool {
-        let goes_on = self.message.is_some();
+        let goes_on = self.phase.message().is_some();
         (self.is_in_doubt, self.is_deferred) = (false, self.is_deferred && !goes_on);
         if goes_on {
             self.instances.rule_out(record.bound);
-            (self.void_at, self.void_pause) = (Mono::default(), VOID_PAUSES.0);
+            self.voids = Voids::None;
         }
         goes_on
     }
 
-    /// `None` if no instance is left to offer it to.
     fn offer(&mut self, record: &Record, may_leave: bool, id: u64, now: Mono) -> Option<Step> {
         let doubt = record.bound.filter(|_| self.is_in_doubt);
         let (instance, leave_by) = self.instances.for_offer(doubt, now, self.ends)?;
-        let (to, message) = (instance.address, self.message.as_mut()?);
+        let (to, message) = (instance.address, self.phase.message_mut()?);
         if now < instance.not_before {
             return Some(Step::Wait(Some(instance.not_before)));
         }
@@ -447,7 +426,7 @@ impl Attempt {
                     _ => return Some(Step::Wait(Some(self.ends))),
                 };
                 message.offers -= 1;
-                let about = about(record, arbiter);
+                let about = record.about(arbiter);
                 let (listed_as, is_doubted) = (name.is_some().then_some(to), self.is_in_doubt);
                 match arbiter {
                     // A stop waits for this one, since nobody could be asked afterwards.
@@ -465,13 +444,10 @@ impl Attempt {
                 }
             }
         };
-        self.offering =
-            Some(UnderWay { id, to, began: now, leave_by, is_describe: arbiter.is_none() });
-        let key = record.key.clone();
-        let mut expected = self.route.clone();
-        expected.add(&self.usual_route);
-        let trail = arbiter.map(|_| Arc::new(Trail::expecting(expected)));
-        (self.trail, self.check_at) = (trail.clone(), now + PROBE_AFTER);
+        let (key, call) = (record.key.clone(), UnderWay { id, to, began: now });
+        let sent_offer = Offer::Sent { call, leave_by, check_at: now + PROBE_AFTER };
+        self.offer = arbiter.map_or(Offer::Describing(call), |_| sent_offer);
+        let trail = arbiter.map(|_| self.ways.begin());
         let call = Call { id, key, to, sent, deadline, leave_by, protected, is_bulk, trail, name };
         Some(Step::Call(Box::new(call)))
     }
@@ -479,7 +455,8 @@ impl Attempt {
     /// Gives the offer up for lost if its instance is out, and another could settle it. Otherwise returns when
     /// to look again.
     fn check(&mut self, record: &Record, roll: &Roll, now: Mono) -> Option<Mono> {
-        let (Some(bound), Some(trail), Some(offer)) = (record.bound, &self.trail, self.offering)
+        let (Some(bound), Some(trail), Offer::Sent { call: offer, leave_by, check_at }) =
+            (record.bound, &self.ways.trail, self.offer)
         else {
             return Some(Mono::NEVER);
         };
@@ -487,11 +464,11 @@ impl Attempt {
         let may_have_deputy = record.name.is_some() || self.addresses().len() > 1;
         if !(may_have_deputy && matches!(bound.1, Arbiter::Ledger(_))) {
             return Some(Mono::NEVER);
-        } else if now < self.check_at {
-            return Some(self.check_at);
+        } else if now < check_at {
+            return Some(check_at);
         }
         // One that has not left comes back by itself, and leaves no doubt.
-        let has_left = trail.has_begun() || offer.leave_by + PROBE_AFTER <= now;
+        let has_left = trail.has_begun() || leave_by + PROBE_AFTER <= now;
         let is_out = |address| roll.health_of(address).standing(now) == Standing::Out;
         let is_silent = has_left && is_out(offer.to);
         if is_silent {
@@ -499,13 +476,12 @@ impl Attempt {
         }
         if !is_silent || self.instances.deputies((offer.to, bound.1), now, self.ends).all(is_out) {
             let out_at = roll.health_of(offer.to).out_at().filter(|&at| now < at);
-            self.check_at = out_at.unwrap_or(now + PROBE_AFTER);
-            return Some(self.check_at);
+            let check_at = out_at.unwrap_or(now + PROBE_AFTER);
+            self.offer = Offer::Sent { call: offer, leave_by, check_at };
+            return Some(check_at);
         }
-        let (route, trail) = (trail.route(), Arc::clone(trail));
-        trail.withdraw();
-        self.hear(record, offer.id, Heard::Lost("it has fallen silent".to_owned()), &route);
-        self.given_up.push((offer.id, trail));
+        self.hear_call(record, offer.id, Heard::Lost("it has fallen silent".to_owned()));
+        self.ways.give_up(offer.id);
         None
     }
 
@@ -518,27 +494,28 @@ impl Attempt {
             None => instance.arbiter.unwrap_or(Arbiter::Nobody),
         };
         let (to, deadline) = (instance.address, now + instance.patience);
-        self.voiding =
-            Some(UnderWay { id, to, began: now, leave_by: deadline, is_describe: false });
-        self.void_at = now + self.void_pause;
-        self.void_pause = (2 * self.void_pause).min(VOID_PAUSES.1);
+        self.voids.begin(UnderWay { id, to, began: now });
         let question = record.void_for(arbiter, record.reach_of_void());
         Call::asking(question, record.key.clone(), id, to, deadline)
     }
 
     /// Takes the end of a call, with an offer's way or what a void's reply says of that. Returns the arbiter's record, if that has come.
     pub fn hear(&mut self, record: &Record, id: u64, heard: Heard, route: &Route) -> Option<State> {
-        if self.given_up.extract_if(.., |(call, _)| *call == id).count() > 0 {
-            self.route.add(route);
+        self.ways.hear(id, route);
+        match (self.offer, self.voids) {
+            (Offer::Sent { call, .. }, _) if call.id == id => self.ways.end_offer(route),
+            (_, Voids::UnderWay(call, _)) if call.id == id => self.ways.end_void(route),
+            _ => {}
         }
-        let offer = self.offering.take_if(|call| call.id == id);
-        let UnderWay { to, began, is_describe, .. } =
-            offer.or_else(|| self.voiding.take_if(|call| call.id == id))?;
-        let is_offer = offer.is_some() && !is_describe;
-        if is_offer || offer.is_none() && self.may_lack_route() {
-            self.route.add(route);
-        }
-        self.trail.take_if(|_| is_offer);
+        self.hear_call(record, id, heard)
+    }
+
+    fn hear_call(&mut self, record: &Record, id: u64, heard: Heard) -> Option<State> {
+        let offer = self.offer.call().filter(|call| call.id == id);
+        let UnderWay { to, began, .. } = offer.or_else(|| self.voids.end(id))?;
+        let ended = offer.map_or(Offer::None, |_| std::mem::replace(&mut self.offer, Offer::None));
+        let (is_describe, is_offer) =
+            (matches!(ended, Offer::Describing(_)), matches!(ended, Offer::Sent { .. }));
         let is_ledger = matches!(record.bound, Some((_, Arbiter::Ledger(_))));
         if let Some((_, arbiter)) = record.bound
             && (matches!(heard, Heard::Lost(_))
@@ -582,7 +559,7 @@ impl Attempt {
                 ("its application has given no final answer".to_owned(), offer.is_none(), true)
             }
             Heard::Word(Word::Taken) => {
-                self.message = None;
+                self.phase.settle();
                 ("its application answers as if it had no ledger".to_owned(), false, true)
             }
             Heard::Lost(why) => {
@@ -598,25 +575,9 @@ impl Attempt {
             if matches!(record.bound, Some((_, Arbiter::Nobody)))
                 || !is_ledger && began + REMEMBERED < self.ends
             {
-                self.message = None;
+                self.phase.settle();
             }
         }
         None
     }
-}
-
-impl Record {
-    /// The call that voids its key at `arbiter`, up to the deadline `reach`.
-    pub(in crate::settle) fn void_for(&self, arbiter: Arbiter, reach: Wall) -> Question {
-        let about = about(self, arbiter);
-        let about = About { deadline: reach, until: about.until.max(reach), ..about };
-        Question::Void { about, fingerprint: self.content.map(|it| it.fingerprint) }
-    }
-}
-
-fn about(record: &Record, arbiter: Arbiter) -> About {
-    let (opened, deadline) = (record.opened, record.round());
-    let until = record.deadline.max(deadline);
-    let (key, name) = (record.key.name.to_string(), record.key_name().cloned());
-    About { arbiter, opened, deadline, until, key, name }
 }
