@@ -74,7 +74,7 @@ impl Fill {
         let records = Fetch { file: 0, after: log.map(Log::last), until: self.target.last };
         let file = |(&file, &until): (&u64, &u64)| Fetch {
             file,
-            after: Some(self.files.get(&file).copied().unwrap_or(0)),
+            after: self.files.get(&file).copied(),
             until,
         };
         let mut all = [records].into_iter().chain(self.target.files.iter().map(file));

@@ -43,6 +43,9 @@ impl Lead {
 
 impl Drop for Lead {
     fn drop(&mut self) {
-        self.log.end_lead();
+        // The table may be what has panicked.
+        if !std::thread::panicking() {
+            self.log.end_lead();
+        }
     }
 }

@@ -109,7 +109,7 @@ pub(super) struct Fetch {
     /// Zero for records.
     #[prost(uint64, tag = "1")]
     pub file: u64,
-    /// The last record or the bytes that the seat has. `None` if it has no log.
+    /// The last record or the bytes that the seat has. `None` if it lacks the log or the file.
     #[prost(uint64, optional, tag = "2")]
     pub after: Option<u64>,
     #[prost(uint64, tag = "3")]

@@ -25,6 +25,8 @@ pub struct Cluster {
     pub machines: [Machine; MACHINES],
     /// Whether packets from one machine to another are lost.
     pub cuts: [[bool; MACHINES]; MACHINES],
+    /// Until when they are held up.
+    pub holds: [[Mono; MACHINES]; MACHINES],
     /// Of every 100 packets and syncs, how many meet a fault.
     pub faults: u8,
     pub keep: Duration,
@@ -91,12 +93,13 @@ impl Cluster {
             tail_bytes: 1 << rng.u32(8..16),
             ..Default::default()
         };
-        let (cuts, faults, failure, fills, events, count) = Default::default();
+        let (cuts, holds, faults, failure, fills, events, count) = Default::default();
         Cluster {
             rng,
             now: Mono::START,
             machines,
             cuts,
+            holds,
             faults,
             keep,
             limits,
@@ -159,7 +162,7 @@ impl Cluster {
 
     /// Ends every fault, and starts the seats that are down.
     pub fn mend(&mut self) -> Result<(), String> {
-        (self.cuts, self.faults) = Default::default();
+        (self.cuts, self.holds, self.faults) = Default::default();
         for machine in &mut self.machines {
             machine.disk.fail_syncs(0);
             machine.disk.set_full(false);
@@ -209,8 +212,11 @@ impl Cluster {
         let ((now, _), (at, event)) = self.events.pop_first()?;
         self.now = now;
         let machine = &self.machines[at];
-        let hangs = matches!(event, Event::Own(_, Own::Work(_) | Own::Write | Own::Upkeep));
-        let held_until = machine.paused_until.max(if hangs { machine.hangs_until } else { now });
+        let held_until = machine.paused_until.max(match event {
+            Event::Own(_, Own::Work(_) | Own::Write | Own::Upkeep) => machine.hangs_until,
+            Event::Packet(from, _) => self.holds[from][at],
+            _ => now,
+        });
         if held_until > now {
             let time = held_until - now + self.delay(1);
             self.add(time, at, event);

@@ -124,7 +124,7 @@ fn a_group_whose_disks_all_go_back_has_a_new_run() {
         trial.run_for(SECOND, 40, 0)?;
         let runs = BTreeSet::from_iter(std::mem::take(&mut trial.leads).into_values());
         images.into_iter().enumerate().for_each(|(at, image)| trial.replace(at, image));
-        trial.confirmed = Default::default();
+        (trial.confirmed, trial.leaders) = Default::default();
         trial.users = Default::default();
         trial.settle()?;
         assert!(
@@ -156,7 +156,7 @@ fn the_best_seat_goes_on_alone_under_a_new_id_and_founds_another_group() {
         cluster.start(leader).unwrap();
         trial.replace(empty, SimDisk::new(1));
         trial.cluster.crash(old, None, false);
-        (trial.leads, trial.users) = Default::default();
+        (trial.leads, trial.leaders, trial.users) = Default::default();
         trial.run_for(SECOND, 0, 0)?;
         trial.cluster.start(old).unwrap();
         assert!(trial.commits_nothing()?);

@@ -94,6 +94,32 @@ impl Faults {
         }
     }
 
+    /// One of many short faults that keep elections open and leaders unaware, while one disk goes back a little.
+    pub fn harry(&mut self, cluster: &mut Cluster, victim: usize) {
+        let machines = if self.losses == Losses::Clones { MACHINES } else { SEATS };
+        let (at, other) = (cluster.rng.usize(..machines), cluster.rng.usize(..machines));
+        let (until, leader) = (
+            cluster.now + cluster.rng.u32(50..1500) * Duration::from_millis(1),
+            cluster.leader().unwrap_or(at),
+        );
+        let images = &mut self.images[victim];
+        match cluster.rng.u8(..20) {
+            0..3 => (cluster.holds[at][other], cluster.holds[other][at]) = (until, until),
+            3 | 4 => cluster.holds[at][other] = until,
+            5 | 6 => cluster.holds[leader] = [until; _],
+            7 => cluster.machines[leader].paused_until = until,
+            8 => cluster.machines[at].hangs_until = cluster.now + (until - cluster.now) / 4,
+            9 => cluster.holds[victim] = Default::default(),
+            10 => cluster.holds.iter_mut().for_each(|it| it[victim] = Mono::default()),
+            11 if cluster.rng.bool() => cluster.crash(at, None, true),
+            11..15 => {
+                images.push(cluster.machines[victim].disk.snapshot());
+                images.drain(..images.len().saturating_sub(4));
+            }
+            _ => self.lose_disk(cluster, if seat_of(at) == victim { at } else { victim }),
+        }
+    }
+
     fn lose_disk(&mut self, cluster: &mut Cluster, at: usize) {
         self.mind(cluster);
         let seat = seat_of(at);

@@ -12,10 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use self::cluster::{Cluster, MACHINES};
+use self::cluster::{Cluster, MACHINES, seat_of};
 use self::faults::{Faults, Losses};
 use self::user::{Confirmed, User};
-use super::SEATS;
+use super::{Role, Run, SEATS};
 use crate::log::{self, Disk, History, Item, Log, LogId, Setup, Stored, outbox};
 use crate::settle::system_time;
 
@@ -30,6 +30,10 @@ struct Trial {
     users: [Option<(User, u64)>; MACHINES],
     /// The run of the log under each lead.
     leads: BTreeMap<u64, u64>,
+    /// The run that has led in each term.
+    leaders: BTreeMap<u64, Run>,
+    /// In a storm, the seat whose disk goes back.
+    victim: Option<usize>,
     /// Whether an operator has moved audit records away.
     has_moved_files: bool,
 }
@@ -38,10 +42,17 @@ impl Trial {
     /// A lone gateway has run, was perhaps restored, and has founded the group. No seat runs yet.
     fn new(seed: u64, losses: Losses) -> Result<Trial, String> {
         let (cluster, faults) = (Cluster::new(seed, KEEP), Faults::new(losses));
-        let (mut confirmed, users, leads, has_moved_files): (Confirmed, _, _, _) =
-            Default::default();
+        let (mut confirmed, users, leads, leaders, victim, has_moved_files): (
+            Confirmed,
+            _,
+            _,
+            _,
+            _,
+            _,
+        ) = Default::default();
         confirmed.keep = KEEP;
-        let mut trial = Trial { cluster, faults, confirmed, users, leads, has_moved_files };
+        let mut trial =
+            Trial { cluster, faults, confirmed, users, leads, leaders, victim, has_moved_files };
         trial.run_alone(false)?;
         if trial.cluster.rng.u8(..4) == 0 {
             trial.cluster.machines[0].disk = trial.cluster.machines[0].disk.backup();
@@ -96,7 +107,10 @@ impl Trial {
             if faults > 0 {
                 self.faults.mind(&mut self.cluster);
                 if self.cluster.rng.u32(..100) < faults {
-                    self.faults.strike(&mut self.cluster);
+                    match self.victim {
+                        Some(seat) => self.faults.harry(&mut self.cluster, seat),
+                        None => self.faults.strike(&mut self.cluster),
+                    }
                 }
             }
         }
@@ -106,6 +120,12 @@ impl Trial {
     /// Gives a machine a user for as long as it leads.
     fn look(&mut self, at: usize) -> Result<(), String> {
         self.users[at].iter_mut().try_for_each(|(user, _)| user.hear(&mut self.confirmed))?;
+        if let Some((seat, status)) = self.cluster.seat(at).map(|it| (it, it.status()))
+            && let (Role::Leader, run) = (status.role, seat.runs()[seat_of(at)])
+            && *self.leaders.entry(status.term).or_insert(run) != run
+        {
+            return Err(format!("two leaders have one term: {}", status.term));
+        }
         let lead = self.cluster.lead(at);
         self.users[at].take_if(|(_, epoch)| lead.is_none_or(|it| it.1 != *epoch));
         let Some((log, epoch)) = lead.filter(|_| self.users[at].is_none()) else { return Ok(()) };
@@ -235,6 +255,23 @@ fn trial(seed: u64) -> Result<BTreeSet<&'static str>, String> {
     ];
     faults.seen.extend(counts.into_iter().filter(|it| it.0 > 0).map(|it| it.1));
     Ok(faults.seen)
+}
+
+/// Only a dense row of faults finds the orders of events that the rules for a start are for.
+fn storm(seed: u64) -> Result<BTreeSet<()>, String> {
+    let mut trial =
+        Trial::new(seed, if seed.is_multiple_of(2) { Losses::Disks } else { Losses::Clones })?;
+    trial.settle()?;
+    trial.victim = Some(if seed.is_multiple_of(2) { trial.cluster.rng.usize(..SEATS) } else { 0 });
+    trial.cluster.faults = [0, 3][trial.cluster.rng.usize(..2)];
+    let faults = trial.cluster.rng.u32(8..40);
+    trial.run_for(20 * SECOND, 15, faults)?;
+    trial.settle().map(|()| BTreeSet::new())
+}
+
+#[test]
+fn no_term_has_two_leaders_and_no_record_is_lost_in_a_storm_of_old_disks() {
+    run_all(150, storm);
 }
 
 pub(crate) fn seeds(usual: u64) -> std::ops::Range<u64> {

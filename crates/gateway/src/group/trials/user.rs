@@ -49,7 +49,7 @@ fn body_of(mut record: &[u8]) -> Option<(Place, Bytes)> {
 
 fn body(rng: &mut Rng) -> Bytes {
     let mut body =
-        vec![0; if rng.u16(..400) == 0 { rng.usize(..300_000) } else { rng.usize(..400) }];
+        vec![0; if rng.u16(..200) == 0 { rng.usize(..600_000) } else { rng.usize(..400) }];
     rng.fill(&mut body);
     body.into()
 }
