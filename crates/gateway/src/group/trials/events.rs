@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tessa_endpoint::IsdAs;
+
 use super::cluster::Cluster;
 use super::faults::Losses;
+use super::user::User;
 use super::{SECOND, Trial, run_all};
 use crate::group::{Role, SEATS, Store};
 use crate::log::sim::SimDisk;
-use crate::log::{Log, LogError, Setup};
+use crate::log::{Key, Log, LogError, Setup, Stage};
 
 /// Runs a `story` on a sound group that is in use. It gets the leader.
 fn with_group(story: impl Fn(&mut Trial, usize) -> Result<(), String>) {
@@ -32,6 +35,15 @@ impl Trial {
             self.run_for(SECOND / 100, 100, 0)?;
         }
         Ok(self.cluster.now - since)
+    }
+
+    fn put_one(&mut self, at: usize, stage: Stage) {
+        self.users[at].as_mut().unwrap().0.put_one(
+            stage,
+            &mut self.confirmed,
+            self.cluster.clock(at),
+        );
+        self.cluster.poll(at);
     }
 
     fn runs(&self) -> usize {
@@ -164,4 +176,65 @@ fn the_best_seat_goes_on_alone_under_a_new_id_and_founds_another_group() {
         trial.replace(old, SimDisk::new(2));
         trial.settle()
     });
+}
+
+#[test]
+fn a_record_is_never_committed_without_all_of_its_body() {
+    with_group(|trial, leader| {
+        trial.cluster.faults = 100;
+        trial.put_one(leader, Stage::Open);
+        trial.cluster.crash(leader, None, true);
+        trial.cluster.faults = 0;
+        trial.run_for(SECOND, 0, 0)?;
+        trial.settle()
+    });
+}
+
+#[test]
+fn a_late_write_of_a_former_leader_damages_no_body() {
+    with_group(|trial, leader| {
+        let former = User::new(trial.cluster.lead(leader).unwrap().0);
+        trial.cluster.machines[leader].paused_until = trial.cluster.now + SECOND;
+        trial.run_for(3 * SECOND, 40, 0)?;
+        trial.run_for(SECOND, 0, 0)?;
+        (0..20).for_each(|seed| _ = former.store(seed, IsdAs(100 + seed)));
+        trial.confirmed.check(trial.cluster.seat(leader).unwrap().log().unwrap(), trial.cluster.now)
+    });
+}
+
+#[test]
+fn time_without_a_leader_makes_no_key_older() {
+    with_group(|trial, _| {
+        trial.cluster.cuts = [[true; _]; _];
+        trial.run_for(100 * SECOND, 0, 0)?;
+        trial.settle()?;
+        trial.run_for(2 * SECOND, 0, 0)?;
+        trial.compare_seats()?;
+        assert_eq!(trial.confirmed.forgotten, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_restart_shortens_no_keys_retention() -> Result<(), String> {
+    let (mut trial, keep) = (Trial::new(1, Losses::None)?, 300 * SECOND);
+    (trial.cluster.keep, trial.cluster.limits) = (keep, Default::default());
+    trial.settle()?;
+    trial.run_for(keep / 12, 0, 0)?;
+    let leader = trial.cluster.leader().unwrap();
+    trial.put_one(leader, Stage::Ended);
+    trial.run_for(SECOND, 0, 0)?;
+    let follower = (leader + 1) % SEATS;
+    trial.cluster.crash(follower, None, false);
+    trial.cluster.start(follower).unwrap();
+    trial.cluster.holds[leader][follower] = trial.cluster.now + SECOND;
+    for at in (0..SEATS).filter(|&it| it != follower) {
+        trial.cluster.machines[at].process.as_mut().unwrap().seat.set_willing(false);
+    }
+    for (time, is_kept) in [(keep + 60 * SECOND, true), (keep / 5, false)] {
+        trial.run_for(time, 0, 0)?;
+        let (log, _) = trial.cluster.lead(follower).unwrap();
+        assert_eq!(log.get(&Key { from: None, text: "one".into() }).unwrap().is_some(), is_kept);
+    }
+    Ok(())
 }

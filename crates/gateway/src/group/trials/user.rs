@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, SystemTime};
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
 use fastrand::Rng;
 use tessa_clock::{Mono, Now};
 use tessa_endpoint::IsdAs;
 
 use crate::bodies::{self, Bodies, Place};
+use crate::log::batch::PIECE_BYTES;
 use crate::log::{Barrier, Entry, Key, Log, Seq, Stage};
 use crate::settle::system_time;
 
@@ -85,15 +86,8 @@ impl User {
         let (mut record, mut deadline) =
             (seed.to_be_bytes().to_vec(), system_time(now.wall) - Duration::from_secs(7200));
         if open.is_none() && rng.bool() {
-            let Some(Ok(written)) =
-                self.bodies.write(&[(member, body(&mut Rng::with_seed(seed)))]).pop()
-            else {
-                return;
-            };
-            let place = written.take();
-            record.put_u64(place.file);
-            record.put_u32(place.offset);
-            deadline = Entry::no_deadline();
+            let Some(stored) = self.store(seed, member) else { return };
+            (record, deadline) = (stored, Entry::no_deadline());
         }
         // The log keeps milliseconds.
         deadline -= Duration::from_nanos(
@@ -102,13 +96,42 @@ impl User {
         );
         let stage = if open.is_some() { Stage::Ended } else { Stage::Open };
         let entry = Entry { key, member, deadline, stage, kept_since: None, record: record.into() };
+        let seq = self.put(entry, confirmed, now);
+        open.and_then(|it| body_of(&it.record)).inspect(|(place, _)| self.bodies.free(*place, seq));
+    }
+
+    /// Opens a key of its own with a body of several pieces, or ends one that it has not opened.
+    pub fn put_one(&mut self, stage: Stage, confirmed: &mut Confirmed, now: Now) {
+        let seed = (0..).find(|&it| body(&mut Rng::with_seed(it)).len() > 2 * PIECE_BYTES).unwrap();
+        let (key, member) = (Key { from: None, text: "one".into() }, IsdAs(0));
+        let record =
+            if stage == Stage::Open { self.store(seed, member).unwrap() } else { vec![0; 8] };
+        let deadline = SystemTime::UNIX_EPOCH;
+        self.put(
+            Entry { key, member, deadline, stage, kept_since: None, record: record.into() },
+            confirmed,
+            now,
+        );
+    }
+
+    /// Writes a body, and returns its record.
+    pub fn store(&self, seed: u64, member: IsdAs) -> Option<Vec<u8>> {
+        let place =
+            self.bodies.write(&[(member, body(&mut Rng::with_seed(seed)))]).pop()?.ok()?.take();
+        Some(
+            [&seed.to_be_bytes()[..], &place.file.to_be_bytes(), &place.offset.to_be_bytes()]
+                .concat(),
+        )
+    }
+
+    fn put(&mut self, entry: Entry, confirmed: &mut Confirmed, now: Now) -> Seq {
         let seq = self.log.put(entry.clone());
-        if stage == Stage::Ended {
+        if entry.stage == Stage::Ended {
             let end = confirmed.ends.entry(entry.key.text.clone()).or_default();
             *end = seq.max(*end);
         }
-        open.and_then(|it| body_of(&it.record)).inspect(|(place, _)| self.bodies.free(*place, seq));
         self.puts.push_back((seq, entry, now.mono, self.log.horizon(None)));
+        seq
     }
 
     /// Takes up what the lead now calls durable.
