@@ -17,7 +17,10 @@ with its next message, so a proxy whose application was down used up the outbox 
 | **A probe holds; messages test the probe at doubling pauses; a member's own pauses cover what it misses** | Two ladders of pauses |
 
 The probe is `OPTIONS`, which frameworks answer without running the handler, and which no cache holds. It decides no outcome, only when the next message goes.
-After a recovery one more probe shows what a healthy one gets, so an application that fails every probe is held up once in a run.
+After a recovery one more probe shows what a healthy one gets, so an application that fails every probe is held up once in a run. At first that was learnt only if the probe had changed, and a model tester had it learn a 502 for good.
+
+**A risk that was taken:** 301 counts as "not taken", since nginx gives it for a missing slash. The same tester's application booked and then answered 301. It was POSTed 11 times, and its payer was told `not_sent`.
+The manual forbids that, as for 429. To take a 301 so only if it adds a slash or `https` would narrow the risk.
 
 ## Measured
 
@@ -25,7 +28,7 @@ After a recovery one more probe shows what a healthy one gets, so an application
 
 | Before the application | Before | After |
 | --- | --- | --- |
-| nginx 1.22, 502 | 20 to 37 in each of these four | 1 |
+| nginx 1.22, 502 | 20 to 37 in each of the four | 1 |
 | HAProxy 2.6, 503 | | 1 |
 | HAProxy for TCP, which hangs up | | 2 |
 | nginx refuses the gateway's certificate, 400 | | 2 |

@@ -46,7 +46,8 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
     if pyfuncitem.get_closest_marker("in_process"):
         return None
     flags = [it for it in FLAGS if pyfuncitem.config.getoption(it)]
-    ending = play(pyfuncitem.function.__module__, pyfuncitem.name, flags)
+    has_large_buffers = bool(pyfuncitem.get_closest_marker("large_buffers"))
+    ending = play(pyfuncitem.function.__module__, pyfuncitem.name, flags, has_large_buffers)
     print(ending.output)
     pyfuncitem.user_properties.append(("verdict", f"{ending.verdict}: {ending.words}"))
     pyfuncitem.user_properties.append(("cpu_seconds", ending.cpu_seconds))

@@ -19,8 +19,8 @@ pub mod tunnel;
 #[cfg(feature = "testing")]
 pub use http::testing::parse_as_each_input;
 pub use http::{
-    Application, BadSite, Gateway, Identity, Options, RunError, ServerTls, Site, TlsError, Token,
-    resend_held, settle_key,
+    Application, BadSite, Gateway, Identity, Options, RunError, ServerTls, Site, TlsError,
+    TokenFile, resend_held, settle_key,
 };
 pub use station::Station;
 

@@ -1,6 +1,7 @@
 //! The `tessa` command line. Each command's arguments and output are in `commands/`.
 
 mod commands;
+mod init;
 
 use std::process::ExitCode;
 
@@ -23,6 +24,11 @@ fn main() -> ExitCode {
     // Held back until the command is known.
     let hangup = SigSet::from(Signal::SIGHUP);
     _ = hangup.thread_block();
+    if let Err(error) = init::step_aside() {
+        tessa_ops::note!("tessa: cannot run as process 1: {error}");
+        tessa_ops::flush_logs();
+        return ExitCode::from(2);
+    }
     // Every thread inherits this, so a file at the limit on its size fails like a full disk.
     _ = SigSet::from(Signal::SIGXFSZ).thread_block();
     tessa_ops::Build { version: env!("CARGO_PKG_VERSION"), commit: env!("TESSA_COMMIT") }.declare();

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockRef, Type};
 
+use crate::overflow::Watched;
 use crate::{overhead, sys};
 
 /// The kernel buffer that we ask for each way. It gives at most `net.core.rmem_max`.
@@ -17,6 +18,8 @@ pub const BUFFER_BYTES: usize = 4 << 20;
 /// A non-blocking UDP socket with large buffers.
 #[derive(Debug)]
 pub struct Socket {
+    /// First, so that it is dropped before the socket is closed.
+    _watched: Option<Watched>,
     udp: UdpSocket,
     local: SocketAddr,
     peer: Option<SocketAddr>,
@@ -60,7 +63,16 @@ impl Socket {
         let udp = self.udp.try_clone()?;
         udp.connect(peer)?;
         let (unbound, refusals) = Default::default();
-        Ok(Socket { udp, peer: Some(peer), connected: true.into(), unbound, refusals, ..*self })
+        let _watched = Watched::if_small(udp.as_fd());
+        Ok(Socket {
+            _watched,
+            udp,
+            peer: Some(peer),
+            connected: true.into(),
+            unbound,
+            refusals,
+            ..*self
+        })
     }
 
     fn new(local: SocketAddr, peer: Option<SocketAddr>) -> io::Result<Socket> {
@@ -74,7 +86,17 @@ impl Socket {
         // Without the kernel's times of arrival, no backlog is ever seen.
         setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
         let (unbound, connected, refusals) = Default::default();
-        Ok(Socket { udp: socket.into(), local, peer, unbound, connected, refusals, segments })
+        let _watched = Watched::if_small(socket.as_fd());
+        Ok(Socket {
+            _watched,
+            udp: socket.into(),
+            local,
+            peer,
+            unbound,
+            connected,
+            refusals,
+            segments,
+        })
     }
 
     /// Why it could not take its address when it last tried. Until it has, it carries nothing.

@@ -15,7 +15,7 @@ from harness.firewall import drop, heal
 from harness.pages import Pages
 from harness.process import Process, daemon
 from harness.segments import ask
-from harness.setting import BIN, TESSA
+from harness.setting import LINE_CLIENT, TESSA
 from harness.timing import Later, wait_for
 from harness.verdict import need
 
@@ -164,7 +164,7 @@ class Host(Process):
         self.member, self.ip, self.ends, self.got, self.lock = member, member.new_ip(), {}, Counter(), threading.Lock()
         self.address, self.opened = f"{member.isd_as},{at(self.ip, 31000)}/1", threading.Event()
         self.launch(
-            BIN / "line_client",
+            LINE_CLIENT,
             "host",
             member.name,
             at(self.ip, 31000),

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from harness.commands import tessa
 from harness.machines import Network
-from harness.setting import CONTROL, WORK
+from harness.setting import CONTROL, TESSA_AS_ROOT, WORK
 from harness.verdict import judge, say
 
 AS_USER = ["setpriv", "--reuid=1000", "--regid=1000", "--clear-groups"]
@@ -26,7 +26,7 @@ def pay_as_user_after_root(owned: str) -> None:
     tessa(*pay, before=AS_USER)
 
     house.pki("ban", shop.ia)
-    tessa(*pay, before=AS_ROOT)
+    tessa(*pay, before=AS_ROOT, program=TESSA_AS_ROOT)
     done = tessa(*pay, before=AS_USER, check=False)
     say(done.stdout.strip())
     judge(done.returncode, f"the host's user gets exit {done.returncode}: {done.stdout}", "its user still pays")

@@ -1,6 +1,8 @@
 """Plays a test as a process in network, mount and process namespaces of its own. All that it starts ends with it."""
 
+import atexit
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -34,13 +36,29 @@ def may_make_namespaces() -> bool:
     return subprocess.run([*NAMESPACES, "true"], stderr=subprocess.DEVNULL).returncode == 0
 
 
+@cache
+def plain_programs() -> Path:
+    """A folder with plain.c, built under the name of each of the product's programs."""
+    folder, source = Path(tempfile.mkdtemp(prefix="tessa-plain-")), Path(__file__).with_name("plain.c")
+    atexit.register(shutil.rmtree, folder)
+    library = folder / "plain.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    # It is static, so that a library which a test preloads acts only on the product.
+    names = f'-DBIN="{BIN}"', f'-DLIBRARY="{library}"'
+    subprocess.run(["cc", "-static", *names, "-o", folder / "tessa", source], check=True)
+    for name in "tessa-last-release", "line_client":
+        os.link(folder / "tessa", folder / name)
+    folder.chmod(0o755)
+    return folder
+
+
 def cpu_seconds(stats: str) -> float:
     """What the processes with these lines of /proc/PID/stat have used, with the children that they waited for."""
     ticks = (int(it) for line in stats.splitlines() for it in line.rpartition(")")[2].split()[11:15])
     return sum(ticks) / os.sysconf("SC_CLK_TCK")
 
 
-def play(module: str, function: str, flags: list[str]) -> Ending:
+def play(module: str, function: str, flags: list[str], has_large_buffers: bool = False) -> Ending:
     test = [sys.executable, "-m", "harness", module, function, *flags]
     limit = FULL_LIMIT_SECONDS if "--full" in flags else LIMIT_SECONDS
     with (
@@ -51,11 +69,13 @@ def play(module: str, function: str, flags: list[str]) -> Ending:
         command = [*NAMESPACES, "sh", "-c", INSIDE, "sh", stats.name, *test]
         env = os.environ | {
             "TESSA_BIN": str(BIN),
+            "TESSA_PLAIN": str(plain_programs()),
             "TMPDIR": folder,
             "PYTHONPATH": str(Path(__file__).parents[1]),
             "PYTHONDONTWRITEBYTECODE": "1",
             "PYTHONUNBUFFERED": "1",
         }
+        env |= {"TESSA_TEST_LARGE_BUFFERS": "1"} if has_large_buffers else {}
         try:
             code = subprocess.run(
                 command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=env, cwd=folder, timeout=limit

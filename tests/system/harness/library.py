@@ -11,7 +11,7 @@ from .commands import Done, How, pki, tessa
 from .joining import Party
 from .lab import Network, avoiding
 from .process import Process
-from .setting import BIN, WORK
+from .setting import LINE_CLIENT, WORK
 from .timing import Later, wait
 from .verdict import need
 
@@ -35,7 +35,7 @@ class Host(Process):
 
     def start(self) -> Self:
         self.opened, pipe = threading.Event(), subprocess.PIPE
-        self.launch(BIN / "line_client", "host", self.dir, f"{self.ip}:31000", stdin=pipe, stdout=pipe)
+        self.launch(LINE_CLIENT, "host", self.dir, f"{self.ip}:31000", stdin=pipe, stdout=pipe)
         Later(self._read, self.process.stdout)
         print("open 1", file=self.process.stdin)
         need(self.opened.wait(20), f"the host at {self.ip} did not open")
@@ -86,7 +86,7 @@ class LabHost:
         """It has an endpoint for each of the `shunned` networks, which that one's policy avoids."""
         address, pipe = f"{network.ip(member)}:{port}", subprocess.PIPE
         self.address, self.said = f"{member},{address}/0", list[list[str]]()
-        command = [str(BIN / "line_client"), "host", network.net(member), address]
+        command = [LINE_CLIENT, "host", network.net(member), address]
         self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
         policies = [f"policy {number} {avoiding(it).strip()}" for number, it in enumerate(shunned) if it]
         opening = "open " + " ".join(map(str, range(len(shunned))))

@@ -6,7 +6,10 @@ from itertools import count
 from pathlib import Path
 
 BIN = Path(os.environ.get("TESSA_BIN") or Path(__file__).parents[3] / "target" / "system").absolute()
-TESSA, LAST_RELEASE = str(BIN / "tessa"), str(BIN / "tessa-last-release")
+# Its programs start those of BIN as a plain user, with Debian's default socket buffers.
+PLAIN = Path(os.environ.get("TESSA_PLAIN") or BIN)
+TESSA, LAST_RELEASE, LINE_CLIENT = (str(PLAIN / it) for it in ("tessa", "tessa-last-release", "line_client"))
+TESSA_AS_ROOT = str(BIN / "tessa")
 WORK = Path.cwd()
 CONTROL = "--control" in sys.argv
 # Whether the acceptance tests run at their full size.

@@ -7,6 +7,8 @@ import os
 import shutil
 from pathlib import Path
 
+import pytest
+
 from harness.commands import tessa
 from harness.machines import start_house_and_bank
 from harness.setting import CONTROL, WORK
@@ -14,6 +16,7 @@ from harness.timing import wait
 from harness.verdict import judge_faults, need, say
 
 
+@pytest.mark.large_buffers
 def test_doctor_finds_damaged_keys() -> None:
     house, bank = start_house_and_bank()
     bank.host().first_payment(house.host())

@@ -16,6 +16,7 @@ PROMISED, SLACK = 35, 5
 
 
 @pytest.mark.long
+@pytest.mark.large_buffers
 def test_doctor_names_a_silent_neighbour() -> None:
     house, bank = start_house_and_bank()
     house.host().first_payment(bank.host())

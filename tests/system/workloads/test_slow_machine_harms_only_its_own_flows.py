@@ -12,7 +12,7 @@ import pytest
 from harness.setting import CONTROL, TESSA, WORK
 from harness.verdict import Fault, fault, held, need, say
 
-pytestmark = [pytest.mark.long, pytest.mark.full_only]
+pytestmark = [pytest.mark.long, pytest.mark.full_only, pytest.mark.large_buffers]
 
 # Not every seed shows SM-3.
 SEEDS = range(1, 11)

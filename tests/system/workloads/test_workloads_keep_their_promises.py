@@ -15,7 +15,7 @@ from harness.verdict import Fault, judge, need, say
 
 UNTIMED = {"listed_networks_only", "saved_segments_stay", "only_valid_segments", "delivered_once", "policy_respected"}
 
-pytestmark = pytest.mark.long
+pytestmark = [pytest.mark.long, pytest.mark.large_buffers]
 
 
 def play(name: str, known: Collection[str] = (), is_timed: bool = FULL) -> None:

@@ -2,12 +2,12 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
-use nix::libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET};
-use socket2::{SockFilter, SockRef};
+use socket2::SockRef;
 use tessa_clock::Deadline;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -51,7 +51,7 @@ pub(super) async fn serve(
             sleep(LAST_CALL).await;
             state.under_way.load(SeqCst) > 0
         } {}
-        if let Err(error) = ignore_new_connections(&listener) {
+        if let Err(error) = refuse_new_connections(&listener) {
             tracing::warn!(%error, "connections that are being made may be reset");
         }
         let handshakes = async {
@@ -93,22 +93,10 @@ pub(super) async fn serve(
     let _ = timeout(LAST_REQUESTS + BODY_TIMEOUT, clients.tasks.join_all()).await;
 }
 
-/// Has the kernel drop SYNs. Their senders try again in a second, and are then refused or reach a
-/// successor.
-fn ignore_new_connections(listener: &TcpListener) -> io::Result<()> {
-    const FLAGS_AT: u32 = 13;
-    const SYN: u32 = 0x02;
-    const ACK: u32 = 0x10;
-    let step =
-        |code: u32, skip_if_equal, value| SockFilter::new(code as u16, skip_if_equal, 0, value);
-    // The filter of a TCP socket sees a packet from its TCP header on, and returns the length to keep.
-    SockRef::from(listener).attach_filter(&[
-        step(BPF_LD | BPF_B | BPF_ABS, 0, FLAGS_AT),
-        step(BPF_ALU | BPF_AND | BPF_K, 0, SYN | ACK),
-        step(BPF_JMP | BPF_JEQ | BPF_K, 1, SYN),
-        step(BPF_RET | BPF_K, 0, u32::MAX),
-        step(BPF_RET | BPF_K, 0, 0),
-    ])
+/// Has the kernel refuse SYNs, and still end the handshakes that it has answered. A listener that is bound to a device
+/// is found only for SYNs from there, and no device has this number. A socket filter would need `CAP_NET_ADMIN`.
+fn refuse_new_connections(listener: &TcpListener) -> io::Result<()> {
+    SockRef::from(listener).bind_device_by_index_v4(NonZeroU32::new(i32::MAX as u32))
 }
 
 impl Clients<'_> {

@@ -55,7 +55,7 @@ use tokio::time::sleep;
 
 pub use self::application::Application;
 use self::driver::Driver;
-pub use self::guard::Token;
+pub use self::guard::TokenFile;
 pub use self::operator::{resend_held, settle_key};
 pub use self::site::{BadSite, Site};
 use self::threads::{Requests, Threads};
@@ -83,8 +83,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 pub struct Options {
     /// Who gets the messages that arrive. Without one, they are declined.
     pub application: Option<Application>,
-    /// What clients must show. Without one, or certificates, the listener must be on loopback.
-    pub token: Option<Token>,
+    /// Clients must show one of these. Without them, or certificates, the listener must be on loopback.
+    pub tokens: Option<TokenFile>,
     /// With this, clients speak HTTPS.
     pub tls: Option<ServerTls>,
     /// The name of the application's ledger, if it keeps one.
@@ -166,9 +166,10 @@ impl Gateway {
         &self.station
     }
 
-    /// Reads its TLS files again. Where that fails the old ones stay, with an alarm. An application that seemed to
-    /// be down gets the next message.
-    pub fn reload_tls(&self) {
+    /// Reads its tokens and TLS files again. Where that fails the old ones stay, with an alarm. An application that
+    /// seemed to be down gets the next message.
+    pub fn reload_files(&self) {
+        self.options.tokens.iter().for_each(TokenFile::reload);
         self.options.tls.iter().for_each(ServerTls::reload);
         self.options.application.iter().flat_map(|it| &it.site.tls).for_each(|tls| tls.reload());
         self.options.application.iter().for_each(|it| it.holds.forget());
@@ -271,6 +272,7 @@ impl Gateway {
         self.server.report(&mut snapshot);
         self.senders.report_instances(&mut snapshot);
         self.names_in_use.report(&self.resolver, &mut snapshot);
+        self.options.tokens.iter().filter_map(TokenFile::trouble).for_each(|it| snapshot.alarm(it));
         self.options.tls.iter().for_each(|tls| tls.report(&mut snapshot));
         if let Some(application) = &self.options.application {
             application.trouble().await.into_iter().for_each(|text| snapshot.alarm(text));

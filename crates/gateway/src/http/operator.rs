@@ -57,7 +57,7 @@ async fn put(at: &Site, token: Option<&str>, target: String) -> io::Result<Value
 
 async fn ask(at: &Site, token: Option<&str>, mut request: Builder) -> io::Result<Value> {
     if let Some(token) = token {
-        request = request.header(AUTHORIZATION, format!("Bearer {}", token.trim()));
+        request = request.header(AUTHORIZATION, format!("Bearer {token}"));
     }
     let exchange = async {
         let (head, body) = at.send(request).await?.into_parts();

@@ -98,9 +98,7 @@ impl Outage {
 
     /// The message's reply has decided it.
     pub fn decided(&mut self, pass: Pass) {
-        if let Some(doubt) = self.doubt.take_if(|it| it.all.last <= pass.at) {
-            self.is_learning = doubt.probe.is_some_and(|(_, got)| Some(got) != self.healthy);
-        }
+        self.is_learning |= self.doubt.take_if(|it| it.all.last <= pass.at).is_some();
     }
 
     /// The message has cost nothing, so the next may try in its place.
@@ -256,6 +254,16 @@ mod tests {
             play.offer("1-1", 60, status, status);
             assert_eq!(play.offer("1-2", 1, 200, status), 10);
         }
+    }
+
+    #[test]
+    fn a_probe_that_failed_by_chance_counts_as_healthy_for_one_outage_only() {
+        let mut play = Play::new();
+        play.offer("1-1", 1, 502, 502);
+        play.offer("1-1", 65, 200, 502);
+        play.offer("1-1", 20, 502, 502);
+        play.offer("1-1", 65, 200, 204);
+        assert_eq!(play.offer("1-1", 20, 502, 502), 1);
     }
 
     #[test]

@@ -63,8 +63,11 @@ pub(super) async fn answer(
     request: Request<Incoming>,
 ) -> Result<Reply, Infallible> {
     let (head, mut body) = request.into_parts();
-    let token = gateway.options.token.as_ref();
-    let (answered, log) = match guard::admit(&head.headers, token, caller) {
+    let admitted = match &gateway.options.tokens {
+        Some(file) => file.with(|tokens| guard::admit(&head.headers, Some(tokens), caller)),
+        None => guard::admit(&head.headers, None, caller),
+    };
+    let (answered, log) = match admitted {
         Ok(()) => {
             let call = Call { gateway, seat, head: &head, began: Deadline::now() };
             seat.set(Doing::Busy(None), call.began);

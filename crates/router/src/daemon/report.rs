@@ -129,6 +129,7 @@ impl Board {
         snapshot.status("forwarding_keys", Vec::from_iter(accepted));
         snapshot.status("interfaces", interfaces);
         snapshot.status("siblings", siblings);
+        tessa_underlay::small_buffer_alarm().into_iter().for_each(|text| snapshot.alarm(text));
         if let Some(error) = &self.reload_error {
             snapshot.alarm(format!("the last reload was refused: {error}"));
         }

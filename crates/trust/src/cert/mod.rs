@@ -38,6 +38,7 @@ struct Parsed {
     subject: Span,
     key_id: Span,
     issuer_key_id: Span,
+    names_issuers_certificate: bool,
     signature: Span,
 }
 
@@ -71,6 +72,7 @@ impl Certificate {
             subject: span(subject),
             key_id: span(extensions.key_id),
             issuer_key_id: span(extensions.issuer_key_id.unwrap_or(extensions.key_id)),
+            names_issuers_certificate: extensions.names_issuers_certificate,
             signature: span(signature),
             raw: raw.clone(),
             kind,
@@ -120,6 +122,11 @@ impl Certificate {
     /// Whether it claims to be issued by `issuer`. No signature is checked.
     pub fn names_as_issuer(&self, issuer: &Certificate) -> bool {
         self.part(self.0.issuer_key_id) == issuer.key_id() && self.issuer() == issuer.subject()
+    }
+
+    /// Whether its authority key identifier has more than a key's.
+    pub(crate) fn names_issuers_certificate(&self) -> bool {
+        self.0.names_issuers_certificate
     }
 
     /// Whether `other` has the same name and key, and so vouches for the same certificates.

@@ -85,6 +85,7 @@ impl Kind {
 pub(super) struct Extensions<'a> {
     pub key_id: &'a [u8],
     pub issuer_key_id: Option<&'a [u8]>,
+    pub names_issuers_certificate: bool,
     key_usage: u8,
     purposes: Vec<ObjectIdentifier>,
     is_ca: bool,
@@ -105,8 +106,9 @@ impl<'a> Extensions<'a> {
             match id {
                 KEY_ID if !critical => found.key_id = value.enter(OCTET_STRING)?.0,
                 ISSUER_KEY_ID if !critical => {
-                    found.issuer_key_id =
-                        value.enter(SEQUENCE)?.optional(IMPLICIT_0)?.map(|id| id.0);
+                    let mut fields = value.enter(SEQUENCE)?;
+                    found.issuer_key_id = fields.optional(IMPLICIT_0)?.map(|id| id.0);
+                    found.names_issuers_certificate = !fields.is_empty();
                 }
                 KEY_USAGE => {
                     found.key_usage = value.enter(BIT_STRING)?.0.get(1).copied().unwrap_or(0);

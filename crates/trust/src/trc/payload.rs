@@ -102,6 +102,15 @@ impl Payload {
         ]))
     }
 
+    /// The rules for one that is yet to be signed or taken up. Earlier releases may have stored one that breaks them.
+    pub fn check_new(&self) -> Result<(), FormatError> {
+        require(self.validity.until < Wall::NEVER, "the TRC has no end, or one after 2554")?;
+        require(
+            !self.certificates.iter().any(Certificate::names_issuers_certificate),
+            "a certificate's authority key identifier has authorityCertIssuer or a serial number",
+        )
+    }
+
     /// The certificates of one kind.
     pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = &Certificate> {
         self.certificates.iter().filter(move |cert| cert.kind() == kind)

@@ -55,7 +55,8 @@ impl Identity {
                 Err(TlsError::of(&self.key, why))
             }
             Err(error @ rustls::Error::InvalidCertificate(_)) => {
-                Err(TlsError::of(&self.certificate, error))
+                let why = super::in_words(&error).map_or(error.to_string(), str::to_owned);
+                Err(TlsError::of(&self.certificate, why))
             }
             Err(error) => Err(TlsError::of(&self.key, error)),
         }

@@ -92,16 +92,40 @@ impl<T> Reloadable<T> {
     }
 }
 
-/// Puts the commonest mistake in words: `openssl req -x509` makes such a certificate unless told otherwise.
 fn explain(error: io::Error) -> io::Error {
-    use rustls::{CertificateError::Other, Error::InvalidCertificate};
-    match error.get_ref().and_then(|it| it.downcast_ref()) {
-        Some(InvalidCertificate(Other(why)))
-            if why.0.downcast_ref() == Some(&webpki::Error::CaUsedAsEndEntity) =>
-        {
-            let why = "it shows an authority's certificate as its own; make one with basicConstraints=CA:FALSE";
-            io::Error::new(error.kind(), why)
-        }
-        _ => error,
+    match error.get_ref().and_then(|it| it.downcast_ref()).and_then(in_words) {
+        Some(why) => io::Error::new(error.kind(), why),
+        None => error,
     }
+}
+
+/// What is wrong with a certificate, where the library gives only a code or bytes.
+fn in_words(error: &rustls::Error) -> Option<&'static str> {
+    use rustls::CertificateError::*;
+    let rustls::Error::InvalidCertificate(error) = error else { return None };
+    Some(match error {
+        // `openssl req -x509` and `openssl x509 -req` make the first two unless told otherwise.
+        Other(why) => match why.0.downcast_ref()? {
+            webpki::Error::CaUsedAsEndEntity => {
+                "it shows an authority's certificate as its own; make one with basicConstraints=CA:FALSE"
+            }
+            webpki::Error::UnsupportedCertVersion => {
+                "the certificate is of version 1; make one of version 3, by giving it an extension such as basicConstraints=CA:FALSE"
+            }
+            webpki::Error::UnsupportedCriticalExtension => {
+                return in_words(&UnhandledCriticalExtension.into());
+            }
+            _ => return None,
+        },
+        UnhandledCriticalExtension => {
+            "a certificate has a critical extension that is not understood, such as certificatePolicies; do not mark it critical"
+        }
+        UnsupportedSignatureAlgorithmContext { .. } => {
+            "a certificate is signed in a way that is not accepted; use SHA-256, SHA-384 or SHA-512, and with RSA-PSS a salt as long as that digest"
+        }
+        UnsupportedSignatureAlgorithmForPublicKeyContext { .. } => {
+            "a certificate's key is of a kind that is not accepted; use RSA of 2,048 to 8,192 bits, P-256, P-384, P-521 or Ed25519"
+        }
+        _ => return None,
+    })
 }

@@ -4,7 +4,7 @@ mod operator;
 mod tls;
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
 use tessa_endpoint::{EndpointOptions, Host, HostOptions, IsdAs};
 use tessa_gateway::log::{Limits, Log, LogError, LogId, Place, Setup};
-use tessa_gateway::{Gateway, Options, Station, Token};
+use tessa_gateway::{Gateway, Options, Station, TokenFile};
 
 use super::host::block_on;
 use super::service::{ServiceArgs, Signals};
@@ -84,7 +84,7 @@ pub struct Serve {
     keep: Option<Duration>,
     #[arg(long, value_name = "FILE", hide = true)]
     audit: Option<PathBuf>,
-    /// Serve only clients that show the token in this file, as `Authorization: Bearer TOKEN`.
+    /// Serve only clients that show a token of this file, as `Authorization: Bearer TOKEN`. It has one a line, and SIGHUP reads it again.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     #[command(flatten)]
@@ -111,7 +111,8 @@ impl Serve {
             self.audit.is_none(),
             "--audit is gone, since the log is the audit record; run `tessa gateway audit --state DIR --follow` beside the gateway"
         );
-        let token = self.token_file.as_deref().map(read_token).transpose()?;
+        let tokens = self.token_file.clone().map(TokenFile::read).transpose();
+        let tokens = tokens.map_err(anyhow::Error::msg)?;
         let mut limits = Limits::default();
         limits.keep = self.keep.unwrap_or(limits.keep);
         ensure!(limits.keep >= Limits::LEAST_KEEP, "--keep must be 10m or more");
@@ -154,7 +155,7 @@ impl Serve {
             writer.start()?;
             tracing::info!(log = %log.id(), folder = %place.folder().display(), "opened the log");
             let (ledger, lost_logs) = (self.ledger.clone(), self.lost_log.clone());
-            let options = Options { application, token, tls, ledger, log, lost_logs };
+            let options = Options { application, tokens, tls, ledger, log, lost_logs };
             let gateway = Gateway::new(station, options).await?;
             let addresses = [gateway.station().address().to_string(), listen.to_string()];
             let snapshot = |it: Arc<Gateway>| async move { it.snapshot().await };
@@ -165,7 +166,7 @@ impl Serve {
             let (reloaded, read_policy) = (Arc::clone(&gateway), service.policy_reader());
             let stop = signals.until_stop(move || {
                 reloaded.reload(read_policy());
-                reloaded.reload_tls();
+                reloaded.reload_files();
             });
             gateway.run(listener, descriptors, stop).await?;
             Ok(ExitCode::SUCCESS)
@@ -213,8 +214,4 @@ async fn once_free<T, E>(open: impl Fn() -> Result<T, E>) -> Result<T, E> {
             opened => return opened,
         }
     }
-}
-
-fn read_token(file: &Path) -> Result<Token> {
-    Token::new(&tessa_config::read_text(file)?).map_err(|why| anyhow!("{}: {why}", file.display()))
 }

@@ -73,7 +73,7 @@ pub struct Access {
     /// That certificate's key [default: in the same file].
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
-    /// Its token, if it has one.
+    /// Its tokens, if it has any. The first is shown.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
 }
@@ -208,7 +208,7 @@ impl Access {
         let url = if at.contains("://") { at.clone() } else { format!("http://{at}") };
         let site = Site::new(&url, tls_ca.clone(), identity(tls_cert, tls_key)).context("--at")?;
         let token = token_file.as_deref().map(tessa_config::read_text).transpose()?;
-        let asking = request(&site, token.as_deref());
+        let asking = request(&site, token.as_deref().and_then(|it| it.split_whitespace().next()));
         let reply =
             block_on(async { asking.await.with_context(|| format!("the gateway at {at}")) })?;
         Ok(writeln!(tessa_ops::stdout(), "{reply}")?)

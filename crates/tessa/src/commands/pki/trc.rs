@@ -256,6 +256,7 @@ pub struct SignArgs {
 fn sign(args: SignArgs, now: Wall) -> Result<()> {
     let (folder, payload) = (args.net.folder(), read_payload(&args.payload)?);
     check_digest(&digest(payload.raw_payload()), args.digest.as_deref())?;
+    payload.payload().check_new()?;
     let before = match &args.after {
         Some(path) => Some(read_trc(path)?),
         None => folder.trcs()?.into_iter().find(|trc| Some(trc.id()) == payload.id().predecessor()),
@@ -311,6 +312,7 @@ fn verify(paths: &[PathBuf], chain: Option<&Path>, now: Wall) -> Result<()> {
             before.is_none() || id.predecessor().is_some(),
             "{id} is a base TRC, not an update"
         );
+        trc.payload().check_new().with_context(|| format!("{id} is refused"))?;
         let what = match trc.verify(before).with_context(|| format!("{id} is refused"))?.voted_by {
             None => "base TRC",
             Some(Kind::Regular) => "regular update",
