@@ -17,7 +17,7 @@ pub use event::{
 pub use machine::{Direction, Line, MachineSpec};
 pub use origin::Origin;
 use serde::{Deserialize, Serialize};
-pub use shipped::Shipped;
+pub use shipped::{Shipped, copy_examples};
 use tessa_wire::IsdAs;
 
 use crate::input::{self, InputError, Source};

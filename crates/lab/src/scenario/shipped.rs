@@ -1,4 +1,4 @@
-//! The workloads that come with the lab. They are compiled in, so they need no checkout.
+//! The workloads that come with the lab, and the manual's examples. They are compiled in, so they need no checkout.
 
 use std::borrow::Cow;
 use std::fs;
@@ -14,7 +14,7 @@ use crate::topology::Topology;
 /// A scenario or topology that comes with the lab.
 #[derive(Clone, Copy)]
 pub struct Shipped {
-    /// Its path under `workloads/`.
+    /// Its path in a copy.
     file: &'static str,
     text: fn() -> Cow<'static, str>,
 }
@@ -24,6 +24,18 @@ macro_rules! stored {
         Shipped { file: $file, text: || include_str!(concat!("../../workloads/", $file)).into() }
     };
 }
+
+macro_rules! examples {
+    ($($file:literal),*) => {
+        &[$(Shipped {
+            file: concat!("examples/", $file),
+            text: || include_str!(concat!("../../../../examples/", $file)).into(),
+        }),*]
+    };
+}
+
+static EXAMPLES: &[Shipped] =
+    examples!("two-banks.topo", "payment-0001.xml", "python/payments.py", "java/Payments.java");
 
 static TESSALINE: Shipped = stored!("tessaline.topo");
 
@@ -140,26 +152,35 @@ impl Shipped {
         if self.is_scenario() {
             files.push(self.beside(&parse::topology_name(Source(self.file), &(self.text)())?)?);
         }
-        let mut missing = Vec::new();
-        for (path, text) in files.iter().map(|it| (folder.join(it.file), (it.text)())) {
-            match fs::read(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => missing.push((path, text)),
-                found => ensure!(
-                    found.with_context(|| format!("cannot write {}", path.display()))?
-                        == text.as_bytes(),
-                    "{} is there already, and differs; move it, or name another folder with --to",
-                    path.display()
-                ),
-            }
-        }
-        for (path, text) in missing {
-            path.parent()
-                .map_or(Ok(()), fs::create_dir_all)
-                .and_then(|()| fs::write(&path, text.as_bytes()))
-                .with_context(|| format!("cannot write {}", path.display()))?;
-        }
-        Ok(files.iter().map(|it| folder.join(it.file)).collect())
+        write_new(&files, folder)
     }
+}
+
+/// Writes the manual's examples under `folder`, as [`Shipped::copy_to`] does a workload.
+pub fn copy_examples(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    write_new(EXAMPLES, folder)
+}
+
+fn write_new(files: &[Shipped], folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let mut missing = Vec::new();
+    for (path, text) in files.iter().map(|it| (folder.join(it.file), (it.text)())) {
+        match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => missing.push((path, text)),
+            found => ensure!(
+                found.with_context(|| format!("cannot write {}", path.display()))?
+                    == text.as_bytes(),
+                "{} is there already, and differs; move it, or name another folder with --to",
+                path.display()
+            ),
+        }
+    }
+    for (path, text) in missing {
+        path.parent()
+            .map_or(Ok(()), fs::create_dir_all)
+            .and_then(|()| fs::write(&path, text.as_bytes()))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(files.iter().map(|it| folder.join(it.file)).collect())
 }
 
 /// The `problem` with a name, and the workload that was likely meant.

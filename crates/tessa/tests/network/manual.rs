@@ -11,10 +11,10 @@ use crate::joining::{commands, files, run};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
-/// What a page's commands print, when they are run beside the examples.
+/// What a page's commands print, when they are run in an empty folder.
 fn printed_by(page: &str, address: u8) -> String {
     let script = format!(
-        "ln -s '{ROOT}/examples' .; export no_proxy='*'
+        "export no_proxy='*'
         trap 'tessa lab down --dir lab || :' EXIT; exec >> printed\n{}",
         commands(page)
     );

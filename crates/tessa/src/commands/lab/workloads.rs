@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use tessa_lab::scenario::{Origin, Shipped};
+use tessa_lab::scenario::{Origin, Shipped, copy_examples};
 
 use crate::commands::print;
 
 #[derive(clap::Args)]
 pub struct CopyArgs {
-    /// As `tessa lab list` shows it, such as peak-cut.
+    /// As `tessa lab list` shows it, such as peak-cut; or `examples`, for those of the manual.
     name: PathBuf,
     /// The folder to write to [default: this one].
     #[arg(long, value_name = "DIR")]
@@ -26,7 +26,11 @@ pub fn list() -> Result<()> {
 }
 
 pub fn copy(args: CopyArgs) -> Result<()> {
-    let paths = Shipped::named(&args.name)?.copy_to(&args.to.unwrap_or_default())?;
+    let folder = args.to.unwrap_or_default();
+    let paths = match args.name == Path::new("examples") {
+        true => copy_examples(&folder)?,
+        false => Shipped::named(&args.name)?.copy_to(&folder)?,
+    };
     Ok(paths.iter().try_for_each(|path| print(&format!("{}\n", path.display())))?)
 }
 
