@@ -27,4 +27,8 @@ A machine's name travels on that input, so no text of the user's is part of a re
 
 A long echo does not harm a machine: our own traffic can fill its line.
 
-**Not done.** Messages of a run with over 450 runs of unknown outcomes are still compared only by count.
+| How are many failed messages compared one by one? | |
+| --- | --- |
+| The sketch alone | It reads back 450 runs. And a part lists only 64 runs of refusals, so **a false "not sent" beyond those was never looked for,** though every message counted as checked |
+| The machines exchange their sides at the end | It fails for a machine that is cut off, and a thousand would each call hundreds |
+| **Each side is written whole, beside the part** | The flow is then judged by the same function as on one machine. A part must stay under 50 KB, so the sketch stays for parts that come alone |

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::Tally;
+use crate::delivery::ledgers::Ledgers;
 use crate::delivery::messages::{Counts, Span};
 use crate::delivery::remote::Remote;
 use crate::history::{Nanos, SECOND, Share};
@@ -12,7 +13,7 @@ use crate::history::{Nanos, SECOND, Share};
 /// How soon traffic must leave a failed link.
 pub(crate) const FAILOVER: Nanos = SECOND;
 
-/// What one history shows. Its size does not grow with the load.
+/// What one history shows. As JSON, which leaves out its [`Ledgers`], it does not grow with the load.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     pub(crate) share: Option<Share>,
@@ -212,6 +213,18 @@ impl Findings {
         &self.events
     }
 
+    /// Its side of each flow with another machine, if it has any and they are at hand.
+    pub fn ledgers(&self) -> Option<&Ledgers> {
+        self.remote.as_ref()?.ledgers.as_ref()
+    }
+
+    /// Gives back the ledgers that were kept apart from it.
+    pub fn set_ledgers(&mut self, ledgers: Ledgers) {
+        if let Some(remote) = &mut self.remote {
+            remote.ledgers = Some(ledgers);
+        }
+    }
+
     /// Drops what is needed only for a verdict without another machine.
     pub fn forget_peers(&mut self) {
         self.promises.forget_peers();
@@ -223,7 +236,10 @@ impl Findings {
 impl Verdict {
     /// Joins the findings of the machines of one run.
     pub fn of(parts: impl IntoIterator<Item = Findings>) -> Verdict {
-        let parts = Vec::from_iter(parts);
+        let mut parts = Vec::from_iter(parts);
+        let mut remotes = parts.iter_mut().filter_map(|part| part.remote.as_mut());
+        let ledgers =
+            remotes.try_fold(Ledgers::default(), |all, it| Some(all.merge(it.ledgers.take()?)));
         let shares = || parts.iter().filter_map(|part| part.share);
         let machines = shares().map(|share| share.machines).max().unwrap_or(0);
         let is_missing = |machine: &u16| shares().all(|share| share.machine != *machine);
@@ -242,9 +258,10 @@ impl Verdict {
         }
         let Findings { mut promises, mut messages, remote, mut events, classes, .. } = all;
         let (remote, tally) = (remote.unwrap_or_default(), &mut promises.delivered_once);
-        let differences = match missing.is_empty() {
-            true => remote.reconcile(&mut messages, tally),
-            false => remote.reconcile_without(&missing, &mut messages, tally),
+        let differences = match ledgers {
+            Some(ledgers) => ledgers.reconcile(remote.unnumbered, &missing, &mut messages, tally),
+            None if missing.is_empty() => remote.reconcile(&mut messages, tally),
+            None => remote.reconcile_without(&missing, &mut messages, tally),
         };
         for event in &mut events {
             let is_heard = |flow| event.receivers.get(&flow).is_none_or(|it| !missing.contains(it));

@@ -17,6 +17,7 @@ mod signed;
 mod sketch;
 mod tally;
 
+pub use delivery::ledgers::Ledgers;
 pub use delivery::messages::{Counts, WithMissing};
 pub use delivery::remote::MAX_MACHINES_APART;
 pub use findings::{Class, Classes, EventFindings, Findings, Promises, Verdict};

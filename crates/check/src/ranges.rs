@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 /// A set of numbers. Adding them in order allocates nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "Vec<(u32, u32)>", from = "Vec<(u32, u32)>")]
 pub struct Runs {
     /// Every number below this is in the set.
     floor: u32,
@@ -106,6 +109,18 @@ impl FromIterator<Range<u32>> for Runs {
         let mut set = Runs::default();
         runs.into_iter().for_each(|run| set.insert_run(run));
         set
+    }
+}
+
+impl From<Runs> for Vec<(u32, u32)> {
+    fn from(set: Runs) -> Self {
+        set.runs().map(|run| (run.start, run.end)).collect()
+    }
+}
+
+impl From<Vec<(u32, u32)>> for Runs {
+    fn from(runs: Vec<(u32, u32)>) -> Runs {
+        runs.into_iter().map(|(start, end)| start..end).collect()
     }
 }
 

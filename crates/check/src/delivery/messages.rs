@@ -7,6 +7,7 @@ use super::traffic::Flow;
 use crate::Tally;
 use crate::history::Share;
 use crate::ranges::Runs;
+use crate::sketch::Difference;
 
 /// What became of the messages of a run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -151,21 +152,29 @@ impl Book {
             let side = self.side.get_or_insert_with(|| Side::new(self.share, self.unnumbered));
             side.add(flow, *peer, ledger, &failed);
         } else {
-            self.tally.checked += u64::from(ledger.offered);
-            let surplus = ledger.delivered.without(&ledger.acked);
-            counts.lost += unsettled.without(&surplus).count();
-            let unexplained = surplus.without(unknown).without(&unsettled).count();
-            let missing = ledger.acked.without(&ledger.delivered).count();
-            let swapped = if self.unnumbered { missing.min(surplus.count()) } else { 0 };
-            disagree(
-                flow,
-                missing - swapped,
-                unexplained.saturating_sub(swapped),
-                counts,
-                &mut self.tally,
-            );
+            compare_sides(flow, ledger, self.unnumbered, counts, &mut self.tally);
         }
     }
+}
+
+/// Judges a flow of which `ledger` has both sides. Returns what was only acknowledged, and what only arrived.
+pub(crate) fn compare_sides(
+    flow: u32,
+    ledger: &Ledger,
+    unnumbered: bool,
+    counts: &mut Counts,
+    tally: &mut Tally,
+) -> Difference {
+    tally.checked += u64::from(ledger.offered);
+    let (missing, surplus) =
+        (ledger.acked.without(&ledger.delivered), ledger.delivered.without(&ledger.acked));
+    let unsettled = ledger.unsettled();
+    counts.lost += unsettled.without(&surplus).count();
+    let unknown = ledger.failed.as_ref().map_or(0, |failed| surplus.shared(&failed.unknown));
+    let unexplained = surplus.without(&unsettled).count() - unknown;
+    let swapped = if unnumbered { missing.count().min(surplus.count()) } else { 0 };
+    disagree(flow, missing.count() - swapped, unexplained.saturating_sub(swapped), counts, tally);
+    (missing, surplus)
 }
 
 pub(crate) fn disagree(
@@ -182,6 +191,15 @@ pub(crate) fn disagree(
 }
 
 impl Counts {
+    /// Takes the messages to and from missing machines out of the other counts.
+    pub(crate) fn set_apart(&mut self, apart: WithMissing) {
+        self.offered -= apart.offered;
+        self.refused -= apart.refused;
+        self.unknown -= apart.unknown;
+        self.delivered -= apart.received;
+        self.with_missing = Some(apart);
+    }
+
     pub(crate) fn merge(&mut self, other: &Counts) {
         self.offered += other.offered;
         self.delivered += other.delivered;

@@ -1,4 +1,4 @@
-//! Compares the two sides of the flows that go from one machine to another.
+//! Compares the two sides of the flows that go from one machine to another, in a part's few kilobytes.
 //!
 //! All that agrees cancels in the sum of every machine's large sketch. Without one machine that sum
 //! says nothing, so each also keeps an account for each peer, and those are compared in pairs.
@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::ledgers::Ledgers;
 use super::messages::{Counts, Failed, Ledger, MAX_SPANS, Span, WithMissing, disagree};
 use crate::Tally;
 use crate::history::Share;
@@ -35,7 +36,7 @@ pub(crate) struct Side {
 pub(crate) struct Remote {
     /// Acknowledged less delivered.
     sketch: Sketch,
-    unnumbered: bool,
+    pub unnumbered: bool,
     #[serde(flatten)]
     totals: Totals,
     /// A few of the messages that must not have arrived.
@@ -45,6 +46,9 @@ pub(crate) struct Remote {
     /// By the machine that kept it, and by its peer.
     #[serde(default)]
     accounts: BTreeMap<u16, BTreeMap<u16, Account>>,
+    /// They make all the rest needless, but do not fit a part.
+    #[serde(skip)]
+    pub ledgers: Option<Ledgers>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -70,7 +74,7 @@ type Packed = (Sketch, [u64; 6]);
 
 /// By flow, the messages on which the two sides are known to differ.
 #[derive(Default)]
-pub(crate) struct Differences(BTreeMap<u32, Difference>);
+pub(crate) struct Differences(pub BTreeMap<u32, Difference>);
 
 impl Side {
     pub fn new(share: Option<Share>, unnumbered: bool) -> Side {
@@ -85,6 +89,7 @@ impl Side {
 
     /// Adds a flow whose other side is on the machine `peer`.
     pub fn add(&mut self, flow: u32, peer: Option<u16>, ledger: &Ledger, failed: &Failed) {
+        self.remote.ledgers.get_or_insert_default().add(flow, peer, ledger, failed);
         let unsettled = ledger.unsettled();
         let more = Totals {
             offered: ledger.offered.into(),
@@ -179,11 +184,7 @@ impl Remote {
                 }
             }
         }
-        counts.offered -= apart.offered;
-        counts.refused -= apart.refused;
-        counts.unknown -= apart.unknown;
-        counts.delivered -= apart.received;
-        counts.with_missing = Some(apart);
+        counts.set_apart(apart);
         differences
     }
 

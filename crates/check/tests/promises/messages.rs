@@ -47,7 +47,10 @@ fn delivered_once_is_broken_by_a_message_handed_over_more_than_2_s_after_its_dea
 }
 
 /// 2,000 messages, one a millisecond from 9.5 s on, and a cut at 10 s. Only the parts travel.
-fn two_machines(told: impl Fn(u32) -> &'static str, arrives: impl Fn(u32) -> bool) -> Verdict {
+fn two_sides(
+    told: impl Fn(u32) -> &'static str,
+    arrives: impl Fn(u32) -> bool,
+) -> [tessa_check::Findings; 2] {
     let (mut sender, mut receiver) =
         (History::on_machine(true, false).cut(), History::on_machine(false, true).cut());
     for seq in 0..2000 {
@@ -60,8 +63,12 @@ fn two_machines(told: impl Fn(u32) -> &'static str, arrives: impl Fn(u32) -> boo
             receiver = receiver.message(due + 5, "deliver", seq, due);
         }
     }
-    let part = |history: History| serde_json::from_value(json!(history.findings())).unwrap();
-    Verdict::of([part(sender), part(receiver)])
+    [sender.findings(), receiver.findings()]
+}
+
+/// The same, judged from parts without their ledgers.
+fn two_machines(told: impl Fn(u32) -> &'static str, arrives: impl Fn(u32) -> bool) -> Verdict {
+    Verdict::of(two_sides(told, arrives).map(|it| serde_json::from_value(json!(it)).unwrap()))
 }
 
 #[test]
@@ -77,6 +84,22 @@ fn across_machines_one_lost_message_is_found_though_the_counts_agree() {
     let vanished = two_machines(told, |seq| seq != 7);
     assert_eq!((broken(&vanished), vanished.messages.lost), (vec!["failover_1s"], 0));
     assert_eq!(vanished.events[0].worst_delay, Some(30_000_000_000));
+}
+
+#[test]
+fn with_their_ledgers_two_machines_agree_on_each_message_however_many_failed() {
+    let told = |seq| ["unknown", "ack", "refuse", "ack"][seq as usize % 4];
+    let judged = |arrives: &dyn Fn(u32) -> bool| Verdict::of(two_sides(told, arrives));
+    let sound = judged(&|seq| seq % 4 != 2);
+    assert_eq!(
+        [sound.promises.delivered_once.checked, sound.promises.delivered_once.broken],
+        [2000, 0]
+    );
+    assert_eq!([sound.messages.unreconciled, sound.messages.lost], [0, 0]);
+
+    // The counts agree: a late one that was refused arrives, and one that was acknowledged does not.
+    let swapped = judged(&|seq| seq == 1998 || seq % 4 != 2 && seq != 1999);
+    assert_eq!([swapped.promises.delivered_once.broken, swapped.messages.lost], [2, 1]);
 }
 
 #[test]

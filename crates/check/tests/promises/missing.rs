@@ -1,7 +1,7 @@
 //! A run on three machines, judged without the third.
 
 use serde_json::json;
-use tessa_check::{Verdict, WithMissing};
+use tessa_check::{Findings, Verdict, WithMissing};
 
 use crate::{History, at, broken};
 
@@ -35,8 +35,12 @@ fn without_the_third(
             receiver = receiver.with(due + 5, line("deliver", flow));
         }
     }
-    let part = |history: History| serde_json::from_value(json!(history.findings())).unwrap();
-    Verdict::of([part(sender), part(receiver)])
+    let part = |findings: &Findings| serde_json::from_value(json!(findings)).unwrap();
+    let findings = [sender.findings(), receiver.findings()];
+    let (sketched, exact) = (Verdict::of(findings.each_ref().map(part)), Verdict::of(findings));
+    let figures = |it: &Verdict| (broken(it), it.messages.lost, it.messages.with_missing);
+    assert_eq!((figures(&exact), exact.messages.unreconciled), (figures(&sketched), 0));
+    sketched
 }
 
 #[test]

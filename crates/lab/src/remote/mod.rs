@@ -6,8 +6,7 @@
 mod list;
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Write};
-use std::os::fd::AsRawFd;
+use std::io::{self, BufRead, BufReader, Read, Seek, Write};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -19,7 +18,7 @@ pub use list::Machines;
 
 use crate::launch::{Progress, on_interrupt};
 use crate::layout::Underlay;
-use crate::report::Part;
+use crate::report::{Part, ledgers_of};
 use crate::run::BEGINS;
 use crate::{Scenario, parallel, plan};
 
@@ -74,7 +73,7 @@ pub fn run(
         line.into_iter().for_each(|line| sessions[number].hear(number, &line, progress));
     }
     let parts = Vec::from_iter(sessions.iter().filter_map(|session| {
-        let part = Part::load(Path::new(&format!("/proc/self/fd/{}", session.part.as_raw_fd())));
+        let part = session.read_part();
         part.inspect_err(|_| progress.say(format_args!("no part from {}", session.last_words())))
             .ok()
     }));
@@ -170,6 +169,16 @@ impl Session {
             progress.say(format_args!("{}: {}", self.name, step));
         }
         self.said.push(line);
+    }
+
+    fn read_part(&self) -> Result<Part> {
+        let (mut file, mut output) = (&self.part, String::new());
+        file.rewind().and_then(|()| file.read_to_string(&mut output))?;
+        let (part, ledgers) = output.split_once('\n').context("it is cut short")?;
+        let folder = tempfile::tempdir()?;
+        let path = folder.path().join("part");
+        fs::write(&path, part).and_then(|()| fs::write(ledgers_of(&path), ledgers))?;
+        Part::load(&path)
     }
 
     fn last_words(&self) -> String {

@@ -25,6 +25,7 @@ pub use flows::{FlowDelays, FlowReport};
 pub(crate) use machines::Sample;
 pub use machines::{ClassReport, HarmReport, Lines, Offered, Period, Rate, TrafficReport};
 pub use missing::Missing;
+pub(crate) use part::ledgers_of;
 pub use part::{Control, Cost, Measured, Part};
 use serde::{Deserialize, Serialize};
 pub use stories::Story;

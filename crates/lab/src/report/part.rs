@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tessa_check::{Findings, MAX_MACHINES_APART, mix};
+use tessa_check::{Findings, Ledgers, MAX_MACHINES_APART, mix};
 
 use super::map::Map;
 use super::{Figures, Period, Size, Spending, Witness};
@@ -124,7 +124,7 @@ impl Part {
         Part {
             machines: if are_apart { names.collect() } else { Vec::new() },
             map: if machine == 0 { Map::new(&layout.topology, hit) } else { Map::default() },
-            run: plan.iter().fold(0, |hash, byte| mix(hash, (*byte).into())),
+            run: digest(&plan),
             machine: (machine, layout.machines[machine].name.clone()),
             size,
             duration_s: scenario.duration_s,
@@ -142,7 +142,7 @@ impl Part {
 
     /// Writes the part as JSON. If it is too large, what only explains a run is left out, the least
     /// useful first, and last what a report without another machine needs; no count
-    /// or verdict is.
+    /// or verdict is. Its ledgers go into a file beside it.
     pub fn save(&self, path: &Path) -> Result<()> {
         let mut file = File { part_version: VERSION, part: self.clone() };
         let savings: [fn(&mut Part); 7] = [
@@ -167,7 +167,12 @@ impl Part {
                 json = serde_json::to_vec(&file)?;
             }
         }
-        std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
+        let write = |path: &Path, json| {
+            std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
+        };
+        let ledgers = serde_json::to_vec(&(digest(&json), self.findings.ledgers()))?;
+        write(path, json)?;
+        write(&ledgers_of(path), ledgers)
     }
 
     /// Reads what [`save`](Self::save) wrote.
@@ -180,8 +185,31 @@ impl Part {
             "{} is a part of the unknown version {version}",
             path.display()
         );
-        Part::deserialize(file.part).with_context(|| format!("{} is damaged", path.display()))
+        let mut part = Part::deserialize(file.part)
+            .with_context(|| format!("{} is damaged", path.display()))?;
+        let beside = ledgers_of(path);
+        if beside.exists() {
+            let read = || Result::<_>::Ok(serde_json::from_slice(&std::fs::read(&beside)?)?);
+            let (of, ledgers): (u64, Option<Ledgers>) =
+                read().with_context(|| format!("cannot read {}", beside.display()))?;
+            ensure!(
+                of == digest(std::fs::read(path)?.trim_ascii()),
+                "{} is from another run than its part",
+                beside.display()
+            );
+            ledgers.into_iter().for_each(|ledgers| part.findings.set_ledgers(ledgers));
+        }
+        Ok(part)
     }
+}
+
+fn digest(bytes: &[u8]) -> u64 {
+    bytes.iter().fold(0, |hash, byte| mix(hash, (*byte).into()))
+}
+
+/// Where the ledgers of the part at `path` are.
+pub(crate) fn ledgers_of(path: &Path) -> PathBuf {
+    path.with_added_extension("ledgers")
 }
 
 impl Measured {

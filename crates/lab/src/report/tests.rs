@@ -72,11 +72,12 @@ fn part_among(names: &[String], machine: usize, seed: u64, name_len: usize) -> P
 
 #[test]
 fn a_part_stays_under_50_kb_and_keeps_its_counts() {
-    let file = tempfile::NamedTempFile::new().unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("part");
     let parts = [0, 1].map(|machine| {
-        part(machine, 1).save(file.path()).unwrap();
-        assert!(file.path().metadata().unwrap().len() < 50_000);
-        Part::load(file.path()).unwrap()
+        part(machine, 1).save(&file).unwrap();
+        assert!(file.metadata().unwrap().len() < 50_000);
+        Part::load(&file).unwrap()
     });
     let report = Report::merge(parts.to_vec()).unwrap();
     assert_eq!((report.messages.counts.refused, report.promises_held), (200_000, false));
@@ -84,11 +85,23 @@ fn a_part_stays_under_50_kb_and_keeps_its_counts() {
 }
 
 #[test]
+fn ledgers_of_another_run_are_refused_and_a_part_opens_without_any() {
+    let folder = tempfile::tempdir().unwrap();
+    let [ours, other] = ["ours", "other"].map(|name| folder.path().join(name));
+    part(0, 1).save(&ours).and_then(|()| part(0, 2).save(&other)).unwrap();
+    assert!(Part::load(&ours).unwrap().findings.ledgers().is_some());
+    std::fs::rename(ledgers_of(&other), ledgers_of(&ours)).unwrap();
+    assert!(Part::load(&ours).is_err_and(|it| it.to_string().contains("from another run")));
+    assert!(Part::load(&other).unwrap().findings.ledgers().is_none());
+}
+
+#[test]
 fn the_slowest_message_between_two_machines_has_both_sides_of_its_story() {
-    let file = tempfile::NamedTempFile::new().unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("part");
     let parts = [0, 1].map(|machine| {
-        part_with(machine, 1, 60).save(file.path()).unwrap();
-        Part::load(file.path()).unwrap()
+        part_with(machine, 1, 60).save(&file).unwrap();
+        Part::load(&file).unwrap()
     });
     let report = Report::merge(parts.to_vec()).unwrap();
     for story in [&report.slowest[0], report.events[0].slowest.as_ref().unwrap()] {
@@ -101,10 +114,11 @@ fn the_slowest_message_between_two_machines_has_both_sides_of_its_story() {
 fn a_part_with_an_account_for_each_of_the_most_machines_stays_under_50_kb() {
     let name = |n| format!("machine-{n:03}.rack-12.eu-central.example.internal");
     let names = Vec::from_iter((0..tessa_check::MAX_MACHINES_APART).map(name));
-    let file = tempfile::NamedTempFile::new().unwrap();
-    part_among(&names, 0, 1, 1000).save(file.path()).unwrap();
-    assert!(file.path().metadata().unwrap().len() < 50_000);
-    let report = Report::merge(vec![Part::load(file.path()).unwrap()]).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("part");
+    part_among(&names, 0, 1, 1000).save(&file).unwrap();
+    assert!(file.metadata().unwrap().len() < 50_000);
+    let report = Report::merge(vec![Part::load(&file).unwrap()]).unwrap();
     assert_eq!(report.missing.unwrap().machines, names[1..]);
 }
 

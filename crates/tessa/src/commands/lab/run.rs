@@ -142,7 +142,7 @@ pub fn run(args: RunArgs) -> Result<ExitCode> {
     part.save(path)?;
     writeln!(
         tessa_ops::stdout(),
-        "This machine's part is in {}; merge all with `tessa lab report`.",
+        "This machine's part is in {0}, beside {0}.ledgers; merge all with `tessa lab report`.",
         path.display()
     )?;
     Ok(ExitCode::SUCCESS)
