@@ -15,14 +15,12 @@ import pytest
 
 from harness.commands import run, shell
 from harness.process import Process
-from harness.setting import BIN, CONTROL, WORK
+from harness.setting import BIN, CONTROL, TESSA_AS_ROOT, WORK
 from harness.timing import comes_true, wait
 from harness.verdict import judge_faults
 
 SERVER = BIN / "sshd"
 SSHD = shutil.which("sshd", path=f"{SERVER}/usr/sbin:/usr/sbin")
-# A plain user could not read the key.
-TESSA = BIN / "tessa"
 MACHINES = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
 SCENARIO = "{topology: six.topo, duration_s: 5, load: {messages_per_s: 200, peers_per_endpoint: 4}}"
 
@@ -35,13 +33,14 @@ class Fleet:
         self.theirs.mkdir()
         self.ours.mkdir()
         self.serve_ssh()
-        Path("six.topo").write_text(run(TESSA, *"lab topology --networks 6 --domains 2 --neighbours 3".split()))
+        Path("six.topo").write_text(run(TESSA_AS_ROOT, *"lab topology --networks 6 --domains 2 --neighbours 3".split()))
         Path("s.yaml").write_text(SCENARIO)
         Path("machines").write_text("".join(f"root@{name} cores=2\n" for name in names))
         self.command = Process()
         words = "lab run s.yaml --machines machines --ssh-config ssh_config --report report.json".split()
         env = os.environ | {"TMPDIR": str(self.ours)}
-        self.command.launch(TESSA, *words, stdout=self.said, stderr=self.said, env=env)
+        # A plain user could not read the key.
+        self.command.launch(TESSA_AS_ROOT, *words, stdout=self.said, stderr=self.said, env=env)
 
     def serve_ssh(self) -> None:
         for key in "host", "user":
