@@ -109,6 +109,18 @@ tests:
             exp_annotations: {summary: "A link of ill is down. tessa doctor names the cause."}
   - interval: 1m
     input_series:
+      - {series: 'tessa_link_loss_ratio{instance="ill", link="1", direction="in"}', values: "0.02x10"}
+      - {series: 'tessa_link_lossy{instance="ill", link="1", direction="in"}', values: "1x10"}
+      - {series: 'tessa_link_loss_ratio{instance="ill", link="1", direction="out"}', values: "0.03x10"}
+      - {series: 'tessa_link_lossy{instance="ill", link="1", direction="out"}', values: "0x10"}
+    alert_rule_test:
+      - alertname: TessaLinkLossy
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: "ill", link: "1", direction: "in", severity: "warning"}
+            exp_annotations: {summary: "Link 1 of ill loses 2% of its packets, direction in. tessa doctor names its ends."}
+  - interval: 1m
+    input_series:
       - {series: 'tessa_link_wait_seconds{instance="well"}', values: "0x9 0.1"}
       - {series: 'tessa_link_wait_seconds{instance="ill"}', values: "0.1x10"}
     alert_rule_test:

@@ -66,6 +66,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A link of {{ $labels.instance }} is down. tessa doctor names the cause."
+      - alert: TessaLinkLossy
+        expr: tessa_link_loss_ratio and tessa_link_lossy == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Link {{ $labels.link }} of {{ $labels.instance }} loses {{ $value | humanizePercentage }} of its packets, direction {{ $labels.direction }}. tessa doctor names its ends."
       - alert: TessaLinkFull
         expr: avg_over_time(tessa_link_wait_seconds[5m]) > 0.025
         for: 5m

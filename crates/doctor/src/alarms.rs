@@ -33,6 +33,9 @@ const CUT_OFF: [Cause; 9] = [
 /// In a router's alarm about a narrow line, what parts the fault from its remedy.
 const NARROW: &str = ". Datagrams are cut to fit; ";
 
+/// In one about a lossy link, which always has a finding of its own.
+const LOSSY: &str = "% of the packets that ";
+
 pub(crate) fn check(member: &Member, evidence: &Evidence, earlier: &[Finding]) -> Vec<Finding> {
     let links = || member.topology.interfaces();
     let drained = links().filter(|link| member.settings.drained.contains(&link.id));
@@ -46,6 +49,7 @@ pub(crate) fn check(member: &Member, evidence: &Evidence, earlier: &[Finding]) -
             if let Some((fault, remedy)) = alarm.split_once(NARROW) {
                 findings.push(NarrowLine.finding(format!("{name}: {fault}"), remedy));
             } else if !EXPLAINED.iter().any(explains)
+                && !alarm.contains(LOSSY)
                 && !planned.iter().any(|it| alarm.starts_with(it))
             {
                 findings.push(Alarm.finding(format!("{name}: {alarm}"), "see its log"));

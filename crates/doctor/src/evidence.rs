@@ -80,6 +80,30 @@ pub(crate) struct InterfaceStatus {
     /// Who last sent BFD over the link, even if it was refused.
     pub bfd_from: Option<IsdAs>,
     pub bfd_from_id: Option<IfId>,
+    /// Whether the neighbour's router takes part in measuring it.
+    pub loss_measured: Option<bool>,
+    /// By direction.
+    #[serde(default)]
+    pub loss: BTreeMap<Direction, Loss>,
+}
+
+/// Seen from the own router.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Direction {
+    In,
+    Out,
+}
+
+/// What became of the packets that went one way over a link.
+#[derive(Deserialize)]
+pub(crate) struct Loss {
+    pub sent: u64,
+    pub lost: u64,
+    pub ratio: f64,
+    pub lossy: bool,
+    pub congestion_ratio: f64,
+    pub congested: bool,
 }
 
 /// A replica's view of another, or a router's.

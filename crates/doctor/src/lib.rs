@@ -8,6 +8,7 @@ mod buffers;
 mod evidence;
 mod folder;
 mod links;
+mod loss;
 mod nodes;
 mod standing;
 mod traceroute;
@@ -69,6 +70,8 @@ pub enum Cause {
     SilentNeighbour,
     /// The member has no segment, so no path leads to it or from it.
     NoSegments,
+    /// A link loses packets, in one direction.
+    LossyLink,
     /// A line drops packets that it should carry.
     NarrowLine,
     /// A kernel gives sockets less room than they ask for.
@@ -89,6 +92,7 @@ pub fn examine(netdir: &Path) -> Result<Vec<Finding>, tessa_config::Error> {
     findings.extend(nodes::check(&member, &evidence));
     let is_host = credentials.is_some_and(|it| it.keys().is_empty());
     findings.extend(links::check(&member, is_host, &evidence, &findings));
+    findings.extend(loss::check(&member, &evidence));
     findings.extend(alarms::check(&member, &evidence, &findings));
     findings.extend(buffers::check(&evidence));
     findings.sort();
@@ -130,6 +134,7 @@ impl fmt::Display for Cause {
             Cause::DeadLink => "dead link",
             Cause::SilentNeighbour => "silent neighbour",
             Cause::NoSegments => "no segments",
+            Cause::LossyLink => "lossy link",
             Cause::NarrowLine => "narrow line",
             Cause::SmallBuffers => "small buffers",
             Cause::Alarm => "alarm",

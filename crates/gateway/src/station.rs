@@ -108,8 +108,7 @@ fn report(status: &Status, member: IsdAs, snapshot: &mut Snapshot) {
 }
 
 fn report_link(link: &AvoidedLink, snapshot: &mut Snapshot) {
-    let [(near, near_id), (far, far_id)] = link.link.0;
-    let name = format!("{near}#{near_id} to {far}#{far_id}");
+    let ([(near, _), (far, _)], name) = (link.link.0, link.link.to_string());
     let why = if link.declared_down { "declared_down" } else { "losing_packets" };
     let seconds = link.avoided_for.as_secs_f64();
     snapshot.gauge("tessa_link_avoided_seconds", &[("link", &name), ("why", why)], seconds);

@@ -16,4 +16,4 @@ mod watch;
 pub use daemon::{Error, Reloader, run};
 pub use forward::{DropReason, Forwarder};
 pub use table::{Keys, Table};
-pub use watch::{LanePorts, Lanes, Thread, Watch};
+pub use watch::{LanePorts, Lanes, Loss, Quality, Thread, Watch};

@@ -24,6 +24,8 @@ pub mod protocol {
     pub const SCMP: u8 = 202;
     /// Keepalives between routers.
     pub const BFD: u8 = 203;
+    /// What Tessa's routers tell each other of their link. SCION leaves this number to experiments.
+    pub const LINK_REPORT: u8 = 253;
 }
 
 /// A view of a SCION packet whose header is all there.

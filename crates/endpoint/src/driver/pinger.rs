@@ -1,4 +1,4 @@
-//! Echo and traceroute requests, one at a time.
+//! Echo and traceroute requests.
 
 use std::io;
 use std::net::SocketAddr;
@@ -39,6 +39,14 @@ pub enum Answer {
 }
 
 impl Answer {
+    fn after(self, round_trip: Duration) -> Answer {
+        match self {
+            Answer::Echo(_) => Answer::Echo(round_trip),
+            Answer::Interface(isd_as, id, _) => Answer::Interface(isd_as, id, round_trip),
+            other => other,
+        }
+    }
+
     fn is_final(self) -> bool {
         match self {
             Answer::Echo(_) | Answer::Interface(..) => true,
@@ -78,41 +86,76 @@ impl Pinger {
         path.map(|path| self.ask(&path, Scmp::TracerouteRequest, timeout)).transpose()
     }
 
+    /// Asks the router at the path's end `count` times, one `interval` apart, without waiting for answers.
+    /// Every SCION router answers that. Returns each request's answer.
+    pub fn probe(
+        &mut self,
+        count: u16,
+        interval: Duration,
+        timeout: Duration,
+    ) -> io::Result<Vec<Answer>> {
+        let Some(path) = self.path.traceroute_probes().pop() else { return Ok(Vec::new()) };
+        self.ask_often(&path, Scmp::TracerouteRequest, (count, interval), timeout)
+    }
+
     fn ask<'a>(
         &mut self,
         path: &RawPath,
-        request: impl FnOnce(Probe) -> Scmp<'a>,
+        request: impl Fn(Probe) -> Scmp<'a>,
         timeout: Duration,
     ) -> io::Result<Answer> {
-        self.sequence = self.sequence.wrapping_add(1);
-        let probe = Probe { id: self.src.port, sequence: self.sequence };
-        let header = Header::new(self.src, self.dst, path);
-        self.socket.queue(self.next_hop, |out| header.write_scmp(out, &request(probe)));
-        let sent = Instant::now();
-        self.socket.flush();
-        let mut answer = Answer::Silence;
-        while !answer.is_final()
-            && let Some(left) = timeout.checked_sub(sent.elapsed())
-        {
+        Ok(self.ask_often(path, request, (1, Duration::ZERO), timeout)?[0])
+    }
+
+    /// `timeout` runs from the last request.
+    fn ask_often<'a>(
+        &mut self,
+        path: &RawPath,
+        request: impl Fn(Probe) -> Scmp<'a>,
+        (count, interval): (u16, Duration),
+        timeout: Duration,
+    ) -> io::Result<Vec<Answer>> {
+        let (first, id) = (self.sequence.wrapping_add(1), self.src.port);
+        let (mut asked, mut due) = (Vec::<(Instant, Answer)>::new(), Instant::now());
+        loop {
+            if asked.len() < count.into() && Instant::now() >= due {
+                self.sequence = self.sequence.wrapping_add(1);
+                let request = request(Probe { id, sequence: self.sequence });
+                let header = Header::new(self.src, self.dst, path);
+                self.socket.queue(self.next_hop, |out| header.write_scmp(out, &request));
+                asked.push((Instant::now(), Answer::Silence));
+                self.socket.flush();
+                due = Instant::now() + if asked.len() < count.into() { interval } else { timeout };
+            }
+            let left = due.saturating_duration_since(Instant::now());
+            if asked.len() == usize::from(count)
+                && (left.is_zero() || asked.iter().all(|(_, answer)| answer.is_final()))
+            {
+                return Ok(asked.into_iter().map(|(_, answer)| answer).collect());
+            }
             let mut readable = [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)];
             match ppoll(&mut readable, Some(left.into()), None) {
                 Ok(_) | Err(Errno::EINTR) => {}
                 Err(errno) => return Err(errno.into()),
             }
             self.socket.receive(|_, bytes| {
-                if !answer.is_final() {
-                    answer = read(bytes, probe, sent.elapsed()).unwrap_or(answer);
+                if let Some((probe, answer)) = read(bytes).filter(|(probe, _)| probe.id == id)
+                    && let Some((sent, known)) =
+                        asked.get_mut(usize::from(probe.sequence.wrapping_sub(first)))
+                    && !known.is_final()
+                {
+                    *known = answer.after(sent.elapsed());
                 }
             })?;
         }
-        Ok(answer)
     }
 }
 
-/// What `bytes` say about `probe`, if anything.
-fn read(bytes: &[u8], probe: Probe, round_trip: Duration) -> Option<Answer> {
+/// The request that `bytes` answer, and the answer, still without its round trip.
+fn read(bytes: &[u8]) -> Option<(Probe, Answer)> {
+    let round_trip = Duration::ZERO;
     let packet = Packet::parse(bytes).ok().filter(Packet::checksum_is_right)?;
-    let (about, answer) = match packet.scmp().ok()? {
+    Some(match packet.scmp().ok()? {
         Scmp::EchoReply(about, _) => (about, Answer::Echo(round_trip)),
         Scmp::TracerouteReply(about, isd_as, id) => {
             (about, Answer::Interface(isd_as, id, round_trip))
@@ -126,8 +169,7 @@ fn read(bytes: &[u8], probe: Probe, round_trip: Duration) -> Option<Answer> {
             }
         }
         _ => return None,
-    };
-    (about == probe).then_some(answer)
+    })
 }
 
 #[cfg(test)]

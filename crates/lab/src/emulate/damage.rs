@@ -32,7 +32,7 @@ pub fn is_endpoint_traffic(packet: &Packet<&[u8]>) -> bool {
         // Control traffic beyond a link's share has lost its class.
         && !matches!(packet.src_host(), Ok(Host::Service(_)))
         && !matches!(packet.dst_host(), Ok(Host::Service(_)))
-        && !matches!(packet.next_header(), protocol::BFD | protocol::SCMP)
+        && !matches!(packet.next_header(), protocol::BFD | protocol::SCMP | protocol::LINK_REPORT)
         && !notice::is_from_router(packet)
 }
 

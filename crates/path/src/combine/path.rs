@@ -27,6 +27,13 @@ pub struct Path {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Link(pub [(IsdAs, IfId); 2]);
 
+impl fmt::Display for Link {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [(near, near_id), (far, far_id)] = self.0;
+        write!(f, "{near}#{near_id} to {far}#{far_id}")
+    }
+}
+
 impl Path {
     /// A path that no segments stand behind. [`combine`](super::combine) makes verified ones.
     pub fn new(hops: &[PathHop], raw: RawPath, expiry: Wall, mtu: u16, latency: Duration) -> Path {

@@ -3,7 +3,9 @@
 mod chorus;
 mod crew;
 mod listener;
+mod overflows;
 mod ports;
+mod quality;
 mod reloader;
 mod report;
 mod setup;

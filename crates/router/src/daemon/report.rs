@@ -13,6 +13,7 @@ use tessa_wire::IsdAs;
 use tessa_wire::notice::{Load, Share};
 use tessa_wire::status::InterfaceState;
 
+use super::quality;
 use crate::forward::{Counters, DropReason};
 use crate::table::{Far, Link};
 use crate::watch::{BAD_BUNDLE, Condition, NOT_SENT, Watch, Watched};
@@ -242,6 +243,7 @@ impl Board {
         });
         match link.interface() {
             Some(interface) => {
+                quality::describe(watched.quality(now), (&name, &subject), snapshot, &mut status);
                 status["id"] = interface.id.into();
                 status["bfd_from"] = json!(watched.claim.map(|claim| claim.from));
                 status["bfd_from_id"] = json!(watched.claim.map(|claim| claim.from_id));

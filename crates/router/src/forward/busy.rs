@@ -45,6 +45,8 @@ pub struct Reporter {
     signed: Vec<[Option<Box<Signed>>; 2]>,
     pub sent: u64,
     pub limited: u64,
+    /// The socket of each notice since the watch was last told.
+    pub sockets: Vec<usize>,
 }
 
 #[derive(Debug)]
@@ -73,6 +75,7 @@ impl Reporter {
             signed: (0..=table.links.len()).map(|_| [None, None]).collect(),
             sent: 0,
             limited: 0,
+            sockets: Vec::new(),
         }
     }
 
@@ -123,8 +126,10 @@ impl Reporter {
             *word |= bit;
             let is_current = table.keys.current.verify(&arrived, &path.hop());
             let Signed { report, signature, .. } = *self.signed(table, now, socket, is_current);
-            self.sent +=
-                u64::from(send(table, to, Notice { quote, report, signature }, out).is_some());
+            if send(table, to, Notice { quote, report, signature }, out).is_some() {
+                self.sent += 1;
+                self.sockets.push(to.route.socket);
+            }
         }
     }
 

@@ -33,6 +33,8 @@ pub struct Replier {
     others: Box<Budgets>,
     pub sent: u64,
     pub limited: u64,
+    /// The socket of each reply since the watch was last told.
+    pub sockets: Vec<usize>,
 }
 
 #[derive(Clone, Debug)]
@@ -85,7 +87,7 @@ impl Replier {
             networks: [PER_NETWORK; BUDGETS],
             all: IN_ALL,
         });
-        Replier { notices: full.clone(), others: full, sent: 0, limited: 0 }
+        Replier { notices: full.clone(), others: full, sent: 0, limited: 0, sockets: Vec::new() }
     }
 
     /// Reports `error`, unless the original is itself an error.
@@ -168,6 +170,7 @@ impl Replier {
         }
         out.queue_urgent(to.route, |out| Header { src, ..header }.write_scmp(out, &message));
         self.sent += 1;
+        self.sockets.push(to.route.socket);
     }
 }
 

@@ -25,7 +25,7 @@ pub struct Challenge {
     is_open: bool,
     pause: Duration,
     /// The least time that an answer has taken. The reference router gives none.
-    round_trip: Option<Duration>,
+    pub round_trip: Option<Duration>,
 }
 
 impl Challenge {

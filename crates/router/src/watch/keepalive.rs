@@ -6,7 +6,9 @@ use tessa_wire::{Header, RawPath, ScionAddr, bfd, protocol};
 use crate::table::{Link, Table};
 
 /// As the reference router marks its keepalives.
-const KEEPALIVE_CLASS: u8 = 0xb8;
+pub(super) const KEEPALIVE_CLASS: u8 = 0xb8;
+/// The flow label by which a router says that it takes [link reports](super::meter). It offers no lane.
+pub(super) const TAKES_REPORTS: u32 = 0x8_7e55;
 
 /// The port of a [lane](super::lanes), as a keepalive's flow label gives it.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +51,7 @@ pub fn write_keepalive(
     let (src, dst) =
         (ScionAddr::new(table.isd_as, local), ScionAddr::new(isd_as, link.route.remote));
     let mut header = Header { traffic_class: KEEPALIVE_CLASS, ..Header::new(src, dst, &path) };
-    header.flow_id = offer.map_or(header.flow_id, Offer::to_label);
+    let usual = link.interface().map_or(header.flow_id, |_| TAKES_REPORTS);
+    header.flow_id = offer.map_or(usual, Offer::to_label);
     header.write(out, protocol::BFD, |out| control.write(out));
 }

@@ -3,6 +3,7 @@
 mod challenge;
 mod keepalive;
 mod lanes;
+mod meter;
 mod polling;
 mod session;
 
@@ -18,10 +19,13 @@ use tessa_wire::status::{InterfaceState, LAGGING, Status};
 use tessa_wire::{IfId, IsdAs, bfd};
 
 pub(crate) use self::keepalive::Offer;
-use self::keepalive::write_keepalive;
+use self::keepalive::{TAKES_REPORTS, write_keepalive};
 use self::lanes::Posted;
 pub(crate) use self::lanes::{Lane, MAX_LANES};
 pub use self::lanes::{LanePorts, Lanes, Thread};
+pub use self::meter::{Loss, Quality};
+use self::meter::{Meter, Probing};
+pub(crate) use self::meter::{Report, Reported};
 use self::session::Session;
 use crate::table::{Far, INTERNAL, Link, Table};
 
@@ -54,6 +58,9 @@ pub struct Watch {
     /// The longest recent stall of this process, and until when it counts.
     stall: (Duration, Mono),
     extra_wait: Duration,
+    probing: Probing,
+    /// Until when some link asks for probes.
+    suspect_until: Mono,
     rng: Rng,
 }
 
@@ -74,6 +81,11 @@ pub(crate) struct Watched {
     pub lanes: Box<[Posted; MAX_LANES]>,
     pub packets_in: u64,
     pub packets_out: u64,
+    /// The packets that those two leave out, and those that the kernel did not send.
+    others_in: u64,
+    others_out: u64,
+    unsent: u64,
+    meter: Box<Meter>,
     pub bytes_in: u64,
     pub bytes_out: u64,
     /// By reason.
@@ -100,6 +112,8 @@ pub(crate) struct Activity {
     pub bytes_received: u64,
     pub bytes_sent: u64,
     pub keepalives: u8,
+    /// Link reports, and packets that failed their checks.
+    pub others_received: u32,
     /// Whether any came, and went, by the link's own ports. A lane proves nothing about those.
     pub is_heard: bool,
     pub has_spoken: bool,
@@ -113,7 +127,7 @@ pub(crate) enum Heard {
         link: usize,
         claim: Claim,
         control: Option<bfd::Control>,
-        offer: Option<Offer>,
+        label: u32,
     },
     Question {
         replica: SocketAddr,
@@ -144,6 +158,8 @@ impl Watch {
             present: now.mono,
             stall: Default::default(),
             extra_wait: Duration::ZERO,
+            probing: Probing::NONE,
+            suspect_until: Mono(0),
             rng,
         }
     }
@@ -218,7 +234,7 @@ impl Watch {
     pub fn deadline(&self, now: Mono, listens: impl Fn(usize) -> bool) -> Mono {
         let judged =
             self.links().filter(|(link, _)| !link.bfd().disable && listens(link.route.socket));
-        judged.map(|(_, watched)| watched.session.deadline()).min().unwrap_or(Mono::NEVER).max(now)
+        judged.map(|(_, it)| it.session.deadline()).fold(self.probing.due, Mono::min).max(now)
     }
 
     /// The state of each of the router's own interfaces, as replicas are told it.
@@ -266,6 +282,14 @@ impl Watch {
             self.count_drops(link, BAD_BUNDLE, losses.bundles_broken);
             self.count_drops(link, NOT_SENT, losses.packets_unsent);
         }
+        if let Some(link) = self.table.link_at(socket).or(self.table.lane_link(socket)) {
+            self.links[link].unsent += losses.packets_unsent;
+        }
+    }
+
+    /// Counts a packet of the router's own making that left by `socket`, if that is a link's.
+    pub(crate) fn count_reply(&mut self, socket: usize) {
+        self.table.link_at(socket).into_iter().for_each(|link| self.links[link].others_out += 1);
     }
 
     /// Notes the bytes that were sent at one socket, if that is a link's whose rate is known.
@@ -285,9 +309,10 @@ impl Watch {
     ) {
         for (link, activity) in self.links.iter_mut().zip(activity) {
             let activity = std::mem::take(activity);
-            if activity.received + activity.sent == 0 {
+            if activity.received + activity.sent + u64::from(activity.others_received) == 0 {
                 continue;
             }
+            link.others_in += u64::from(activity.others_received);
             link.packets_in += activity.received;
             link.bytes_in += activity.bytes_received;
             link.packets_out += activity.sent;
@@ -303,12 +328,14 @@ impl Watch {
         }
         for heard in heard {
             match heard {
-                Heard::Keepalive { link, claim, control, offer } => {
+                Heard::Keepalive { link, claim, control, label } => {
                     let link = &mut self.links[link];
                     (link.claim, link.packets_in) = (Some(claim), link.packets_in + 1);
                     control.into_iter().for_each(|control| link.session.receive(now, control));
-                    if let Some(offer) = control.and(offer) {
-                        link.lanes[usize::from(offer.number)].offer = Some(offer);
+                    match control.map(|_| Offer::from_label(label)) {
+                        Some(Some(it)) => link.lanes[usize::from(it.number)].offer = Some(it),
+                        Some(None) => link.meter.is_taken = label == TAKES_REPORTS,
+                        None => {}
                     }
                 }
                 Heard::Question { replica, nonce } => {
@@ -335,6 +362,10 @@ impl Watch {
             }
         }
         let keepalives = self.keep_alive(now, out);
+        if keepalives > 0 {
+            self.send_reports(now, out);
+        }
+        self.send_probes(now.mono, out);
         let mut told = std::mem::take(&mut self.questions);
         if std::mem::take(&mut self.has_news) {
             let others = self.replicas.clone().into_iter().filter(|it| !told.contains(it));
@@ -355,6 +386,7 @@ impl Watch {
                 out.queue_urgent(link.route, |out| {
                     write_keepalive(&self.table, link, now, (control, None), out)
                 });
+                watched.others_out += 1;
                 keepalives += 1;
             }
         }
@@ -371,6 +403,7 @@ impl Watch {
     fn offer(&mut self, now: Now, link: usize, offer: Offer, out: &mut Outbox) {
         self.resend(link);
         if let Some(control) = self.links[link].session.take_keepalive(now.mono) {
+            self.links[link].others_out += 1;
             let link = &self.table.links[link];
             out.queue_urgent(link.route, |out| {
                 write_keepalive(&self.table, link, now, (control, Some(offer)), out)
@@ -406,6 +439,10 @@ impl Watched {
             lanes: Box::default(),
             packets_in: 0,
             packets_out: 0,
+            others_in: 0,
+            others_out: 0,
+            unsent: 0,
+            meter: Box::new(Meter::new(rng.u32(1..))),
             bytes_in: 0,
             bytes_out: 0,
             dropped: BTreeMap::new(),
@@ -437,6 +474,7 @@ impl Watched {
             u64::from(condition == Condition::InDoubt && self.condition == Condition::Up);
         let changed = state != self.state;
         if changed {
+            self.meter.note_outage();
             self.failures += u64::from(self.state == InterfaceState::Up);
             match &link.far {
                 Far::Neighbour(to) => {

@@ -160,6 +160,11 @@ impl Session {
         Some(self.slower_interval(self.far?)).filter(|interval| *interval >= self.own_detection())
     }
 
+    /// The least time in which the far end has answered a poll, if it is up.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.challenge.round_trip.filter(|_| self.is_up())
+    }
+
     pub fn is_busy(&self) -> bool {
         self.busy
     }

@@ -6,6 +6,7 @@
 mod forwarding;
 mod keepalives;
 mod lanes;
+mod loss;
 mod net;
 mod notices;
 mod refusals;

@@ -10,7 +10,7 @@
 //!
 //! A network's interface towards network N has the number N.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -83,6 +83,12 @@ pub struct Net {
     pub nodes: Vec<Node>,
     /// What the first network sends to the second is lost.
     pub cut: BTreeSet<(u16, u16)>,
+    /// The share of it that is lost.
+    pub loss: BTreeMap<(u16, u16), f64>,
+    pub rng: fastrand::Rng,
+    /// A network whose keepalives have the reference router's flow label.
+    pub foreign: Option<u16>,
+    pub link_reports: usize,
     /// Picks keepalives to lose, by the network that sends them.
     pub lose_keepalive: fn(u16, &bfd::Control) -> bool,
     /// A network that goes on calling its neighbour by one number, as the reference router does.
@@ -174,6 +180,10 @@ impl Net {
             now,
             nodes,
             cut,
+            loss: BTreeMap::new(),
+            rng: fastrand::Rng::with_seed(0),
+            foreign: None,
+            link_reports: 0,
             lose_keepalive: |_, _| false,
             keeps_first_discriminator: None,
             lose_polls: false,
@@ -258,6 +268,10 @@ impl Net {
     fn carry(&mut self, network: u16, from: SocketAddr, to: SocketAddr, mut packet: Vec<u8>) {
         let is_keepalive = Packet::parse(&packet).is_ok_and(|p| p.next_header() == protocol::BFD);
         self.keepalives += usize::from(is_keepalive);
+        self.link_reports += usize::from(packet[4] == protocol::LINK_REPORT);
+        if is_keepalive && self.foreign == Some(network) {
+            packet[1..4].copy_from_slice(&[0x80, 0xde, 0xad]);
+        }
         if is_keepalive {
             let start = packet.len() - Packet::parse(&packet).unwrap().payload().len();
             let mut control = bfd::Control::parse(&packet[start..]).unwrap();
@@ -274,7 +288,9 @@ impl Net {
         }
         for node in &mut self.nodes {
             let Some(socket) = node.sockets().position(|addr| addr == to) else { continue };
-            if !self.cut.contains(&(network, node.network)) {
+            let way = (network, node.network);
+            let is_lost = self.loss.get(&way).is_some_and(|share| self.rng.f64() < *share);
+            if !self.cut.contains(&way) && !is_lost {
                 node.waiting.push_back((SocketPair { socket, remote: from }, packet));
             }
             return;

@@ -20,6 +20,7 @@ mod lookup;
 mod paths;
 mod ping;
 mod pki;
+mod probe;
 mod recv;
 mod router;
 mod send;

@@ -249,8 +249,8 @@ impl Sender {
 
     /// The sender's part of a host's status.
     pub fn status(&self, now: Mono) -> Status {
-        let Shared { paths: PathTable { routes, links, .. }, health, .. } = &self.shared;
-        let is_avoided = |id: PartId| links[id].is_reported() || health.convicted_at(id).is_some();
+        let PathTable { routes, links, .. } = &self.shared.paths;
+        let is_avoided = |id: PartId| self.is_avoided(id);
         // A steered route speaks for its sources.
         let routes = routes.all.values().filter(|it| it.steered.is_empty()).map(|route| {
             let is_sound = |&it: &usize| !route.links(it).iter().any(|&id| is_avoided(id));
@@ -259,13 +259,22 @@ impl Sender {
             let usable = sound.map(|it| route.links(it).iter().filter(is_link));
             RouteStatus::of(route.dst, route.candidates.len(), usable)
         });
-        let avoided =
-            (0..).zip(links.iter()).filter(|&(id, _)| is_avoided(id)).filter_map(|(id, part)| {
-                let since = health.convicted_at(id).unwrap_or(part.reported_since);
-                let (avoided_for, declared_down) = (now - since, part.down);
-                Some(AvoidedLink { link: Link(part.ends()?), avoided_for, declared_down })
-            });
-        let (routes, avoided) = (routes.collect(), avoided.collect());
+        let (routes, avoided) = (routes.collect(), self.avoided(now));
         Status { sessions_out: self.sessions.all.len(), routes, avoided, ..Status::default() }
+    }
+
+    /// The links that its messages keep off.
+    pub fn avoided(&self, now: Mono) -> Vec<AvoidedLink> {
+        let parts = (0..).zip(self.shared.paths.links.iter());
+        let avoided = parts.filter(|&(id, _)| self.is_avoided(id)).filter_map(|(id, part)| {
+            let since = self.shared.health.convicted_at(id).unwrap_or(part.reported_since);
+            let (avoided_for, declared_down) = (now - since, part.down);
+            Some(AvoidedLink { link: Link(part.ends()?), avoided_for, declared_down })
+        });
+        avoided.collect()
+    }
+
+    fn is_avoided(&self, id: PartId) -> bool {
+        self.shared.paths.links[id].is_reported() || self.shared.health.convicted_at(id).is_some()
     }
 }

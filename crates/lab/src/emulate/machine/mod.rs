@@ -17,7 +17,7 @@ use foldhash::HashMap;
 use nix::time::{ClockId, clock_gettime};
 use tessa_check::history::Nanos;
 use tessa_underlay::{SocketPair, Train, overhead};
-use tessa_wire::{IsdAs, Packet};
+use tessa_wire::{IsdAs, Packet, protocol};
 
 pub use self::counts::{Counts, Origin, Purpose};
 use self::table::QueueId;
@@ -149,7 +149,7 @@ impl Port {
             let purpose = Purpose::of(&packet);
             let is_for_host = by_link
                 && packet.dst_isd_as() == self.network
-                && packet.next_header() != tessa_wire::protocol::BFD;
+                && ![protocol::BFD, protocol::LINK_REPORT].contains(&packet.next_header());
             counts.hop(purpose, packet.as_bytes().len(), 1 + u64::from(is_for_host));
         }
         self.table.add(self.node, &counts);
