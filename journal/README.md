@@ -14,6 +14,8 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [A second reading of the tests that the plain rules changed](second-reading.md)
 - [An application's outage costs time, not outcomes](an-applications-outage.md)
 - [Running without root, and in a container](as-a-bank-runs-it.md)
+- [Measuring a link's loss](measuring-links.md)
+- [Every failure for every pair, in seconds](what-if.md)
 - [Every request names its log](naming-the-log.md)
 - [Splitting the sender's state, with no change of behaviour](splitting-the-sender.md)
 - [A disk that went back](a-disk-that-went-back.md)

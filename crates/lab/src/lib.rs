@@ -23,6 +23,7 @@ pub mod sim;
 mod time;
 pub mod topology;
 pub mod traffic;
+pub mod what_if;
 
 pub use input::InputError;
 pub use layout::{LabDir, Layout};

@@ -7,6 +7,8 @@
 //! All members without a list count as one place, the *blank*, inside which anything goes. So the map
 //! shows that there is no way only if there would be none whatever links those members have.
 
+mod survey;
+
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::rc::Rc;
@@ -14,6 +16,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use tessa_wire::{IfId, IsdAs};
 
+pub use self::survey::{LinkPlan, PartsOf, Prospect};
 use super::{LinkMap, ListedLink, Stage, Way};
 use crate::policy::{Direction, Progress};
 use crate::{PathHop, Policy};
@@ -63,14 +66,7 @@ impl LinkMap {
         if self.get(search.src).is_none() {
             return Finding::Unlisted(search.src);
         }
-        let mut searcher = Searcher {
-            map: self,
-            search,
-            edges: HashMap::default(),
-            shared: HashMap::default(),
-            watched: Vec::new(),
-            tried: 0,
-        };
+        let mut searcher = Searcher::new(self, search);
         search.shunned.iter().for_each(|&end| searcher.share(end));
         let mut ways = Vec::new();
         while ways.len() < search.limit
@@ -94,8 +90,25 @@ impl LinkMap {
     }
 }
 
+/// Members' lists of their links.
+trait Lists {
+    fn of(&self, member: IsdAs) -> Option<&[ListedLink]>;
+    /// Those that have one.
+    fn members(&self) -> Vec<IsdAs>;
+}
+
+impl Lists for LinkMap {
+    fn of(&self, member: IsdAs) -> Option<&[ListedLink]> {
+        self.get(member).map(|list| list.links())
+    }
+
+    fn members(&self) -> Vec<IsdAs> {
+        self.0.keys().copied().collect()
+    }
+}
+
 struct Searcher<'a> {
-    map: &'a LinkMap,
+    map: &'a dyn Lists,
     search: &'a Search<'a>,
     /// The allowed links out of each member that has been come to, and with `None` out of the blank.
     edges: HashMap<Option<IsdAs>, Rc<[Edge]>>,
@@ -132,7 +145,12 @@ struct Step {
     from: Option<(usize, ListedLink)>,
 }
 
-impl Searcher<'_> {
+impl<'a> Searcher<'a> {
+    fn new(map: &'a dyn Lists, search: &'a Search<'a>) -> Searcher<'a> {
+        let (edges, shared) = Default::default();
+        Searcher { map, search, edges, shared, watched: Vec::new(), tried: 0 }
+    }
+
     fn share(&mut self, end: (IsdAs, IfId)) {
         *self.shared.entry(end).or_default() +=
             if end.1 == 0 { SHARED_MEMBER_COST_US } else { SHARED_LINK_COST_US };
@@ -152,7 +170,7 @@ impl Searcher<'_> {
 
     /// The first place that the walk comes to again, outside the blank.
     fn repeated(&self, walk: &[PathHop]) -> Option<IsdAs> {
-        let listed = walk.iter().map(|hop| self.map.get(hop.isd_as).map(|_| hop.isd_as));
+        let listed = walk.iter().map(|hop| self.map.of(hop.isd_as).map(|_| hop.isd_as));
         let mut been = Vec::from(places_of(self.search.src));
         let steps = listed.clone().zip(listed.skip(1));
         steps.flat_map(|(from, to)| entered(from, to)).find(|place| {
@@ -176,7 +194,7 @@ impl Searcher<'_> {
                 _ if self.tried > MAX_TRIED => return None,
                 _ if costs[&here] < cost => continue,
                 Some(at) if at == dst && !policy.step(here.progress, &last).1 => continue,
-                at if at == self.map.get(dst).map(|_| dst) => {
+                at if at == self.map.of(dst).map(|_| dst) => {
                     return Some(walk_to(&steps, index, src));
                 }
                 _ => {}
@@ -240,14 +258,14 @@ impl Searcher<'_> {
     /// A link counts only if both of its ends list it, so nobody can claim one for another.
     fn out_of(&self, member: IsdAs) -> Vec<Edge> {
         let mut edges = Vec::new();
-        let links = self.map.get(member).into_iter().flat_map(|list| list.links());
+        let links = self.map.of(member).into_iter().flatten();
         for &link in links.filter(|it| self.is_open(member, it.id, Direction::Out)) {
             let is_open = |id| self.is_open(link.neighbour, id, Direction::In);
-            let Some(theirs) = self.map.get(link.neighbour) else {
+            let Some(theirs) = self.map.of(link.neighbour) else {
                 edges.extend(is_open(link.remote).then_some(Edge { link, is_into_blank: true }));
                 continue;
             };
-            let ends = theirs.links().iter().filter(|it| link.may_end_at(member, it));
+            let ends = theirs.iter().filter(|it| link.may_end_at(member, it));
             for remote in ends.map(|it| it.id).filter(|&id| is_open(id)) {
                 edges.push(Edge { link: ListedLink { remote, ..link }, is_into_blank: false });
             }
@@ -257,8 +275,9 @@ impl Searcher<'_> {
 
     fn out_of_blank(&self) -> Vec<Edge> {
         let mut edges = Vec::new();
-        for (&member, list) in &self.map.0 {
-            for it in list.links().iter().filter(|it| self.map.get(it.neighbour).is_none()) {
+        for member in self.map.members() {
+            let links = self.map.of(member).into_iter().flatten();
+            for it in links.filter(|it| self.map.of(it.neighbour).is_none()) {
                 if self.is_open(it.neighbour, it.remote, Direction::Out)
                     && self.is_open(member, it.id, Direction::In)
                 {

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -113,6 +114,44 @@ fn a_whole_map_shows_a_way_just_if_there_is_one_and_no_part_of_it_denies_one() {
         }
     }
     assert!(with_way > 1_000 && without > 1_000 && denied_by_part > 500);
+}
+
+#[test]
+fn a_survey_finds_just_the_parts_that_all_allowed_paths_share() {
+    let mut needing_more_than_their_ends = 0;
+    for seed in 0..100 {
+        let mut rng = Rng::with_seed(seed);
+        let net = random_net(&mut rng);
+        let members = net.members();
+        let list = |&member: &IsdAs| (member, net.link_list(member).links().to_vec());
+        let plan = LinkPlan(members.iter().map(list).collect());
+        // An interface, a router for every second one, and the member.
+        let parts_of = &|member, id: IfId| [id, 100 + id % 2, 0].map(|part| (member, part));
+        let parts = |hops: &[PathHop]| {
+            let ends = hops.iter().flat_map(|it| [(it.isd_as, it.ingress), (it.isd_as, it.egress)]);
+            let parts = ends.filter(|end| end.1 != 0).flat_map(|end| parts_of(end.0, end.1));
+            BTreeSet::from_iter(parts)
+        };
+        let (src, mut paths) = (members[rng.usize(..15)], Vec::new());
+        all_paths(&net, &[PathHop { isd_as: src, ingress: 0, egress: 0 }], "", &mut paths);
+        for _ in 0..10 {
+            let policy = &random_policy(&members, &mut rng);
+            let mut allowed = BTreeMap::<_, Vec<_>>::new();
+            for hops in paths.iter().filter(|it| it.len() > 1 && policy.check(it).is_ok()) {
+                allowed.entry(hops[hops.len() - 1].isd_as).or_default().push(parts(hops));
+            }
+            let found = plan.survey((src, policy), parts_of);
+            assert!(found.keys().eq(allowed.keys()), "seed {seed}, {policy:?}");
+            for (dst, prospect) in found {
+                let Prospect::Paths { preferred, needs } = prospect else { panic!("undecided") };
+                let shared = allowed[&dst].iter().cloned().reduce(|a, b| &a & &b).unwrap();
+                needing_more_than_their_ends += usize::from(shared.len() > 2);
+                assert_eq!(BTreeSet::from_iter(needs), shared, "seed {seed}, to {dst}, {policy:?}");
+                assert!(allowed[&dst].contains(&BTreeSet::from_iter(preferred)));
+            }
+        }
+    }
+    assert!(needing_more_than_their_ends > 3000);
 }
 
 #[test]

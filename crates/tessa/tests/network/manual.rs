@@ -1,4 +1,4 @@
-//! Runs the commands of the manual's first two pages, and follows its links.
+//! Runs the commands of the manual's pages, and follows its links.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -43,6 +43,23 @@ fn the_page_of_concepts_lists_paths_and_forbids_a_carrier() {
     let printed = printed_by(include_str!("../../../../docs/concepts.md"), 42);
     assert!(printed.contains("1-ff00:0:a 1>2 1-ff00:0:1 3>1 1-ff00:0:b"), "{printed}");
     assert!(printed.contains(r#"acl entry "- 1-ff00:0:1" denies"#), "{printed}");
+}
+
+#[test]
+fn the_page_on_bad_links_probes_pings_and_traces() {
+    let printed = printed_by(include_str!("../../../../docs/operate/links.md"), 43);
+    for words in ["  4  up ", "2 of 2 answered", "  4  1-ff00:0:b#2"] {
+        assert!(printed.contains(words), "{printed}");
+    }
+}
+
+#[test]
+fn the_page_on_failures_prints_what_it_shows() {
+    let page = include_str!("../../../../docs/operate/what-if.md");
+    let shown = page.split_once("```text\n").unwrap().1.split_once("```").unwrap().0;
+    let printed = printed_by(page, 44);
+    assert!(printed.starts_with(&format!("{shown}somebody is cut off")), "{printed}");
+    assert!(printed.contains("No spare for one member in between: 1 pair"), "{printed}");
 }
 
 /// The anchors that GitHub gives a page's headings.

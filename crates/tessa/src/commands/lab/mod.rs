@@ -4,6 +4,7 @@ mod network;
 mod run;
 mod simulate;
 mod topology;
+mod what_if;
 mod workloads;
 
 use std::path::PathBuf;
@@ -63,6 +64,10 @@ enum Command {
         #[arg(value_name = "HISTORY", required = true)]
         histories: Vec<PathBuf>,
     },
+    /// Say who would lose every allowed path if some things failed, and who has no spare. It starts nothing.
+    ///
+    /// Exit code 0: --fail cuts off no pair; 1: it does, or may; 2: bad input.
+    WhatIf(what_if::Args),
     /// Print a made-up topology.
     Topology(topology::Args),
     /// Be the parent of a lab's nodes.
@@ -119,6 +124,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Run(args) => return run::run(args),
         Command::Report(args) => return run::report(args),
         Command::Check { histories } => return run::check(&histories),
+        Command::WhatIf(args) => return what_if::run(args),
         Command::Plan(args) => run::plan(args)?,
         Command::List => workloads::list()?,
         Command::Copy(args) => workloads::copy(args)?,
