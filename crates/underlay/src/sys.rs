@@ -30,6 +30,9 @@ struct Details {
 /// the pages that datagrams reach take up memory.
 pub struct Inbox {
     bytes: MmapMut,
+    /// How far datagrams have reached into each slot: since pages were last released, and in all that it holds.
+    lately: [u32; SLOTS],
+    held: [u32; SLOTS],
 }
 
 /// What the kernel says about one filled slot.
@@ -46,13 +49,24 @@ impl Inbox {
     pub fn new() -> Inbox {
         let bytes = MmapMut::map_anon(SLOTS * SLOT_BYTES).expect("out of memory");
         _ = bytes.advise(Advice::NoHugePage);
-        Inbox { bytes }
+        Inbox { bytes, lately: [0; SLOTS], held: [0; SLOTS] }
     }
 
-    /// Gives back the pages that datagrams have reached.
+    /// Gives back the pages that only earlier bursts have reached. A steady load would fault its own in again.
     pub fn release_pages(&mut self) {
-        // SAFETY: nothing borrows the buffer, and the advice only makes it read as zeros.
-        _ = unsafe { self.bytes.unchecked_advise(UncheckedAdvice::DontNeed) };
+        let lately = mem::take(&mut self.lately);
+        for (slot, (held, lately)) in self.held.iter_mut().zip(lately).enumerate() {
+            if lately < *held / 2 {
+                let (from, len) = (slot * SLOT_BYTES + lately as usize, (*held - lately) as usize);
+                // SAFETY: the range is within the slot. Nothing borrows the buffer, and the advice only makes
+                // some of it read as zeros.
+                _ = unsafe {
+                    self.bytes.unchecked_advise_range(UncheckedAdvice::DontNeed, from, len)
+                };
+                *held = 0;
+            }
+            *held = lately.max(*held);
+        }
     }
 
     /// Reads up to `slots` waiting datagrams, [`SLOTS`] at most, and returns how many there were.
@@ -89,12 +103,13 @@ impl Inbox {
             )
         };
         let count = usize::try_from(count).map_err(|_| io::Error::last_os_error())?;
-        let filled = headers[..count].iter().zip(&details).zip(self.bytes.chunks_mut(SLOT_BYTES));
-        for ((header, details), slot) in filled {
+        let slots = self.bytes.chunks_mut(SLOT_BYTES).zip(&mut self.lately);
+        for ((header, details), (slot, reach)) in headers[..count].iter().zip(&details).zip(slots) {
             // SAFETY: `count` is at most `slots`, so these were initialised above.
             let (header, name) =
                 unsafe { (header.assume_init_ref(), &details.assume_init_ref().name) };
             let (segment_len, arrived) = read_ancillary(&header.msg_hdr);
+            *reach = header.msg_len.max(*reach);
             let bytes = &mut slot[..header.msg_len as usize];
             each(Received { from: read_name(name), bytes, segment_len, arrived });
         }
@@ -215,4 +230,25 @@ fn option<const N: usize>(socket: BorrowedFd<'_>, level: i32, name: i32) -> io::
         libc::getsockopt(socket.as_raw_fd(), level, name, words.as_mut_ptr().cast(), &mut len)
     };
     if result == 0 { Ok(words) } else { Err(io::Error::last_os_error()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[test]
+    fn a_steady_load_keeps_its_pages_and_a_burst_gives_them_back() {
+        let (socket, mut inbox) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Inbox::new());
+        let mut kept_after = |len: usize| {
+            socket.send_to(&vec![1; len], socket.local_addr().unwrap()).unwrap();
+            inbox.receive(socket.as_fd(), 1, |_| ()).unwrap();
+            inbox.release_pages();
+            inbox.bytes.iter().filter(|&&byte| byte == 1).count()
+        };
+        assert_eq!([60_000, 50_000].map(&mut kept_after), [60_000; 2]);
+        assert!(kept_after(100) <= 100);
+    }
 }

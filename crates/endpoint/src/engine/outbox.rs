@@ -33,18 +33,21 @@ pub(super) struct Outbox {
     bytes: Vec<u8>,
     /// Each packet's next hop and length, and the endpoint whose policy has permitted its path.
     packets: Vec<(SocketAddr, usize, Option<EndpointId>)>,
+    /// The most bytes, packets and events that it has held since it was last shed.
+    peaks: [usize; 3],
 }
 
 impl Outbox {
     pub fn new(local: ScionAddr) -> Outbox {
-        let (events, stats, renewal, spare_path, bytes, packets) = Default::default();
-        Outbox { local, events, stats, renewal, spare_path, bytes, packets }
+        let (events, stats, renewal, spare_path, bytes, packets, peaks) = Default::default();
+        Outbox { local, events, stats, renewal, spare_path, bytes, packets, peaks }
     }
 
     /// Queues one of the events that each message has, and starts loading the place of the next.
     #[inline(always)]
     pub fn tell(&mut self, event: Event) {
         self.events.push_back(event);
+        self.peaks[2] = self.peaks[2].max(self.events.len());
         prefetch_room(self.events.as_slices().0, 2);
     }
 
@@ -137,13 +140,17 @@ impl Outbox {
         });
     }
 
+    /// Frees the room that only earlier bursts have needed. A steady load would fault its own in again.
     pub fn shed(&mut self) {
-        self.bytes.shrink_to_fit();
-        self.packets.shrink_to_fit();
-        self.events.shrink_to_fit();
+        let [bytes, packets, events] = std::mem::take(&mut self.peaks).map(|peak| 4 * peak);
+        self.bytes.shrink_to(bytes);
+        self.packets.shrink_to(packets);
+        self.events.shrink_to(events);
     }
 
     pub fn drain(&mut self, mut send: impl FnMut(SocketAddr, &[u8])) {
+        let [bytes, packets, _] = &mut self.peaks;
+        (*bytes, *packets) = (self.bytes.len().max(*bytes), self.packets.len().max(*packets));
         let mut rest = &self.bytes[..];
         for (next_hop, size, _) in self.packets.drain(..) {
             let (packet, after) = rest.split_at(size);

@@ -70,6 +70,21 @@ fn a_host_at_three_times_its_capacity_stays_full_refuses_promptly_and_recovers()
 }
 
 #[test]
+fn a_host_says_beforehand_which_messages_it_will_refuse_at_once() {
+    let (mut world, mut foretold) = (slow_alice(), Vec::new());
+    for turn in 0..12_000 {
+        assert!(!world.host(ALICE).refuses(20_000), "bulk never waits for its host");
+        let refuses = world.host(ALICE).refuses(256);
+        foretold.extend(Some(world.send(ALICE, peer(turn), 256)).filter(|_| refuses));
+        world.run(SECOND / 6000);
+    }
+    world.run(6 * SECOND);
+    assert_eq!(delivered(&world, foretold.iter().copied()).0, 0);
+    let refused = world.messages.iter().filter(|it| it.delay().is_none()).count();
+    assert!(foretold.len() > refused / 2 && refused > 6000, "{} of {refused}", foretold.len());
+}
+
+#[test]
 fn a_flooded_host_still_pays() {
     let mut world = slow_alice();
     let mut payments = Vec::new();

@@ -47,6 +47,20 @@ fn a_message_that_waited_for_a_stalled_application_is_not_delivered_late() {
 }
 
 #[test]
+fn events_that_are_taken_together_hold_no_late_delivery() {
+    let mut net = Net::pair();
+    net.host(BOB).application = Application::Stalls;
+    let late = net.send(ALICE, BOB, 1, SECOND);
+    net.send(ALICE, BOB, 2, 9 * SECOND);
+    net.run(3 * SECOND);
+    let (now, mut events) = (net.now, Default::default());
+    net.host(BOB).engine.take_events(now.mono, &mut events);
+    assert!(matches!(events.make_contiguous(), [Event::Delivered(it)] if it.body.len() == 2));
+    assert!(!net.host(BOB).engine.has_events());
+    assert_eq!(net.outcome(late), Outcome::Unknown(Unknown::TimedOut));
+}
+
+#[test]
 fn a_sender_that_stalls_with_a_message_in_hand_does_not_move_its_deadline() {
     for (timeout, stall) in [(SECOND, 4 * SECOND), (Duration::ZERO, Duration::ZERO)] {
         let mut net = Net::pair();
