@@ -13,6 +13,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Three gateways, one log](three-gateways.md)
 - [A second reading of the tests that the plain rules changed](second-reading.md)
 - [An application's outage costs time, not outcomes](an-applications-outage.md)
+- [One gateway for many applications](many-applications.md)
 - [Running without root, and in a container](as-a-bank-runs-it.md)
 - [Measuring a link's loss](measuring-links.md)
 - [Every failure for every pair, in seconds](what-if.md)

@@ -11,6 +11,27 @@ security: [{}, {token: []}, {certificate: []}]
 
 paths:
   /v1/messages:
+    get:
+      operationId: listOpen
+      summary: Lists the sent keys that are unknown, in the order of their bytes.
+      parameters:
+        - $ref: "#/components/parameters/Log"
+        - {name: after, in: query, description: "None at first, and then the last reply's `next`.", schema: {type: string}}
+        - {name: stored, in: query, description: "Only those in the outbox, or only the rest.", schema: {type: boolean}}
+      responses:
+        "200":
+          description: The next keys. The list goes on unless `next` is null, even after an empty page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [log, messages, next]
+                properties:
+                  log: {type: string}
+                  messages: {type: array, items: {$ref: "#/components/schemas/Outcome"}, maxItems: 1000}
+                  next: {type: [string, "null"]}
+        "4XX": {$ref: "#/components/responses/Refusal"}
+        "507": {$ref: "#/components/responses/NoRoom"}
     post:
       operationId: pay
       summary: Sends the body. A repeat of the key joins the first request, or gets its outcome.
@@ -49,7 +70,7 @@ paths:
         "422": {$ref: "#/components/responses/Refusal", description: "The key has another receiver, type or body."}
         "428": {$ref: "#/components/responses/Refusal", description: "`Tessa-Log` is missing."}
         "4XX": {$ref: "#/components/responses/Refusal"}
-        "500": {$ref: "#/components/responses/Refusal", description: "The log has the key, and the request is too broken to compare, or its `after` cannot be obeyed."}
+        "500": {$ref: "#/components/responses/Refusal", description: "The log has the key, and the request is too broken to compare, or its `after` cannot be obeyed, or the key is another client's."}
         "507": {$ref: "#/components/responses/NoRoom"}
 
   /v1/messages/{key}:
@@ -191,7 +212,7 @@ components:
       description: The outcome.
       content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
     Refusal:
-      description: No outcome. The request is wrong, or its client may not pay.
+      description: No outcome. The request is wrong, or its client lacks the right, or the key is another client's.
       content: {application/json: {schema: {$ref: "#/components/schemas/Refusal"}}}
     NoRoom:
       description: No outcome. The gateway has no room, cannot write its log, or is stopping.
@@ -219,6 +240,7 @@ components:
         log: {type: string}
         to: {type: [string, "null"], description: "The instance that has it, or may have it."}
         name: {type: string, description: The SERVICE@BIC that it was sent to.}
+        client: {type: string, description: "The client whose key it is, where clients have names."}
         paths: {type: array, items: {type: string}}
         networks: {$ref: "#/components/schemas/Networks"}
         estimated: {type: boolean, description: The message may have taken further paths.}

@@ -19,9 +19,10 @@ pub mod tunnel;
 #[cfg(feature = "testing")]
 pub use http::testing::parse_as_each_input;
 pub use http::{
-    Application, BadSite, Gateway, Identity, Options, RunError, ServerTls, Site, TlsError,
-    TokenFile, resend_held, settle_key,
+    Application, BadSite, ClientFile, Gateway, Identity, Options, RunError, ServerTls, Site,
+    TlsError, resend_held, settle_key,
 };
+pub use settle::NamePattern;
 pub use station::Station;
 
 /// The pause after a failed accept, which mostly means that descriptors have run out.

@@ -124,7 +124,7 @@ class Gateway(Process):
             self.launch(*self.command, *self.log_options(), stdout=subprocess.PIPE, stderr=self.log, env=env)
             printed = self.process.stdout
             need(printed and printed.readline().strip() == self.address, "a gateway did not start")
-        if not {"--tls-cert", "--token-file"} & set(self.command):
+        if not {"--tls-cert", "--token-file", "--clients"} & set(self.command):
             # Asked now, since it may be paused when the first request is made.
             self.log_header()
 

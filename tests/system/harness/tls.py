@@ -33,6 +33,7 @@ class Certificate:
         is_ca: bool = False,
         seconds: int = 86400,
         lists: Sequence[str] = (),
+        dns_name: str = "unnamed.example",
     ) -> None:
         self.key, now = ec.generate_private_key(ec.SECP256R1()), datetime.now(UTC)
         self.name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
@@ -44,7 +45,8 @@ class Certificate:
         draft = draft.add_extension(x509.SubjectKeyIdentifier.from_public_key(public), False)
         draft = draft.add_extension(signer.key_id(), False)
         if not is_ca:
-            draft = draft.add_extension(x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))]), False)
+            names = [x509.IPAddress(ip_address("127.0.0.1")), x509.DNSName(dns_name)]
+            draft = draft.add_extension(x509.SubjectAlternativeName(names), False)
         if lists:
             points = [x509.DistributionPoint([x509.UniformResourceIdentifier(it)], None, None, None) for it in lists]
             draft = draft.add_extension(x509.CRLDistributionPoints(points), False)

@@ -22,6 +22,8 @@ struct Line<'a> {
     to: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     name: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    client: Option<&'a str>,
     key: Option<&'a str>,
     /// Neither is known of a key that only a void has named.
     digest: Option<String>,
@@ -74,6 +76,7 @@ pub(super) fn write(
         from: record.from.to_string(),
         to,
         name: record.key_name().map(ToString::to_string),
+        client: record.client.as_deref(),
         key: record.key.given(),
         digest: record.content.map(|it| format!("sha256:{}", hex::encode(it.digest))),
         bytes: record.content.map(|it| it.bytes),

@@ -35,14 +35,17 @@ pub(super) const KEEP_IDLE: Duration = Duration::from_secs(1);
 const MAX_REPLY_TIME: Duration = Duration::from_secs(60);
 /// The most replies whose bodies are being read. Past it, a reply's connection is closed.
 const MAX_FINISHING: usize = 1024;
-/// The most connections that are not idle.
-pub(super) const MAX_CONNECTIONS: usize = MAX_REQUESTS[0] + MAX_REQUESTS[1] + MAX_FINISHING;
 /// How often the kernel is asked whether it still holds a part of a request. It has no event for that.
 const RECHECK: Duration = Duration::from_millis(5);
 /// How long a health check tries to reach the application, and at least a message that has the time.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 /// For so long a connection vouches for the application, which spares it one for each look at `/health`.
 const CHECK_AFTER: Duration = Duration::from_secs(5);
+
+/// The most connections that are not idle, to so many applications.
+pub(super) fn most_connections(applications: usize) -> usize {
+    (MAX_REQUESTS[0] + MAX_REQUESTS[1] + MAX_FINISHING) * applications.max(1)
+}
 
 /// The HTTP server that messages are delivered to.
 pub struct Application {

@@ -90,7 +90,7 @@ pub(super) async fn all(gateway: Arc<Gateway>) -> Result<(), HostError> {
         let pending = tokio::select! {
             pending = gateway.courier.recv() => pending,
             _ = tidying.tick() => {
-                gateway.options.application.iter().for_each(Application::tidy);
+                gateway.applications().for_each(Application::tidy);
                 continue;
             }
         };
@@ -215,16 +215,17 @@ pub(super) async fn run(gateway: &Arc<Gateway>) {
             act(gateway, gateway.receiver.feed(hear).1);
         }
     };
-    let probing = async {
-        match &gateway.options.application {
-            Some(application) => application.holds.watch(&application.site).await,
-            None => std::future::pending().await,
-        }
-    };
+    let mut probing = JoinSet::new();
+    for at in 0..gateway.options.applications.len() {
+        let its = Arc::clone(gateway);
+        probing.spawn(async move {
+            let (_, application) = &its.options.applications[at];
+            application.holds.watch(&application.site).await
+        });
+    }
     tokio::select! {
         biased;
         never = hearing => never,
-        never = probing => never,
         never = gateway.receiver.run(&gateway.book.0, |actions| act(gateway, actions)) => never,
     }
 }
@@ -280,7 +281,7 @@ fn count(gateway: &Gateway, from: Address, outcome: Outcome, took: Duration, why
 }
 
 async fn ask(gateway: &Gateway, thread: usize, job: JobId, request: Arc<Request>, permit: Permit) {
-    let application = gateway.options.application.as_ref().expect("jobs need an application");
+    let (_, application) = &gateway.options.applications[request.application(&gateway.services)];
     let has_ledger = match request.arbiter {
         Arbiter::Nobody => gateway.options.ledger.is_some(),
         arbiter => matches!(arbiter, Arbiter::Ledger(_)),

@@ -22,6 +22,7 @@ pub(super) async fn get(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
     let (key, wait) = (key_in(key)?, call.query(&["wait"])?.wait);
     let record =
         call.waiting(wait.unwrap_or_default(), |wait| call.gateway.read(&key, wait)).await?;
+    call.client.check_sees(&record)?;
     Ok(tell(call, &*with_answer(call, record, &[], wait).await))
 }
 
@@ -44,6 +45,7 @@ pub(super) async fn with_answer(
 pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
     let (key, query) = (key_in(key)?, call.query(&["to", "deadline", "wait"])?);
     let (gateway, wait) = (call.gateway, query.wait.unwrap_or(DELETE_WAIT));
+    call.client.require(call.client.voids, "void")?;
     call.seat.set(Doing::Busy(query.to.first().map(|to| to.isd_as)), call.began);
     let told = match call.check_log() {
         Ok(()) => {
@@ -54,8 +56,9 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
                 Some(name) => super::names::instances(call, &name, &key).await?,
                 None => query.to,
             };
-            let deletion = Deletion { to, deadline, is_of_earlier_run };
-            call.waiting(wait, |wait| gateway.void(key.clone(), &deletion, wait)).await
+            let deletion =
+                Deletion { to, deadline, is_of_earlier_run, client: call.client.name.clone() };
+            call.waiting(wait, |wait| gateway.void(call.client, key.clone(), &deletion, wait)).await
         }
         Err(mut refusal) if !call.names_lost_log() => {
             refusal.reason += "; ask that log's gateway, or if the log is lost, have the operator start this \
@@ -72,6 +75,8 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
             return Err(refusal);
         }
         Err(_) => {
+            // Nothing tells whose key it was.
+            call.client.require(call.client.operates, "ask about a lost log's keys")?;
             let (here, now) = (gateway.station.address(), gateway.senders.clock.now().wall);
             let inquiry = || Inquiry::new(key.clone(), here, &query.to, now);
             call.waiting(wait, |wait| gateway.inquire(inquiry(), wait)).await
@@ -83,10 +88,14 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
 /// The operator's word on a key that is unknown.
 pub(super) async fn put(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
     let (key, query) = (key_in(key)?, call.query(&["outcome", "from", "deadline"])?);
+    call.client.require(call.client.operates, "settle")?;
     let why = "outcome is missing; give acknowledged, rejected or not_sent";
     let state = query.outcome.ok_or_else(|| Refusal::bad(why))?;
     let ruling = Ruling { state, deadline: query.deadline };
-    Ok(tell(call, &*call.gateway.settle(Key { member: query.from, ..key }, ruling).await?))
+    let record = call.gateway.settle(Key { member: query.from, ..key }, ruling).await?;
+    let (client, outcome) = (call.client.name.as_deref(), state.outcome().word());
+    tracing::info!(client, key = &*record.key.name, outcome, "an operator has settled a key");
+    Ok(tell(call, &record))
 }
 
 pub(super) async fn record_of(call: &Call<'_>, key: &Key) -> Result<Option<Arc<Record>>, Refusal> {

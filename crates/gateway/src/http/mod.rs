@@ -18,6 +18,7 @@ mod holds;
 mod keys;
 mod label;
 mod lapses;
+mod listing;
 mod names;
 mod operator;
 mod outage;
@@ -27,6 +28,8 @@ mod query;
 mod reply;
 mod request;
 mod resend;
+mod rights;
+mod roster;
 mod seats;
 mod seldom;
 mod send;
@@ -55,15 +58,15 @@ use tokio::time::sleep;
 
 pub use self::application::Application;
 use self::driver::Driver;
-pub use self::guard::TokenFile;
 pub use self::operator::{resend_held, settle_key};
+pub use self::roster::ClientFile;
 pub use self::site::{BadSite, Site};
 use self::threads::{Requests, Threads};
 pub use self::tls::{Identity, ServerTls, TlsError};
 use crate::Station;
 use crate::log::{Log, LogError, LogId};
 use crate::meter::Meter;
-use crate::settle::{Book, ledger_id};
+use crate::settle::{Book, NamePattern, Services, ledger_id};
 
 /// The most clients' connections: enough for 50,000 messages a second over round trips of 300 ms.
 const MAX_CLIENTS: usize = 16_384;
@@ -81,13 +84,13 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 /// How a gateway is set up.
 pub struct Options {
-    /// Who gets the messages that arrive. Without one, they are declined.
-    pub application: Option<Application>,
-    /// Clients must show one of these. Without them, or certificates, the listener must be on loopback.
-    pub tokens: Option<TokenFile>,
+    /// Who gets the messages that arrive for each name, or with no pattern all others. The rest are declined.
+    pub applications: Vec<(Option<NamePattern>, Application)>,
+    /// Who is admitted. Without it, or certificates, the listener must be on loopback.
+    pub clients: Option<ClientFile>,
     /// With this, clients speak HTTPS.
     pub tls: Option<ServerTls>,
-    /// The name of the application's ledger, if it keeps one.
+    /// The name of the applications' ledger, if they keep one together.
     pub ledger: Option<String>,
     /// Its memory of keys, and its audit record.
     pub log: Log,
@@ -116,6 +119,8 @@ pub struct Gateway {
     names_in_use: lapses::NamesInUse,
     senders: send::Senders,
     store: store::Store,
+    listing: listing::Listing,
+    services: Services,
     receiver: Driver<deliver::Receiver>,
     requests: Requests,
     answers: deliver::Answers,
@@ -133,20 +138,24 @@ impl Gateway {
         let courier = station.courier().await.map_err(io::Error::other)?;
         let (book, here, clock) = (Book(options.log.clone()), station.address(), Clock::system());
         let (has_application, ledger) =
-            (options.application.is_some(), options.ledger.as_deref().map(ledger_id));
+            (!options.applications.is_empty(), options.ledger.as_deref().map(ledger_id));
         let (threads, resolver) = (Threads::start()?, station.host.resolver());
         let names_in_use = lapses::NamesInUse::default();
         let names = names::HostNames(resolver.clone(), names_in_use.clone());
         let senders = send::Senders::new(&book, here, &clock, names, threads.count())
             .map_err(io::Error::other)?;
-        let receiver = deliver::Receiver::new(book.clone(), here, has_application, ledger)
+        let services = Services(options.applications.iter().map(|it| it.0.clone()).collect());
+        let mut receiver = deliver::Receiver::new(book.clone(), here, has_application, ledger)
             .map_err(io::Error::other)?;
+        receiver.serve(services.clone());
         Ok(Arc::new(Gateway {
             book,
             resolver,
             names_in_use,
             senders,
             store: store::Store::default(),
+            listing: listing::Listing::default(),
+            services,
             receiver: Driver::new(receiver, clock),
             station,
             courier,
@@ -166,13 +175,17 @@ impl Gateway {
         &self.station
     }
 
-    /// Reads its tokens and TLS files again. Where that fails the old ones stay, with an alarm. An application that
+    /// Reads its clients and TLS files again. Where that fails the old ones stay, with an alarm. An application that
     /// seemed to be down gets the next message.
     pub fn reload_files(&self) {
-        self.options.tokens.iter().for_each(TokenFile::reload);
+        self.options.clients.iter().for_each(ClientFile::reload);
         self.options.tls.iter().for_each(ServerTls::reload);
-        self.options.application.iter().flat_map(|it| &it.site.tls).for_each(|tls| tls.reload());
-        self.options.application.iter().for_each(|it| it.holds.forget());
+        self.applications().flat_map(|it| &it.site.tls).for_each(|tls| tls.reload());
+        self.applications().for_each(|it| it.holds.forget());
+    }
+
+    fn applications(&self) -> impl Iterator<Item = &Application> {
+        self.options.applications.iter().map(|(_, application)| application)
     }
 
     /// Takes a policy that has been read again. If that failed, the old one stays, with an alarm.
@@ -224,7 +237,9 @@ impl Gateway {
             send::stop(self);
             result = ended.unwrap_or(Err(HostError::Stopped));
         };
-        let kept_back = (application::MAX_CONNECTIONS + OWN_FILES).min(max_files / 2);
+        let kept_back = (application::most_connections(self.options.applications.len())
+            + OWN_FILES)
+            .min(max_files / 2);
         let max_clients = (max_files - kept_back).min(MAX_CLIENTS);
         clients::serve(self, listener, max_clients, delivered).await;
         while !self.senders.are_quiet() {
@@ -272,10 +287,18 @@ impl Gateway {
         self.server.report(&mut snapshot);
         self.senders.report_instances(&mut snapshot);
         self.names_in_use.report(&self.resolver, &mut snapshot);
-        self.options.tokens.iter().filter_map(TokenFile::trouble).for_each(|it| snapshot.alarm(it));
+        self.options
+            .clients
+            .iter()
+            .filter_map(ClientFile::trouble)
+            .for_each(|it| snapshot.alarm(it));
         self.options.tls.iter().for_each(|tls| tls.report(&mut snapshot));
-        if let Some(application) = &self.options.application {
-            application.trouble().await.into_iter().for_each(|text| snapshot.alarm(text));
+        for (_, it) in &self.options.applications {
+            let whose = match self.options.applications.len() {
+                1 => String::new(),
+                _ => format!("{}{}: ", it.site.server, it.site.path.path()),
+            };
+            it.trouble().await.into_iter().for_each(|text| snapshot.alarm(whose.clone() + &text));
         }
         snapshot
     }

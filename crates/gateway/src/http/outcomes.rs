@@ -54,9 +54,10 @@ pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
         ));
     }
     loop {
-        let found;
+        let mut found;
         let its = log.clone();
         (found, next) = spawn_blocking(move || read(&its, next)).await.map_err(unreadable)??;
+        found.retain(|(_, record)| call.client.sees(record.client.as_ref()));
         let is_over = next >= end && until.has_passed();
         if !found.is_empty() || is_over || call.seat.must_leave() {
             let position = match given.filter(|it| it.seq == next) {

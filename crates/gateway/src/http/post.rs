@@ -74,9 +74,13 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
         body,
         wishes,
         is_of_earlier_run,
+        client: call.client.name.clone(),
     };
-    let mut record =
-        call.waiting(wait, |wait| call.gateway.offer(order.clone(), ends, wait)).await?;
+    let offer = |wait| call.gateway.offer(call.client, order.clone(), ends, wait);
+    let mut record = match call.waiting(wait, offer).await {
+        Err(NoOutcome::NotOwn) => return Err(of_another_client()),
+        told => told?,
+    };
     // The request that opened the try has just had its turn.
     let is_repeat = || system_time(record.time) < call.began.wall_at_most();
     if record.lacks_answer() && is_repeat() {
@@ -98,6 +102,7 @@ async fn read_head(call: &Call<'_>) -> Result<(Query, Label, Key, Wishes), Refus
     })?;
     check_quotes(call, &key).await?;
     let after = query.after_key(&key).map_err(Refusal::bad)?;
+    call.client.check_pays(query.name.as_ref(), &query.to)?;
     if let Some(name) = &query.name {
         query.to = Box::pin(super::names::instances(call, name, &key)).await?;
     }
@@ -146,6 +151,9 @@ pub(super) async fn look_up_before(
 /// Gives a refused POST its key's outcome, if that is known to be its own. It opens no try.
 async fn judge(refusal: Refusal, call: &Call<'_>, key: &Key) -> Result<Reply, Refusal> {
     let Some(record) = record_of(call, key).await? else { return Err(refusal) };
+    if !call.client.owns(record.client.as_ref()) {
+        return Err(of_another_client());
+    }
     let only = |name| Query::only(call.query_text(), name);
     let to = only("to").ok().filter(Query::has_receiver);
     let (Some(to), Ok(label), Some(body)) = (to, Label::of(&call.head.headers), &refusal.body)
@@ -169,6 +177,12 @@ async fn judge(refusal: Refusal, call: &Call<'_>, key: &Key) -> Result<Reply, Re
     }
     let record = call.gateway.repeat(key, deadline.unwrap_or_default()).await?;
     tell(call, &record, only("wait").ok().and_then(|query| query.wait))
+}
+
+/// It may be this program's all the same, under a former name, so the status is none that passes for "not sent".
+fn of_another_client() -> Refusal {
+    let why = "the log has this key, and it is not this client's; give each client keys of its own";
+    Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, why)
 }
 
 /// The refusal of a POST whose key may have been sent, with a status that nobody takes for "not sent".

@@ -27,9 +27,10 @@ pub(super) struct Query {
     pub deadline: Option<Wall>,
     pub protected: Option<bool>,
     pub wait: Option<Duration>,
-    /// A key in a POST, and otherwise a record's number.
-    after: Option<String>,
+    /// A key, or for `/v1/outcomes` a record's number.
+    pub after: Option<String>,
     pub is_bulk: Option<bool>,
+    pub only_stored: Option<bool>,
     pub is_forced: Option<bool>,
     pub from: Option<IsdAs>,
     pub outcome: Option<State>,
@@ -77,6 +78,7 @@ impl Query {
             "wait" => self.wait.replace(duration(name, value, true)?).is_some(),
             "deadline" => self.deadline.replace(deadline(value)?).is_some(),
             "protected" => self.protected.replace(switch(name, value)?).is_some(),
+            "stored" => self.only_stored.replace(switch(name, value)?).is_some(),
             "force" => self.is_forced.replace(switch(name, value)?).is_some(),
             "after" => self.after.replace(value.to_owned()).is_some(),
             "priority" => self.is_bulk.replace(is_bulk(value)?).is_some(),

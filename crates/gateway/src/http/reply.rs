@@ -41,6 +41,8 @@ pub(super) struct Told<'a> {
     to: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     name: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    client: Option<&'a str>,
     paths: &'a [String],
     networks: &'a [IsdAs],
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -95,6 +97,7 @@ impl From<NoOutcome> for Refusal {
         let status = match why {
             NoOutcome::NoRecord | NoOutcome::Forgotten => StatusCode::NOT_FOUND,
             NoOutcome::Conflict => StatusCode::UNPROCESSABLE_ENTITY,
+            NoOutcome::NotOwn => StatusCode::FORBIDDEN,
             NoOutcome::Unmet(_) => StatusCode::INTERNAL_SERVER_ERROR,
             NoOutcome::NoRoom(_) => StatusCode::INSUFFICIENT_STORAGE,
             NoOutcome::NoLedger(_) => StatusCode::MISDIRECTED_REQUEST,
@@ -121,6 +124,7 @@ impl<'a> Told<'a> {
             log,
             to: record.bound.filter(|_| outcome != Outcome::NotSent).map(|(to, _)| to.to_string()),
             name: record.key_name().map(ToString::to_string),
+            client: record.client.as_deref(),
             paths: route.map_or(&[], |route| route.paths()),
             networks: route.map_or(&[], |route| route.networks()),
             estimated: route.is_some_and(|route| route.is_estimate),

@@ -10,6 +10,7 @@ use crate::settle::{NoOutcome, SETTLE_WAIT, State};
 pub(super) async fn put(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
     let (gateway, key) = (call.gateway, key_in(key)?);
     let is_forced = call.query(&["force"])?.is_forced == Some(true);
+    call.client.require(call.client.operates, "resend")?;
     let mut record = gateway.read(&key, Duration::ZERO).await?;
     if !is_forced && !record.state.is_verdict() {
         let found = gateway.inquire(gateway.inquiry_for(&key)?, SETTLE_WAIT).await;

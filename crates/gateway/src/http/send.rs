@@ -20,6 +20,7 @@ use tokio::time::sleep;
 use super::Gateway;
 use super::driver::Driver;
 use super::label::Label;
+use super::rights::Client;
 use super::threads::Threads;
 use crate::settle::foreign::{self, Inquiry};
 use crate::settle::sender::{self, Action, Call, Claim, Claims, Heard, Outbox, Roll, Sent};
@@ -106,6 +107,14 @@ impl Senders {
         all
     }
 
+    /// The keys that have an open try, each with its client.
+    pub fn open_names(&self) -> Vec<(Arc<str>, Option<Arc<str>>)> {
+        let (mut all, names) =
+            (Vec::new(), |it: &Record| (Arc::clone(&it.key.name), it.client.clone()));
+        self.each.iter().for_each(|it| it.look(|side| all.extend(side.open_records().map(names))));
+        all
+    }
+
     /// Counts the instances that are out, by member, and lists them.
     pub fn report_instances(&self, snapshot: &mut Snapshot) {
         let mut out = self.roll.out(self.clock.mono());
@@ -122,6 +131,7 @@ impl Gateway {
     /// A POST. It is offered until `ends`, and waits for `wait`, or until no answer can be on its way.
     pub(super) async fn offer(
         self: &Arc<Self>,
+        client: &Client,
         order: Order,
         ends: Deadline,
         wait: Option<Duration>,
@@ -134,8 +144,12 @@ impl Gateway {
         let stays = wait == Some(Duration::ZERO);
         let claim = if stays { Claims::claim_for_any } else { Claims::claim };
         self.request_with(&key, claim, |sender, who, now| {
+            let checked = self.check_client(client, &key, Client::owns);
             let until = wait.map_or(ends.max(now.mono) + MAX_LATENESS, |wait| now.mono + wait);
-            sender.offer(who, order, ends, until, now);
+            match checked {
+                Ok(()) => sender.offer(who, order, ends, until, now),
+                Err(why) => drop(who.0.send(Err(why))),
+            }
         })
         .await
     }
@@ -152,9 +166,31 @@ impl Gateway {
     }
 
     /// A DELETE.
-    pub(super) async fn void(self: &Arc<Self>, key: Key, it: &Deletion, wait: Duration) -> Told {
-        self.request(&key, |sender, who, now| sender.void(who, &key, it, now.mono + wait, now))
-            .await
+    pub(super) async fn void(
+        self: &Arc<Self>,
+        client: &Client,
+        key: Key,
+        it: &Deletion,
+        wait: Duration,
+    ) -> Told {
+        self.request(&key, |sender, who, now| match self.check_client(client, &key, Client::sees) {
+            Ok(()) => sender.void(who, &key, it, now.mono + wait, now),
+            Err(why) => drop(who.0.send(Err(why))),
+        })
+        .await
+    }
+
+    /// It holds for as long as the key's side is locked, since only that writes the key.
+    fn check_client(
+        &self,
+        client: &Client,
+        key: &Key,
+        may: fn(&Client, Option<&Arc<str>>) -> bool,
+    ) -> Result<(), NoOutcome> {
+        match client.name {
+            Some(_) => self.book.check_client(key, |owner| may(client, owner)),
+            None => Ok(()),
+        }
     }
 
     /// The operator's word, for a key that was sent or received.

@@ -18,9 +18,10 @@ use tokio::time::timeout;
 use super::query::Query;
 use super::reply::{Refusal, Reply, close_after, json, typed};
 use super::request::{BODY_TIMEOUT, Room};
+use super::rights::Client;
 use super::seats::{Doing, Seat};
 use super::tls::Caller;
-use super::{Gateway, Options, guard, keys, outcomes, post, resend};
+use super::{Gateway, Options, guard, keys, listing, outcomes, post, resend};
 use crate::log::LogId;
 
 pub(super) const TESSA_LOG: HeaderName = HeaderName::from_static("tessa-log");
@@ -42,6 +43,7 @@ pub(super) struct State {
 pub(super) struct Call<'a> {
     pub gateway: &'a Arc<Gateway>,
     pub seat: &'a Seat,
+    pub client: &'a Client,
     pub head: &'a Parts,
     pub began: Deadline,
 }
@@ -63,13 +65,13 @@ pub(super) async fn answer(
     request: Request<Incoming>,
 ) -> Result<Reply, Infallible> {
     let (head, mut body) = request.into_parts();
-    let admitted = match &gateway.options.tokens {
-        Some(file) => file.with(|tokens| guard::admit(&head.headers, Some(tokens), caller)),
+    let admitted = match &gateway.options.clients {
+        Some(file) => file.with(|roster| guard::admit(&head.headers, Some(roster), caller)),
         None => guard::admit(&head.headers, None, caller),
     };
     let (answered, log) = match admitted {
-        Ok(()) => {
-            let call = Call { gateway, seat, head: &head, began: Deadline::now() };
+        Ok(client) => {
+            let call = Call { gateway, seat, client: &client, head: &head, began: Deadline::now() };
             seat.set(Doing::Busy(None), call.began);
             let answered = route(&call, &mut body).await;
             seat.set(Doing::Idle, Deadline::now());
@@ -106,13 +108,14 @@ async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
     let (path, method) = (call.head.uri.path(), &call.head.method);
     let is_get = method == Method::GET || method == Method::HEAD;
     if let Some(page) = Page::at(path).filter(|_| is_get) {
+        call.client.require(call.client.operates || path == "/health", "read that page")?;
         let (is_ok, kind, text) = page.render(Box::pin(call.gateway.snapshot()).await);
         let status = if is_ok { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
         return Ok(typed(status, kind, text.into()));
     }
     let key = path.strip_prefix("/v1/messages/");
     // A GET changes nothing, so it may leave its log unnamed for as long as there has been only one.
-    let tells_outcomes = key.is_some() || path == "/v1/outcomes";
+    let tells_outcomes = key.is_some() || ["/v1/outcomes", "/v1/messages"].contains(&path);
     if [Method::POST, Method::DELETE, Method::PUT].contains(method)
         || tells_outcomes && call.gateway.options.log.has_predecessor()
     {
@@ -126,7 +129,8 @@ async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
     let held = path.strip_prefix("/v1/resend/");
     let refusal = match (path, key) {
         ("/v1/messages", _) if method == Method::POST => return post::post(call, body).await,
-        ("/v1/messages", _) => Refusal::of_method("POST"),
+        ("/v1/messages", _) if is_get => return Box::pin(listing::get(call)).await,
+        ("/v1/messages", _) => Refusal::of_method("GET, POST"),
         (_, Some(key)) if is_get => return Box::pin(keys::get(call, key)).await,
         (_, Some(key)) if method == Method::PUT => return Box::pin(keys::put(call, key)).await,
         (_, Some(_)) => Refusal::of_method("GET, DELETE, PUT"),

@@ -4,18 +4,19 @@ use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, Request};
 use tessa_clock::Deadline;
 
-use super::guard::Tokens;
 use super::keys::key_in;
 use super::label::Label;
 use super::query::{OF_POST, Query};
 use super::request::check_codings;
+use super::roster::{Roster, tokens_in};
 use super::{Site, guard};
 use crate::audit::release_0_3::wal;
 
 /// Reads `bytes` as a request's target with a header on each later line, and as each other input.
 pub fn parse_as_each_input(bytes: &[u8]) {
     let text = String::from_utf8_lossy(bytes);
-    _ = (Site::new(&text, None, None), Tokens::new(&text), Label::parse(bytes));
+    _ = (Site::new(&text, None, None), Roster::of_tokens(&text), Label::parse(bytes));
+    _ = Roster::of_clients(&text, |file| tokens_in(&file.to_string_lossy()), true);
     _ = (wal::read(bytes), key_in(&text));
 
     crate::log::read_as_each_file(bytes);
@@ -24,7 +25,7 @@ pub fn parse_as_each_input(bytes: &[u8]) {
     let Ok(request) = Request::post(lines.next().unwrap_or_default()).body(()) else { return };
     let head = request.into_parts().0;
     let headers: HeaderMap = lines.filter_map(header).collect();
-    let token = Tokens::new("0123456789abcdef").ok();
+    let token = Roster::of_tokens("0123456789abcdef").ok();
     _ = (guard::admit(&headers, None, None), guard::admit(&headers, token.as_ref(), None));
     _ = (check_codings(&headers), Label::key_of(&headers));
     let query = head.uri.query().unwrap_or_default();

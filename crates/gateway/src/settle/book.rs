@@ -34,6 +34,16 @@ impl Book {
         found.map(|(entry, seq)| Ok((read(key.clone(), &entry)?, seq))).transpose()
     }
 
+    /// Whether the key is new, or its client is one that `is_own` accepts.
+    pub fn check_client(
+        &self,
+        key: &Key,
+        is_own: impl FnOnce(Option<&Arc<str>>) -> bool,
+    ) -> Result<(), NoOutcome> {
+        let last = self.get(key).map_err(NoOutcome::NoRoom)?;
+        last.is_none_or(|(it, _)| is_own(it.client.as_ref())).then_some(()).ok_or(NoOutcome::NotOwn)
+    }
+
     /// Whether [`get`](Self::get) would read the disk.
     pub fn needs_disk(&self, key: &Key) -> bool {
         self.0.needs_disk(&stored(key))

@@ -9,6 +9,7 @@ mod book;
 mod census;
 pub(crate) mod foreign;
 mod order;
+mod pattern;
 mod plan;
 pub(crate) mod receiver;
 mod record;
@@ -25,6 +26,8 @@ pub(crate) use self::agenda::Machine;
 pub(crate) use self::book::Book;
 pub(crate) use self::census::Census;
 pub(crate) use self::order::{Deletion, NoOutcome, Order, Ruling, Wishes};
+pub use self::pattern::NamePattern;
+pub(crate) use self::pattern::Services;
 pub(crate) use self::plan::MAX_OFFERING;
 pub(crate) use self::record::{
     Arbiter, Content, EVERY_TRY, Fingerprint, Id, Key, Marks, Record, State, deadline_at,

@@ -29,6 +29,8 @@ pub(crate) struct Order {
     pub wishes: Wishes,
     /// Its client may have sent the key before this start.
     pub is_of_earlier_run: bool,
+    /// That client's name.
+    pub client: Option<Arc<str>>,
 }
 
 /// What a DELETE says of its payment.
@@ -38,6 +40,7 @@ pub(crate) struct Deletion {
     pub to: Vec<Address>,
     pub deadline: Option<Wall>,
     pub is_of_earlier_run: bool,
+    pub client: Option<Arc<str>>,
 }
 
 /// What may make a message wait.
@@ -68,6 +71,8 @@ pub(crate) enum NoOutcome {
     Forgotten,
     #[error("the key was used for another receiving member or name, type or body")]
     Conflict,
+    #[error("the key is not this client's")]
+    NotOwn,
     /// The key's try goes on as it was, without what the request asks.
     #[error("the key is open, and {0}; ask for its outcome with GET")]
     Unmet(&'static str),

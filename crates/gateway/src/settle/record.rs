@@ -186,6 +186,8 @@ pub(crate) struct Record {
     pub plan: Option<Box<Plan>>,
     /// What the application said with its verdict, if anything.
     pub answer: Option<Arc<Answer>>,
+    /// Sender: the client whose key it is, where clients have names.
+    pub client: Option<Arc<str>>,
     pub marks: Marks,
 }
 
@@ -230,6 +232,7 @@ impl Record {
             route: Some(Route::default()),
             plan: None,
             answer: None,
+            client: None,
             marks: Marks::default(),
         }
     }

@@ -41,6 +41,8 @@ struct Extra {
     ledger: Option<Vec<u8>>,
     #[prost(bytes = "vec", repeated, tag = "10")]
     others: Vec<Vec<u8>>,
+    #[prost(string, optional, tag = "11")]
+    client: Option<String>,
 }
 
 impl Extra {
@@ -56,6 +58,7 @@ impl Extra {
             key_name: key_name.map(ToString::to_string),
             is_second_hand: record.marks.is_second_hand,
             others: record.others().iter().map(written).collect(),
+            client: record.client.as_deref().map(str::to_owned),
             handed: record.marks.handed.0,
             run: record.marks.run,
             ledger: record.plan.as_ref().and_then(|it| it.ledger.as_ref()).map(
@@ -70,6 +73,7 @@ impl Extra {
 
     fn fill(self, record: &mut Record) -> Option<()> {
         record.marks.is_second_hand = self.is_second_hand;
+        record.client = self.client.map(Arc::from);
         for bytes in self.added {
             record.plan.as_mut()?.added.push(address(&mut &*bytes)?);
         }
@@ -158,6 +162,7 @@ impl Record {
             route: route(bytes)?,
             plan: option(bytes, Plan::take)?,
             answer: option(bytes, Answer::read)?.map(Arc::new),
+            client: None,
             marks: Marks::default(),
         };
         if version > 1 {

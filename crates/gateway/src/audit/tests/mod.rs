@@ -32,6 +32,7 @@ impl Payer {
         let record = Record {
             plan: None,
             answer: None,
+            client: None,
             marks: Default::default(),
             name: None,
             key,

@@ -41,6 +41,8 @@ pub(in crate::http) struct Caller<'a> {
     tls: &'a ServerTls,
     /// Its own is the first.
     chain: Vec<CertificateDer<'static>>,
+    /// The DNS names in that, in lower case.
+    pub names: Vec<String>,
     /// The files by which it was last checked, and until when that holds.
     checked: Mutex<Option<(Arc<Edition<Settings>>, Deadline)>>,
 }
@@ -79,6 +81,9 @@ impl ServerTls {
         let caller = chain.map(|chain| Caller {
             tls: self,
             chain: chain.to_vec(),
+            names: (webpki::EndEntityCert::try_from(&chain[0]).iter())
+                .flat_map(|it| it.valid_dns_names().map(str::to_ascii_lowercase))
+                .collect(),
             // A handshake looks at no revocation list, and one that resumes a session at nothing.
             checked: Mutex::default(),
         });

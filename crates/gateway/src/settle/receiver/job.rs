@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 
 use super::pace::Sample;
-use super::slots::{Slot, Turn};
+use super::slots::{Slot, Slots, Turn};
 use super::{Action, Answer, Caller, JobId, Receiver, Request, rules};
 use crate::log::{Seq, Stage};
 use crate::settle::book::Last;
@@ -68,21 +68,28 @@ impl<C: Caller> Receiver<C> {
         let left = request.answer_by - now.mono;
         let wait = if request.key.is_plain() { left * 3 / 4 } else { MAX_WAIT.min(left / 2) };
         self.agenda.move_time(&id, &mut expires, Some(now.mono + wait.max(LEAST_WAIT)));
-        self.slots[usize::from(is_void)].join(request.holder(), id, request.answer_by);
+        self.slots_for(&request).join(request.holder(), id, request.answer_by);
         self.busy.insert((request.key.clone(), is_void), id);
         let (came, phase, parked) = (now.mono, Phase::Waiting, Vec::new());
         let job = Job { request, caller, came, phase, expires, is_repeat: false, parked };
         self.jobs.insert(id, job);
     }
 
+    fn slots_for(&mut self, request: &Request) -> &mut Slots {
+        &mut self.slots[request.application(&self.services)][usize::from(request.message.is_none())]
+    }
+
     pub(super) fn fill_slots(&mut self, now: Now) {
-        while let Some(turn) = self.slots.iter_mut().find_map(|slots| slots.next(now.mono)) {
+        while let Some(turn) =
+            self.slots.iter_mut().flatten().find_map(|slots| slots.next(now.mono))
+        {
             match turn {
                 Turn::Go(job, slot) => self.begin(job, slot, now),
                 Turn::TooLate(job) => self.expire(job, now),
             }
         }
-        self.fills_at = self.slots.iter().filter_map(|slots| slots.wakes_at(now.mono)).min();
+        self.fills_at =
+            self.slots.iter().flatten().filter_map(|slots| slots.wakes_at(now.mono)).min();
     }
 
     /// Its record is durable, or its time has come.
@@ -125,7 +132,7 @@ impl<C: Caller> Receiver<C> {
             }
             // A void has overtaken it, or a plain message with its key.
             _ => {
-                self.slots[0].release(request.holder(), slot, None, now.mono);
+                self.slots_for(&request).release(request.holder(), slot, None, now.mono);
                 let Job { caller, parked, .. } = self.remove(id);
                 if let Some((caller, _)) = self.look_up(&request, caller) {
                     self.refuse(&request, caller, Why::NoRoom, "the log could not be read".into());
@@ -145,7 +152,7 @@ impl<C: Caller> Receiver<C> {
     /// The job's wait for a slot is over.
     fn expire(&mut self, id: JobId, now: Now) {
         let Job { request, caller, parked, .. } = self.remove(id);
-        self.slots[usize::from(request.message.is_none())].leave(request.holder(), id);
+        self.slots_for(&request).leave(request.holder(), id);
         let why = "the application could not have answered in time".to_owned();
         self.refuse(&request, caller, Why::NoTime, why);
         self.take_all(parked, now);
@@ -168,7 +175,7 @@ impl<C: Caller> Receiver<C> {
             Phase::Asking { slot, .. } | Phase::Recording { slot, .. } => (slot, None),
             Phase::Waiting => unreachable!("only a job with a slot is finished"),
         };
-        self.slots[usize::from(is_void)].release(request.holder(), slot, sample, now.mono);
+        self.slots_for(&request).release(request.holder(), slot, sample, now.mono);
         let has_ledger = matches!(self.arbiter, Some(Arbiter::Ledger(_)));
         let answer = if has_ledger { answer.before_ledger() } else { answer };
         let (state, word) = answer.meaning();

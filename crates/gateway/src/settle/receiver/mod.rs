@@ -31,11 +31,13 @@ use super::agenda::Agenda;
 use super::book::Last;
 use super::census::{Census, Mark};
 use super::wire::{Enclosed, Why, Word};
-use super::{Arbiter, Book, EVERY_TRY, Id, Key, Machine, Marks, NoOutcome, Record, Ruling, State};
+use super::{
+    Arbiter, Book, EVERY_TRY, Id, Key, Machine, Marks, NoOutcome, Record, Ruling, Services, State,
+};
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
 
-/// The most POSTs to the application at once, and the most DELETEs.
+/// The most POSTs to an application at once, and the most DELETEs.
 pub(crate) const MAX_REQUESTS: [usize; 2] = [1024, 256];
 
 /// Later jobs have greater ones.
@@ -76,8 +78,9 @@ pub(crate) struct Receiver<C: Caller> {
     /// So do these, which it handed to a ledger that it no longer has. Their senders ask again after each start.
     orphans: HashMap<Key, Mark>,
     lacks_ledger: bool,
-    /// For POSTs, and for DELETEs.
-    slots: [Slots; 2],
+    services: Services,
+    /// For each application: for POSTs, and for DELETEs.
+    slots: Vec<[Slots; 2]>,
     fills_at: Option<Mono>,
     agenda: Agenda<JobId>,
     /// Replies that wait for their record.
@@ -114,12 +117,19 @@ impl<C: Caller> Receiver<C> {
             unanswered,
             orphans: HashMap::new(),
             lacks_ledger: false,
-            slots: MAX_REQUESTS.map(Slots::new),
+            services: Services(vec![None]),
+            slots: vec![MAX_REQUESTS.map(Slots::new)],
             fills_at: None,
             agenda: Agenda::new(),
             unsynced: BTreeMap::new(),
             actions: Vec::new(),
         })
+    }
+
+    /// Gives each of these applications slots of its own, so that a slow one holds up no other. It must have no job yet.
+    pub fn serve(&mut self, services: Services) {
+        self.slots = services.0.iter().map(|_| MAX_REQUESTS.map(Slots::new)).collect();
+        self.services = services;
     }
 
     /// The reply to a describe.
@@ -230,6 +240,11 @@ impl<C: Caller> Receiver<C> {
         // Only now, since what was decided while the name led here stays true.
         if let Some(why) = request.message.as_ref().and_then(|it| it.stray.clone()) {
             return self.refuse(&request, caller, Why::NotNamed, why);
+        }
+        if !is_void && self.services.choose(request.name.as_ref()).is_none() {
+            let to = request.name.as_ref().map_or("an address".to_owned(), ToString::to_string);
+            let why = format!("it was sent to {to}, for which there is no application");
+            return self.refuse(&request, caller, Why::NoApplication, why);
         }
         let admitted = match (is_void, &last) {
             (true, Some(_)) => Ok(()),

@@ -9,7 +9,9 @@ use tessa_endpoint::{Address, IsdAs, Name, courier};
 use super::slots::Holder;
 use crate::log::Stage;
 use crate::settle::wire::{Why, Word};
-use crate::settle::{Arbiter, Content, EVERY_TRY, Fingerprint, Key, Marks, Record, Route, State};
+use crate::settle::{
+    Arbiter, Content, EVERY_TRY, Fingerprint, Key, Marks, Record, Route, Services, State,
+};
 
 /// An offer or a void that has arrived.
 #[derive(Clone, Debug)]
@@ -64,6 +66,11 @@ impl Request {
 
     pub(super) fn holder(&self) -> Holder {
         (self.member(), self.message.as_ref().is_some_and(|it| it.is_bulk))
+    }
+
+    /// The number of the one that is asked. They share their ledger, so any can answer a void.
+    pub fn application(&self, services: &Services) -> usize {
+        services.choose(self.name.as_ref()).unwrap_or(0)
     }
 
     pub(super) fn is_for_ledger(&self) -> bool {
@@ -171,6 +178,7 @@ impl Request {
             route: self.message.as_ref().map(route).or(same.and_then(|it| it.route.clone())),
             plan: None,
             answer: None,
+            client: None,
             marks: Marks {
                 latest: self.until,
                 handed: handed.filter(|&it| it > self.deadline).unwrap_or_default(),

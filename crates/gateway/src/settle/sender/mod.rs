@@ -276,6 +276,11 @@ impl<W> Sender<W> {
         &self.shared.open_tries
     }
 
+    /// Their last records.
+    pub fn open_records(&self) -> impl Iterator<Item = &Record> {
+        self.payments.values().filter(|it| it.is_open()).map(|it| &*it.record)
+    }
+
     /// Stored messages begin no further round, and those who wait for one are soon told that it is stored.
     pub fn stop(&mut self, now: Now) {
         self.shared.outbox.stop(now.mono);

@@ -101,7 +101,8 @@ impl<W> Sender<W> {
 
     fn take_void(&mut self, key: &Key, deletion: &Deletion, now: Now) -> Result<(), NoOutcome> {
         self.find(key, now)?;
-        let (shared, Deletion { to, deadline, is_of_earlier_run }) = (&mut self.shared, deletion);
+        let (shared, Deletion { to, deadline, is_of_earlier_run, client }) =
+            (&mut self.shared, deletion);
         let latest = deadline.unwrap_or_default().max(now.wall + DELETE_LASTS);
         // A stored message that a move of its BIC has ended would go on from a snapshot, if that moved back.
         let is_unproven = |it: &Record| {
@@ -134,6 +135,7 @@ impl<W> Sender<W> {
         shared.book.admit(shared.address.isd_as).map_err(NoOutcome::NoRoom)?;
         let mut record = Record::deleted(key.clone(), shared.address, now.wall);
         record.marks = shared.first_marks(key, *is_of_earlier_run);
+        record.client = last.as_ref().map_or(client, |it| &it.client).clone();
         if let Some(last) = last {
             record.marks = Marks { settled: Wall(0), run: 0, ..last.marks };
             (record.opened, record.content, record.plan) =

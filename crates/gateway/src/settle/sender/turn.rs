@@ -294,6 +294,7 @@ impl<W> Shared<W> {
             route: None,
             plan: None,
             answer: None,
+            client: order.client.clone().or_else(|| last?.client.clone()),
             marks: Marks { latest: marks.latest.max(deadline), is_inherited: false, ..marks },
         };
         last.inspect(|last| record.keep_terms_of(last));

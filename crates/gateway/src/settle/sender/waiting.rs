@@ -92,6 +92,11 @@ impl<W> Shared<W> {
         self.outbox.follow(&first, &payment.record.key);
         let state;
         (state, payment.lead_trouble) = match self.book.get(&first) {
+            Ok(Some((Record { client: Some(its), .. }, _)))
+                if payment.record.client.as_ref().is_some_and(|own| *own != its) =>
+            {
+                return Err(format!("it follows {:?}, which is another client's", first.name));
+            }
             Ok(Some((record, _))) => (record.state, None),
             Ok(None) => (State::Bound, Some(LEAD_ABSENT)),
             Err(_) => (State::Bound, Some(LEAD_UNREADABLE)),

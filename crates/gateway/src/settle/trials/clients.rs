@@ -65,6 +65,7 @@ pub fn order(key: Key, to: Vec<Address>, body: Bytes) -> Order {
         body,
         wishes,
         is_of_earlier_run: false,
+        client: None,
     }
 }
 
@@ -115,7 +116,8 @@ impl World {
         let client = self.clients.get_mut(&payment).unwrap();
         let (to, who, run) = (client.to.clone(), (payment, asked), self.senders[at].run);
         let is_of_earlier_run = *client.run.get_or_insert(run) != run;
-        let deletion = Deletion { to: to.clone(), deadline: client.voids, is_of_earlier_run };
+        let deletion =
+            Deletion { to: to.clone(), deadline: client.voids, is_of_earlier_run, client: None };
         client.has_voided |= asked == Asked::Delete;
         match asked {
             // Anybody may read a restored log under its new id.

@@ -13,13 +13,16 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
 use tessa_endpoint::{EndpointOptions, Host, HostOptions, IsdAs};
 use tessa_gateway::log::{Limits, Log, LogError, LogId, Place, Setup};
-use tessa_gateway::{Gateway, Options, Station, TokenFile};
+use tessa_gateway::{Application, ClientFile, Gateway, NamePattern, Options, Site, Station};
 
 use super::host::block_on;
 use super::service::{ServiceArgs, Signals};
 
 /// How long the last gateway may hold its socket after it has let go of its log.
 const LAST_BREATH: Duration = Duration::from_secs(1);
+
+/// Each may have a thousand connections.
+const MAX_SERVICES: usize = 16;
 
 /// clap cannot derive this, since options that are flattened twice form no group that it could test.
 pub enum Args {
@@ -57,12 +60,15 @@ pub struct Serve {
     /// Where local programs POST. Port 0 picks a free one. Loopback only, unless clients show a token or a certificate.
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
-    /// POST each message that arrives there [default: decline them].
-    #[arg(long, value_name = "URL")]
-    deliver_to: Option<String>,
+    /// POST each message that arrives there [default: decline them]. With SERVICE@BIC=, in which either may be *, only those for that name; give it once for each.
+    #[arg(long, value_name = "[SERVICE@BIC=]URL")]
+    deliver_to: Vec<String>,
     /// That application keeps a ledger of keys. This member's gateways with one NAME share it.
     #[arg(long, value_name = "NAME", requires = "deliver_to", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     ledger: Option<String>,
+    /// All the URLs decide their keys in one and the same table. --ledger needs that.
+    #[arg(long, requires = "ledger")]
+    one_ledger: bool,
     /// Admit only these members; 0 is a wildcard [default: all].
     #[arg(long, value_name = "ISD-AS", num_args = 1..)]
     allow: Vec<IsdAs>,
@@ -87,6 +93,9 @@ pub struct Serve {
     /// Serve only clients that show a token of this file, as `Authorization: Bearer TOKEN`. It has one a line, and SIGHUP reads it again.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Serve only the clients in this file, each with its own rights and keys. SIGHUP reads it again.
+    #[arg(long, value_name = "FILE", conflicts_with = "token_file")]
+    clients: Option<PathBuf>,
     #[command(flatten)]
     service: ServiceArgs,
     #[command(flatten)]
@@ -103,16 +112,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
 impl Serve {
     fn run(&self) -> Result<ExitCode> {
         let (listen, service) = (self.listen, &self.service);
+        let clients = self.clients().transpose().map_err(anyhow::Error::msg)?;
         ensure!(
-            listen.ip().is_loopback() || self.token_file.is_some() || self.tls.checks_clients(),
+            listen.ip().is_loopback() || clients.is_some() || self.tls.checks_clients(),
             "{listen} is not loopback, and whoever reaches it could pay; give a token with --token-file, or --tls-client-ca"
         );
         ensure!(
             self.audit.is_none(),
             "--audit is gone, since the log is the audit record; run `tessa gateway audit --state DIR --follow` beside the gateway"
         );
-        let tokens = self.token_file.clone().map(TokenFile::read).transpose();
-        let tokens = tokens.map_err(anyhow::Error::msg)?;
         let mut limits = Limits::default();
         limits.keep = self.keep.unwrap_or(limits.keep);
         ensure!(limits.keep >= Limits::LEAST_KEEP, "--keep must be 10m or more");
@@ -121,8 +129,7 @@ impl Serve {
         let descriptors = tessa_ops::raise_file_limit()?;
         block_on(async {
             let mut signals = Signals::catch()?;
-            let application = self.deliver_to.as_ref().map(|url| self.tls.application(url));
-            let application = application.transpose().context("--deliver-to")?;
+            let applications = self.applications().context("--deliver-to")?;
             let tls = self.tls.server()?;
             let place = Place {
                 host: &service.host.net,
@@ -155,7 +162,7 @@ impl Serve {
             writer.start()?;
             tracing::info!(log = %log.id(), folder = %place.folder().display(), "opened the log");
             let (ledger, lost_logs) = (self.ledger.clone(), self.lost_log.clone());
-            let options = Options { application, tokens, tls, ledger, log, lost_logs };
+            let options = Options { applications, clients, tls, ledger, log, lost_logs };
             let gateway = Gateway::new(station, options).await?;
             let addresses = [gateway.station().address().to_string(), listen.to_string()];
             let snapshot = |it: Arc<Gateway>| async move { it.snapshot().await };
@@ -171,6 +178,44 @@ impl Serve {
             gateway.run(listener, descriptors, stop).await?;
             Ok(ExitCode::SUCCESS)
         })
+    }
+
+    fn clients(&self) -> Option<Result<ClientFile, String>> {
+        let named = |file| ClientFile::of_clients(file, self.tls.checks_clients());
+        self.token_file
+            .clone()
+            .map(ClientFile::of_tokens)
+            .or_else(|| self.clients.clone().map(named))
+    }
+
+    fn applications(&self) -> Result<Vec<(Option<NamePattern>, Application)>> {
+        let count = self.deliver_to.len();
+        ensure!(
+            count <= MAX_SERVICES,
+            "it is given {count} times, and the limit is {MAX_SERVICES}"
+        );
+        ensure!(
+            count < 2 || self.ledger.is_none() || self.one_ledger,
+            "a key can come to any of these URLs, so with --ledger all must decide in one table. \
+             If they do, give --one-ledger. If not, run a gateway for each"
+        );
+        let is_secure = |it: &str| it.to_ascii_lowercase().starts_with("https://");
+        let each = self.deliver_to.iter().map(|given| match given.split_once('=') {
+            Some((name, url)) if !name.contains('/') => (Some(name), url),
+            _ => (None, &**given),
+        });
+        let (mut all, has_tls) = (Vec::new(), each.clone().any(|(_, url)| is_secure(url)));
+        for (name, url) in each {
+            let pattern = name.map(str::parse).transpose().map_err(anyhow::Error::msg)?;
+            let what = name.unwrap_or("all other messages");
+            ensure!(all.iter().all(|(its, _)| *its != pattern), "there are two URLs for {what}");
+            let application = match has_tls && !is_secure(url) {
+                true => Site::new(url, None, None).map(Application::from),
+                false => self.tls.application(url),
+            };
+            all.push((pattern, application?));
+        }
+        Ok(all)
     }
 
     /// Peers settle open keys at the address that they know, so a gateway keeps its log's last one.

@@ -86,7 +86,8 @@ fn bad_input_web_pages_and_strangers_send_nothing() {
         alice.ask(request, &[headers, &[&new_key()]].concat(), body).unwrap().0
     };
     assert_eq!(ask(&post, &["Connection: close"], b"a payment with no length"), 411);
-    assert_eq!(ask(&format!("GET /v1/messages?{to}"), &[], b""), 405);
+    assert_eq!(ask(&format!("GET /v1/messages?{to}"), &[], b""), 400);
+    assert_eq!(ask(&format!("PATCH /v1/messages?{to}"), &[], b""), 405);
     assert_eq!(ask(&post, &["A: b"; 101], b""), 431);
     assert_eq!(ask("POST /v2/messages", &[], b""), 404);
     assert_eq!(ask(&post, &["Content-Length: 99999999999"], b""), 413);

@@ -135,6 +135,7 @@ fn replies_are_as_described() {
         described.check(&alice, "/v1/messages", &format!("POST /v1/messages?{query}"), key, status);
     }
     for (path, request, status) in [
+        ("/v1/messages", "GET /v1/messages?stored=true", 200),
         ("/v1/messages/{key}", "GET /v1/messages/good", 200),
         ("/v1/messages/{key}", "GET /v1/messages/new", 404),
         ("/v1/messages/{key}", "DELETE /v1/messages/new", 200),

@@ -1,0 +1,33 @@
+# One gateway for many applications
+
+## The problem
+
+A gateway had one token with all rights, one URL, and no list of what it held. A model user's statements job could void payments and read their answers.
+
+## Whose key it is
+
+| Option | Against |
+| --- | --- |
+| Prefix each key with its client's name | Receivers and their ledgers would see other keys than the client gave, and keys from before the option would be paid again under the prefix |
+| A table of owners beside the log | A second thing to sync, restore and share in a group |
+| **The key's record names its client** | Clients share one space of keys, so one can learn that a key is taken |
+
+The check and the offer run under one lock, that of the key's sending side, so two clients cannot both begin a key. A gateway without named clients makes no further lookup.
+
+A POST of another's key gets 500, not 403. Clients take a 4xx for "not sent", and the key may be the same program's, from before it had a name or after a rename.
+For the same cause a client that has lost the right to pay still gets the outcome of a repeat.
+
+A page of the list ends with a key, which must not be another's. So the list is filtered by owner before it is cut into pages.
+
+## A URL for each service
+
+Each URL has its own slots and pace. With one for all, a service that hangs would use up its member's first window.
+
+A ledger is the hard case. A void from 0.4, or for a lost log, has no name, and a key that came by address can come again by name. Sent to an application with a ledger of its own,
+the first would say `not_sent` of a booked key, and the second would book it twice. To send each void to all URLs mends only the first.
+So all URLs must share one table. Since two tables is what a bank would build unasked, the gateway refuses `--ledger` with several URLs until `--one-ledger` says so. Nothing checks that word.
+
+## Listing
+
+The sending sides keep open keys in hash tables. An ordered index would cost every payment, and a scan for each page would hold the lock 100 times for 100,000 keys.
+So the first page copies the names once, and sorts them on another thread. Each key is then read as a GET reads it, so the list tells nothing that the disk lacks.
