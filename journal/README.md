@@ -16,6 +16,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [One gateway for many applications](many-applications.md)
 - [Running without root, and in a container](as-a-bank-runs-it.md)
 - [Measuring a link's loss](measuring-links.md)
+- [Telling a regression from scatter](comparing-runs.md)
 - [Every failure for every pair, in seconds](what-if.md)
 - [Every request names its log](naming-the-log.md)
 - [Splitting the sender's state, with no change of behaviour](splitting-the-sender.md)

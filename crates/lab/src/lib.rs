@@ -1,5 +1,6 @@
 //! Whole networks on one or many machines: launch, load, faults, report and simulation.
 
+pub mod compare;
 pub mod emulate;
 pub mod events;
 mod forecast;

@@ -25,6 +25,20 @@ const AHEAD: f64 = 0.6;
 const OUTSIDE_GAP: Duration = Duration::from_millis(250);
 /// During a run, PSS is read again when memory has grown by this share.
 const GROWTH: f64 = 0.1;
+/// The least time between two lines of progress.
+const LEAST_PROGRESS_S: f64 = 15.0;
+
+/// Says how far the run has come: 20 times at most, and never in a short one.
+pub(super) fn progress(stage: Stage, time_0: Instant, over: &Receiver<()>) {
+    let duration_s = stage.scenario.duration_s;
+    let step_s = (duration_s / 20.0).ceil().max(LEAST_PROGRESS_S);
+    for at_s in (1..).map(|it| f64::from(it) * step_s).take_while(|it| *it < duration_s) {
+        if !wait(over, time_0 + Duration::from_secs_f64(at_s)) {
+            return;
+        }
+        stage.progress.say(format_args!("played {at_s} s of {duration_s}"));
+    }
+}
 
 /// Samples CPU time every second, so that little is missed of a killed process, and memory less often.
 pub(super) fn usage(meter: &Meter, over: &Receiver<()>) {

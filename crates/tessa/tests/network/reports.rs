@@ -54,3 +54,42 @@ events:
     let page = fs::read_to_string(page).unwrap();
     assert!(page.contains("Every promise held") && page.matches("<svg").count() == 3);
 }
+
+#[test]
+fn compare_marks_what_is_worse_in_a_set_of_real_reports_and_refuses_others() {
+    let scenario = "duration_s: 1\nload: {messages_per_s: 100, peers_per_endpoint: 1}";
+    let (report, folder) = (crate::harness::play(SMALL, scenario), tempfile::tempdir().unwrap());
+    let write = |set: &str, change: &dyn Fn(&mut Value)| {
+        fs::create_dir(folder.path().join(set)).unwrap();
+        let mut report = report.clone();
+        change(&mut report);
+        for run in 1..=3 {
+            fs::write(folder.path().join(format!("{set}/{run}.json")), report.to_string()).unwrap();
+        }
+    };
+    write("usual", &|_| {});
+    write("slow", &|it| (it["delay_ms"]["p99"], it["messages"]["lost"]) = (9000.into(), 1.into()));
+    write("longer", &|it| it["duration_s"] = 2.into());
+    write("other", &|it| *it = "text".into());
+    let compare = |b| {
+        let mut command = tessa(&["lab", "compare", "usual", b]);
+        command.current_dir(folder.path());
+        command
+    };
+    let marked = |text: String| {
+        let lines = text.lines().filter(|it| it.ends_with("WORSE"));
+        Vec::from_iter(lines.map(|it| it.split(' ').next().unwrap())).join(" ")
+    };
+    assert!(compare("usual").succeeds().ends_with("0 worse and 0 better.\n"));
+    assert_eq!(marked(compare("slow").fails(1)), "messages.lost delay_ms.p99");
+    assert_eq!(marked(compare("slow/1.json").fails(1)), "messages.lost");
+    for (b, words) in [
+        ("longer", "different scenarios: duration_s"),
+        ("other", "other/1.json is no report"),
+        (".", "has no report"),
+        ("absent", "absent: No such file"),
+    ] {
+        let said = compare(b).fails(2);
+        assert!(said.contains(words), "{said}");
+    }
+}

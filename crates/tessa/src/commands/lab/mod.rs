@@ -1,5 +1,6 @@
 //! `tessa lab`: whole networks for tests and measurements.
 
+mod compare;
 mod network;
 mod run;
 mod simulate;
@@ -64,6 +65,10 @@ enum Command {
         #[arg(value_name = "HISTORY", required = true)]
         histories: Vec<PathBuf>,
     },
+    /// Set the reports of two builds or settings side by side, and mark what differs by more than their scatter.
+    ///
+    /// Exit code 0: nothing is worse in B; 1: something is; 2: bad input.
+    Compare(compare::Args),
     /// Say who would lose every allowed path if some things failed, and who has no spare. It starts nothing.
     ///
     /// Exit code 0: --fail cuts off no pair; 1: it does, or may; 2: bad input.
@@ -124,6 +129,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Run(args) => return run::run(args),
         Command::Report(args) => return run::report(args),
         Command::Check { histories } => return run::check(&histories),
+        Command::Compare(args) => return compare::run(args),
         Command::WhatIf(args) => return what_if::run(args),
         Command::Plan(args) => run::plan(args)?,
         Command::List => workloads::list()?,
