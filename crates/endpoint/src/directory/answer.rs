@@ -63,6 +63,8 @@ struct Reading {
     /// Both ends have a way to a core, so core segments may help.
     has_both_ends: bool,
     has_more_downs: bool,
+    /// Every way up shares a member with every way down, so a path over a core segment would cross it twice.
+    meet_below_cores: bool,
     /// Some core above the destination was not asked about by name.
     has_more_origins: bool,
 }
@@ -70,6 +72,7 @@ struct Reading {
 impl RouteState {
     /// The sets of its lookup are in.
     pub fn on_answer(&mut self, sets: &Sets, host: &mut Host, now: Now) {
+        self.note_spared_cut(host);
         self.follow_answer(sets, host, now);
         // A server whose source is late gives what it has cached, marked partial. That is no answer to
         // a fresh lookup while the source may still come.
@@ -296,6 +299,8 @@ impl RouteState {
             && !host.origins(sets, self.dst, &[], now).into_iter().all(is_named);
         Reading {
             has_more_origins,
+            meet_below_cores: !(ups.is_empty() || downs.is_empty())
+                && ups.iter().all(|up| downs.iter().all(|down| share_a_member(up, down))),
             may_meet_below_a_cut: stranded(false).any(is_near) || stranded(true).any(leads_down),
             is_outdated,
             has_unknown_exit: exits.any(|id| id != 0 && !host.routers.contains_key(&id)),
@@ -337,6 +342,8 @@ impl RouteState {
         let helps = match need {
             Need::NoPath if is_early && detouring => false,
             Need::NoSpare if is_early => false,
+            // Wider steps bring more core segments, by the thousand.
+            Need::NoSpare | Need::TooFew if reading.meet_below_cores && !reading.has_more_downs => false,
             Need::TooFew if is_early && self.shortfalls == 0 => false,
             // Only whole sets show that there is no path.
             Need::NoPath => reading.has_both_ends || reading.has_more_downs,
@@ -377,6 +384,7 @@ impl RouteState {
         host: &mut Host,
         now: Now,
     ) {
+        self.note_spared_cut(host);
         let mut clear = paths.iter().filter(|path| self.detour.is_clear(path, host)).count();
         let mut ends = Vec::new();
         for old in self.detour.clear_first(&self.paths, host) {
@@ -417,6 +425,10 @@ impl RouteState {
         let fastest = host.combine(&reading.stock, (self.dst, &Policy::default()), &[], 1, now);
         self.policy.check(fastest.first()?.hops()).err()
     }
+}
+
+fn share_a_member(a: &Segment, b: &Segment) -> bool {
+    a.hops().iter().any(|hop| b.hops().iter().any(|other| other.isd_as == hop.isd_as))
 }
 
 /// Whether it takes two links between cores, and no more, to end all of these paths.

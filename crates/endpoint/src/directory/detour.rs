@@ -241,6 +241,13 @@ impl RouteState {
         is_cut
     }
 
+    /// The same if it was spared the news, before its paths change.
+    pub fn note_spared_cut(&mut self, host: &Host) {
+        if self.was_spared.take() {
+            self.note_cut(host);
+        }
+    }
+
     /// Remembers the links of its paths that are out, since those paths may soon be gone.
     pub fn note_lost_links(&mut self, host: &Host) {
         let ends = interfaces(&self.paths);
@@ -328,6 +335,7 @@ impl RouteState {
         if paths.is_empty() {
             return false;
         }
+        self.note_spared_cut(host);
         paths.extend(self.detour.clear_first(&self.paths, host).cloned());
         paths.truncate(MOST_PATHS.max(host.options.paths));
         paths.sort_by_key(Path::latency);

@@ -1,7 +1,7 @@
 //! Link states: taking them in, and telling senders and routes.
 //!
 //! Senders hear at once. All hosts get a link state together, at the worst moment, so routes hear of
-//! it only if it concerns them, and one after another. Only a route with no path left goes first.
+//! it only if it leaves them short, and one after another. Only a route with no path left goes first.
 //! On a starved machine the others wait longer still, so that their work does not hold up payments.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,9 +10,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessa_clock::{Mono, Now};
 use tessa_path::LinkState;
+use tessa_path::set::Need;
 use tessa_wire::{IfId, IsdAs};
 
 use super::answer::FEW_PATHS;
+use super::host::Host;
 use super::{Directory, Event, ROUTES_PER_POLL, RouteId};
 
 /// Routes begin to hear that a link is down after this long, when the failover that it started is over.
@@ -182,19 +184,22 @@ impl Directory {
         let (mut losers, mut gainers, mut strangers) = (Vec::new(), Vec::new(), Vec::new());
         let host = &mut self.host;
         for (id, route, footprint) in self.routes.with_footprints() {
-            let left = || {
+            let left = |host: &Host| {
                 let up = route.paths.iter().filter(|path| host.is_up(path));
                 up.skip(route.doubted.0).take(FEW_PATHS / 2).count()
             };
             if downs.iter().any(|&end| footprint.may_cross(end)) {
-                losers.push((left(), id));
+                match route.need(host, now.wall) {
+                    Need::Refresh => route.was_spared.set(true),
+                    _ => losers.push((left(host), id)),
+                }
             }
             if *has_unnamed_ups
                 || ups.iter().any(|(end, _)| route.lost.contains_key(end))
                 || !ups.is_empty() && route.may_lack_paths(host)
             {
                 // A lookup under way must learn before its end that it may have missed the link.
-                gainers.push((if route.fetching { 0 } else { left() }, id));
+                gainers.push((if route.fetching { 0 } else { left(host) }, id));
             }
             // No segment over a link that was down at its lookup could show that the link would serve it.
             let may_serve = |&(end, since): &(End, Mono)| {

@@ -3,6 +3,7 @@
 //! Whatever takes paths away (a cut, new keys, a ban, time), the route judges what is left, and is
 //! looked up with the [`Need`] that follows. What comes of the answer is in [`super::answer`].
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -117,6 +118,8 @@ pub(super) struct RouteState {
     /// It has lost paths to a link, or to a loss of trust, since it last lacked nothing.
     pub is_cut: bool,
     pub is_rekeyed: bool,
+    /// Some of its paths may be down, which left it lacking nothing, so `lost` and `is_cut` do not show it yet.
+    pub was_spared: Cell<bool>,
     /// How many of its paths are losing trust, and when the first of them must go.
     pub doubted: (usize, Wall),
     /// When it last carried a message, as of the last change of trust.
@@ -163,6 +166,7 @@ impl RouteState {
             lost: BTreeMap::new(),
             is_cut: false,
             is_rekeyed: false,
+            was_spared: Cell::new(false),
             doubted: (0, Wall::NEVER),
             used_at: Mono(0),
         }
@@ -194,6 +198,8 @@ impl RouteState {
         if self.doubted.0 > 0 {
             usable.retain(|path| host.verdicts.of_path(path, &host.trust, now) == Wall::NEVER);
         }
+        // The slowest were kept for having little in common with the fastest, so the comparison ends early.
+        usable.get_mut(1..).unwrap_or_default().reverse();
         RouteState::need_with(usable.into_iter(), &self.unavoidable, host)
     }
 

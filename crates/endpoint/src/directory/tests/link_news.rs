@@ -17,6 +17,13 @@ impl Bench {
         (bench, routes)
     }
 
+    /// The same, but the loss of any path leaves a route short.
+    fn with_many_needy_routes() -> (Bench, Vec<RouteId>) {
+        let (mut bench, routes) = Bench::with_many_routes();
+        bench.directory.host.options.enough = bench.directory.paths(routes[0]).len();
+        (bench, routes)
+    }
+
     fn told_within(&mut self, time: Duration) -> u64 {
         let before = self.directory.stats().routes_told;
         self.run(time);
@@ -25,16 +32,39 @@ impl Bench {
 }
 
 #[test]
-fn routes_that_keep_a_spare_hear_over_seconds_and_ask_nothing() {
+fn routes_that_are_left_lacking_nothing_hear_nothing_and_ask_nothing() {
     let (mut bench, routes) = Bench::with_many_routes();
     let (hop, lookups) = (bench.directory.paths(routes[0])[0].hops()[1], bench.lookups());
+    for (number, down) in [(1, &[hop.egress][..]), (2, &[])] {
+        bench.link_state(&hop.isd_as.to_string(), number, down);
+        assert_eq!(bench.told_within(SECOND * 5), 0);
+    }
+    bench.run(SECOND * 60);
+    assert_eq!(bench.lookups(), lookups);
+}
+
+#[test]
+fn a_route_that_was_spared_the_news_remembers_the_link_once_an_answer_takes_its_paths() {
+    let (mut bench, routes) = Bench::with_many_routes();
+    let hop = bench.directory.paths(routes[0])[0].hops()[1];
+    bench.link_state(&hop.isd_as.to_string(), 1, &[hop.egress]);
+    bench.run(SECOND);
+    let (Directory { routes: all, events, host, .. }, now) = (&mut bench.directory, bench.now);
+    all.update(routes[0], events, now, |route| route.look_again_later(host, now));
+    bench.run(SECOND * 60);
+    let route = bench.directory.routes.get(routes[0]).unwrap();
+    assert!(route.lost.contains_key(&(hop.isd_as, hop.egress)));
+}
+
+#[test]
+fn routes_that_are_left_short_hear_over_seconds() {
+    let (mut bench, routes) = Bench::with_many_needy_routes();
+    let hop = bench.directory.paths(routes[0])[0].hops()[1];
     for (number, down) in [(1, &[hop.egress][..]), (2, &[])] {
         bench.link_state(&hop.isd_as.to_string(), number, down);
         let told = [(); 10].map(|()| bench.told_within(SECOND / 2));
         assert!(told.iter().sum::<u64>() == 100 && told.iter().all(|&it| it <= 15), "{told:?}");
     }
-    bench.run(SECOND * 60);
-    assert_eq!(bench.lookups(), lookups);
 }
 
 #[test]
@@ -48,7 +78,7 @@ fn only_the_route_that_uses_a_link_hears_of_it_and_at_once_if_it_has_no_other() 
 
 #[test]
 fn a_route_that_loses_its_last_path_does_not_wait_for_its_turn() {
-    let (mut bench, routes) = Bench::with_many_routes();
+    let (mut bench, routes) = Bench::with_many_needy_routes();
     let hop = bench.directory.paths(routes[0])[0].hops()[1];
     bench.link_state(&hop.isd_as.to_string(), 1, &[hop.egress]);
     bench.run(SECOND / 2);
@@ -60,7 +90,7 @@ fn a_route_that_loses_its_last_path_does_not_wait_for_its_turn() {
 
 #[test]
 fn a_link_that_flaps_puts_off_no_turn() {
-    let (mut bench, routes) = Bench::with_many_routes();
+    let (mut bench, routes) = Bench::with_many_needy_routes();
     let hop = bench.directory.paths(routes[0])[0].hops()[1];
     let paths = bench.directory.paths(routes[0]);
     let mut others = paths.iter().map(|it| it.hops()[1]);
@@ -76,7 +106,7 @@ fn a_link_that_flaps_puts_off_no_turn() {
 /// WL-2.
 #[test]
 fn on_a_starved_host_only_routes_without_a_path_keep_their_pace() {
-    let (mut bench, routes) = Bench::with_many_routes();
+    let (mut bench, routes) = Bench::with_many_needy_routes();
     let hop = bench.directory.paths(routes[0])[0].hops()[1];
     bench.link_state(&hop.isd_as.to_string(), 1, &[hop.egress]);
     (0..2).for_each(|_| bench.directory.host.work.on_late(SECOND / 10, bench.now.mono));

@@ -381,3 +381,17 @@ fn a_fresh_lookup_waits_a_little_for_more_than_a_cache_and_else_is_marked_partia
         assert!(bench.asked.iter().all(|it| it.park || it.max_age_ms <= 2_500));
     }
 }
+
+#[test]
+fn two_ends_below_one_member_fetch_no_core_segments_for_the_paths_that_they_lack() {
+    let mut links = vec![Link::core(ia("1-1"), ia("1-2")); 100];
+    let below = [("1-1", "1-5"), ("1-2", "1-5"), ("1-5", ALICE), ("1-5", "1-8")];
+    links.extend(below.map(|(parent, child)| Link::child(ia(parent), ia(child))));
+    links.extend([Link::core(ia("1-1"), ia("2-1")), Link::child(ia("2-1"), ia(BOB))]);
+    let mut bench = Bench::of(&links);
+    bench.shelf.extend(bench.net.segments(ia("1-8")));
+    let route = bench.directory.want(ia("1-8"), &Policy::default(), bench.now);
+    bench.run(SECOND);
+    assert_eq!((bench.directory.paths(route).len(), bench.directory.unsettled()), (1, 0));
+    assert!(bench.lookups() <= 2, "the second is for all down segments");
+}
