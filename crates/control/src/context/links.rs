@@ -2,8 +2,10 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::time::Duration;
 
+use foldhash::quality::FixedState;
 use tessa_clock::{Mono, Now};
 use tessa_path::{LinkStates, Segment};
 use tessa_proto::tessa::Hearing;
@@ -17,6 +19,9 @@ pub(crate) type Distance = (bool, u32);
 /// How long a report vouches for a member's links. With the 1.5 s in which a router notices a dead
 /// link and the 0.1 s for which lookup reuses a verdict, this stays under the 5 s in which lookups must exclude it.
 pub(crate) const FRESH_FOR: Duration = Duration::from_millis(3_300);
+
+/// As long as a lookup may take.
+const KEEN_FOR: Duration = Duration::from_secs(1);
 
 /// The state of our own links, and how recently each member's link state was known to be current.
 #[derive(Default)]
@@ -75,7 +80,11 @@ pub(crate) struct LinkView {
     pub apart: BTreeMap<Isd, Vec<IsdAs>>,
     /// How often a link was left out for want of a fresh report.
     pub unknown_verdicts: Cell<u64>,
+    /// How often all links of a set have been judged.
+    pub sets_judged: Cell<u64>,
     pub wanted: bool,
+    /// Until then, some of the lookups that wait want the newest reports, and not merely fresh ones.
+    pub keen_until: Mono,
     /// Until then, asking for reports again is not worth waiting for.
     pub gathered_until: Mono,
     /// No other member's report is fresh after this.
@@ -152,6 +161,11 @@ impl LinkView {
     /// Says that lookups are waiting. Call it until they are answered.
     pub fn want(&mut self) {
         self.wanted = true;
+    }
+
+    /// The same for lookups that may end in "no path", or that have met a link with no fresh report.
+    pub fn want_newest(&mut self, now: Mono) {
+        (self.wanted, self.keen_until) = (true, now + KEEN_FOR);
     }
 
     /// Whether the links module has yet to hear of that.
@@ -286,6 +300,18 @@ impl LinkView {
     pub fn missing_members(&self, now: Mono) -> impl Iterator<Item = (IsdAs, Mono)> + '_ {
         let expected = self.expected.iter().map(|(&member, &as_of)| (member, as_of));
         expected.filter(move |&(it, as_of)| now < as_of + FRESH_FOR && !self.is_fresh(it, now))
+    }
+
+    /// The same for as long as the reports say the same of every member, however often they are renewed or lapse
+    /// in between.
+    pub fn outlook(&self, now: Mono) -> u64 {
+        let mut hasher = FixedState::default().build_hasher();
+        self.fresh_members(now).for_each(|(member, _)| member.hash(&mut hasher));
+        let unfed = self.unfed.iter().filter(|&(_, &as_of)| now < as_of + FRESH_FOR);
+        unfed.for_each(|(member, _)| (0, member).hash(&mut hasher));
+        self.missing_members(now).for_each(|(member, _)| (1, member).hash(&mut hasher));
+        self.some_up(now).for_each(|(member, _, up)| (2, member, up).hash(&mut hasher));
+        hasher.finish()
     }
 
     pub fn on_record(&mut self, member: IsdAs, number: u64) {

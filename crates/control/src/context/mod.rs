@@ -140,7 +140,12 @@ impl Cx {
 
     /// When everything is next compared with other members.
     pub fn next_round(&self) -> Mono {
-        self.rounds.next(self.now)
+        self.rounds.next(self.domain_time())
+    }
+
+    /// The time by which this member does its regular work.
+    pub fn domain_time(&self) -> Now {
+        rounds::domain_time(self.now, self.me.isd())
     }
 
     /// The store, with what it needs to verify records.

@@ -1,14 +1,17 @@
-//! Brings reports to the servers that have lookups waiting. Without lookups it is silent.
+//! Brings reports to the servers that have lookups. Without lookups it is silent.
 //!
-//! A server asks one core. That core's speaker asks its siblings, its domain's cores and a
-//! delegate in each other domain, and each of those asks the ones behind it. An answer is dated from when its question was sent, so ages add up
+//! A server asks one core. That core's speaker asks its siblings and a delegate in each domain, and each of
+//! those asks the ones behind it. An answer is dated from when its question was sent, so ages add up
 //! along the way and no delay or pause can make a report look newer than it is.
+//!
+//! All of that goes by the clock, once a beat, for as long as there are lookups. A lookup causes a
+//! question only if it is the first, or the [`Standing`] answers do not serve it.
 
 use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use tessa_clock::{Mono, TICK};
+use tessa_clock::Mono;
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::links::{Answer, Question, Scope, SomeUp, links_message::Kind};
 use tessa_rpc::Peer;
@@ -17,15 +20,17 @@ use tessa_wire::IsdAs;
 use super::exchange::{CORES, Exchange};
 use super::round::{Demand, Pace, Round, ms};
 use super::sides::Sides;
+use super::standing::Standing;
 use super::{reports, send, siblings};
 use crate::context::links::FRESH_FOR;
+use crate::context::rounds::SPEAKER_GAP;
 use crate::context::{Cx, Sender};
 use crate::trust::{missed, ways};
 
 const SIBLINGS: Pace = Pace {
     scope: Scope::Replica,
-    ask_every: TICK,
-    good_for: ms(600),
+    ask_every: SPEAKER_GAP,
+    good_for: ms(1_000),
     patience: ms(150),
     linger: ms(1_000),
     // Members' reports have arrived by then.
@@ -52,6 +57,7 @@ pub(super) struct Gather {
     cores: Exchange,
     upstream: Round,
     second: Round,
+    standing: Standing,
     sides: Sides,
     told: missed::Told,
     /// A sibling wants the reports of one that it cannot reach.
@@ -105,7 +111,7 @@ impl Gather {
         let round = match answer.scope() {
             Scope::Replica => Some(&mut self.siblings),
             Scope::Member => Some(&mut self.cores.round),
-            Scope::Domain => self.cores.delegates(from.isd_as.isd()),
+            Scope::Domain => self.cores.on_delegates_answer(from.isd_as.isd()),
             Scope::All if self.upstream.awaits(from.peer) => Some(&mut self.upstream),
             Scope::All if self.second.awaits(from.peer) => Some(&mut self.second),
             Scope::All => Some(&mut self.upstream),
@@ -137,6 +143,9 @@ impl Gather {
         }
         let complete = reports::take(cx, from, reports);
         round.on_answer(from.peer, answered_at, complete, cx.now.mono);
+        if complete && answer.scope() == Scope::All {
+            self.standing.on_answer(self.whole_until);
+        }
         let is_own_domain = from.isd_as.isd() == cx.me.isd();
         let expected = answer.expected.iter().filter(|_| is_own_domain);
         reports::expect(cx, expected.map(|(&child, &age)| (child, answered_at - ms(age.into()))));
@@ -149,7 +158,8 @@ impl Gather {
             }
             (Peer::Sibling(_), _) => {}
             (_, scope) => {
-                if matches!(scope, Scope::All | Scope::Domain) {
+                // A core sees for itself which of its own domain it has lost.
+                if scope == Scope::All || scope == Scope::Domain && !is_own_domain {
                     self.sides.on_answer(cx, from.isd_as, &members, &answer.apart);
                 }
                 if cx.watches_links || !cx.member.topology.core {
@@ -166,7 +176,9 @@ impl Gather {
         let is_asked = |scope| self.open.keys().any(|&(_, asked)| asked == scope);
         let gathers = cx.member.topology.core && cx.watches_links;
         let all_wanted = self.lookups_wait || is_asked(Scope::All);
-        let domain_wanted = is_asked(Scope::Domain) || gathers && all_wanted;
+        let is_delegate = is_asked(Scope::Domain);
+        let domain_wanted = is_delegate || gathers && all_wanted;
+        let is_keen = now < cx.links.keen_until || is_asked(Scope::All);
         let member_wanted = is_asked(Scope::Member) || domain_wanted;
 
         let (mut member_until, mut next) = (Mono(0), Mono::NEVER);
@@ -184,19 +196,25 @@ impl Gather {
         }
         let mut domain_until = Mono(0);
         if self.own_domain.lasts(domain_wanted, &CORES, now) {
-            let (until, due) = self.cores.ask_own(cx, &self.sides);
+            let (until, due) = self.cores.ask_own(cx, &self.sides, is_delegate);
             (domain_until, next) = (until.min(member_until), next.min(due));
         }
+        if !gathers {
+            next = next.min(self.keep_standing(cx));
+        }
+        let standing = self.standing.until(&self.upstream, &self.second);
         let asked = if gathers && self.other_domains.lasts(all_wanted, &CORES, now) {
             let (until, next) = self.cores.ask_others(cx);
             Some((until.min(domain_until), next))
         } else if gathers || !all_wanted {
             None
+        } else if !is_keen && now < standing {
+            Some((standing, Mono::NEVER))
         } else if cx.member.topology.core {
             Some(self.upstream.ask_any(cx, siblings(cx).collect(), &UPSTREAM, None))
         } else {
             let cores = reports::nearby_cores(cx);
-            let second = cores.get(1).copied().or_else(|| ways::far_core(cx));
+            let second = second_core(cx, &cores);
             let (checked_until, due) = self.second.ask_all(cx, second.map(Peer::Member), &SECOND);
             next = next.min(due);
             let cores = cores.into_iter().map(Peer::Member).collect();
@@ -247,6 +265,41 @@ impl Gather {
         }
         next
     }
+
+    /// Asks once a beat while there are lookups, the first core and the second in turn. Returns when to look again.
+    fn keep_standing(&mut self, cx: &mut Cx) -> Mono {
+        let (turn, next) = self.standing.poll(cx, self.lookups_wait);
+        if next != Mono::NEVER {
+            self.upstream.repeat(cx, &UPSTREAM);
+            self.second.repeat(cx, &SECOND);
+        }
+        let Some(is_seconds_turn) = turn else { return next };
+        if cx.member.topology.core {
+            self.upstream.hurry();
+            self.upstream.ask_any(cx, siblings(cx).collect(), &UPSTREAM, None);
+            return next;
+        }
+        let cores = reports::nearby_cores(cx);
+        let second =
+            second_core(cx, &cores).filter(|&it| !cx.sessions.is_unanswered(it, cx.now.mono));
+        self.standing.has_second = second.is_some();
+        if is_seconds_turn && second.is_some() {
+            self.second.hurry();
+            self.second.ask_all(cx, second.map(Peer::Member), &SECOND);
+        } else {
+            self.upstream.hurry();
+            let cores = cores.into_iter().map(Peer::Member).collect();
+            self.upstream.ask_any(cx, cores, &UPSTREAM, Some(HEDGE_AFTER));
+        }
+        // The usual answers lack the members on these cores' sides.
+        let others = self.sides.others(cx.me.isd()).iter().copied().map(Peer::Member);
+        self.upstream.ask_all(cx, others, &UPSTREAM);
+        next
+    }
+}
+
+fn second_core(cx: &Cx, nearby: &[IsdAs]) -> Option<IsdAs> {
+    nearby.get(1).copied().or_else(|| ways::far_core(cx))
 }
 
 fn known_reports(cx: &Cx, scope: Scope) -> Answer {

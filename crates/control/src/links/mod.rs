@@ -27,18 +27,19 @@ mod round;
 mod routers;
 mod siblings;
 mod sides;
+mod standing;
 mod status;
 
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now, TICK};
+use tessa_clock::{Mono, Now};
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::Heartbeat;
 use tessa_proto::tessa::links::{LinksMessage, links_message::Kind};
 use tessa_rpc::Peer;
 use tessa_store::Event::{Changed, Removed};
 use tessa_store::{Record, Shelf};
-use tessa_wire::IfId;
+use tessa_wire::{IfId, Isd};
 
 use self::apart::Apart;
 use self::clock::ClockGuard;
@@ -51,6 +52,7 @@ use self::own::OwnLinks;
 pub(crate) use self::own::REMOVED_FOR;
 use self::referrals::Referrals;
 use self::reports::Reports;
+use crate::context::rounds::{SPEAKER_GAP, domain_time};
 use crate::context::{Cx, Event, Module, Sender};
 use crate::link_questions::send;
 
@@ -230,9 +232,9 @@ impl Module for Links {
     }
 }
 
-/// When the wall clock is next `phase` past a tick.
-fn next_tick(now: Now, phase: Duration) -> Mono {
-    Now { wall: now.wall - phase, ..now }.next_multiple(TICK)
+/// When it is next `phase` past the moment at which the members of this domain ask their routers.
+fn next_beat(now: Now, isd: Isd, phase: Duration) -> Mono {
+    domain_time(Now { wall: now.wall - phase, ..now }, isd).next_multiple(SPEAKER_GAP)
 }
 
 /// This member's other replicas.

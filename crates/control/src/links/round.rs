@@ -49,7 +49,7 @@ pub(super) struct Pace {
     pub patience: Duration,
     /// How long we go on asking after the last demand.
     pub linger: Duration,
-    /// If set, questions go this long after each tick, in step with everybody else's.
+    /// If set, questions go this long after the domain's beat, in step with everybody else's.
     pub phase: Option<Duration>,
 }
 
@@ -103,7 +103,7 @@ impl Source {
             } else if connected {
                 self.asked_at = now;
                 self.usual_at = match pace.phase {
-                    Some(phase) => super::next_tick(cx.now, phase),
+                    Some(phase) => super::next_beat(cx.now, cx.me.isd(), phase),
                     None => now + pace.ask_every,
                 };
                 let is_silent = now >= since + pace.patience;
@@ -155,9 +155,33 @@ impl Round {
         }
     }
 
+    /// Has the next question go at once, to each source that owes no answer.
+    pub fn hurry(&mut self) {
+        for source in self.sources.values_mut().filter(|it| it.awaited_since.is_none()) {
+            source.ask_at = Mono(0);
+        }
+    }
+
+    /// Asks again those whose answers named link states that we lacked.
+    pub fn repeat(&mut self, cx: &mut Cx, pace: &Pace) {
+        for (&peer, source) in self.sources.iter_mut().filter(|(_, it)| it.repeats) {
+            source.ask(cx, peer, pace, self.relay);
+        }
+    }
+
+    /// When the newest answer was given; long ago if there is none.
+    pub fn answered_at(&self) -> Mono {
+        self.sources.values().filter_map(|it| it.answered_at).max().unwrap_or_default()
+    }
+
     /// Whether some source's last answer still spares us waiting.
     pub fn is_answered(&self, pace: &Pace, now: Mono) -> bool {
-        self.sources.values().any(|source| now < source.good_until(pace))
+        now < self.good_until(pace)
+    }
+
+    /// Until when that is so.
+    pub fn good_until(&self, pace: &Pace) -> Mono {
+        self.sources.values().map(|source| source.good_until(pace)).max().unwrap_or_default()
     }
 
     /// Whether some source has let our patience run out.
@@ -201,12 +225,6 @@ impl Round {
                 break;
             }
         }
-        (
-            self.sources
-                .values()
-                .map(|source| source.good_until(pace))
-                .fold(all_settled, Mono::max),
-            next,
-        )
+        (all_settled.max(self.good_until(pace)), next)
     }
 }

@@ -9,7 +9,7 @@ use tessa_wire::status::{InterfaceState, LAG, LAGGING, Status, StatusKey};
 
 use crate::context::{Action, Cx};
 
-/// On the wall clock, when the routers are awake for their keepalives.
+/// With the heartbeats.
 const ASK_EVERY: Duration = TICK.saturating_mul(2);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Unanswered asks after which a router is silent. We count asks and not time, so that a stall of
@@ -136,7 +136,8 @@ impl Routers {
         let now = cx.now.mono;
         let round = now >= self.next_round;
         if round {
-            self.next_round = cx.now.next_multiple(ASK_EVERY * if at_stake { 1 } else { 2 });
+            self.next_round =
+                cx.domain_time().next_multiple(ASK_EVERY * if at_stake { 1 } else { 2 });
         }
         let mut asked = round;
         for (index, router) in self.routers.iter_mut().enumerate() {

@@ -5,12 +5,13 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::{BadQuestion, Gaps, MAX_AVOIDED, Need, PARK_FOR, SetName};
+use tessa_path::set::{BadQuestion, Breadth, Gaps, MAX_AVOIDED, Need, PARK_FOR, SetName};
 use tessa_proto::tessa::lookup::{Interface, Question};
 use tessa_rpc::Peer;
 use tessa_wire::{IfId, IsdAs};
 
 use super::entry::JUST_READ;
+use crate::context::links::FRESH_FOR;
 
 /// Questions that one client may have open. Past it, the client is told "busy".
 const PER_CLIENT: usize = 2_048;
@@ -75,6 +76,12 @@ impl Request {
     pub fn follows(&self, then: Mono) -> bool {
         let is_for_a_try = self.first_try.is_some_and(|first| first <= then);
         self.arrived - then <= if is_for_a_try { RETRY_WITHIN } else { JUST_READ }
+    }
+
+    /// Whether its client lacks something, and may conclude from the answer that there is no more.
+    pub fn is_keen(&self) -> bool {
+        let is_whole = self.name.breadth == Breadth::All && self.name != SetName::UP;
+        is_whole || self.park.is_some() || self.max_age < FRESH_FOR
     }
 
     /// From when its deadline runs.

@@ -20,9 +20,14 @@ pub(super) struct Conditions {
     /// How often the link states have changed, and when last.
     pub link_changes: u64,
     pub links_changed: Mono,
+    /// [`LinkView::outlook`](crate::context::links::LinkView::outlook), as of this turn.
+    pub outlook: u64,
+    /// How many link states have come or gone. `link_changes` follows a moment later.
+    pub records: u64,
     /// When keys were last replaced or lost their trust, if ever.
     pub trust_shrank: Option<Mono>,
-    /// When the last completed round with a majority began, and whether a replica was missing.
+    /// When the last completed round with a majority began, or leases last stood in for one, and
+    /// whether a replica was missing.
     pub synced: Option<(Mono, bool)>,
     /// No such round is to be had, so the shelves are served as they are, marked partial.
     pub is_alone: bool,

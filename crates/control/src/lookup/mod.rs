@@ -1,7 +1,7 @@
 //! Answers questions for sets of segments, from the shelves and from a cache of other members'.
 //!
-//! A question passes [`admission`], then waits at its set's [`entry`] until this replica has
-//! synced with a majority, if it has one, and each [`part`] of the set is recent enough. Missing parts are asked for
+//! A question passes [`admission`], then waits at its set's [`entry`] until this replica holds
+//! leases or has synced with a majority, if it has one, and each [`part`] of the set is recent enough. Missing parts are asked for
 //! once, however many wait ([`sources`], [`upstream`]). The answer comes from a [`view`]. Every
 //! question gets one reply, and within [`DEADLINE`] unless it asks to be parked: segments, busy or
 //! refused.
@@ -167,12 +167,18 @@ impl Lookup {
         }
         request.first_try = self.cache.get(request.name).and_then(|it| it.first_try(cx.now.mono));
         wish(cx, sender, &request);
-        cx.links.want();
+        match request.is_keen() {
+            true => cx.links.want_newest(cx.now.mono),
+            false => cx.links.want(),
+        }
         if readiness(cx) == Freshness::Stale {
             return Err(busy(Cause::Stale));
         }
-        let wants_sync =
-            sources::uses_shelf(cx, request.name) && self.conditions.synced_for(&request).is_none();
+        let uses_shelf = sources::uses_shelf(cx, request.name);
+        if uses_shelf && cx.store.is_current(cx.now) {
+            self.conditions.synced = Some((cx.now.mono, false));
+        }
+        let wants_sync = uses_shelf && self.conditions.synced_for(&request).is_none();
         if !self.admission.offer(request) {
             return Err(busy(Cause::Overloaded));
         }
@@ -264,7 +270,9 @@ impl Lookup {
 
     fn on_synced(&mut self, ticket: Ticket, partial: bool) {
         while let Some((_, began)) = self.syncs.pop_front_if(|(own, _)| *own <= ticket) {
-            self.conditions.synced = Some((began, partial));
+            if self.conditions.synced.is_none_or(|(last, _)| last <= began) {
+                self.conditions.synced = Some((began, partial));
+            }
             self.stir_unparked();
         }
         self.unsynced_since = self.syncs.front().map_or(Mono::NEVER, |(_, began)| *began);
@@ -340,6 +348,9 @@ impl Lookup {
             if is_round || waiting.iter().any(|request| request.owed_from() <= now) {
                 self.stirred.insert(name);
             }
+            if waiting.iter().any(Request::is_keen) {
+                cx.links.want_newest(now);
+            }
         }
         if is_round {
             self.next_round = now + PARK_FOR / 6;
@@ -382,8 +393,10 @@ impl Module for Lookup {
                 | StoreEvent::Removed(Record::Segment(shelf, segment)),
             ) => self.on_shelf_changed(*shelf, segment),
             Event::Store(StoreEvent::Changed(Record::LinkState(_))) => {
+                self.conditions.records += 1;
                 self.conditions.links_changed = now;
             }
+            Event::Store(StoreEvent::Removed(Record::LinkState(_))) => self.conditions.records += 1,
             Event::TrustChanged if self.warnings != cx.trust.warnings() => {
                 (self.warnings, self.conditions.trust_shrank) = (cx.trust.warnings(), Some(now));
                 (self.upstreams.near.until, self.next_round) = (now, now);
@@ -402,6 +415,7 @@ impl Module for Lookup {
         let mut deadline = Mono::NEVER;
         if !self.is_idle() {
             let readiness = readiness(cx);
+            self.conditions.outlook = cx.links.outlook(cx.now.mono);
             self.sync(cx);
             self.upstreams.client.discard(|(name, _)| !self.awaited.contains(name));
             self.take_replies(cx);
@@ -412,7 +426,11 @@ impl Module for Lookup {
                 self.tick(cx, readiness);
             }
             if readiness == Freshness::Fresh {
+                let unvouched = cx.links.unknown_verdicts.get();
                 self.serve(cx);
+                if unvouched != cx.links.unknown_verdicts.get() {
+                    cx.links.want_newest(now);
+                }
                 if self.admission.has_queued() || !self.stirred.is_empty() {
                     deadline = now;
                 }
@@ -442,6 +460,7 @@ impl Module for Lookup {
         }
         let client = &self.upstreams.client;
         self.replies.report(snapshot);
+        snapshot.counter("tessa_lookup_sets_judged_total", &[], cx.links.sets_judged.get());
         snapshot.counter("tessa_lookup_questions_sent_total", &[], client.sent);
         snapshot.counter("tessa_lookup_rejected_segments_total", &[], client.rejected_segments);
         snapshot.gauge("tessa_lookup_open_questions", &[], self.admission.open() as f64);

@@ -1,12 +1,13 @@
 //! What may be served of a set right now.
 //!
 //! Shelves and caches keep segments whatever becomes of their links and signers. Every answer
-//! comes from a view, which judges expiry, trust and each link again.
+//! comes from a view, which judges expiry, trust and each link again whenever they may have changed.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
-use tessa_clock::Mono;
+use tessa_clock::{MAX_SKEW, Mono, Wall};
 use tessa_path::set::{Breadth, Gaps, SegmentSet, SetKind, SetName, Standing};
 use tessa_path::{LinkStates, Segment, Verified};
 use tessa_wire::IsdAs;
@@ -19,6 +20,9 @@ use crate::context::links::Verdict;
 
 /// How long the verdicts on links and expiry serve, unless a link state changes first.
 const LIFE: Duration = Duration::from_millis(100);
+
+/// Those of a set that lacks nothing serve for so long, while link states and reports say the same.
+const LONGEST_LIFE: Duration = Duration::from_secs(60);
 
 /// The most segment bytes in one answer, which must fit a frame. The slowest are left out.
 const MAX_ANSWER_BYTES: usize = 3 << 20;
@@ -46,6 +50,8 @@ pub(super) struct View {
     pub owed: bool,
     trusted: Trusted,
     made: Option<(Versions, Mono)>,
+    /// If it lacks nothing: the outlook and the link states that it rests on, and while none of it expires.
+    lasts: Option<([u64; 2], Range<Wall>)>,
     /// The generation of the near cores that the selection was made for.
     picked_for: u64,
 }
@@ -99,9 +105,15 @@ impl View {
         let (now, starting) = (cx.now.mono, conditions.is_starting(cx.now.mono));
         let versions =
             Versions { trust: cx.trust.generation(), links: conditions.link_changes, starting };
-        if self.made.is_some_and(|(made_of, at)| made_of == versions && now - at < LIFE) {
+        let grounds = [conditions.outlook, conditions.records];
+        // Whether a beacon may be stuck also depends on the shelves of other sets.
+        let lasts = cx.links.keen_until <= now
+            && matches!(&self.lasts, Some((of, during)) if *of == grounds && during.contains(&cx.now.wall));
+        if self.made.is_some_and(|(made_of, at)| made_of == versions && (lasts || now - at < LIFE))
+        {
             return;
         }
+        cx.links.sets_judged.update(|count| count + 1);
         let made_of = self.made.replace((versions, now));
         if made_of.is_none_or(|(old, _)| Versions { links: versions.links, ..old } != versions) {
             self.trusted = trusted(cx, name, starting, candidates());
@@ -155,6 +167,10 @@ impl View {
                     || owed::pair_of_cores(cx, name, segments.iter().filter(lives), expired, false)
             }
         };
+        let ends = segments.iter().map(|it| it.expiry() - MAX_SKEW - LIFE);
+        let during = cx.now.wall..ends.fold(cx.now.wall + LONGEST_LIFE, Wall::min);
+        let lacks = self.gaps.partial || self.owed || self.held_up || self.lapsed;
+        self.lasts = (!lacks).then_some((grounds, during));
     }
 }
 

@@ -36,7 +36,7 @@ impl FarCores {
         } else if now < self.look_at {
             return self.look_at;
         }
-        self.look_at = cx.now.next_multiple(SPEAKER_GAP);
+        self.look_at = cx.domain_time().next_multiple(SPEAKER_GAP);
         let (dialled, before) = (cx.sessions.wanted(), std::mem::take(&mut self.silent_since));
         for (isd, mut cores) in far_cores(cx) {
             let picks = if isd == cx.me.isd() { OWN_CORES } else { FOREIGN_CORES };

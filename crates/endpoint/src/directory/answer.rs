@@ -343,7 +343,9 @@ impl RouteState {
             Need::NoPath if is_early && detouring => false,
             Need::NoSpare if is_early => false,
             // Wider steps bring more core segments, by the thousand.
-            Need::NoSpare | Need::TooFew if reading.meet_below_cores && !reading.has_more_downs => false,
+            Need::NoSpare | Need::TooFew if reading.meet_below_cores && !reading.has_more_downs => {
+                false
+            }
             Need::TooFew if is_early && self.shortfalls == 0 => false,
             // Only whole sets show that there is no path.
             Need::NoPath => reading.has_both_ends || reading.has_more_downs,

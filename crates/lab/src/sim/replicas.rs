@@ -141,6 +141,7 @@ impl World {
     /// The door's turn, and if the worker's is due, that and the door's again.
     pub(super) fn poll_replica(&mut self, node: NodeId) {
         let now = self.now(node);
+        self.effort.on_turn(self.wall());
         let Node { process, backlog, owed, door_due, worker_turns, .. } = &mut self.nodes[node];
         owed.on_late(now.mono - *door_due, now.mono);
         let mut deadline = Mono::NEVER;
@@ -149,6 +150,7 @@ impl World {
             deadline = replica.poll_links(now).min(replica.work_due());
             if replica.work_due() <= now.mono {
                 *worker_turns += 1;
+                self.effort.worker_turns += 1;
                 replica.poll(now);
                 deadline = replica.poll_links(now).min(replica.work_due());
             }

@@ -237,6 +237,9 @@ impl World {
         let mut bytes = Vec::new();
         body.encode(&mut bytes);
         self.add_to_trace(node, &bytes);
+        if self.replicas().contains(&node) {
+            self.effort.on_sent(&body);
+        }
         let Some(connection) = self.transport.connections.get_mut(&id) else { return };
         if let Some(traffic) = self.traffic.as_mut().filter(|_| !connection.route.is_empty()) {
             let (messages, total) = traffic.entry(protocol(&body)).or_default();
@@ -450,7 +453,7 @@ impl End {
     }
 }
 
-fn protocol(body: &Body) -> &'static str {
+pub(super) fn protocol(body: &Body) -> &'static str {
     match body {
         Body::Trust(_) | Body::NewKey(_) => "trust",
         Body::Links(_) => "links",

@@ -18,11 +18,11 @@ use tessa_store::Shelf;
 use tessa_trust::{Chain, Domain};
 use tessa_wire::{Isd, IsdAs};
 
-use super::Blueprint;
 use super::disk::Disk;
 use super::hosts::Host;
 use super::links::Links;
 use super::transport::{ConnectionId, Dial, Transport};
+use super::{Blueprint, Effort};
 
 /// A process takes this long to get round to its input, so inputs that come together share a poll.
 const REACTION: Duration = Duration::from_micros(50);
@@ -36,6 +36,8 @@ pub struct World {
     pub blueprint: Arc<Blueprint>,
     /// What replicas have sent to other members, once [`World::measure_traffic`] was called.
     pub traffic: Option<Traffic>,
+    /// What replicas have done.
+    pub effort: Effort,
     pub(super) nodes: Vec<Node>,
     /// Each member's replicas.
     pub(super) replicas_of: Vec<Range<NodeId>>,
@@ -149,6 +151,7 @@ impl World {
         let mut world = World {
             blueprint: Arc::clone(blueprint),
             traffic: None,
+            effort: Effort::default(),
             nodes: Vec::new(),
             replicas_of: Vec::new(),
             changed_folders: BTreeMap::new(),

@@ -1,5 +1,6 @@
 //! One replica's store: its reads, and the loop that drives it.
 
+mod lease;
 pub(crate) mod pull;
 pub(crate) mod write;
 
@@ -18,6 +19,7 @@ use crate::format::Soundness;
 use crate::group::{Group, State};
 use crate::log::{DiskWrite, Log};
 use crate::record::{Checks, Key, Record, Shelf};
+use crate::store::lease::Leases;
 use crate::store::pull::Pulls;
 use crate::store::write::Writes;
 use crate::table::{Quotas, Table};
@@ -42,6 +44,7 @@ pub struct Store {
     pub(crate) log: Log,
     pub(crate) writes: Writes,
     pub(crate) pulls: Pulls,
+    leases: Leases,
     pub(crate) quotas: Quotas,
     member: Option<IsdAs>,
     pub(crate) last_ticket: Ticket,
@@ -133,6 +136,7 @@ impl Store {
             log: Log::new(0, 0, &config),
             writes: Writes::default(),
             pulls: Pulls::new(config.replicas.into(), config.seed, now.mono),
+            leases: Leases::new(config.replicas.into(), now),
             quotas: config.quotas,
             member: config.member,
             last_ticket: Ticket(0),
@@ -261,6 +265,7 @@ impl Store {
             } else {
                 self.pulls.on_restarted(replica);
                 self.writes.on_restarted(replica);
+                self.leases.on_restarted(replica, self.table.changes());
             }
         }
         if news.advanced {
@@ -279,6 +284,7 @@ impl Store {
             // Our header tells it to take a greater number.
             _ if news.superseded => self.send(from, None),
             Some(Kind::Confirmed(confirmed)) => self.writes.on_confirmed(from, confirmed.id),
+            Some(Kind::Held(held)) => self.writes.on_held(from, held.id),
             Some(Kind::Listing(listing)) => self.on_listing(from, &listing, now.mono),
             Some(Kind::Fetched(fetched)) => self.on_fetched(from, fetched, checks, now),
             None => {}

@@ -81,6 +81,11 @@ impl Pulls {
         self.earned.is_some()
     }
 
+    /// We hold all changes of `sibling` up to this one.
+    pub fn cursor(&self, sibling: u8) -> u64 {
+        self.sources[usize::from(sibling)].cursor
+    }
+
     /// Reads from `sibling` as soon as possible.
     pub fn hurry(&mut self, sibling: u8) {
         self.source(sibling).due = Mono(0);
@@ -295,7 +300,11 @@ impl Store {
             self.group.set_own_state(state);
             self.counters.catch_up = now - self.pulls.started_at;
             self.emit(Event::State(state));
-            self.group.siblings().for_each(|sibling| self.send(sibling, None));
+            for sibling in self.group.siblings() {
+                // What we have caught up on holds all that our earlier runs have saved.
+                self.leases.must_read(sibling, self.table.changes());
+                self.send(sibling, None);
+            }
         }
         if self.state() == State::CatchingUp && now < partial_at { partial_at } else { Mono::NEVER }
     }

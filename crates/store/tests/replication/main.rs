@@ -2,6 +2,7 @@
 
 mod cluster;
 mod disk;
+mod leases;
 mod records;
 
 use tessa_path::testing::{Link, Net, ia};

@@ -26,6 +26,7 @@ use tessa_wire::IsdAs;
 use self::further::Further;
 pub use self::give::{give_near, give_to};
 use super::send;
+use crate::context::rounds::SPEAKER_GAP;
 use crate::context::{Cx, Sender};
 use crate::link_questions;
 
@@ -58,6 +59,8 @@ pub struct Ways {
     ask_gap: Duration,
     /// Since when no core has answered.
     lost_since: Option<Mono>,
+    /// One did at the last look.
+    had_core: bool,
     /// Since when too few of the first hubs have.
     lacks_hubs_since: Option<Mono>,
     look_at: Mono,
@@ -168,12 +171,15 @@ impl Ways {
         if now < self.look_at {
             return self.look_at;
         }
-        let lost_since = self.lost_since.take().unwrap_or(now);
+        // Only a report shows that a core is gone, so that may have been a beat before.
+        let unnoticed = SPEAKER_GAP * u32::from(std::mem::take(&mut self.had_core));
+        let lost_since = self.lost_since.take().unwrap_or(now - unnoticed);
         self.look_at = if !cx.watches_links {
             Mono::NEVER
         } else if cx.member.topology.core {
             self.further.poll(cx)
         } else if let Some(core) = own_core(cx) {
+            self.had_core = true;
             self.ask(cx, core).min(self.further.poll(cx)).min(self.compare_with_hubs(cx))
         } else {
             self.lost_since = Some(lost_since);
@@ -235,7 +241,7 @@ pub(super) fn patience(cx: &Cx) -> Duration {
 }
 
 /// Dials the near ends. Another core of the domain is in touch with all cores that run, so the further
-/// ends are dialled only while none answers. Returns when the budget allows those that it had to leave.
+/// ends are dialled only while none answers. Returns when those that it had to leave are due.
 ///
 /// The budget and the longer wait keep hundreds of members from all dialling each other at once. The one
 /// whose decision `is_urgent` has neither, which costs each of the others one handshake.
@@ -252,16 +258,19 @@ fn dial(cx: &mut Cx, waited: Duration, is_urgent: bool) -> Mono {
         None if cx.work.is_starved(now) => ends.truncate(near),
         None => {}
     }
-    let mut asked = 0;
+    let (mut asked, mut due) = (0, Mono::NEVER);
     for (place, end) in ends.into_iter().enumerate() {
         if !dialled.contains(&end) {
             let is_first = is_urgent || place < near && is_core(cx, end);
             let after = if is_first { patience } else { 2 * patience };
-            if waited < after || paths_to(cx, end).is_empty() {
+            if waited < after {
+                due = due.min(now + (after - waited));
+                continue;
+            } else if paths_to(cx, end).is_empty() {
                 continue;
             }
             if !is_urgent && let Err(at) = cx.work.allows(Need::NoSpare, now) {
-                return at;
+                return at.min(due);
             }
         }
         // No core sends us link states either.
@@ -270,7 +279,7 @@ fn dial(cx: &mut Cx, waited: Duration, is_urgent: bool) -> Mono {
             asked += 1;
         }
     }
-    Mono::NEVER
+    due
 }
 
 /// The nearest cores that the ways lead to, and the hubs of the member's own cores.

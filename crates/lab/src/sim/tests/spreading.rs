@@ -8,7 +8,7 @@ use tessa_wire::IsdAs;
 
 use super::is_complete;
 use crate::Topology;
-use crate::sim::{Blueprint, Checker, Fault, NodeId, World};
+use crate::sim::{Blueprint, Checker, Effort, Fault, NodeId, World};
 
 const DOMAINS: usize = 3;
 const CORES: usize = 4;
@@ -85,6 +85,21 @@ impl Network {
         }
     }
 
+    /// What the replicas do in ten ticks, once each host has for a while made so many lookups in each.
+    fn effort_under(&mut self, lookups: u64) -> Effort {
+        for _ in 0..2 {
+            self.world.effort = Effort::default();
+            for _ in 0..10 * lookups {
+                for (place, &host) in self.hosts.iter().enumerate() {
+                    let to = self.banks[(place + BANKS) % self.banks.len()];
+                    self.checker.look_up_cached(&mut self.world, host, to);
+                }
+                self.run_ms(855 / lookups);
+            }
+        }
+        std::mem::take(&mut self.world.effort)
+    }
+
     fn cut(&mut self, member: &str, interface: u16) {
         self.world.begin(Fault::Cut(self.world.blueprint.slot(ia(member), interface).unwrap()));
     }
@@ -146,7 +161,7 @@ fn a_lookup_that_comes_before_the_members_turn_fetches_the_record_at_once() {
     let (asker, other) = (network.hosts[0], network.hosts[1]);
     network.look_up_for(&[asker, other], 3);
     // The core goes on gathering reports, and the asker's replica stops.
-    network.look_up_for(&[other], 1);
+    network.look_up_for(&[other], 6);
     network.world.reload(ia(&core(1, 1)), |member| member.settings.drained = [2].into());
     network.run_ms(2);
     network.checker.slowest = Duration::ZERO;
@@ -189,7 +204,7 @@ fn no_report_grows_old_when_the_other_domains_gather_none() {
 }
 
 #[test]
-fn busy_cores_ask_one_core_of_each_other_domain() {
+fn busy_cores_ask_one_core_of_each_domain_and_only_delegates_ask_more() {
     let mut network = Network::new();
     let cores = (1..=DOMAINS).flat_map(|d| (1..=CORES).map(move |c| ia(&core(d, c))));
     let hosts: Vec<_> = cores.map(|core| network.world.add_host(core)).collect();
@@ -198,7 +213,7 @@ fn busy_cores_ask_one_core_of_each_other_domain() {
     network.look_up_for(&hosts, 6);
     let asked = network.world.metric_sum("tessa_cores_asked_total") - before;
     let each_round = asked / (6.0 / 0.855) / hosts.len() as f64;
-    assert!((4.5..5.5).contains(&each_round), "{each_round} of 11 other cores");
+    assert!((3.5..4.5).contains(&each_round), "{each_round} of 11 other cores");
 }
 
 #[test]
@@ -210,4 +225,33 @@ fn heartbeats_and_reports_leave_an_idle_standbys_worker_asleep() {
     network.run_ms(60_000);
     let turns = network.world.nodes[standby].worker_turns - before;
     assert!(turns < 45, "{turns} turns in 70 heartbeats");
+}
+
+#[test]
+fn more_lookups_ask_nothing_more_of_siblings_or_cores_and_judge_no_set_again() {
+    let mut network = Network::new();
+    network.run_ms(60_000);
+    let hosts = network.hosts.len() as u64;
+    for lookups in [1, 5] {
+        let effort = network.effort_under(lookups);
+        // A question and an answer a tick, and the stores' comparison now and then.
+        assert!(effort.sent(&["freshness"]) <= 21 * hosts, "{lookups}: {effort:?}");
+        assert!(effort.sent(&["store"]) <= 20 * hosts, "{lookups}: {effort:?}");
+    }
+    let judged = network.world.metric_sum("tessa_lookup_sets_judged_total");
+    network.effort_under(1);
+    let again = network.world.metric_sum("tessa_lookup_sets_judged_total") - judged;
+    assert!(again <= 3.0 * hosts as f64, "{again} in {} lookups", 20 * hosts);
+    assert!(network.checker.ended.iter().all(|(_, answer)| is_complete(answer)));
+}
+
+#[test]
+fn domains_take_turns_with_their_regular_work() {
+    let mut network = Network::new();
+    network.run_ms(60_000);
+    network.world.effort = Effort::default();
+    network.run_ms(30_000);
+    let turns = network.world.effort.turns;
+    let most = (0..10).map(|tenth| turns[tenth] + turns[(tenth + 1) % 10]).max().unwrap();
+    assert!(2 * most < turns.iter().sum(), "{turns:?}");
 }

@@ -30,6 +30,7 @@ const BEAT: Body = Body::Heartbeat(Heartbeat {
     hearing: None,
     steady: true,
     ailing: false,
+    lease: None,
     called: Vec::new(),
 });
 
