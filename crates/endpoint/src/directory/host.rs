@@ -58,9 +58,11 @@ impl Host {
 
     /// Whether no link of the path is signed down.
     pub fn is_up(&self, path: &Path) -> bool {
-        path.links()
-            .flat_map(|link| link.0)
-            .all(|(isd_as, id)| !self.link_states.is_down(isd_as, id))
+        let is_down = |isd_as, id| id != 0 && self.link_states.is_down(isd_as, id);
+        !path
+            .hops()
+            .iter()
+            .any(|it| is_down(it.isd_as, it.ingress) || is_down(it.isd_as, it.egress))
     }
 
     /// The good ones among `segments`, which are of sets of these kinds.

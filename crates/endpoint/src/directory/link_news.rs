@@ -189,9 +189,14 @@ impl Directory {
                 up.skip(route.doubted.0).take(FEW_PATHS / 2).count()
             };
             if downs.iter().any(|&end| footprint.may_cross(end)) {
-                match route.need(host, now.wall) {
-                    Need::Refresh => route.was_spared.set(true),
-                    _ => losers.push((left(host), id)),
+                let up = || route.paths.iter().filter(|path| host.is_up(path));
+                if !self.link_news.owes_downs(id)
+                    && up().take(host.options.enough).count() == host.options.enough
+                    && route.need(host, now.wall) == Need::Refresh
+                {
+                    route.was_spared.set(true);
+                } else {
+                    losers.push((left(host), id));
                 }
             }
             if *has_unnamed_ups

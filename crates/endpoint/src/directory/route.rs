@@ -178,15 +178,12 @@ impl RouteState {
         excused: &[Risk],
         host: &Host,
     ) -> Need {
-        // With the excused left out at once, a few paths mostly show that nothing is common.
-        let risks = |path: &Path| {
-            let mut risks = path.risks();
-            risks.retain(|risk| !excused.contains(risk));
-            risks
+        let Some(first) = paths.clone().next() else { return Need::NoPath };
+        let is_common = |risk: &Risk| {
+            !excused.contains(risk) && paths.clone().skip(1).all(|path| path.depends_on(*risk))
         };
         match paths.clone().count() {
-            0 => Need::NoPath,
-            _ if !Risk::common(paths.map(risks)).is_empty() => Need::NoSpare,
+            _ if first.risks().iter().any(is_common) => Need::NoSpare,
             count if count < host.options.enough => Need::TooFew,
             _ => Need::Refresh,
         }

@@ -80,4 +80,32 @@ impl Path {
         let networks = transit.iter().map(|hop| Risk::Network(hop.isd_as));
         crossed.filter(|risk| !ends.contains(risk)).chain(routers).chain(networks).collect()
     }
+
+    /// Whether that is among its [`Path::risks`], at a fraction of the cost of listing them.
+    pub fn depends_on(&self, risk: Risk) -> bool {
+        let [src, transit @ .., dst] = self.hops() else { return false };
+        match risk {
+            Risk::LocalRouter(_) => false,
+            Risk::Link(link) => self.links().any(|it| it == link),
+            Risk::Network(member) => transit.iter().any(|hop| hop.isd_as == member),
+            Risk::Domain(isd) if [src, dst].iter().any(|end| end.isd_as.isd() == isd) => false,
+            Risk::Domain(_) | Risk::Border(..) => {
+                self.links().flat_map(Risk::of_link).any(|it| it == risk)
+            }
+            Risk::Router(member, tag) => {
+                let is_named = |[from, to]: &&[Hop; 2]| {
+                    [(from.isd_as, from.egress_router), (to.isd_as, to.ingress_router)]
+                        .contains(&(member, tag))
+                };
+                let pairs = self.segments().flat_map(|segment| segment.hops().array_windows());
+                tag != 0
+                    && self.hops().iter().any(|hop| hop.isd_as == member)
+                    && pairs.filter(is_named).any(|[from, to]| {
+                        let link =
+                            Link::between((from.isd_as, from.egress), (to.isd_as, to.ingress));
+                        self.depends_on(Risk::Link(link))
+                    })
+            }
+        }
+    }
 }

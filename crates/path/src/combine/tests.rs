@@ -303,3 +303,20 @@ fn a_path_counts_the_routers_that_its_networks_declare() {
     }
     assert!(shared_at_peerings > 0);
 }
+
+#[test]
+fn a_path_depends_on_just_the_risks_that_it_lists() {
+    let tagged = (0..).zip(links(TANGLE)).map(|(n, link)| link.routers(n % 3, n % 2 + 1));
+    let mut net = Net::new(&Vec::from_iter(tagged));
+    let (shelves, policy) = (Shelves::of(&mut net), Policy::default());
+    let ends = ["1-7", "1-6", "1-1", "2-3", "3-2"];
+    let pairs = ends.iter().flat_map(|src| ends.map(|dst| (src, dst)));
+    let paths =
+        Vec::from_iter(pairs.flat_map(|(src, dst)| combine(&shelves.query(src, dst, &policy))));
+    let risks = BTreeSet::from_iter(paths.iter().flat_map(Path::risks));
+    assert!(risks.iter().any(|risk| matches!(risk, Risk::Router(..))));
+    for path in &paths {
+        let found = risks.iter().copied().filter(|&risk| path.depends_on(risk));
+        assert_eq!(BTreeSet::from_iter(found), BTreeSet::from_iter(path.risks()), "{path}");
+    }
+}
