@@ -31,3 +31,17 @@ So all URLs must share one table. Since two tables is what a bank would build un
 
 The sending sides keep open keys in hash tables. An ordered index would cost every payment, and a scan for each page would hold the lock 100 times for 100,000 keys.
 So the first page copies the names once, and sorts them on another thread. Each key is then read as a GET reads it, so the list tells nothing that the disk lacks.
+
+## Headers that travel (PU-13)
+
+A signature was dropped, and its payment acknowledged. A call's label has 1 KiB, of which a key and a type can take half, and a signature with RSA needs more than the rest.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Where a signature goes | Before the body, under an operation that 0.4 declines | After the label's known fields, which 0.4 would skip in silence. An ability in the describe's reply: it is cached, and a receiver can go back to 0.4 |
+| Where a trace goes | After the label's known fields | With the signature. Tracing libraries add it unasked, so all payments to 0.4 would fail |
+| Whether they count for a repeat | No | A signature with a random salt, and any trace, differs in each repeat |
+| Where they are kept | In the text that held the type, after it | A field of their own in six structures and the log |
+| Which | Three | `Signature` of RFC 9421 covers a method and a URL that change on the way, and a bank's own proxies add it |
+
+An offer with a signature copies its body once more.

@@ -38,6 +38,9 @@ paths:
       parameters:
         - {name: Idempotency-Key, in: header, required: true, schema: {$ref: "#/components/schemas/Key"}}
         - $ref: "#/components/parameters/RequiredLog"
+        - {name: X-Jws-Signature, in: header, description: The message is never delivered without it., schema: {type: string}}
+        - {name: Content-Digest, in: header, description: The message is never delivered without it., schema: {type: string}}
+        - {name: traceparent, in: header, description: It is passed on where it can be., schema: {type: string}}
         - name: to
           in: query
           required: true
@@ -253,6 +256,7 @@ components:
       required: [type, networks]
       properties:
         type: {type: [string, "null"]}
+        headers: {type: object, additionalProperties: {type: string}, description: "Its x-jws-signature, content-digest and traceparent."}
         networks: {$ref: "#/components/schemas/Networks"}
         body: {type: string}
         base64: {type: string, contentEncoding: base64, description: In place of a body that is not UTF-8.}

@@ -1,5 +1,7 @@
 //! Answers in HTTP: read from the application's reply, and shown to the client.
 
+use std::collections::BTreeMap;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use http_body_util::BodyExt;
 use hyper::HeaderMap;
@@ -9,7 +11,9 @@ use serde::Serialize;
 use tessa_endpoint::IsdAs;
 use tessa_endpoint::courier::{Answer, MAX_ANSWER, Missing};
 
+use super::label::travelling;
 use super::request::check_codings;
+use crate::settle::head;
 
 /// The body of the application's reply, and what has come of it.
 pub(super) struct Reading {
@@ -24,10 +28,12 @@ pub(super) struct Reading {
 #[serde(untagged)]
 pub(super) enum Shown<'a> {
     Given {
-        r#type: Option<&'a str>,
+        r#type: Option<String>,
+        #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+        headers: BTreeMap<String, String>,
         networks: &'a [IsdAs],
         #[serde(flatten)]
-        content: Content<'a>,
+        content: Content,
     },
     Missing {
         missing: &'static str,
@@ -38,8 +44,8 @@ pub(super) enum Shown<'a> {
 /// A JSON string holds only text.
 #[derive(Serialize)]
 #[serde(rename_all = "lowercase")]
-pub(super) enum Content<'a> {
-    Body(&'a str),
+pub(super) enum Content {
+    Body(String),
     Base64(String),
 }
 
@@ -79,7 +85,12 @@ impl Reading {
                 "has a Content-Encoding, or a Transfer-Encoding but chunked".to_owned()
             }
             (_, Err(_)) => "has a Content-Type that is not UTF-8".to_owned(),
-            (_, Ok(kind)) => return Some(Answer::new(kind, std::mem::take(&mut self.bytes))),
+            (_, Ok(kind)) => match travelling(headers) {
+                Ok(lines) => {
+                    return Some(head::answer(kind, &lines, std::mem::take(&mut self.bytes)));
+                }
+                Err(why) => format!("cannot travel: {why}"),
+            },
         };
         Some(Answer::Missing(Missing::Unreadable, format!("the application's reply {fault}")))
     }
@@ -89,10 +100,13 @@ impl<'a> Shown<'a> {
     pub fn of(answer: &'a Answer) -> Shown<'a> {
         match answer {
             Answer::Given { kind, body, networks, .. } => {
-                let encoded = |_| Content::Base64(BASE64_STANDARD.encode(body));
-                let content = str::from_utf8(body).map_or_else(encoded, Content::Body);
+                let (head, body) = head::open_answer(kind, body);
+                let encoded = |_| Content::Base64(BASE64_STANDARD.encode(&body));
+                let content = String::from_utf8(body.to_vec()).map_or_else(encoded, Content::Body);
+                let headers = head::headers_of(&head).map(|(name, it)| (name.into(), it.into()));
                 Shown::Given {
-                    r#type: Some(&**kind).filter(|it| !it.is_empty()),
+                    r#type: Some(head::type_of(&head).to_owned()).filter(|it| !it.is_empty()),
+                    headers: headers.collect(),
                     networks,
                     content,
                 }

@@ -23,7 +23,7 @@ use crate::settle::receiver::{self, Action, Answer, Caller, JobId, Offered, Requ
 use crate::settle::wire::{Enclosed, Question, Why, Word};
 use crate::settle::{
     Arbiter, Content, Key, MAX_OFFERING, NoOutcome, Route, Ruling, SETTLE_WAIT, State, Told,
-    deadline_at, deadline_text,
+    deadline_at, deadline_text, head,
 };
 
 /// How long an answer is waited for past its limit, once no earlier one comes. A stop waits for it.
@@ -149,11 +149,11 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
     let (Message { from, body, label, networks, .. }, permit) =
         (&pending.message, pending.permit());
     let (from, clock) = (*from, &gateway.receiver.clock);
-    let offered = |kind: String, is_bulk| {
-        let content = Content::of(&kind, body);
+    let offered = |kind: String, body: Bytes, is_bulk| {
+        let content = Content::of(&kind, &body);
         Offered {
             kind,
-            body: body.clone(),
+            body,
             content,
             route: Route::new(Vec::new(), networks.to_vec()),
             is_bulk,
@@ -183,17 +183,22 @@ fn read(gateway: &Gateway, pending: &Pending) -> Result<Option<Request>, String>
         let key = Key::plain(from.isd_as, &unique, label.key().unwrap_or_default());
         let deadline = deadline_at(permit.hand_over_by.wall_at_most()).unwrap_or_default();
         let terms = (Arbiter::Nobody, clock.now().wall, deadline, deadline, None);
-        return Ok(request(key, terms, None, Some(offered(label.kind().to_owned(), false))));
+        return Ok(request(
+            key,
+            terms,
+            None,
+            Some(offered(label.kind().to_owned(), body.clone(), false)),
+        ));
     }
-    let (about, fingerprint, message) = match Question::parse(label) {
-        None => return Err("its label is not a gateway's".to_owned()),
-        Some(Question::Describe) => return Ok(None),
-        Some(Question::Offer { about, kind, is_bulk, listed_as, is_doubted }) => {
+    let (question, body, _) = head::read_call(label, body).ok_or("its label is not a gateway's")?;
+    let (about, fingerprint, message) = match question {
+        Question::Describe => return Ok(None),
+        Question::Offer { about, kind, is_bulk, listed_as, is_doubted } => {
             let named = about.name.as_ref().zip(listed_as);
             let stray = named.and_then(|(name, to)| super::names::check(gateway, name, to).err());
-            (about, None, Some(Offered { stray, is_doubted, ..offered(kind, is_bulk) }))
+            (about, None, Some(Offered { stray, is_doubted, ..offered(kind, body, is_bulk) }))
         }
-        Some(Question::Void { about, fingerprint }) => (about, fingerprint, None),
+        Question::Void { about, fingerprint } => (about, fingerprint, None),
     };
     let key = Key::received(from.isd_as, &about.key);
     Ok(request(
@@ -248,6 +253,9 @@ fn act(gateway: &Arc<Gateway>, actions: Vec<Action<Pending>>) {
             }
             Action::Reply(pending, word, Enclosed { networks, answer: Some(answer) }) => {
                 let (its, reply) = (Arc::clone(gateway), to_reply(word, &networks));
+                let Message { label, body, .. } = &pending.message;
+                let is_earlier = |_: &_| head::read_call(label, body).is_some_and(|it| !it.2);
+                let answer = head::bare_answer(&answer).filter(is_earlier).map_or(answer, Arc::new);
                 let (_, first) = gateway.threads.pick(0);
                 first.spawn(async move { its.courier.answer(pending, reply, &answer).await });
             }
@@ -355,20 +363,27 @@ fn headers(request: &Request, has_ledger: bool, limit: Deadline) -> HeaderMap {
         true => (request.key.given().or(Some(request.key.name.trim())), request.deadline),
         false => (request.key.given(), limit),
     };
-    let kind = request.message.as_ref().map(|it| &it.kind).filter(|kind| !kind.is_empty());
+    let given = request.message.as_ref().map_or("", |it| &it.kind);
+    let kind = Some(head::type_of(given)).filter(|kind| !kind.is_empty());
+    let travelled = head::headers_of(given)
+        .map(|(name, value)| (name.parse().expect("names are checked"), Some(value.to_owned())));
     let values = [
         (FROM, Some(request.from.to_string())),
         (TO, request.name.as_ref().map(ToString::to_string)),
         (DEADLINE, Some(deadline_text(deadline))),
         (ACT_BY, request.message.as_ref().map(|_| deadline_text(limit))),
-        (CONTENT_TYPE, kind.cloned()),
+        (CONTENT_TYPE, kind.map(str::to_owned)),
         (KEY, key.map(str::to_owned)),
         (FINGERPRINT, request.fingerprint.map(hex::encode)),
     ];
     let value = |text: String| {
         HeaderValue::from_maybe_shared(Bytes::from(text)).expect("values are checked as they come")
     };
-    values.into_iter().filter_map(|(name, text)| Some((name, value(text?)))).collect()
+    values
+        .into_iter()
+        .chain(travelled)
+        .filter_map(|(name, text)| Some((name, value(text?))))
+        .collect()
 }
 
 /// Only these speak of a request's content (RFC 9110, sections 15.5.10 and 15.5.21). Any other 4xx may be a proxy's.

@@ -6,6 +6,7 @@ use bytes::{Buf, BufMut, Bytes};
 use hyper::HeaderMap;
 use hyper::header::{CONTENT_TYPE, HeaderName};
 
+use crate::settle::head;
 use crate::settle::wire::{MAX_VALUE_BYTES, is_header_value};
 
 const VERSION: u8 = 1;
@@ -76,6 +77,15 @@ impl Label {
     pub fn key(&self) -> Option<&str> {
         Some(&*self.0[1]).filter(|key| !key.is_empty())
     }
+}
+
+/// The lines of a [`head`] for a request's or a reply's `headers`. One that is repeated is a list (RFC 9110, section 5.3).
+pub(super) fn travelling(headers: &HeaderMap) -> Result<String, String> {
+    head::lines(|name| {
+        let values =
+            headers.get_all(name).iter().map(|it| it.as_bytes()).filter(|it| !it.is_empty());
+        Some(Vec::from_iter(values).join(&b", "[..])).filter(|it| !it.is_empty())
+    })
 }
 
 fn checked(name: &HeaderName, bytes: &[u8]) -> Result<String, String> {

@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use hyper::StatusCode;
 use hyper::body::Incoming;
+use tessa_endpoint::MAX_MESSAGE;
 
 use super::keys::{check_quotes, record_of, with_answer};
-use super::label::Label;
+use super::label::{Label, travelling};
 use super::query::{OF_POST, Query};
 use super::reply::{Refusal, Reply, Told, json};
 use super::seats::Doing;
 use super::server::Call;
 use crate::meter::Outcome;
-use crate::settle::{Content, Key, NoOutcome, Order, Record, State, Wishes, system_time};
+use crate::settle::{Content, Key, NoOutcome, Order, Record, State, Wishes, head, system_time};
 
 /// Counts a request as under way.
 struct UnderWay<'a>(&'a AtomicUsize);
@@ -34,7 +35,7 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
         true => Err(Refusal::no_room("the gateway is stopping")),
         false => read_head(call).await,
     };
-    let (query, label, key, mut wishes) = match head {
+    let (query, kind, key, mut wishes) = match head {
         Ok(head) => head,
         Err(refusal) => {
             drop(under_way);
@@ -49,7 +50,14 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
         Ok(body) => body,
         Err(refusal) => return Box::pin(judge(refusal, call, &key)).await,
     };
-    let (ends, content) = (query.ends(call.began, body.len()), Content::of(label.kind(), &body));
+    let (ends, content) = (query.ends(call.began, body.len()), Content::of(&kind, &body));
+    if body.len() + head::overhead(&kind) > MAX_MESSAGE {
+        let why =
+            format!("the body and the headers that travel with it are over {MAX_MESSAGE} bytes");
+        let refusal =
+            Refusal { body: Some(body), ..Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, why) };
+        return Box::pin(judge(refusal, call, &key)).await;
+    }
     if is_stored {
         let body = std::mem::take(&mut body);
         match Box::pin(call.gateway.store.put(member, body.clone(), wishes.is_bulk)).await {
@@ -61,7 +69,7 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
         }
     }
     let Query { to, name, deadline, protected, wait, .. } = query;
-    let (protected, kind) = (protected.unwrap_or(false), label.kind().to_owned());
+    let protected = protected.unwrap_or(false);
     let is_of_earlier_run = call.names_earlier_run();
     let order = Order {
         key,
@@ -89,7 +97,7 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
     tell(call, &record, wait)
 }
 
-async fn read_head(call: &Call<'_>) -> Result<(Query, Label, Key, Wishes), Refusal> {
+async fn read_head(call: &Call<'_>) -> Result<(Query, String, Key, Wishes), Refusal> {
     let mut query = call.query(OF_POST)?;
     if !query.has_receiver() {
         return Err(Refusal::bad(
@@ -100,6 +108,7 @@ async fn read_head(call: &Call<'_>) -> Result<(Query, Label, Key, Wishes), Refus
     let key = label.key().map(Key::sent).ok_or_else(|| {
         Refusal::bad("the header Idempotency-Key is missing; give each payment a key of its own")
     })?;
+    let kind = label.kind().to_owned() + &travelling(&call.head.headers).map_err(Refusal::bad)?;
     check_quotes(call, &key).await?;
     let after = query.after_key(&key).map_err(Refusal::bad)?;
     call.client.check_pays(query.name.as_ref(), &query.to)?;
@@ -111,7 +120,7 @@ async fn read_head(call: &Call<'_>) -> Result<(Query, Label, Key, Wishes), Refus
         after,
         stored: None,
     };
-    Ok((query, label, key, wishes))
+    Ok((query, kind, key, wishes))
 }
 
 fn tell(call: &Call, record: &Record, wait: Option<Duration>) -> Result<Reply, Refusal> {

@@ -26,7 +26,7 @@ use crate::settle::foreign::{self, Inquiry};
 use crate::settle::sender::{self, Action, Call, Claim, Claims, Heard, Outbox, Roll, Sent};
 use crate::settle::wire::{Enclosed, Question, Word};
 use crate::settle::{
-    Arbiter, Book, Census, Deletion, Key, NoOutcome, Order, Record, Ruling, State, Told,
+    Arbiter, Book, Census, Deletion, Key, NoOutcome, Order, Record, Ruling, State, Told, head,
 };
 
 /// The most keys that a thread wakes for each sync, so that very many which follow one key hold no payment up.
@@ -308,11 +308,17 @@ impl Gateway {
         let endpoint = &self.station.endpoint;
         match sent {
             Sent::Call(question, body) => {
-                let terms = Terms { label: question.to_bytes(), ..terms };
+                let (label, body) = head::write_call(&question, body);
+                let terms = Terms { label, ..terms };
                 let result = self.courier.call_until(to, body, terms, astray).await;
                 result.map_or_else(|it| (failed(it), Enclosed::default()), replied)
             }
+            Sent::Plain { kind, .. } if head::overhead(&kind) > 0 => {
+                let why = "it is no gateway, so it would not get the message's headers".to_owned();
+                (Heard::Unsent { why, may_pass: false }, Enclosed::default())
+            }
             Sent::Plain { key, kind, body } => {
+                let kind = head::type_of(&kind).to_owned();
                 let terms = Terms { label: Label::new(kind, key).to_bytes(), ..terms };
                 let result = endpoint.send_until(to, body, terms, astray).await.result;
                 let acknowledged = |_| Heard::Word(Word::Decided(State::Acknowledged));

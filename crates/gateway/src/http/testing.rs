@@ -19,6 +19,8 @@ pub fn parse_as_each_input(bytes: &[u8]) {
     _ = Roster::of_clients(&text, |file| tokens_in(&file.to_string_lossy()), true);
     _ = (wal::read(bytes), key_in(&text));
 
+    let (label, body) = bytes.split_at(bytes.len() / 2);
+    _ = crate::settle::head::read_call(label, &body.to_vec().into());
     crate::log::read_as_each_file(bytes);
 
     let mut lines = bytes.split(|&byte| byte == b'\n');

@@ -8,6 +8,7 @@ mod agenda;
 mod book;
 mod census;
 pub(crate) mod foreign;
+pub(crate) mod head;
 mod order;
 mod pattern;
 mod plan;

@@ -21,7 +21,7 @@ pub(crate) struct Order {
     /// must be the same in a repeat.
     pub deadline: Option<Wall>,
     pub protected: bool,
-    /// The `Content-Type`, or empty.
+    /// Its [head](super::head): the `Content-Type`, which may be empty, and the headers that travel.
     pub kind: String,
     pub content: Content,
     /// Empty if it is stored.

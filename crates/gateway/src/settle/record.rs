@@ -85,12 +85,12 @@ pub(crate) struct Content {
 }
 
 impl Content {
-    /// `kind` is the `Content-Type`, or empty.
+    /// `kind` is its [head](super::head), which may be empty.
     pub fn of(kind: &str, body: &[u8]) -> Content {
         let digest = sha256(digest(&SHA256, body));
         let mut both = Context::new(&SHA256);
         both.update(&digest);
-        both.update(kind.as_bytes());
+        both.update(super::head::type_of(kind).as_bytes());
         Content { fingerprint: sha256(both.finish()), digest, bytes: body.len() as u32 }
     }
 }

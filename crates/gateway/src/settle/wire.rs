@@ -14,6 +14,7 @@ use super::stored::{
 use super::{Arbiter, Fingerprint, State};
 
 const VERSION: u8 = 2;
+pub(super) const OFFER: u8 = 1;
 /// The longest key or type.
 pub(crate) const MAX_VALUE_BYTES: usize = 255;
 /// As many as fit a reply, beside the decision and their number.
@@ -24,7 +25,7 @@ const MAX_NETWORKS: usize = (MAX_ANSWERED_REPLY - 7) / 8;
 pub(crate) enum Question {
     /// Who decides the keys that come here?
     Describe,
-    /// Take this try. The call's body is the message, and `kind` its type. If the key's name has led here,
+    /// Take this try. The call's body is the message, and `kind` its [head](super::head). If the key's name has led here,
     /// `listed_as` is the instance as that lists it. If it `is_doubted`, an earlier offer may have been taken.
     Offer {
         about: About,
@@ -128,8 +129,8 @@ impl Question {
         match self {
             Question::Describe => out.extend([VERSION, 0]),
             Question::Offer { about, kind, is_bulk, listed_as, is_doubted } => {
-                begin(1, about);
-                put_text(&mut out, kind);
+                begin(OFFER, about);
+                put_text(&mut out, super::head::type_of(kind));
                 out.put_u8((*is_bulk).into());
                 out.put_u64(about.until.0);
                 let listed = about.name.as_ref().zip(listed_as.as_ref());
@@ -152,9 +153,14 @@ impl Question {
         out.into()
     }
 
-    /// Its sender may be any member. What follows the known fields is a later release's, and is skipped.
+    /// As a release reads it that skips what follows.
+    #[cfg(test)]
     pub fn parse(mut bytes: &[u8]) -> Option<Question> {
-        let bytes = &mut bytes;
+        Question::take(&mut bytes)
+    }
+
+    /// Takes it from the start of a label, whose sender may be any member.
+    pub(super) fn take(bytes: &mut &[u8]) -> Option<Question> {
         let about = |bytes: &mut &[u8]| {
             let (arbiter, opened, deadline) = (arbiter(bytes)?, wall(bytes)?, wall(bytes)?);
             let key = text(bytes).filter(|key| is_header_value(key))?.to_owned();
@@ -166,7 +172,7 @@ impl Question {
         let name = |bytes: &mut &[u8]| text(bytes)?.parse::<Name>().ok();
         match array(bytes)? {
             [VERSION, 0] => Some(Question::Describe),
-            [VERSION, 1] => {
+            [VERSION, OFFER] => {
                 let about = about(bytes)?;
                 let kind = text(bytes).filter(|it| it.is_empty() || is_header_value(it))?.into();
                 let (is_bulk, about) = (bytes.try_get_u8().ok()? != 0, with_until(about, bytes)?);
@@ -255,7 +261,12 @@ impl Word {
 /// Whether HTTP carries it unchanged (RFC 9110, section 5.5). It drops the blanks around a value, so two
 /// keys that differ in those would be one to the application.
 pub(crate) fn is_header_value(text: &str) -> bool {
-    (1..=MAX_VALUE_BYTES).contains(&text.len())
+    text.len() <= MAX_VALUE_BYTES && is_field_value(text)
+}
+
+/// The same, of any length.
+pub(super) fn is_field_value(text: &str) -> bool {
+    !text.is_empty()
         && text == text.trim_ascii()
         && text.bytes().all(|byte| byte == b'\t' || !byte.is_ascii_control())
 }

@@ -111,7 +111,7 @@ fn replies_are_as_described() {
             b"bad" => ("422 X", vec![0xff]),
             b"open" => ("500 X", Vec::new()),
             b"long" => ("200 X", vec![b'x'; 20_000]),
-            _ => ("200 X\r\nContent-Type: text/plain", b"booked".to_vec()),
+            _ => ("200 X\r\nContent-Type: text/plain\r\nX-Jws-Signature: a..b", b"booked".to_vec()),
         };
         [format!("HTTP/1.1 {head}\r\nContent-Length: {}\r\n\r\n", body.len()).into_bytes(), body]
             .concat()
