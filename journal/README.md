@@ -9,6 +9,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 - [Where the time goes in the main job](where-the-time-goes.md)
 - [The release build](the-release-build.md)
+- [The full peak on many machines, with witnesses](the-peak-with-witnesses.md)
 - [Many machines from one command, each with a witness](one-command.md)
 - [Three gateways, one log](three-gateways.md)
 - [A second reading of the tests that the plain rules changed](second-reading.md)
