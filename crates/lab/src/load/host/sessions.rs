@@ -99,4 +99,5 @@ fn make_room(duty: &Duty, pen: &Pen) {
     pen.make_room(per_s as usize / 2);
     let blocks = ((per_s * BYTES_PER_RATE) as usize / BLOCK).min(512);
     std::hint::black_box(vec![vec![1u8; BLOCK]; blocks]);
+    crate::huge_pages::collapse_heap();
 }
