@@ -35,7 +35,6 @@ def play(name: str, least_through_percent: int = 0) -> None:
     held(words)
 
 
-@pytest.mark.xfail(raises=Fault, reason="SM-1: probes, copies and resends fill other machines' lines")
 def test_one_stall_of_one_host_stops_nobody_else() -> None:
     play("one-stall")
 

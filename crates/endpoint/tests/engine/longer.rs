@@ -126,7 +126,7 @@ fn unknown_from(world: &World, first: usize) -> usize {
 /// The onset is sudden, so the queue that stands afterwards passes for a step now and then.
 #[test]
 fn a_queue_that_passes_for_a_longer_line_lets_no_backlog_loose() {
-    for (count, rate) in [(4, 1600), (4, 1200), (6, 1800), (16, 480)] {
+    for (count, rate) in [(4, 1600), (4, 1200), (6, 1800), (8, 1500), (16, 480)] {
         let (world, _) = overfill(Line { mbit: 2, queue: ms(2500) }, count, (rate, 2000));
         assert_eq!(unknown_from(&world, 15 * rate), 0, "{count} senders, {rate} a second");
     }

@@ -2,7 +2,6 @@
 //!
 //! One that should panic is a target that the sender still misses.
 
-use tessa_endpoint::sim::Class::{Bystander, Crossing};
 use tessa_endpoint::sim::Figure::{self, *};
 use tessa_endpoint::sim::{Fleet, Setting, Workload};
 
@@ -84,26 +83,17 @@ fn a_cut_among_machines_with_busy_lines_adds_little_traffic() {
     assert_reaches_its_targets(Workload::Fleet(Fleet::Sound));
 }
 
-/// SM-1.
 #[test]
-#[should_panic(expected = "only the known misses")]
-fn one_stall_of_one_host_harms_no_bystander() {
-    let bystanders = [
-        (WorstMsOf(Bystander), 5500.0),
-        (RefusedOf(Bystander), 50_000.0),
-        (UnknownOf(Bystander), 2000.0),
-    ];
-    let rest = [(ExtraBytes, 100.0), (NormalMs, 8500.0), (EndShare, 15.0)];
-    assert_reaches_even(Workload::Fleet(Fleet::OneStall), &[1], &[bystanders, rest].concat());
+fn one_stall_of_one_host_harms_no_bystander_and_adds_little_traffic() {
+    assert_reaches_its_targets(Workload::Fleet(Fleet::OneStall));
 }
 
 /// SM-2.
 #[test]
 #[should_panic(expected = "only the known misses")]
 fn a_machine_behind_a_slow_line_fills_it_and_harms_no_other_flow() {
-    let others = [(WorstMsOf(Crossing), 1300.0), (RefusedOf(Bystander), 100.0)];
-    let rest = [(ExtraBytes, 100.0), (NormalMs, 3000.0), (EndShare, 15.0)];
-    assert_reaches_even(Workload::Fleet(Fleet::SlowLine), &[1], &[&others[..], &rest].concat());
+    let known = [(ExtraBytes, 25.0), (NormalMs, 3000.0), (EndShare, 30.0)];
+    assert_reaches_even(Workload::Fleet(Fleet::SlowLine), &[1], &known);
 }
 
 #[test]

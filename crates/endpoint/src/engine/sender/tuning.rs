@@ -121,6 +121,11 @@ pub(super) const FEW: usize = 3;
 pub(super) const SEARCHES: Budget = Budget::new(100, 1200);
 /// The acks that earn one probe for searches and one for trials, which keeps both under 2% of a busy host's packets.
 pub(super) const ACKS_PER_PROBE: u32 = 64;
+/// What a host may add for trouble while it is among queues. Hosts that meet one queue all spend at once, so each
+/// saves only for two searches.
+pub(super) const SHARE: Budget = Budget::new(2, 16);
+/// So many acks earn one of those, which keeps them to 5% of the host's packets.
+pub(super) const ACKS_PER_SHARE: u32 = 20;
 /// The stages of peers that have fallen silent. Each ack earns one, so this floor binds only a host that
 /// hears next to nothing. The probes of many such hosts would keep a queue full.
 pub(super) const SILENT_RETRIES: Budget = Budget::new(12, 100);

@@ -97,6 +97,10 @@ impl Admission {
         let unqueued = paths[sent.path].timing.rtt().unqueued(recovery.rtt());
         let queued = (now - sent.at).saturating_sub(unqueued + ack.held);
         let is_calm = queued <= TOLERATED && self.pressure(host).is_calm();
+        if recovery.extra.is_among_queues(now) && !self.symptoms.are_shown() && queued <= TOLERATED
+        {
+            host.congestion.on_bystander(&paths[sent.path].links, queued);
+        }
         (!is_calm).then(|| self.on_delay(ack, queued, host, recovery, health, paths))
     }
 

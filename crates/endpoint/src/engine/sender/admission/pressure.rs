@@ -8,7 +8,7 @@ use super::congestion::{Hold, Places, Queues};
 use super::{Admission, HostAdmission};
 use crate::engine::sender::paths::{PathKey, Paths};
 use crate::engine::sender::recovery::Sent;
-use crate::engine::sender::tuning::{NOISE, PROMISE, RETRY, STRAINED};
+use crate::engine::sender::tuning::{NOISE, RETRY, STRAINED};
 
 /// A peer's admission and its host's, lent to be read.
 #[derive(Clone, Copy)]
@@ -147,11 +147,7 @@ impl Pressure<'_> {
             return Duration::ZERO;
         }
         let unavoidable = Places { parts: &paths.route().unavoidable, path: None };
-        self.host
-            .congestion
-            .guessed_wait(unavoidable)
-            .filter(|&it| it > PROMISE)
-            .unwrap_or_default()
+        self.host.congestion.deep_wait(unavoidable, paths.now)
     }
 
     /// Whether a queue holds the peer back. Copies and probes would only take room from messages.

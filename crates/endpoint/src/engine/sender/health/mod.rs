@@ -20,7 +20,7 @@ mod trial;
 use std::ops::Range;
 
 use smallvec::SmallVec;
-use tessa_clock::{Budget, Mono};
+use tessa_clock::Mono;
 
 pub use self::cost::{Rating, Ratings, in_turn, order};
 use self::estimate::{Estimate, speaks_for};
@@ -30,17 +30,13 @@ pub use self::trial::Activity;
 use self::trial::Trials;
 use super::paths::{LinkEnd, Name, PartId, PathKey, PathState, Paths, PathsMut, PeerPaths, Route};
 use super::recovery::{Ack, Cargo, Search, Sent};
-use super::tuning::{
-    ACKS_PER_PROBE, AFTERMATH, FORGOTTEN, NOISY_ACKS_PER_PROBE, PROMISE, TRIALS, UNCONFIRMED,
-};
+use super::tuning::{AFTERMATH, FORGOTTEN, PROMISE, UNCONFIRMED};
 
 /// What all of a host's peers have learned of the parts that their paths cross.
 pub struct HostHealth {
     estimate: Estimate,
     /// When a peer last had the estimate brought up to date.
     weighed_at: Mono,
-    /// For the probes of trials.
-    trials: Budget,
     /// Trials also find out which link the operator should be told of.
     diagnoses: bool,
 }
@@ -92,7 +88,7 @@ pub struct LossFinding {
 impl HostHealth {
     pub fn new() -> HostHealth {
         let (estimate, weighed_at, diagnoses) = Default::default();
-        HostHealth { estimate, weighed_at, trials: TRIALS, diagnoses }
+        HostHealth { estimate, weighed_at, diagnoses }
     }
 
     pub fn diagnoses(&self) -> bool {
@@ -142,9 +138,10 @@ impl HostHealth {
             .any(|&id| self.convicted_at(id).is_some() && !route.unavoidable.contains(&id))
     }
 
-    /// Pays for a probe that can wait, from the trials' budget.
-    pub fn may_probe_at_leisure(&mut self, now: Mono) -> bool {
-        self.trials.take_spare(now)
+    /// Whether packets are lost by chance so often that one loss says little.
+    #[inline]
+    pub fn is_noisy(&self) -> bool {
+        self.estimate.is_noisy()
     }
 }
 
@@ -167,7 +164,6 @@ impl PathHealth {
         &mut self,
         ack: &Ack,
         search: &Search,
-        was_overloaded: bool,
         host: &mut HostHealth,
         paths: &mut PathsMut,
     ) -> AckFinding {
@@ -176,10 +172,6 @@ impl PathHealth {
         let (estimate, state) = (&mut host.estimate, &mut paths[sent.path]);
         let (is_message, is_hello) =
             (sent.is_message(own.is_protected), matches!(sent.cargo, Cargo::Hello));
-        if is_message {
-            let is_noisy = estimate.is_noisy() && !was_overloaded;
-            host.trials.earn_one_in(if is_noisy { NOISY_ACKS_PER_PROBE } else { ACKS_PER_PROBE });
-        }
         // A false timeout is taken back, as by Eifel (RFC 4015).
         if *is_late && ack.is_timely {
             estimate.withdraw(|path, at| (path, at) == (sent.path, sent.at));
@@ -211,7 +203,7 @@ impl PathHealth {
         if is_hello || sent.at <= record.sampled {
             return AckFinding { news, is_slower: false };
         }
-        record.sample(sent.at, now - sent.at, *is_late);
+        record.sample(sent.at, ack.on_the_way, *is_late);
         let is_current = own.current == Some(sent.path);
         let is_slower = is_current && !record.slower_than(record.least_rtt).is_zero();
         if let Some(current) = own.current.filter(|_| !is_current) {

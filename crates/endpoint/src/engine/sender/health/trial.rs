@@ -12,7 +12,7 @@ use super::record::Record;
 use super::{HostHealth, PathHealth};
 use crate::engine::sender::admission::Pressure;
 use crate::engine::sender::paths::{PathKey, PathState, Paths, PathsMut};
-use crate::engine::sender::recovery::{HostRtt, Search};
+use crate::engine::sender::recovery::{Extra, HostRtt, Need, Search};
 use crate::engine::sender::tuning::{
     FEW, FORGOTTEN, GRACE, ONSET, PROMISE, PROOF, TOGETHER, UNCONFIRMED,
 };
@@ -275,7 +275,8 @@ impl PathHealth {
         &mut self,
         round: &mut TrialRound,
         search: &Search,
-        host: &mut HostHealth,
+        host: &HostHealth,
+        extra: &mut Extra,
         paths: Paths,
         pressure: Pressure,
     ) -> Option<(PathKey, u16)> {
@@ -298,10 +299,12 @@ impl PathHealth {
             if now < record.probe_at {
                 continue;
             }
-            let is_paid = match trials.is_leisurely || pressure.is_overloaded(paths) {
-                true => host.trials.take_spare(now),
-                false => host.trials.take(now),
+            let need = match trials.is_leisurely {
+                true => Need::Return,
+                false => Need::urgent_if(!pressure.is_overloaded(paths)),
             };
+            // A peer that answers on no path can tell nothing of links.
+            let is_paid = !(search.stage > 1 && search.is_unanswered()) && extra.may_try(need, now);
             if !is_paid || state.links.iter().any(|&id| paths.links()[id].down) {
                 trials.paths.clear();
                 return None;

@@ -81,11 +81,6 @@ impl HostLiveness {
 }
 
 impl Liveness {
-    /// When the peer's latest acked packet left.
-    pub fn acked_sent(&self) -> Mono {
-        self.acked.sent
-    }
-
     /// Takes the ack of a packet that left at `sent`, in a session with this `channel`.
     #[inline]
     pub fn on_ack(&mut self, sent: Mono, channel: Option<&Channel>, now: Mono) {

@@ -9,7 +9,7 @@ use super::Peer;
 use crate::engine::sender::admission::Piece;
 use crate::engine::sender::health::{News, Overdue};
 use crate::engine::sender::paths::{PathKey, PathTable};
-use crate::engine::sender::recovery::{Ack, Cargo, Sent, Step};
+use crate::engine::sender::recovery::{Ack, Cargo, Need, Sent, Step};
 use crate::engine::sender::sessions::{GRAIN, Messages, SessionKey, Sessions};
 use crate::engine::sender::shared::Shared;
 use crate::engine::sender::steering::Outlook;
@@ -104,8 +104,15 @@ impl Peer {
         {
             self.recovery.on_delay(&ack, delay, &mut paths[ack.sent.path].timing, now.mono);
         }
-        let (search, was_overloaded) = (self.recovery.search(), self.steering.was_overloaded());
-        let finding = self.health.on_ack(&ack, search, was_overloaded, health, paths);
+        if ack.sent.is_message(paths.own.is_protected) {
+            let is_noisy = health.is_noisy() && !self.steering.was_overloaded();
+            recovery.extra.on_ack(is_noisy);
+            if ack.was_queued {
+                recovery.extra.on_queue(now.mono);
+            }
+        }
+        let search = self.recovery.search();
+        let finding = self.health.on_ack(&ack, search, health, paths);
         table.on_ack(ack.sent.path, ack.sent.at);
         self.steering.on_ack(&ack.sent, finding, search, table);
         Some(ack)
@@ -247,7 +254,7 @@ impl Peer {
         let wanted = self.liveness.wants_early_probe(rtt, shared.recovery.rtt(), now);
         let Some(overdue) = wanted.filter(|_| !self.is_overloaded(shared)) else { return };
         for key in self.sessions.clone() {
-            if sessions.all[key].is_open() && shared.health.may_probe_at_leisure(now) {
+            if sessions.all[key].is_open() && shared.recovery.extra.may_try(Need::Spare, now) {
                 self.probe_in(key, shared, sessions);
                 self.liveness.on_early_probe(overdue);
             }

@@ -10,7 +10,7 @@ use crate::engine::sender::admission::{Pass, Piece, Turn};
 use crate::engine::sender::health::in_turn;
 use crate::engine::sender::liveness::{Gate, is_worth_renewing};
 use crate::engine::sender::paths::PathKey;
-use crate::engine::sender::recovery::{Cargo, Sent};
+use crate::engine::sender::recovery::{Cargo, Need, Reach, Sent};
 use crate::engine::sender::sessions::{End, GRAIN, MessageKey, SessionKey, Sessions, Signpost};
 use crate::engine::sender::shared::Shared;
 use crate::engine::sender::steering::cover_for;
@@ -340,9 +340,10 @@ impl Peer {
         }
         let pressure = self.admission.pressure(&shared.admission);
         if due.is_some() && !pressure.is_overloaded(paths) {
-            others = shared.recovery.afford(&others, stage < 3, stage == 2, paths, pressure);
+            let reach = if stage == 2 { Reach::EachLink } else { Reach::Any };
+            others = shared.recovery.afford(&others, stage < 3, reach, paths, pressure);
         } else {
-            others.retain(|_| shared.recovery.may_search(false, now));
+            others.retain(|_| shared.recovery.extra.may_search(Need::Spare, now));
         }
         for other in &others {
             let path = self.steering.open(other.place, &mut shared.paths, shared.now);

@@ -9,7 +9,7 @@ use super::Peer;
 use crate::engine::sender::admission::{Piece, SMALL};
 use crate::engine::sender::health::{Activity, HostHealth, Rating, Ratings};
 use crate::engine::sender::paths::{PathKey, PathState, Paths};
-use crate::engine::sender::recovery::{Found, Search, Widening};
+use crate::engine::sender::recovery::{Found, Widening};
 use crate::engine::sender::sessions::{Messages, Sessions};
 use crate::engine::sender::shared::Shared;
 use crate::engine::sender::steering::{Outlook, current_surcharge, shunned_cover};
@@ -210,7 +210,7 @@ impl Peer {
             Widening::Goes(stage) => stage,
             Widening::Sleeps { absence } => return self.excuse(absence, &mut shared.health),
         };
-        self.steering.shrink(self.recovery.search().size, shared.now.mono);
+        self.steering.shrink(self.recovery.search().largest, shared.now.mono);
         self.log("the search widens", self.steering.current(), shared);
         let ratings = self.rate(shared);
         let paths = shared.paths.of(self.steering.paths(), shared.now);
@@ -232,11 +232,11 @@ impl Peer {
         shared: &mut Shared,
         sessions: &mut Sessions,
     ) {
-        let Search { stage, since, size, .. } = *self.recovery.search();
-        let is_wide = (2..=3).contains(&stage) && self.liveness.acked_sent() < since;
+        let search = self.recovery.search();
+        let (size, reach) = (search.size, search.reach(&shared.recovery.extra, shared.now.mono));
         let paths = shared.paths.of(self.steering.paths(), shared.now);
         let pressure = self.admission.pressure(&shared.admission);
-        for rating in shared.recovery.afford(wanted, is_urgent, is_wide, paths, pressure) {
+        for rating in shared.recovery.afford(wanted, is_urgent, reach, paths, pressure) {
             let path = self.steering.open(rating.place, &mut shared.paths, shared.now);
             let size = size.max(shared.paths[path].record.failing_size());
             let mtu = self.view(shared).mtu(path).unwrap_or(SAFE_MTU);
@@ -291,7 +291,8 @@ impl Peer {
             let next = self.health.next_trial_probe(
                 &mut round,
                 search,
-                &mut shared.health,
+                &shared.health,
+                &mut shared.recovery.extra,
                 paths,
                 pressure,
             );

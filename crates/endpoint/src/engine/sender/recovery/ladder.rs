@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | 1 | An RTO on the current path, or a report of its failure | Messages on a cover |
 //! | 2 | An RTO more, with no ack | The same, and one probe on every path |
-//! | 3 | Still no ack | A few probes at a time. The directory is asked for more |
+//! | 3 | Still no ack | Probes on the paths that have had none, and then a few at a time. The directory is asked for more |
 //!
 //! No stage depends on knowing what has failed. `docs/reference/promises.md` derives the bound from this.
 
@@ -14,7 +14,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::flight::{Cargo, Sent};
-use super::{HostRecovery, Recovery};
+use super::{Extra, HostRecovery, LEAST_MARGIN, Need, Recovery};
 use crate::engine::sender::admission::{Piece, Pressure};
 use crate::engine::sender::health::{Rating, Ratings, in_turn};
 use crate::engine::sender::paths::{PathKey, PathState, Paths};
@@ -32,7 +32,7 @@ pub struct Search {
     pub since: Mono,
     pub size: u16,
     /// The largest packet that has been lost, which is the size of the next stage's probes.
-    largest: u16,
+    pub largest: u16,
     /// The path that it began on.
     pub lost_on: PathKey,
     /// When it began, or the last search ended.
@@ -49,6 +49,10 @@ pub struct Search {
     /// When it reached stage 2, and when its latest stage.
     parked_from: Mono,
     pub widened: Mono,
+    /// When the latest packet left that the peer has acked, on any path.
+    pub(super) acked: Mono,
+    /// The host could not afford to send a resend on its whole cover.
+    lacks_copies: bool,
 }
 
 /// What a peer must do about the pieces that it has just queued again.
@@ -84,6 +88,15 @@ pub struct Probes {
     pub wants_paths: bool,
 }
 
+/// What the paths of a stage's probes must have between them, whatever is left of the budget.
+#[derive(Clone, Copy)]
+pub enum Reach {
+    Any,
+    /// Whichever one part has failed, some path avoids it.
+    Cover,
+    EachLink,
+}
+
 /// What a search leaves to be done when it ends.
 pub struct Found {
     pub resends: Vec<Piece>,
@@ -92,6 +105,28 @@ pub struct Found {
 }
 
 impl Search {
+    /// Whether the peer has acked nothing that left since the oldest lost message was submitted. The fault may
+    /// then be the peer's own, and all its senders search at once.
+    pub fn is_unanswered(&self) -> bool {
+        self.stage > 0 && self.acked + PROMISE < self.due_by
+    }
+
+    /// What this stage's probes must reach. Among queues, trying each link waits for one stage.
+    pub fn reach(&self, extra: &Extra, now: Mono) -> Reach {
+        match self.stage {
+            _ if self.acked >= self.since => Reach::Any,
+            2 if extra.is_among_queues(now) => Reach::Cover,
+            2 | 3 => Reach::EachLink,
+            _ => Reach::Any,
+        }
+    }
+
+    /// The time that the ladder needs for an overdue piece: three RTOs. If it `is_repeat` and the peer has been
+    /// silent, only the probes of all paths and the way are left. One that has answered may have only lossy paths.
+    fn needs(&self, is_repeat: bool, rto: Duration) -> Duration {
+        if is_repeat && self.acked < self.since { rto * 3 / 2 } else { rto * 3 }
+    }
+
     /// Whether a packet waits for the search to end. Sending it again while nothing is acked would gain nothing.
     pub(super) fn parks(&self, sent: &Sent, messages: &Messages) -> bool {
         self.stage > 1
@@ -101,7 +136,8 @@ impl Search {
 
     fn begin(&mut self, search: Search, now: Mono) {
         let (widened, due_by, copies) = (self.widened, now + PROMISE, COPIED.0 + search.copies);
-        *self = Search { stage: 1, changed_at: now, due_by, copies, widened, ..search };
+        let acked = self.acked;
+        *self = Search { stage: 1, changed_at: now, due_by, copies, widened, acked, ..search };
     }
 }
 
@@ -113,30 +149,29 @@ impl HostRecovery {
             + pressure.lasting_strain(paths).min(PROMISE)
     }
 
-    /// Pays for a copy or a probe. Half of the budget is kept for those that are urgent.
-    pub fn may_search(&mut self, is_urgent: bool, now: Mono) -> bool {
-        if is_urgent { self.searches.take(now) } else { self.searches.take_spare(now) }
-    }
-
-    /// The first two of the `wanted` paths, and the rest as the budget allows. A search that `is_wide` always
-    /// tries each link. Else the peers that a failure hits first would leave others nothing.
+    /// The first two of the `wanted` paths, and the rest as the budget allows. More are free until they have this
+    /// `reach`, unless the peer is overloaded. Else the peers that a failure hits first would leave others nothing.
     pub fn afford(
         &mut self,
         wanted: &[Rating],
         is_urgent: bool,
-        is_wide: bool,
+        reach: Reach,
         paths: Paths,
         pressure: Pressure,
     ) -> Ratings {
-        let (mut paid, mut tried) = (Ratings::new(), Vec::new());
+        let (mut paid, mut tried, route) = (Ratings::new(), Vec::new(), paths.route());
         let is_free = !pressure.is_overloaded(paths);
+        let mut common = wanted.first().map_or(Vec::new(), |it| route.parts(it.place).into());
         for rating in wanted {
-            let is_paid = self.may_search(is_urgent && is_free, paths.now);
-            let links = paths.route().links(rating.place);
-            if is_paid
-                || paid.len() < 2
-                || is_wide && is_free && links.iter().any(|id| !tried.contains(id))
-            {
+            let is_paid = self.extra.may_search(Need::urgent_if(is_urgent && is_free), paths.now);
+            let (links, parts) = (route.links(rating.place), route.parts(rating.place));
+            let is_needed = || match reach {
+                Reach::Any => false,
+                Reach::Cover => common.iter().any(|id| !parts.contains(id)),
+                Reach::EachLink => links.iter().any(|id| !tried.contains(id)),
+            };
+            if is_paid || paid.len() < 2 || is_free && is_needed() {
+                common.retain(|id| parts.contains(id));
                 tried.extend_from_slice(links);
                 paid.push(*rating);
             }
@@ -219,8 +254,8 @@ impl Recovery {
             search.begin(Search { lost_on, since, size, width: 2, ..Search::default() }, now);
         }
         // On long paths there is no time for one stage after the other.
-        let is_late =
-            !pressure.is_overloaded(paths) && now + 3 * host.stage_rto(paths, pressure) > due_by;
+        let needs = search.needs(is_repeat, host.stage_rto(paths, pressure));
+        let is_late = !pressure.is_overloaded(paths) && now + needs > due_by;
         (search.due_by, search.largest) = (search.due_by.min(due_by), search.largest.max(size));
         if is_late && !search.is_late {
             (search.is_late, search.copies, search.width) = (true, COPIED.1, 8);
@@ -288,7 +323,9 @@ impl Recovery {
             (search.copies, search.parked_from) = (search.copies.max(COPIED.0), now);
             search.width = search.width.max(2);
         }
-        search.size = search.largest;
+        // Among queues any sign of life will do, though a link may pass small probes and then drop the message.
+        let is_small = search.is_unanswered() && host.extra.is_among_queues(now);
+        search.size = if is_small { 0 } else { search.largest };
         Widening::Goes(NewStage { has_slept, is_rationed })
     }
 
@@ -309,10 +346,14 @@ impl Recovery {
             && (stage > 2 && (stage - 1).is_power_of_two() || stage == 2 && is_mostly_cut);
         in_turn(&mut ratings);
         ratings.sort_by_key(|it| !it.is_current || is_rationed);
+        let unprobed = ratings.iter().filter(|it| it.used_at < self.search.since).count();
         ratings.truncate(match stage {
             _ if is_rationed => 1,
             2 if !pressure.is_overloaded(paths) => usize::MAX,
-            3 if is_unacked && pressure.lasting_strain(paths).is_zero() => usize::MAX,
+            3 if is_unacked && pressure.lasting_strain(paths).is_zero() => match has_slept {
+                true => usize::MAX,
+                false => 1 + unprobed.max(FEW),
+            },
             2 if !is_unacked => 0,
             _ => 1 + FEW,
         });
@@ -334,7 +375,10 @@ impl Recovery {
         }
         search.copies = search.copies.saturating_sub(1);
         let most = if pressure.is_overloaded(paths) { 0 } else { paths.own.spares.len() };
-        (0..most).take_while(|&it| host.may_search(it < FEW, paths.now)).count()
+        let is_paid = |&it: &usize| host.extra.may_search(Need::urgent_if(it < FEW), paths.now);
+        let count = (0..most).take_while(is_paid).count();
+        search.lacks_copies |= count < most;
+        count
     }
 
     /// The `best` of the `ratings`, a path with this `rto`, has been chosen.
@@ -373,7 +417,8 @@ impl Recovery {
         paths: Paths,
     ) -> Found {
         let (now, current) = (paths.now, paths.current());
-        let Search { stage, since, changed_at: began, was_deserted, .. } = self.search;
+        let Search { stage, since, changed_at: began, was_deserted, lacks_copies, .. } =
+            self.search;
         (self.search.stage, self.search.size, self.search.changed_at) = (0, 0, now);
         let found = current.map(|key| &paths[key].record);
         let absence =
@@ -381,10 +426,15 @@ impl Recovery {
         let is_at_risk = |sent: &Sent| {
             let state = &paths[sent.path];
             // After two stages there is no time to wait for the timeout of a resend, or of a convicted path.
-            let is_pressed = stage > 1 && (sent.losses() > 0 || is_convicted(state));
+            // Nor does a resend wait that went without its copies.
+            let is_pressed = sent.losses() > 0 && (stage > 1 || lacks_copies)
+                || stage > 1 && is_convicted(state);
             state.timing.heard < began && began < now && (state.record.is_failing() || is_pressed)
         };
-        let resends = self.recall(|sent| Some(sent.path) != current && is_at_risk(sent), messages);
+        // A receiver that has stalled is reading what has waited for it, so the other acks are just behind.
+        let is_waking = self.socket_wait(now) > LEAST_MARGIN;
+        let is_lost = |sent: &Sent| !is_waking && Some(sent.path) != current && is_at_risk(sent);
+        let resends = self.recall(is_lost, messages);
         if stage > 1 {
             self.flight.due = self.flight.due.min(now);
         }

@@ -1,8 +1,10 @@
 //! When to resend: the packets in [`flight`], their [`rtt`] and reported [`waits`], and the retry [`ladder`].
+//! The host's budgets bound the [`extra`] packets.
 //!
 //! Recovery sends nothing and queues nothing. It returns what is overdue, what must go again, and which
 //! stage is due, and the peer carries that out.
 
+mod extra;
 mod flight;
 mod ladder;
 mod rtt;
@@ -15,23 +17,23 @@ use smallvec::SmallVec;
 use tessa_clock::{Budget, Mono, Now};
 use tessa_wire::notice::{Load, Report};
 
+pub use self::extra::{Extra, Need};
 use self::flight::Flight;
 pub use self::flight::{Cargo, Sent};
-pub use self::ladder::{Found, Search, Step, Widening};
+pub use self::ladder::{Found, Reach, Search, Step, Widening};
 pub use self::rtt::{HostRtt, LEAST_MARGIN, PathRtt};
 pub use self::timing::Timing;
 use self::waits::{Longest, Waits, allowance};
 use super::admission::{Piece, Pressure, Queueing, SMALL};
 use super::paths::{PartId, PathKey, PathState, Paths, PathsMut};
 use super::sessions::{Messages, SessionKey};
-use super::tuning::{ACKS_PER_PROBE, GRACE, PROMISE, RETRY, SEARCHES, SILENT_RETRIES, TIMER_GRAIN};
+use super::tuning::{GRACE, PROMISE, RETRY, SILENT_RETRIES, TIMER_GRAIN, TOLERATED};
 
 /// What all of a host's peers share to time their packets, and to pay for their searches.
 pub struct HostRecovery {
     rtt: HostRtt,
     waits: Waits,
-    /// For the copies and probes of searches.
-    searches: Budget,
+    pub extra: Extra,
     /// For the stages of peers that have fallen silent.
     silent_retries: Budget,
 }
@@ -59,6 +61,10 @@ pub struct Ack {
     pub is_late: bool,
     /// For how long the receiver held it, or left it unread.
     pub held: Duration,
+    /// Its round trip, less what either host has held it for, which is no fault of its path.
+    pub on_the_way: Duration,
+    /// That shows a queue.
+    pub was_queued: bool,
     /// No other ack of its path has come at this moment.
     pub is_first_of_batch: bool,
     /// It came in time to show that its path delivers. A link that delays a packet for longer is as bad as one
@@ -83,7 +89,7 @@ impl Ack {
 impl HostRecovery {
     pub fn new() -> HostRecovery {
         let (rtt, waits) = (HostRtt::new(), Waits::new());
-        HostRecovery { rtt, waits, searches: SEARCHES, silent_retries: SILENT_RETRIES }
+        HostRecovery { rtt, waits, extra: Extra::new(), silent_retries: SILENT_RETRIES }
     }
 
     #[inline]
@@ -210,12 +216,15 @@ impl Recovery {
         let now = paths.now;
         let was_paused = now - self.flight.due > 2 * PROMISE;
         let (sent, is_late) = self.flight.ack(number, session)?;
-        let &Timing { acked: previous, heard, .. } = &paths.read().get(sent.path)?.timing;
-        let is_timely = !is_late || now - sent.at < GRACE;
+        let &Timing { acked: previous, heard, ref rtt, .. } = &paths.read().get(sent.path)?.timing;
+        let on_the_way = (now - sent.at).saturating_sub(held + pressure.unread());
+        let is_timely = !is_late || on_the_way < GRACE;
         let mut ack = Ack {
             sent,
             is_late,
             held,
+            on_the_way,
+            was_queued: on_the_way > rtt.most_unqueued(&host.rtt) + TOLERATED,
             is_first_of_batch: heard < now,
             is_timely,
             is_conclusive: is_timely && !self.flight.awaits_before(&sent),
@@ -235,9 +244,7 @@ impl Recovery {
         if now - sent.at < PROMISE {
             host.silent_retries.earn_one_in(1);
         }
-        if sent.is_message(paths.own.is_protected) {
-            host.searches.earn_one_in(ACKS_PER_PROBE);
-        }
+        self.search.acked = self.search.acked.max(sent.at);
         self.hello_stage = Default::default();
         Some(ack)
     }

@@ -182,6 +182,12 @@ impl PathRtt {
         )
     }
 
+    /// The same where other nodes batch for longer than this host, which adds at most twice what it usually does.
+    #[inline]
+    pub fn most_unqueued(&self, host: &HostRtt) -> Duration {
+        self.unqueued(host).max(from_ms(self.announced) + 2 * host.usual(self.nodes))
+    }
+
     /// Before its first sample, takes what `other`, to the same peer, says of the round trip with no queue.
     pub fn compare(&mut self, other: &PathRtt) {
         if self.sampled_at == Mono(0) && other.sampled_at > Mono(0) {

@@ -127,6 +127,11 @@ impl Guess {
         }
     }
 
+    /// Some packet has crossed the link in this round, and was `queued` for no longer.
+    pub(super) fn bound_delay(&mut self, queued: Duration) {
+        self.least = self.least.min(queued);
+    }
+
     fn end_round(&mut self, last: Sample, widest: Seen, now: Mono) {
         let wait = std::mem::replace(&mut self.least, Duration::MAX);
         let grows = self.delay.observe(wait);
@@ -269,6 +274,11 @@ impl Guess {
     /// The least delay of the last round.
     pub fn wait(&self) -> Duration {
         self.delay.last
+    }
+
+    /// Whether that was measured so long ago that its queue has had time to drain.
+    pub fn is_stale(&self, now: Mono) -> bool {
+        now - self.began > self.wait()
     }
 
     /// The delay that a packet may meet now. Acks tell of a queue as it was, and at twice its capacity it

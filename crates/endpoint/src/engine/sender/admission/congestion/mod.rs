@@ -205,6 +205,14 @@ impl Congestion {
         guesses.filter(|it| it.limit.is_some()).map(Guess::wait).max()
     }
 
+    /// The same, if it is over a second and has not had time to drain. Such a queue may have all messages refused,
+    /// and then no ack would tell of its end.
+    pub fn deep_wait(&self, places: Places, now: Mono) -> Duration {
+        let guesses = places.iter().filter_map(|it| self.guesses.get(&it));
+        let waits = guesses.filter(|it| it.limit.is_some() && !it.is_stale(now)).map(Guess::wait);
+        waits.filter(|&it| it > PROMISE).max().unwrap_or_default()
+    }
+
     /// The longest delay that a packet is guessed to meet at one of `places`.
     pub fn expected(&self, places: Places) -> Duration {
         places
@@ -260,6 +268,14 @@ impl Congestion {
             is_clear &= guess.is_clear(sample.sent);
         }
         Symptoms(symptoms.0.saturating_sub(is_clear.into()))
+    }
+
+    /// Takes the ack of a peer with no symptoms, which was `queued` so briefly on these `links`. A longer delay
+    /// that others meet must then be elsewhere.
+    pub fn on_bystander(&mut self, links: &[PartId], queued: Duration) {
+        for place in Places::guessed(links, None).iter() {
+            self.guesses.get_mut(&place).into_iter().for_each(|it| it.bound_delay(queued));
+        }
     }
 
     /// Lets limits end.
