@@ -395,6 +395,12 @@ impl SharedPath {
     }
 }
 
+impl From<Path> for SharedPath {
+    fn from(path: Path) -> SharedPath {
+        SharedPath { set: Arc::new([path]), index: 0 }
+    }
+}
+
 impl Deref for SharedPath {
     type Target = Path;
 

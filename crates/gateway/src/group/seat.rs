@@ -163,6 +163,10 @@ impl Seat {
         self.node.raft.leader_id.checked_sub(1).map(|it| it as usize)
     }
 
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
     /// The latest run that it knows of each seat.
     pub fn runs(&self) -> [Run; SEATS] {
         self.start.runs

@@ -82,6 +82,7 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
         body,
         wishes,
         is_of_earlier_run,
+        origin: Default::default(),
         client: call.client.name.clone(),
     };
     let offer = |wait| call.gateway.offer(call.client, order.clone(), ends, wait);

@@ -173,6 +173,10 @@ impl Log {
         table.last = committed;
     }
 
+    pub fn is_lead(&self) -> bool {
+        self.1.is_some()
+    }
+
     /// Whether this is a seat's log, and no lead that lasts.
     pub fn is_deposed(&self) -> bool {
         !self.0.table().is_led_by(self.1.as_ref())

@@ -178,15 +178,35 @@ impl Book {
 
     /// The open keys that were received, or those that were sent.
     pub(super) fn open(&self, is_received: bool) -> Result<Vec<Last>, String> {
-        let entries = self.0.open_entries().into_iter();
-        let ours = entries.filter(|(entry, _)| entry.key.from.is_some() == is_received);
-        let last = |(entry, seq): (Entry, Seq)| {
-            let name = String::from_utf8_lossy(&entry.key.text).into();
-            Ok((read(Key { member: entry.key.from, name }, &entry)?, seq))
-        };
-        let mut open = ours.map(last).collect::<Result<Vec<_>, String>>()?;
-        open.sort_by_key(|(_, seq)| *seq);
-        Ok(open)
+        self.open_keys(is_received).map(Open::read).collect()
+    }
+
+    /// The same, oldest first, with no record read yet.
+    pub(super) fn open_keys(&self, is_received: bool) -> impl Iterator<Item = Open> + use<> {
+        let (entries, inherited) = (self.0.open_entries().into_iter(), self.0.inherited());
+        entries.filter(move |(entry, _)| entry.key.from.is_some() == is_received).map(
+            move |(entry, seq)| Open {
+                key: Key {
+                    member: entry.key.from,
+                    name: String::from_utf8_lossy(&entry.key.text).into(),
+                },
+                may_wait: entry.deadline == Entry::no_deadline() && seq > inherited,
+                last: (entry, seq),
+            },
+        )
+    }
+}
+
+pub(super) struct Open {
+    pub key: Key,
+    /// Whether it is a stored message, whose record need not be written again.
+    pub may_wait: bool,
+    last: (Entry, Seq),
+}
+
+impl Open {
+    pub fn read(self) -> Result<Last, String> {
+        Ok((read(self.key, &self.last.0)?, self.last.1))
     }
 }
 

@@ -14,6 +14,8 @@ mod pattern;
 mod plan;
 pub(crate) mod receiver;
 mod record;
+#[cfg_attr(not(test), expect(dead_code, unused_imports, reason = "no daemon runs a group yet"))]
+mod relay;
 mod route;
 pub(crate) mod sender;
 mod stored;
@@ -31,7 +33,7 @@ pub use self::pattern::NamePattern;
 pub(crate) use self::pattern::Services;
 pub(crate) use self::plan::MAX_OFFERING;
 pub(crate) use self::record::{
-    Arbiter, Content, EVERY_TRY, Fingerprint, Id, Key, Marks, Record, State, deadline_at,
+    Arbiter, Content, EVERY_TRY, Fingerprint, Id, Key, Marks, Origin, Record, State, deadline_at,
     deadline_text, ledger_id, system_time,
 };
 pub(crate) use self::route::{Route, Trail};

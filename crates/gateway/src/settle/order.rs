@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tessa_clock::Wall;
 use tessa_endpoint::{Address, Name};
 
-use super::{Content, Key, State};
+use super::{Content, Key, Origin, State};
 use crate::bodies::Written;
 
 /// A message to send.
@@ -31,6 +31,8 @@ pub(crate) struct Order {
     pub is_of_earlier_run: bool,
     /// That client's name.
     pub client: Option<Arc<str>>,
+    /// The same at each leader that a seat relays it to.
+    pub origin: Origin,
 }
 
 /// What a DELETE says of its payment.

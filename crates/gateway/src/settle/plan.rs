@@ -12,7 +12,7 @@ use tessa_clock::Wall;
 use tessa_endpoint::{Address, Name};
 
 use super::stored::{flag, option, put_option, put_text, text, wall};
-use super::{Arbiter, Id, Key, Record, deadline_at, system_time};
+use super::{Arbiter, Key, Record, deadline_at, system_time};
 use crate::bodies::Place;
 
 /// The longest that one try is offered. A later deadline stores the message.
@@ -39,8 +39,8 @@ pub(crate) struct Plan {
     pub added: Vec<Address>,
     /// The name that the key is bound to, although this try goes by address.
     pub key_name: Option<Name>,
-    /// A ledger, and the instances that have named it. After a restart any of them can answer for all.
-    pub ledger: Option<(Id, Vec<Address>)>,
+    /// A ledger or a group's log, and the instances that have named it. After a restart any of them can answer for all.
+    pub shared: Option<(Arbiter, Vec<Address>)>,
     /// Instances that this try is not offered to, but that a gap may hide an offer to.
     pub others: Vec<Address>,
 }
@@ -80,9 +80,9 @@ impl Record {
         self.name.as_ref().or_else(|| self.plan.as_ref()?.key_name.as_ref())
     }
 
-    pub fn ledger_at(&self, to: Address) -> Option<Arbiter> {
-        let (ledger, instances) = self.plan.as_ref()?.ledger.as_ref()?;
-        instances.contains(&to).then_some(Arbiter::Ledger(*ledger))
+    pub fn arbiter_at(&self, to: Address) -> Option<Arbiter> {
+        let (arbiter, instances) = self.plan.as_ref()?.shared.as_ref()?;
+        instances.contains(&to).then_some(*arbiter)
     }
 
     pub fn others(&self) -> &[Address] {

@@ -211,6 +211,23 @@ pub(crate) struct Marks {
     pub is_inherited: bool,
     /// Sender: the run of the gateway that has seen all that became of the key, or zero. For any other it has a gap.
     pub run: u64,
+    /// In a group, the request that has opened a sent try, or the call whose holder may be handing a received one over.
+    pub origin: Origin,
+}
+
+/// Names a request or a call that a seat of a group has taken. The default names none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Origin {
+    /// The random part of that seat's [run](crate::group::Run).
+    pub run: u64,
+    /// From 1.
+    pub number: u64,
+}
+
+impl Origin {
+    pub fn is_some(self) -> bool {
+        self.number > 0
+    }
 }
 
 impl Record {

@@ -14,7 +14,7 @@ use tessa_endpoint::courier::Answer;
 use tessa_endpoint::{Address, IsdAs};
 
 use super::plan::Plan;
-use super::{Arbiter, Content, EVERY_TRY, Key, Marks, Record, Route, State};
+use super::{Arbiter, Content, EVERY_TRY, Id, Key, Marks, Origin, Record, Route, State};
 
 /// Version 1 has no marks, and version 2 lacks the last. Before version 4 only the added addresses follow them.
 const VERSION: u8 = 4;
@@ -43,6 +43,13 @@ struct Extra {
     others: Vec<Vec<u8>>,
     #[prost(string, optional, tag = "11")]
     client: Option<String>,
+    /// The same as `ledger`, for a group's log.
+    #[prost(bytes = "vec", optional, tag = "12")]
+    log: Option<Vec<u8>>,
+    #[prost(fixed64, tag = "13")]
+    origin_run: u64,
+    #[prost(uint64, tag = "14")]
+    origin_number: u64,
 }
 
 impl Extra {
@@ -53,6 +60,11 @@ impl Extra {
             put_address(&mut out, address);
             out
         };
+        let shared = record.plan.as_ref().and_then(|it| it.shared.as_ref());
+        let places = |id: &Id, instances: &[Address]| {
+            let places = (0..=u8::MAX).zip(&record.to).filter(|(_, to)| instances.contains(to));
+            id.iter().copied().chain(places.map(|(place, _)| place)).collect()
+        };
         Extra {
             added: record.added().iter().map(written).collect(),
             key_name: key_name.map(ToString::to_string),
@@ -61,13 +73,18 @@ impl Extra {
             client: record.client.as_deref().map(str::to_owned),
             handed: record.marks.handed.0,
             run: record.marks.run,
-            ledger: record.plan.as_ref().and_then(|it| it.ledger.as_ref()).map(
-                |(id, instances)| {
-                    let places =
-                        (0..=u8::MAX).zip(&record.to).filter(|(_, to)| instances.contains(to));
-                    id.iter().copied().chain(places.map(|(place, _)| place)).collect()
-                },
-            ),
+            ledger: if let Some((Arbiter::Ledger(id), all)) = shared {
+                Some(places(id, all))
+            } else {
+                None
+            },
+            log: if let Some((Arbiter::Log(id), all)) = shared {
+                Some(places(id, all))
+            } else {
+                None
+            },
+            origin_run: record.marks.origin.run,
+            origin_number: record.marks.origin.number,
         }
     }
 
@@ -83,11 +100,13 @@ impl Extra {
         if let Some(name) = self.key_name {
             record.plan.as_mut()?.key_name = Some(name.parse().ok()?);
         }
-        if let Some(bytes) = self.ledger {
+        let arbiter = if self.ledger.is_some() { Arbiter::Ledger } else { Arbiter::Log };
+        if let Some(bytes) = self.ledger.or(self.log) {
             let (id, places) = bytes.split_first_chunk()?;
             let instances = places.iter().map(|&at| record.to.get(usize::from(at)).copied());
-            record.plan.as_mut()?.ledger = Some((*id, instances.collect::<Option<_>>()?));
+            record.plan.as_mut()?.shared = Some((arbiter(*id), instances.collect::<Option<_>>()?));
         }
+        record.marks.origin = Origin { run: self.origin_run, number: self.origin_number };
         (record.marks.run, record.marks.handed) = (self.run, Wall(self.handed));
         Some(())
     }

@@ -122,7 +122,9 @@ impl<C: Caller> Receiver<C> {
                 }
                 let handed = last.as_ref().filter(|it| it.state == State::Handed);
                 job.is_repeat = handed.is_some_and(|it| it.deadline == request.deadline);
-                let record = request.record(last.as_ref(), State::Handed, self.address, now.wall);
+                let mut record =
+                    request.record(last.as_ref(), State::Handed, self.address, now.wall);
+                record.marks.origin = job.caller.origin();
                 let seq = self.put(&record, Stage::Open);
                 let job = self.jobs.get_mut(&id).expect("it is still a job");
                 job.phase = Phase::Recording { seq, slot };
@@ -176,19 +178,77 @@ impl<C: Caller> Receiver<C> {
             Phase::Waiting => unreachable!("only a job with a slot is finished"),
         };
         self.slots_for(&request).release(request.holder(), slot, sample, now.mono);
-        let has_ledger = matches!(self.arbiter, Some(Arbiter::Ledger(_)));
-        let answer = if has_ledger { answer.before_ledger() } else { answer };
-        let (state, word) = answer.meaning();
+        let answer = self.judged(answer);
         if !is_void {
-            let (from, outcome, took) = (request.from, state.outcome(), now.mono - came);
+            let (from, outcome, took) =
+                (request.from, answer.meaning().0.outcome(), now.mono - came);
             self.actions.push(Action::Count { from, outcome, took, why: answer.reason() });
         }
-        match (word, self.note(&request, answer, is_repeat, now)) {
-            (Word::Decided(_), Some(last)) => self.reply_from(last, &request, caller, state),
+        self.conclude(&request, caller, answer, is_repeat, now);
+        self.take_all(parked, now);
+    }
+
+    pub(super) fn judged(&self, answer: Answer) -> Answer {
+        if matches!(self.arbiter, Some(Arbiter::Ledger(_))) {
+            answer.before_ledger()
+        } else {
+            answer
+        }
+    }
+
+    /// Records an answer, and replies.
+    pub(super) fn conclude(
+        &mut self,
+        request: &Request,
+        caller: C,
+        answer: Answer,
+        is_repeat: bool,
+        now: Now,
+    ) {
+        let answer = self.judged(answer);
+        let (state, word) = answer.meaning();
+        match (word, self.note(request, answer, is_repeat, now)) {
+            (Word::Decided(_), Some(last)) => self.reply_from(last, request, caller, state),
             (Word::Decided(_), None) => self.reply(caller, Word::Open),
             _ => self.reply(caller, word),
         }
-        self.take_all(parked, now);
+    }
+
+    /// Ends the jobs of callers that can no longer be reached. A key that one may be handing over stays handed.
+    #[cfg_attr(not(test), expect(dead_code, reason = "no daemon runs a group yet"))]
+    pub(super) fn lose_callers(&mut self, is_lost: impl Fn(&C) -> bool, now: Now) {
+        self.jobs.values_mut().for_each(|job| job.parked.retain(|(_, caller)| !is_lost(caller)));
+        let mut lost = Vec::from_iter(
+            self.jobs.iter().filter(|it| is_lost(&it.1.caller)).map(|(&id, it)| (id, it.phase)),
+        );
+        lost.sort_unstable_by_key(|it| it.0);
+        for (id, phase) in lost {
+            match phase {
+                Phase::Waiting => self.expire(id, now),
+                Phase::Recording { .. } => self.finish(
+                    id,
+                    Answer::NotTaken(Why::NoRoom, "its seat was lost".to_owned()),
+                    now,
+                ),
+                Phase::Asking { slot, .. } => {
+                    let Job { request, caller, parked, .. } = self.remove(id);
+                    self.slots_for(&request).release(
+                        request.holder(),
+                        slot,
+                        None,
+                        now.mono,
+                    );
+                    let last = self.book.get(&request.key).ok().flatten().map(|it| it.0);
+                    if let Some(record) = last.filter(|it| {
+                        it.state == State::Handed && it.marks.origin == caller.origin()
+                    }) {
+                        super::leave_unanswered(&self.book, record, &mut self.unanswered);
+                    }
+                    self.take_all(parked, now);
+                }
+            }
+        }
+        self.fill_slots(now);
     }
 
     /// Records what the answer adds, and returns the key's record. `None` if there is nothing to say, or it

@@ -10,6 +10,8 @@
 //! A request to the application is a **job**. Calls for its key wait until it has ended, and are then taken
 //! as if they had just come. Only a void for a ledger does not wait for a POST, since the ledger orders them.
 
+#[cfg_attr(not(test), expect(dead_code, reason = "no daemon runs a group yet"))]
+mod holders;
 mod job;
 mod pace;
 mod plain;
@@ -24,6 +26,9 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 use tessa_endpoint::Address;
 
+#[cfg(test)]
+pub(crate) use self::holders::{Holders, LeadAction};
+pub(crate) use self::holders::{ToHolder, ToLead};
 use self::job::Job;
 pub(crate) use self::rules::{Answer, Offered, Request};
 use self::slots::Slots;
@@ -32,7 +37,7 @@ use super::book::Last;
 use super::census::{Census, Mark};
 use super::wire::{Enclosed, Why, Word};
 use super::{
-    Arbiter, Book, EVERY_TRY, Id, Key, Machine, Marks, NoOutcome, Record, Ruling, Services, State,
+    Arbiter, Book, EVERY_TRY, Id, Key, Machine, Marks, NoOutcome, Origin, Record, Ruling, Services, State,
 };
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
@@ -49,6 +54,11 @@ pub(crate) trait Caller {
     type Permit;
 
     fn permit(&self) -> Self::Permit;
+
+    /// Its name in a group.
+    fn origin(&self) -> Origin {
+        Origin::default()
+    }
 }
 
 pub(crate) enum Action<C: Caller> {
@@ -97,14 +107,8 @@ impl<C: Caller> Receiver<C> {
         ledger: Option<Id>,
     ) -> Result<Receiver<C>, String> {
         let mut unanswered = Census::default();
-        for (mut record, _) in book.open(true)? {
-            if rules::stage_at_rest(&record) == Stage::Open {
-                unanswered.add(Mark::of(&record));
-            }
-            if record.reason.is_none() {
-                record.reason = Some("the gateway stopped before the outcome was recorded".into());
-                book.put(&record, rules::stage_at_rest(&record));
-            }
+        for (record, _) in book.open(true)? {
+            leave_unanswered(&book, record, &mut unanswered);
         }
         let arbiter = ledger.map_or(Arbiter::Log(book.id()), Arbiter::Ledger);
         Ok(Receiver {
@@ -391,5 +395,16 @@ impl<C: Caller> Machine for Receiver<C> {
         let (time, seq) = self.agenda.wanted();
         let time = time.into_iter().chain(self.fills_at).min();
         (time, seq.into_iter().chain(self.unsynced.keys().next().copied()).min())
+    }
+}
+
+/// Notes that no job waits for the answer to an open record's POST.
+fn leave_unanswered(book: &Book, mut record: Record, unanswered: &mut Census) {
+    if rules::stage_at_rest(&record) == Stage::Open {
+        unanswered.add(Mark::of(&record));
+    }
+    if record.reason.is_none() {
+        record.reason = Some("the gateway stopped before the outcome was recorded".into());
+        book.put(&record, rules::stage_at_rest(&record));
     }
 }

@@ -183,6 +183,7 @@ impl Request {
                 latest: self.until,
                 handed: handed.filter(|&it| it > self.deadline).unwrap_or_default(),
                 is_operators: false,
+                origin: Default::default(),
                 is_second_hand: self.is_for_ledger() && !was_first,
                 ..last.map(|it| it.marks).unwrap_or_default()
             },

@@ -79,18 +79,18 @@ impl Roll {
         matches!(self.destination(record), Destination::Elsewhere(_))
     }
 
-    /// Records which of a try's instances are known to share a ledger.
-    pub(super) fn note_ledger(&self, record: &mut Record) {
-        let ledger_at = |to| match self.arbiter_at(to).or(record.ledger_at(to)) {
-            Some(Arbiter::Ledger(id)) => Some(id),
-            _ => None,
-        };
-        if (record.to.len() > 1 || record.name.is_some())
-            && let Some(id) = record.to.iter().find_map(|&to| ledger_at(to))
-        {
-            let instances =
-                record.to.iter().copied().filter(|&to| ledger_at(to) == Some(id)).collect();
-            record.plan_mut().ledger = Some((id, instances));
+    /// Records which of a try's instances are known to share a ledger, or else a log.
+    pub(super) fn note_shared(&self, record: &mut Record) {
+        if record.to.len() < 2 && record.name.is_none() {
+            return;
+        }
+        let arbiter_at = |to| self.arbiter_at(to).or(record.arbiter_at(to));
+        let of =
+            |arbiter| record.to.iter().copied().filter(move |&to| arbiter_at(to) == Some(arbiter));
+        let mut named = record.to.iter().filter_map(|&to| arbiter_at(to));
+        let ledger = named.clone().find(|it| matches!(it, Arbiter::Ledger(_)));
+        if let Some(arbiter) = ledger.or_else(|| named.find(|&it| of(it).count() > 1)) {
+            record.plan_mut().shared = Some((arbiter, of(arbiter).collect()));
         }
     }
 

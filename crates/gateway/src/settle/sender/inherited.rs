@@ -40,7 +40,7 @@ impl Record {
 
 impl<W> Shared<W> {
     /// An open try that a start has found, as it is to be settled.
-    pub fn take_up(&mut self, (mut record, seq): Last) -> Result<Last, String> {
+    pub fn inherit(&mut self, (mut record, seq): Last) -> Result<Last, String> {
         let (member, is_inherited) = (record.from.isd_as, self.book.is_inherited(seq));
         // A key's scope at its arbiter is the sending member, so another's calls would be about another key.
         let is_foreign = member != self.address.isd_as;
@@ -65,6 +65,7 @@ impl<W> Shared<W> {
 impl<W> Sender<W> {
     /// What must show that a held message's receiver lacks it. The try asks again too, so that it records a verdict.
     pub fn inquire(&mut self, key: &Key, now: Now) -> Result<Inquiry, NoOutcome> {
+        self.find_open(key, now)?;
         let payment = self.payments.get_mut(key).filter(|it| it.record.is_held());
         let payment = payment.ok_or_else(not_held)?;
         let mut record = Record::clone(&payment.record);
@@ -86,6 +87,7 @@ impl<W> Sender<W> {
 
     /// Takes the operator's word that nobody has a stored message from before this start, which then goes on like any other.
     pub fn resend(&mut self, who: W, key: &Key, now: Now) {
+        let _ = self.find_open(key, now);
         let (shared, payment) = (&mut self.shared, self.payments.get_mut(key));
         let is_meant = |it: &Record| it.kept().is_some() && shared.book.has_gap(it);
         let taken = payment.filter(|it| is_meant(&it.record)).ok_or_else(not_held).map(|payment| {

@@ -124,18 +124,17 @@ impl Instances {
         self.0.sort_by_cached_key(|it| roll.health_of(it.address).standing(now));
     }
 
-    /// The others that could settle an offer to the `bound` instance.
+    /// The others that could settle an offer to the `bound` instance, and whether each is known to.
     pub fn deputies(
         &self,
         bound: (Address, Arbiter),
         now: Mono,
         ends: Mono,
-    ) -> impl Iterator<Item = Address> {
-        let is_shared = matches!(bound.1, Arbiter::Ledger(_));
-        let others = self.0.iter().filter(move |it| is_shared && it.address != bound.0);
+    ) -> impl Iterator<Item = (Address, bool)> {
+        let others = self.0.iter().filter(move |it| it.address != bound.0);
         others
             .filter(move |it| it.may_serve(Some(bound)) && it.has_time(now, ends))
-            .map(|it| it.address)
+            .map(|it| (it.address, it.arbiter.is_some()))
     }
 
     pub fn for_void(&self, doubt: Doubt) -> &Instance {

@@ -20,8 +20,9 @@ impl Record {
         let (by, arbiter) = self.bound.filter(|_| self.lacks_answer())?;
         let mut to = vec![by];
         for &it in present.iter().chain(&self.to) {
-            if matches!(arbiter, Arbiter::Ledger(_)) && it.isd_as == by.isd_as && !to.contains(&it)
-            {
+            let is_shared =
+                matches!(arbiter, Arbiter::Ledger(_)) || self.arbiter_at(it) == Some(arbiter);
+            if is_shared && it.isd_as == by.isd_as && !to.contains(&it) {
                 to.push(it);
             }
         }

@@ -18,6 +18,7 @@ mod payment;
 mod requests;
 mod roll;
 mod sweep;
+mod take_up;
 mod terms;
 mod turn;
 mod waiting;
@@ -31,12 +32,12 @@ use tessa_clock::{Mono, Now};
 use tessa_endpoint::pacing::Fate;
 use tessa_endpoint::{Address, IsdAs, MAX_LATENESS};
 
-use self::attempt::Attempt;
 pub(crate) use self::claims::{Claim, Claims};
 pub(crate) use self::destination::Names;
 pub(crate) use self::outbox::{Outbox, Unread};
 use self::payment::Payment;
 pub(crate) use self::roll::Roll;
+use self::take_up::Untaken;
 use self::turn::Shared;
 use super::census::Census;
 use super::wire::{Enclosed, Question, Word};
@@ -50,6 +51,8 @@ pub(crate) type Told = Result<Arc<Record>, NoOutcome>;
 /// `W` names a request that waits.
 pub(crate) struct Sender<W> {
     payments: HashMap<Key, Payment<W>>,
+    untaken: Untaken,
+    is_clock_trusted: bool,
     claims: Claims,
     shared: Shared<W>,
 }
@@ -143,26 +146,10 @@ impl<W> Sender<W> {
         now: Now,
         claims: Claims,
     ) -> Result<Sender<W>, String> {
-        let mut open = book.open(false)?;
-        open.retain(|(record, _)| claims.claim_for_any(&record.key).is_own());
-        let mut sender = Sender {
-            payments: HashMap::default(),
-            claims,
-            shared: Shared::new(book, address, outbox, now.mono),
-        };
-        for last in open {
-            let (record, seq) = sender.shared.take_up(last)?;
-            let (key, is_stored) = (record.key.clone(), record.kept().is_some());
-            let mut payment = Payment::new(record, seq, &sender.claims, now);
-            if !is_stored || payment.record.bound.is_some() || payment.record.is_held() {
-                payment.attempt = Some(Box::new(Attempt::resume(&payment.record)));
-            }
-            payment.may_have_ended = true;
-            payment.overdue = (!is_stored).then_some(now.mono + MAX_LATENESS);
-            sender.shared.open_tries.add(payment.mark);
-            sender.payments.insert(key.clone(), payment);
-            sender.advance(&key, now);
-        }
+        let (payments, untaken, is_clock_trusted) = Default::default();
+        let shared = Shared::new(book, address, outbox, now.mono);
+        let mut sender = Sender { payments, untaken, is_clock_trusted, claims, shared };
+        sender.take_up_all(now)?;
         Ok(sender)
     }
 
@@ -173,6 +160,7 @@ impl<W> Sender<W> {
 
     /// Another machine's clock agrees with this one's, so the stored messages that the start has found end by it.
     pub fn trust_clock(&mut self, now: Now) {
+        self.is_clock_trusted = true;
         let count = self.payments.len() as u64;
         for (key, payment) in &mut self.payments {
             if let Some(due) = payment.trust_clock(now) {
@@ -312,6 +300,7 @@ impl<W> Machine for Sender<W> {
     type Action = Action<W>;
 
     fn poll(&mut self, now: Now) {
+        self.take_up_more(now);
         self.shared.probe(now.mono);
         let durable = self.shared.book.durable();
         while let Some(key) = self.shared.agenda.due(now.mono, durable) {
@@ -325,6 +314,7 @@ impl<W> Machine for Sender<W> {
 
     fn wanted(&self) -> (Option<Mono>, Option<Seq>) {
         let (time, seq) = self.shared.agenda.wanted();
-        (time.into_iter().chain(self.shared.watch.wanted()).min(), seq)
+        let at_once = (!self.untaken.is_empty()).then_some(self.shared.began);
+        ([time, self.shared.watch.wanted(), at_once].into_iter().flatten().min(), seq)
     }
 }

@@ -11,6 +11,7 @@ use tessa_clock::Mono;
 use tessa_endpoint::{Address, IsdAs, Name, pacing};
 
 use crate::bodies::{Bodies, Limits};
+use crate::settle::book::Last;
 use crate::settle::{Book, Content, Key, Record};
 
 /// How long a stop gives the rounds that are under way: a failover, and an answer.
@@ -62,9 +63,9 @@ type Followers = BTreeMap<Key, BTreeSet<Key>>;
 
 impl Outbox {
     pub fn open(book: &Book, limits: Limits) -> Result<Outbox, String> {
-        let open = book.open(false)?;
-        let kept =
-            open.iter().filter_map(|(it, _)| Some((it.to.first()?.isd_as, it.kept()?.place)));
+        let place = |(it, _): Last| Some((it.to.first()?.isd_as, it.kept()?.place));
+        let kept = book.open_keys(false).filter_map(|it| it.read().map(place).transpose());
+        let kept = kept.collect::<Result<Vec<_>, _>>()?.into_iter();
         let bodies = Bodies::open(&book.0, limits, kept)
             .map_err(|error| format!("the outbox cannot be read: {error}"))?;
         let (lines, followers, has_followers, stops_at) = Default::default();

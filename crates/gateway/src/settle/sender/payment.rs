@@ -30,6 +30,8 @@ pub(super) struct Payment<W> {
     pub sweep: Option<Box<Sweep>>,
     /// Whether the try is from before this start, so that a lost record may have ended it.
     pub may_have_ended: bool,
+    /// Whether a former leader opened it for a request that may be relayed again.
+    pub awaits_relay: bool,
     pub seat: Option<Seat<Key>>,
     /// Whether a round of it has been offered in vain.
     pub has_failed: bool,
@@ -87,6 +89,7 @@ impl<W> Payment<W> {
             unsent: None,
             sweep: None,
             may_have_ended: false,
+            awaits_relay: false,
             seat: None,
             has_failed: false,
             hung: Vec::new(),
@@ -105,7 +108,8 @@ impl<W> Payment<W> {
     /// A stored message has no attempt yet, and is not overdue while it is stored.
     pub fn begin(&mut self, unsent: Option<Box<Attempt>>, now: Now) {
         (self.due, self.is_clock_ahead) = (self.stored_until(now), false);
-        (self.mark, self.may_have_ended) = (Mark::of(&self.record), false);
+        (self.mark, self.may_have_ended, self.awaits_relay) =
+            (Mark::of(&self.record), false, false);
         self.sweep.iter_mut().for_each(|sweep| sweep.ending = None);
         self.overdue = unsent.as_ref().map(|attempt| attempt.ends() + MAX_LATENESS);
         (self.unsent, self.began) = (unsent, now.mono);

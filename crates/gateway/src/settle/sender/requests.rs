@@ -59,9 +59,15 @@ impl<W> Sender<W> {
         if !self.payments.contains_key(key)
             && let Some((record, seq)) = self.shared.book.get(key).map_err(NoOutcome::NoRoom)?
         {
-            let payment = Payment::new(record, seq, &self.claims, now);
-            assert!(!payment.is_open(), "an open try stays in memory");
-            self.payments.insert(key.clone(), payment);
+            if record.state == State::Bound {
+                assert!(
+                    self.shared.book.0.is_lead(),
+                    "an open try stays in memory, once it is taken up"
+                );
+                self.take_up((record, seq), now).map_err(NoOutcome::NoRoom)?;
+            } else {
+                self.payments.insert(key.clone(), Payment::new(record, seq, &self.claims, now));
+            }
         }
         Ok(self.payments.get_mut(key))
     }
@@ -96,6 +102,9 @@ impl<W> Sender<W> {
         if !payment.record.matches(&order.to, order.name.as_ref(), &order.content) {
             return Err(NoOutcome::Conflict);
         }
+        let Some(order) = shared.take_relayed(payment, order, ends, now.mono) else {
+            return Ok(());
+        };
         shared.take_repeat(payment, order, ends, now)
     }
 
@@ -167,6 +176,7 @@ impl<W> Sender<W> {
             _ if !payment.is_open() => payment.record.repeats(ruling.state),
             Some(attempt) if !attempt.is_offering() => {
                 payment.record.is_meant_by(ruling)?;
+                self.shared.check_ruling(payment, ruling, now.mono)?;
                 let proof = Proof::Operator(ruling.state);
                 self.shared.end(payment, proof, Some(BY_OPERATOR.to_owned()), now);
                 Ok(())

@@ -55,6 +55,8 @@ pub(crate) struct Health {
     pub open_calls: u32,
     /// Since when it has owed an answer, and said nothing.
     silent_since: Option<Mono>,
+    /// When a word last came from it.
+    pub heard_at: Mono,
     shunned_until: Mono,
     named_at: Mono,
     /// Whether some thread's [`Watch`] has a timer or a probe for it.
@@ -74,6 +76,11 @@ pub(crate) enum Standing {
 impl Health {
     pub fn out_at(&self) -> Option<Mono> {
         self.silent_since.map(|since| since + OUT_AFTER)
+    }
+
+    /// When its probe leaves, if it owes an answer.
+    pub fn probed_at(&self) -> Option<Mono> {
+        self.silent_since.map(|since| since + PROBE_AFTER)
     }
 
     pub fn standing(&self, now: Mono) -> Standing {
@@ -203,7 +210,7 @@ impl Watch {
         self.roll.change(from, |it| {
             it.open_calls = it.open_calls.saturating_sub(u32::from(!is_probe));
             let Heard::Word(word) = heard else { return };
-            it.silent_since = (it.open_calls > 0).then_some(now);
+            (it.silent_since, it.heard_at) = ((it.open_calls > 0).then_some(now), now);
             if let Word::Declined(
                 Why::NoApplication | Why::NoRoom | Why::Unreachable | Why::NotNamed,
             ) = word

@@ -141,7 +141,7 @@ impl<W> Shared<W> {
         let (sweep, roll) = (payment.sweep.get_or_insert_default(), &self.watch.roll);
         let (all, unheard) = roll.instances_of(&record);
         for to in all {
-            sweep.add(to, roll.arbiter_at(to).or(record.ledger_at(to)));
+            sweep.add(to, roll.arbiter_at(to).or(record.arbiter_at(to)));
         }
         let owing = sweep.owing(reach, offer);
         sweep.is_stuck = owing.iter().any(|it| it.failures >= STUCK_AFTER);

@@ -42,8 +42,7 @@ pub(super) struct Shared<W> {
     /// Where the last offer to each instance went.
     routes: HashMap<Address, Route>,
     pub last_call: u64,
-    /// When the longest timeout from before this start ends.
-    lost_until: Mono,
+    pub began: Mono,
 }
 
 /// The only grounds on which a try ends.
@@ -78,7 +77,7 @@ impl<W> Shared<W> {
             voids,
             routes,
             last_call,
-            lost_until: now + MAX_OFFERING,
+            began: now,
         }
     }
 
@@ -128,6 +127,11 @@ impl<W> Shared<W> {
 
     /// Returns when the try has more to do by itself.
     fn call(&mut self, payment: &mut Payment<W>, durable: Seq, now: Now) -> Option<Mono> {
+        if payment.awaits_relay
+            && let Some(until) = self.relay_awaited(payment, now.mono)
+        {
+            return Some(until);
+        }
         loop {
             // Those who wait for a try that finds no room are told so.
             let _ = self.open_next(payment, now);
@@ -156,6 +160,10 @@ impl<W> Shared<W> {
                     // Its instance may have had no alternative as it began.
                     if let Some((id, to)) = attempt.under_way() {
                         self.watch.begin(id, to, attempt.addresses(), now.mono);
+                        for deputy in attempt.to_probe(&payment.record, &self.watch.roll, now.mono)
+                        {
+                            self.watch.name(deputy, true, now.mono);
+                        }
                     }
                     return until.into_iter().chain(swept.err().flatten()).min();
                 }
@@ -170,7 +178,7 @@ impl<W> Shared<W> {
                     payment.seat.iter_mut().for_each(|seat| seat.set_out(now.mono));
                     self.put(payment, Stage::Open, |record| {
                         (record.bound, record.route) = next;
-                        self.watch.roll.note_ledger(record);
+                        self.watch.roll.note_shared(record);
                         if record.kept().is_some() {
                             record.begin_round(now.wall, lasts);
                         }
@@ -295,16 +303,22 @@ impl<W> Shared<W> {
             plan: None,
             answer: None,
             client: order.client.clone().or_else(|| last?.client.clone()),
-            marks: Marks { latest: marks.latest.max(deadline), is_inherited: false, ..marks },
+            marks: Marks {
+                latest: marks.latest.max(deadline),
+                is_inherited: false,
+                origin: order.origin,
+                ..marks
+            },
         };
         last.inspect(|last| record.keep_terms_of(last));
         record.take_terms(&order);
         record.take_body(&order);
+        let lost_until = self.began + MAX_OFFERING;
         // A request with only a timeout may have opened a try that the log has lost, and its voids must reach that.
         if order.is_of_earlier_run
             && last.is_none()
-            && now.mono < self.lost_until
-            && let Some(reach) = deadline_at(system_time(now.wall + (self.lost_until - now.mono)))
+            && now.mono < lost_until
+            && let Some(reach) = deadline_at(system_time(now.wall + (lost_until - now.mono)))
             && deadline < reach
         {
             record.plan_mut().round = Some(reach);
@@ -316,7 +330,7 @@ impl<W> Shared<W> {
             let former = Record { plan: None, ..last.clone() };
             record.add_others(&self.watch.roll.instances_of(&former).0);
         }
-        self.watch.roll.note_ledger(&mut record);
+        self.watch.roll.note_shared(&mut record);
         let may_wait = order.wishes.is_bulk || record.awaited().is_some();
         let attempt = || Box::new(Attempt::new(order, ends, &self.watch.roll, now.mono));
         let mut attempt = record.kept().is_none().then(attempt);

@@ -66,6 +66,7 @@ pub fn order(key: Key, to: Vec<Address>, body: Bytes) -> Order {
         wishes,
         is_of_earlier_run: false,
         client: None,
+        origin: Default::default(),
     }
 }
 

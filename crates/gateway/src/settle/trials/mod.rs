@@ -6,6 +6,7 @@
 mod books;
 mod clients;
 mod edges;
+mod groups;
 mod lines;
 mod load;
 mod node;

@@ -411,38 +411,11 @@ impl World {
         body: bytes::Bytes,
     ) {
         let Some(process) = &self.receivers[at].process else { return };
-        let (about, fingerprint, message) = match Question::parse(&question.to_bytes()).unwrap() {
-            Question::Describe => return self.reply(id, process.machine.describe()),
-            Question::Void { about, fingerprint } => (about, fingerprint, None),
-            Question::Offer { about, kind, is_bulk, is_doubted, .. } => {
-                let content = Content::of(&kind, &body);
-                let message = Offered {
-                    kind,
-                    body,
-                    content,
-                    route: Route::default(),
-                    is_bulk,
-                    is_doubted,
-                    stray: None,
-                };
-                (about, Some(content.fingerprint), Some(message))
-            }
-        };
-        let (key, arbiter) = (Key::received(from.isd_as, &about.key), about.arbiter);
-        let (opened, deadline) = (about.opened, about.deadline);
-        let until = if self.has_old_payers { Wall::NEVER } else { about.until };
-        let request = Request {
-            from,
-            key,
-            arbiter,
-            opened,
-            deadline,
-            until,
-            answer_by,
-            fingerprint,
-            name: about.name,
-            message,
-        };
+        if let Question::Describe = question {
+            return self.reply(id, process.machine.describe());
+        }
+        let mut request = request_of(from, answer_by, question, body);
+        request.until = if self.has_old_payers { Wall::NEVER } else { request.until };
         self.receive(at, |receiver, now| receiver.call(request, id, now));
     }
 
@@ -513,6 +486,47 @@ impl World {
                 answer(world, Answer::Decided(state, None));
             }
         });
+    }
+}
+
+/// What a receiver reads in a call.
+pub fn request_of(
+    from: Address,
+    answer_by: Mono,
+    question: Question,
+    body: bytes::Bytes,
+) -> Request {
+    let (about, fingerprint, message) = match Question::parse(&question.to_bytes()).unwrap() {
+        Question::Describe => panic!("a describe is no request"),
+        Question::Void { about, fingerprint } => (about, fingerprint, None),
+        Question::Offer { about, kind, is_bulk, is_doubted, .. } => {
+            let content = Content::of(&kind, &body);
+            let message = Offered {
+                kind,
+                body,
+                content,
+                route: Route::default(),
+                is_bulk,
+                is_doubted,
+                stray: None,
+            };
+            (about, Some(content.fingerprint), Some(message))
+        }
+    };
+    let (key, arbiter) = (Key::received(from.isd_as, &about.key), about.arbiter);
+    let (opened, deadline) = (about.opened, about.deadline);
+    let until = about.until;
+    Request {
+        from,
+        key,
+        arbiter,
+        opened,
+        deadline,
+        until,
+        answer_by,
+        fingerprint,
+        name: about.name,
+        message,
     }
 }
 

@@ -63,12 +63,15 @@ pub(super) enum Step {
 
 impl Attempt {
     pub fn new(order: Order, ends: Mono, roll: &Roll, now: Mono) -> Attempt {
-        let Order { to, kind, body, protected, wishes: Wishes { is_bulk, .. }, .. } = order;
-        let (body, offers) = (Body::Here(body), usize::MAX);
-        let mut attempt =
-            Attempt::of(Message { kind, body, protected, is_bulk, offers }, &to, ends, roll);
+        let mut attempt = Attempt::of_order(order, ends, roll);
         attempt.instances.rank(roll, now);
         attempt
+    }
+
+    fn of_order(order: Order, ends: Mono, roll: &Roll) -> Attempt {
+        let Order { to, kind, body, protected, wishes: Wishes { is_bulk, .. }, .. } = order;
+        let (body, offers) = (Body::Here(body), usize::MAX);
+        Attempt::of(Message { kind, body, protected, is_bulk, offers }, &to, ends, roll)
     }
 
     /// The next round of a stored message.
@@ -117,6 +120,13 @@ impl Attempt {
             is_deferred: false,
             ways: Ways::after(route),
         }
+    }
+
+    /// That of a former leader's try, with its request. It is in doubt if that leader may have offered it.
+    pub fn take_over(record: &Record, order: Order, ends: Mono, roll: &Roll) -> Attempt {
+        let Attempt { is_in_doubt, ways, .. } = Attempt::resume(record);
+        let to = record.bound.iter().map(|it| it.0).chain(record.to.iter().copied()).collect();
+        Attempt { is_in_doubt, ways, ..Attempt::of_order(Order { to, ..order }, ends, roll) }
     }
 
     /// A repeat may name an instance's new address. Returns all instances if it did.
@@ -452,7 +462,28 @@ impl Attempt {
         Some(Step::Call(Box::new(call)))
     }
 
-    /// Gives the offer up for lost if its instance is out, and another could settle it. Otherwise returns when
+    /// The deputies to probe, since the offer's instance has left its own probe unanswered.
+    pub fn to_probe(&self, record: &Record, roll: &Roll, now: Mono) -> Vec<Address> {
+        let (Some((_, arbiter)), Offer::Sent { call, .. }, true) = (
+            record.bound,
+            self.offer,
+            self.addresses().len() > 1 && self.phase.message().is_some(),
+        ) else {
+            return Vec::new();
+        };
+        let is_due = |at: &Mono| *at <= now && arbiter != Arbiter::Nobody;
+        let Some(probed_at) = (call.began + PROBE_AFTER <= now)
+            .then(|| roll.health_of(call.to).probed_at())
+            .flatten()
+            .filter(is_due)
+        else {
+            return Vec::new();
+        };
+        let deputies = self.instances.deputies((call.to, arbiter), now, self.ends).map(|it| it.0);
+        deputies.filter(|&it| roll.health_of(it).heard_at < probed_at + PROBE_AFTER).collect()
+    }
+
+    /// Gives the offer up for lost if its instance is silent, and another could settle it. Otherwise returns when
     /// to look again.
     fn check(&mut self, record: &Record, roll: &Roll, now: Mono) -> Option<Mono> {
         let (Some(bound), Some(trail), Offer::Sent { call: offer, leave_by, check_at }) =
@@ -460,23 +491,39 @@ impl Attempt {
         else {
             return Some(Mono::NEVER);
         };
-        // A name may gain an instance at any time.
-        let may_have_deputy = record.name.is_some() || self.addresses().len() > 1;
-        if !(may_have_deputy && matches!(bound.1, Arbiter::Ledger(_))) {
+        // A name may gain an instance of its ledger at any time.
+        let is_ledger = matches!(bound.1, Arbiter::Ledger(_));
+        let may_have_deputy = record.name.is_some() && is_ledger || self.addresses().len() > 1;
+        if !may_have_deputy || bound.1 == Arbiter::Nobody {
             return Some(Mono::NEVER);
         } else if now < check_at {
             return Some(check_at);
         }
         // One that has not left comes back by itself, and leaves no doubt.
         let has_left = trail.has_begun() || leave_by + PROBE_AFTER <= now;
-        let is_out = |address| roll.health_of(address).standing(now) == Standing::Out;
-        let is_silent = has_left && is_out(offer.to);
-        if is_silent {
+        let health = roll.health_of(offer.to);
+        let is_out = has_left && health.standing(now) == Standing::Out;
+        self.instances.find(bound.1, roll);
+        if is_out {
             self.instances.forget_hearsay(bound.1);
         }
-        if !is_silent || self.instances.deputies((offer.to, bound.1), now, self.ends).all(is_out) {
-            let out_at = roll.health_of(offer.to).out_at().filter(|&at| now < at);
-            let check_at = out_at.unwrap_or(now + PROBE_AFTER);
+        // A deputy that has answered a later probe than this one's is better off, whatever the round trip.
+        let overtaken_at = health.probed_at().map_or(Mono::NEVER, |at| at + PROBE_AFTER);
+        let takes_over = |(deputy, is_known): (Address, bool)| {
+            let its = roll.health_of(deputy);
+            is_out && (is_known || is_ledger) && its.standing(now) != Standing::Out
+                || has_left
+                    && is_known
+                    && overtaken_at <= its.heard_at
+                    && its.standing(now) == Standing::In
+        };
+        if !self.instances.deputies((offer.to, bound.1), now, self.ends).any(takes_over) {
+            let is_close = overtaken_at <= now && health.standing(now) != Standing::Out;
+            let turns =
+                [health.probed_at(), Some(overtaken_at), health.out_at()].into_iter().flatten();
+            let check_at = turns
+                .filter(|&at| now < at)
+                .fold(now + if is_close { PROBE_AFTER / 8 } else { PROBE_AFTER }, Mono::min);
             self.offer = Offer::Sent { call: offer, leave_by, check_at };
             return Some(check_at);
         }

@@ -1,0 +1,83 @@
+//! Payments through any seat of a [group](crate::group), whose leader alone runs the sender and the receiver.
+//!
+//! Each seat, also the leader's own, has a **session** with the present lead: a connection that keeps its order, and
+//! ends with that lead or at any other time. What a seat has taken outlasts its sessions:
+//!
+//! - A client's request is relayed again in each, with the time that it has waited, by [`Requests`].
+//! - A peer's offer stays with its [`Holder`], which asks the lead before it hands the message over.
+
+mod holder;
+mod requests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tessa_clock::Mono;
+
+pub(crate) use self::holder::{Holder, HolderAction};
+pub(crate) use self::requests::{Relayed, Requests};
+use super::Origin;
+use crate::log::{Barrier, Log};
+
+/// For how long a seat keeps what it has taken while it has no session: the bound on a take-over. Past it, clients and
+/// peers are better off at another seat.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// A lead's replies. A former leader does not know that it is one, so **only a verdict is given on its own word.**
+/// Any other reply waits for a commit that begins after it, and is lost with the lead.
+pub(crate) struct Replies<T> {
+    log: Log,
+    waiting: VecDeque<(Barrier, T)>,
+    ready: Vec<T>,
+}
+
+impl<T> Replies<T> {
+    pub fn new(log: Log) -> Replies<T> {
+        Replies { log, waiting: VecDeque::new(), ready: Vec::new() }
+    }
+
+    pub fn add(&mut self, reply: T, is_verdict: bool) {
+        match is_verdict {
+            true => self.ready.push(reply),
+            false => self.waiting.push_back((self.log.barrier(), reply)),
+        }
+    }
+
+    /// Those that may be given now.
+    pub fn take(&mut self) -> Vec<T> {
+        while let Some((_, reply)) = self.waiting.pop_front_if(|it| self.log.has_passed(it.0)) {
+            self.ready.push(reply);
+        }
+        std::mem::take(&mut self.ready)
+    }
+}
+
+/// What a seat's two sides share: names for what it takes, and whether it has a session.
+struct Link {
+    last: Origin,
+    /// Since when it has had none.
+    lost_at: Option<Mono>,
+}
+
+impl Link {
+    fn new(run: u64, now: Mono) -> Link {
+        Link { last: Origin { run, number: 0 }, lost_at: Some(now) }
+    }
+
+    fn next(&mut self) -> Origin {
+        self.last.number += 1;
+        self.last
+    }
+
+    fn is_up(&self) -> bool {
+        self.lost_at.is_none()
+    }
+
+    fn gives_up_at(&self) -> Option<Mono> {
+        self.lost_at.map(|at| at + PATIENCE)
+    }
+
+    fn has_given_up(&self, now: Mono) -> bool {
+        self.gives_up_at().is_some_and(|at| at <= now)
+    }
+}

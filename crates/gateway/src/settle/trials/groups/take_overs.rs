@@ -1,0 +1,145 @@
+//! What the loss of one machine costs steady payments, and what the operator may say after it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::{SECOND, Trial};
+use crate::group::SEATS;
+use crate::group::trials::faults::Losses;
+use crate::group::trials::run_all;
+use crate::settle::trials::WEEK;
+use crate::settle::trials::books::Asked;
+use crate::settle::{Key, Machine, NoOutcome, Origin, Ruling, State};
+
+const GAP: Duration = Duration::from_millis(10);
+
+impl Trial {
+    /// Makes a payment for each 10 ms of `time`, in bursts, through one seat, with the receiver's seats in one order. Returns when each was sent.
+    fn pay(&mut self, at: usize, time: Duration) -> Vec<(usize, tessa_clock::Mono)> {
+        let one = |_| {
+            let key = self.clients.len();
+            self.clients.insert(
+                key,
+                super::Client { to: self.payees.addresses.to_vec(), ..Default::default() },
+            );
+            let wish = self.wish(key, Asked::Post(None), Some(5 * SECOND), 7 * SECOND);
+            self.request(at, wish);
+            let (sent, gap) = (self.now, GAP.mul_f64(2.0 * self.rng.f64().powi(2)));
+            self.run_for(gap);
+            (key, sent)
+        };
+        (0..time.div_duration_f64(GAP) as u32).map(one).collect()
+    }
+
+    /// The longest that a verdict took, and how many got none.
+    fn cost(&mut self, paid: &[(usize, tessa_clock::Mono)]) -> Result<(Duration, usize), String> {
+        self.run_for(8 * SECOND);
+        self.judge()?;
+        let took = |(key, sent): &(usize, _)| self.clients[key].verdict_at.map(|at| at - *sent);
+        let is_void = |(key, _): &&(usize, _)| matches!(&self.clients[key].last, Some((Ok(it), _)) if it.state == State::Void);
+        paid.iter().find(is_void).map_or(Ok(()), |it| {
+            Err(format!("needlessly not sent: {:?}", self.clients[&it.0].last))
+        })?;
+        Ok((
+            paid.iter().filter_map(took).max().unwrap(),
+            paid.iter().filter(|it| took(it).is_none()).count(),
+        ))
+    }
+}
+
+#[test]
+fn a_payers_dead_leader_delays_payments_at_other_seats_by_under_a_second() {
+    run_all(20, |seed| {
+        let mut trial = Trial::new(seed, seed.is_multiple_of(2), Losses::None);
+        let leader = trial.payers.cluster.leader().unwrap();
+        let mut paid = trial.pay((leader + 1) % SEATS, SECOND);
+        trial.payers.cluster.crash(leader, None, true);
+        paid.extend(trial.pay((leader + 1) % SEATS, 2 * SECOND));
+        let (longest, unknown) = trial.cost(&paid)?;
+        println!("payer {longest:?} {unknown}");
+        assert!(longest < SECOND && unknown == 0);
+        Ok(BTreeSet::<()>::new())
+    });
+}
+
+#[test]
+fn a_receivers_dead_seat_leaves_only_its_own_open_posts_unknown_and_none_before_a_ledger() {
+    run_all(12, |seed| {
+        let (has_ledger, dead) = (seed.is_multiple_of(2), seed as usize % SEATS);
+        let mut trial = Trial::new(seed, has_ledger, Losses::None);
+        let mut paid = trial.pay(0, SECOND);
+        trial.payees.cluster.crash(dead, None, true);
+        paid.extend(trial.pay(0, 2 * SECOND));
+        let (longest, unknown) = trial.cost(&paid)?;
+        println!("payee {has_ledger} {dead} {longest:?} {unknown}");
+        assert!(longest < SECOND && unknown <= if has_ledger || dead > 0 { 0 } else { 10 });
+        Ok(BTreeSet::<()>::new())
+    });
+}
+
+#[test]
+fn a_new_leader_answers_for_a_stored_message_before_it_has_taken_all_up() {
+    let mut trial = Trial::new(1, false, Losses::None);
+    let (leader, keys) = (trial.payers.cluster.leader().unwrap(), 2000);
+    let deadline = trial.payers.cluster.clock(leader).wall + WEEK;
+    trial.is_unreachable = true;
+    for key in 0..keys {
+        trial.add_client(key);
+        let wish = trial.wish(key, Asked::Post(Some(deadline)), None, Duration::ZERO);
+        trial.request(leader, wish);
+    }
+    trial.run_for(2 * SECOND);
+    assert!(trial.clients.values().all(|it| it.is_promised));
+    trial.payers.cluster.crash(leader, None, true);
+    let next = loop {
+        trial.run_for(Duration::from_micros(20));
+        if let Some(next) = trial.payers.cluster.leader() {
+            break next;
+        }
+    };
+    let (now, lead) = (trial.payers.cluster.clock(next), trial.payers.lead(next).unwrap());
+    assert!(lead.sender.wanted().0.is_some_and(|at| at <= now.mono), "it has more to take up");
+    lead.sender.read(
+        (0, Origin::default()),
+        &Key::sent(&(keys - 1).to_string()),
+        None,
+        now.mono,
+        now,
+    );
+    let is_stored = |it| matches!(it, crate::settle::sender::Action::Tell(_, Ok(record)) if record.kept().is_some());
+    assert!(lead.sender.actions().into_iter().any(is_stored));
+    // The calls among those actions are lost, as all are.
+    trial.payers.cluster.crash(next, None, true);
+    trial.is_unreachable = false;
+    trial.mend().unwrap();
+    trial.run_for(30 * SECOND);
+    assert!(
+        trial.ask_for_all(Asked::Get).is_empty()
+            && trial.clients.values().all(|it| it.verdict_at.is_some())
+    );
+    trial.judge().unwrap();
+}
+
+#[test]
+fn the_operator_cannot_say_not_sent_while_a_former_leader_may_offer() {
+    let mut trial = Trial::new(1, false, Losses::None);
+    let leader = trial.payers.cluster.leader().unwrap();
+    trial.pay(leader, SECOND / 5);
+    trial.is_unreachable = true;
+    let key = Key::sent(&trial.pay(leader, SECOND / 10)[0].0.to_string());
+    trial.payers.cluster.machines[leader].paused_until = trial.now + 100 * SECOND;
+    for (time, is_refused) in [(2 * SECOND, true), (62 * SECOND, false)] {
+        trial.run_for(time);
+        let next = trial.payers.cluster.leader().unwrap();
+        let (now, lead) = (trial.payers.cluster.clock(next), trial.payers.lead(next).unwrap());
+        lead.sender.settle(
+            (0, Origin::default()),
+            &key,
+            Ruling { state: State::Void, deadline: None },
+            now,
+        );
+        let is_refusal =
+            |it| matches!(it, crate::settle::sender::Action::Tell(_, Err(NoOutcome::NotOpen(_))));
+        assert_eq!(lead.sender.actions().into_iter().any(is_refusal), is_refused);
+    }
+}
