@@ -1,7 +1,7 @@
 //! Three gateways that share one log, by Raft.
 //!
 //! A group has three fixed **seats**. [`Seat`] has all of one seat's rules, and no socket, disk or clock: packets and
-//! the ends of [`Job`]s come in, and packets and jobs go out. [`Store`] does the jobs. Only a seat that has a
+//! the ends of [`Job`]s come in, and packets and jobs go out. [`Store`] does the jobs, and [`Group`] runs both on a real machine. Only a seat that has a
 //! [lead](Seat::lead) puts records, so a take-over is a restart of the machines that put them.
 //!
 //! ```text
@@ -11,6 +11,7 @@
 //! The consensus is that of raft-rs. `start.rs` wraps it so that it outlasts a disk that has gone back.
 //! `journal/three-gateways.md` has the rules, and what fails without each.
 
+mod daemon;
 mod entries;
 mod fill;
 mod lead;
@@ -25,6 +26,7 @@ mod wire;
 
 use std::time::Duration;
 
+pub use self::daemon::{Group, Key, Options, View};
 pub use self::seat::{Action, Ended, Role, Seat, Status};
 pub use self::store::{Done, Found, Job, Store};
 pub use self::wire::{Packet, Run};

@@ -81,6 +81,13 @@ pub(super) enum Outcome {
     Opened(Result<Option<(Log, LogId)>, LogError>),
 }
 
+impl Done {
+    /// The log that a job has opened cannot be written.
+    pub fn failed(error: LogError) -> Done {
+        Done(Outcome::Opened(Err(error)))
+    }
+}
+
 impl Job {
     /// Whether it only reads, which needs no store and should hold no save up.
     pub fn is_read(&self) -> bool {
@@ -158,6 +165,11 @@ impl Store {
         flush(&log, &mut writer, now)?;
         seat::release(&**disk, &state.forgotten)?;
         disk.remove(NAME).map_err(disk.failed(NAME))
+    }
+
+    /// Gives a log that has just been opened its threads.
+    pub fn start_writer(&mut self) -> Result<(), LogError> {
+        self.writer.take().map_or(Ok(()), Writer::start)
     }
 
     pub fn work(&mut self, job: Job) -> Done {

@@ -154,6 +154,11 @@ impl Table {
         open
     }
 
+    /// Whether a tenth of the records wait that may.
+    pub fn is_behind(&self) -> bool {
+        self.last - self.durable >= MAX_WAITING / 10
+    }
+
     /// Why no new key is taken, if that is so.
     pub fn disk_trouble(&self) -> Option<NoRoom> {
         let is_full = self.scarce_room.is_some_and(|it| it < self.room_needed() + ROOM_FOR_A_KEY);

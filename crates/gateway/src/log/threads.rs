@@ -21,6 +21,8 @@ const BEAT: Duration = Duration::from_millis(500);
 /// A commit that outlasts so many beats has stalled: 2 s. Beats are counted and not timed, so that a
 /// pause of the whole process is not taken for one of the disk.
 const STALL_BEATS: u32 = 4;
+/// Between a seat's commits. No payment waits for those, and they share the disk with Raft's file, for which all do.
+const SEAT_PAUSE: Duration = Duration::from_millis(20);
 /// How long a stop tries to write what waits.
 const LAST_TRIES: Duration = Duration::from_secs(10);
 
@@ -80,7 +82,7 @@ fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<JoinHan
 
 /// `steps` is odd while one is under way.
 fn write(shared: &Shared, mut committer: Committer, steps: &AtomicU64, now: impl Fn() -> Now) {
-    let mut was_failing = false;
+    let (mut was_failing, is_seat) = (false, shared.table().replica.is_some());
     loop {
         let mut table = shared.table();
         table.is_stalled = false;
@@ -107,6 +109,9 @@ fn write(shared: &Shared, mut committer: Committer, steps: &AtomicU64, now: impl
             Ok(()) => {}
         }
         was_failing = result.is_err();
+        if is_seat && !shared.table().is_behind() {
+            thread::sleep(SEAT_PAUSE);
+        }
     }
 }
 

@@ -143,3 +143,23 @@ fn the_operator_cannot_say_not_sent_while_a_former_leader_may_offer() {
         assert_eq!(lead.sender.actions().into_iter().any(is_refusal), is_refused);
     }
 }
+
+#[test]
+fn a_former_leader_does_not_say_that_a_paid_key_has_no_record() {
+    let mut trial = Trial::new(1, false, Losses::None);
+    let (leader, cluster) = (trial.payers.cluster.leader().unwrap(), &mut trial.payers.cluster);
+    cluster.machines[leader].paused_until = trial.now + 2 * SECOND;
+    cluster
+        .holds
+        .iter_mut()
+        .enumerate()
+        .filter(|it| it.0 != leader)
+        .for_each(|it| it.1[leader] = trial.now + 3 * SECOND);
+    let key = trial.pay((leader + 1) % SEATS, GAP)[0].0;
+    trial.run_for(SECOND + SECOND / 2);
+    assert!(trial.clients[&key].verdict_at.is_some());
+    let wish = trial.wish(key, Asked::Get, None, Duration::ZERO);
+    trial.request(leader, wish);
+    trial.run_for(3 * SECOND);
+    trial.judge().unwrap();
+}
