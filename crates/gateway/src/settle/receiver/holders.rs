@@ -16,7 +16,7 @@ use crate::settle::relay::Replies;
 use crate::settle::wire::{Enclosed, Word};
 use crate::settle::{Key, Machine, NoOutcome, Origin, Record, Ruling, State};
 
-/// What a holder says. Its requests have no bodies.
+/// What a holder says. No body travels with it.
 pub(crate) enum ToLead {
     Call(Origin, Arc<Request>),
     /// What came of a call that any lead may have recorded. It does nothing more with that.

@@ -232,12 +232,7 @@ impl<C: Caller> Receiver<C> {
                 ),
                 Phase::Asking { slot, .. } => {
                     let Job { request, caller, parked, .. } = self.remove(id);
-                    self.slots_for(&request).release(
-                        request.holder(),
-                        slot,
-                        None,
-                        now.mono,
-                    );
+                    self.slots_for(&request).release(request.holder(), slot, None, now.mono);
                     let last = self.book.get(&request.key).ok().flatten().map(|it| it.0);
                     if let Some(record) = last.filter(|it| {
                         it.state == State::Handed && it.marks.origin == caller.origin()

@@ -37,7 +37,8 @@ use super::book::Last;
 use super::census::{Census, Mark};
 use super::wire::{Enclosed, Why, Word};
 use super::{
-    Arbiter, Book, EVERY_TRY, Id, Key, Machine, Marks, NoOutcome, Origin, Record, Ruling, Services, State,
+    Arbiter, Book, EVERY_TRY, Id, Key, Machine, Marks, NoOutcome, Origin, Record, Ruling, Services,
+    State,
 };
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;

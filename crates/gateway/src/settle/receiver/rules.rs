@@ -201,7 +201,7 @@ impl Answer {
     }
 
     /// The state that follows from it, and the reply.
-    pub(super) fn meaning(&self) -> (State, Word) {
+    pub fn meaning(&self) -> (State, Word) {
         match *self {
             Answer::Decided(state, _) => (state, Word::Decided(state)),
             Answer::NotTaken(why, _) => (State::Returned, Word::Declined(why)),
@@ -210,7 +210,7 @@ impl Answer {
         }
     }
 
-    pub(super) fn reason(&self) -> Option<String> {
+    pub fn reason(&self) -> Option<String> {
         match self {
             Answer::Decided(state, _) => state.reason(),
             Answer::NotTaken(_, why) | Answer::Unanswered(why) | Answer::Taken(why) => {

@@ -58,9 +58,8 @@ impl<C: Caller> Holder<C> {
 
     pub fn call(&mut self, request: Arc<Request>, caller: C) {
         let (origin, is_up) = (self.link.next(), self.link.is_up());
-        self.actions.extend(
-            is_up.then(|| HolderAction::Send(ToLead::Call(origin, without_body(&request)))),
-        );
+        self.actions
+            .extend(is_up.then(|| HolderAction::Send(ToLead::Call(origin, Arc::clone(&request)))));
         let phase = if is_up { Phase::Asked } else { Phase::New };
         self.calls.insert(origin, Call { request, caller: Some(caller), phase });
     }
@@ -101,8 +100,7 @@ impl<C: Caller> Holder<C> {
         self.actions.extend(self.calls.iter().filter_map(|(&origin, call)| report(origin, call)));
         for (&origin, call) in self.calls.iter_mut().filter(|it| matches!(it.1.phase, Phase::New)) {
             call.phase = Phase::Asked;
-            self.actions
-                .push(HolderAction::Send(ToLead::Call(origin, without_body(&call.request))));
+            self.actions.push(HolderAction::Send(ToLead::Call(origin, Arc::clone(&call.request))));
         }
     }
 
@@ -150,6 +148,7 @@ fn report<C: Caller>(origin: Origin, call: &Call<C>) -> Option<HolderAction<C>> 
     Some(HolderAction::Send(ToLead::Answer(origin, Arc::clone(&call.request), answer.clone())))
 }
 
+/// One that is over may wait for a leader for long.
 fn without_body(request: &Request) -> Arc<Request> {
     let message = request.message.clone().map(|it| Offered { body: Bytes::new(), ..it });
     Arc::new(Request { message, ..request.clone() })

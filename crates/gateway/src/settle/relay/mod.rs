@@ -8,6 +8,7 @@
 
 mod holder;
 mod requests;
+mod wire;
 
 use std::collections::VecDeque;
 use std::time::Duration;

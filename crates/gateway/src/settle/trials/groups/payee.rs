@@ -9,7 +9,7 @@ use tessa_endpoint::{Path, Witness};
 use super::Trial;
 use super::site::{Side, Site};
 use crate::log::Log;
-use crate::settle::receiver::{Answer, Holders, LeadAction, Receiver, Request};
+use crate::settle::receiver::{Answer, Holders, LeadAction, Receiver, Request, ToHolder, ToLead};
 use crate::settle::relay::{Holder, HolderAction};
 use crate::settle::sender::{Call, Heard, Sent};
 use crate::settle::trials::world::{CallId, request_of};
@@ -56,9 +56,14 @@ impl Side for Payee {
         for action in actions {
             match action {
                 HolderAction::Send(message) => {
+                    let bytes = message.to_bytes(now.mono);
                     trial.to_lead::<Payee>(at, move |trial, leader, session| {
                         let now = trial.payees.cluster.clock(leader);
-                        trial.payees.lead(leader).unwrap().receive(session, message, now);
+                        trial.payees.lead(leader).unwrap().receive(
+                            session,
+                            ToLead::parse(&bytes, now.mono).unwrap(),
+                            now,
+                        );
                     })
                 }
                 HolderAction::Ask(origin, request, ()) => {
@@ -75,7 +80,12 @@ impl Side for Payee {
             match action {
                 LeadAction::Send(session, message) => {
                     trial.to_guest::<Payee>(at, session, move |trial, seat| {
-                        trial.payees.host(seat).seat.0.receive(message)
+                        trial
+                            .payees
+                            .host(seat)
+                            .seat
+                            .0
+                            .receive(ToHolder::parse(&message.to_bytes()).unwrap())
                     });
                 }
                 LeadAction::Count(count) => drop(count),
