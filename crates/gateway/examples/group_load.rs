@@ -121,10 +121,13 @@ async fn put_keys(log: &Log, open: usize) {
     }
 }
 
+/// With the seat that has printed it.
+type Line = (usize, String);
+
 struct Conductor {
     arguments: (PathBuf, String, String),
     seats: [Option<Child>; SEATS],
-    lines: (mpsc::Sender<(usize, String)>, mpsc::Receiver<(usize, String)>),
+    lines: (mpsc::Sender<Line>, mpsc::Receiver<Line>),
     is_current: [bool; SEATS],
     /// Who has confirmed the last key, and which that is.
     confirmed: (usize, u64),

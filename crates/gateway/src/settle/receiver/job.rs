@@ -215,7 +215,6 @@ impl<C: Caller> Receiver<C> {
     }
 
     /// Ends the jobs of callers that can no longer be reached. A key that one may be handing over stays handed.
-    #[cfg_attr(not(test), expect(dead_code, reason = "no daemon runs a group yet"))]
     pub(super) fn lose_callers(&mut self, is_lost: impl Fn(&C) -> bool, now: Now) {
         self.jobs.values_mut().for_each(|job| job.parked.retain(|(_, caller)| !is_lost(caller)));
         let mut lost = Vec::from_iter(

@@ -57,7 +57,7 @@ impl Side for Payee {
             match action {
                 HolderAction::Send(message) => {
                     let bytes = message.to_bytes(now.mono);
-                    trial.to_lead::<Payee>(at, move |trial, leader, session| {
+                    trial.send_to_lead::<Payee>(at, move |trial, leader, session| {
                         let now = trial.payees.cluster.clock(leader);
                         trial.payees.lead(leader).unwrap().receive(
                             session,
@@ -79,7 +79,7 @@ impl Side for Payee {
         for action in lead.actions() {
             match action {
                 LeadAction::Send(session, message) => {
-                    trial.to_guest::<Payee>(at, session, move |trial, seat| {
+                    trial.send_to_guest::<Payee>(at, session, move |trial, seat| {
                         trial
                             .payees
                             .host(seat)

@@ -91,7 +91,7 @@ impl Side for Payer {
             }
         }
         for ((session, origin), told) in trial.payers.lead(at).unwrap().replies.take() {
-            trial.to_guest::<Payer>(at, session, move |trial, seat| {
+            trial.send_to_guest::<Payer>(at, session, move |trial, seat| {
                 trial
                     .payers
                     .host(seat)
@@ -126,7 +126,7 @@ impl Trial {
     }
 
     fn relay(&mut self, at: usize, Relayed { origin, request: wish, waited }: Relayed<Wish>) {
-        self.to_lead::<Payer>(at, move |trial, leader, session| {
+        self.send_to_lead::<Payer>(at, move |trial, leader, session| {
             let (now, client) =
                 (trial.payers.cluster.clock(leader), trial.clients.get_mut(&wish.key).unwrap());
             let (lead, who, key) = (

@@ -220,7 +220,7 @@ impl Trial {
     }
 
     /// Sends in a machine's own session. The event gets the leader's machine and the session's id.
-    pub fn to_lead<S: Side>(
+    pub fn send_to_lead<S: Side>(
         &mut self,
         at: usize,
         event: impl FnOnce(&mut Trial, usize, u64) + 'static,
@@ -236,7 +236,7 @@ impl Trial {
     }
 
     /// Sends in a session of a machine's lead. The event gets the seat at its other end.
-    pub fn to_guest<S: Side>(
+    pub fn send_to_guest<S: Side>(
         &mut self,
         at: usize,
         id: u64,
