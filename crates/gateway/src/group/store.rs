@@ -82,7 +82,7 @@ pub(super) enum Outcome {
 }
 
 impl Done {
-    /// The log that a job has opened cannot be written.
+    /// The end of a job whose log cannot be closed before it, or written after it.
     pub fn failed(error: LogError) -> Done {
         Done(Outcome::Opened(Err(error)))
     }

@@ -65,9 +65,10 @@ impl Log {
         let running = self.0.running.lock().expect("nothing panics here").take();
         let Some(Running { stop, stopped }) = running else { return Ok(()) };
         drop(stop);
-        let _ = timeout(LAST_TRIES, stopped).await;
+        let has_stopped = timeout(LAST_TRIES, stopped).await.is_ok();
         let table = self.0.table();
-        if !table.has_work() {
+        // A seat may open its folder again, under threads that still write to it.
+        if !table.has_work() && (has_stopped || table.replica.is_none()) {
             return Ok(());
         }
         let why = table.failure.clone().unwrap_or("its disk does not answer".to_owned());

@@ -251,10 +251,12 @@ impl Driver {
                     spawn_blocking(move || drop(done.send(job.read())));
                 }
                 Action::Work(job) => {
-                    if let Some(log) = job.closes() {
-                        let _ = log.close().await;
+                    let closed =
+                        if let Some(log) = job.closes() { log.close().await } else { Ok(()) };
+                    match closed {
+                        Ok(()) => drop(self.jobs.send(job)),
+                        Err(error) => drop(self.done.send(Done::failed(error))),
                     }
-                    let _ = self.jobs.send(job);
                 }
                 Action::End(why) => {
                     self.show.send_modify(|it| it.ended = Some(Arc::new(why)));
