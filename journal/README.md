@@ -8,6 +8,8 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 ## Entries that describe the product
 
 - [Where the time goes in the main job](where-the-time-goes.md)
+- [Full batches grow with the wait](growing-batches.md)
+- [Counting a path's routers](counting-routers.md)
 - [The release build](the-release-build.md)
 - [The full peak on many machines, with witnesses](the-peak-with-witnesses.md)
 - [Many machines from one command, each with a witness](one-command.md)
@@ -174,6 +176,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 ## Built, and set aside
 
+- [Moving waits to where they hurt least](short-paths-wait.md): none for recovery, and longer ones for short paths
 - [A budget for trouble](a-budget-for-trouble.md), which ends the collapse after a stall, and slows failover
 
 For these, [the recovery of 0.4](recovering-0.4.md) says why, and names the patches:
@@ -182,4 +185,3 @@ For these, [the recovery of 0.4](recovering-0.4.md) says why, and names the patc
 - [Hosts behind NAT: an alias, not STUN](nat.md)
 - [Keeping to shared paths through stalls](keeping-to-shared-paths.md)
 - [A thousand replicas that yield](yielding.md)
-- [Full batches grow with the wait](growing-batches.md)

@@ -58,3 +58,31 @@ A million from the start left 2.
 
 **Next.** In a tipped lab one pass of a host's loop takes up to 100 ms of processor time, which at its share lasts 4 s, and it answers nothing meanwhile.
 A turn is meant to read 512 packets, but checks that only after up to nine reads of many trains each. I suspect that, and have not tried a tighter bound.
+
+## The second time: with an exact gauge
+
+The rule above was [set aside](recovering-0.4.md) before 0.4, and has come back with four changes. Figures are of `peak-cut`'s load at full size, on 32 quiet cores without AVX-512,
+built with thin link-time optimisation and no profile, and with the sender of 0.4. `patches/wait-switches.patch` switches rules within a run, and has the script. It goes on `patches/short-paths-wait.patch`.
+A phase lasts 2.5 to 5 s. Single phases differ by about 3% in cores and 100 ms across a cut.
+
+| Change | Why | By itself |
+| --- | --- | --- |
+| A full batch grows with the wait, up to four times | As above | 800,000 a second, waits of 48 ms, overloaded: routers 10.9 and 10.7 cores against 12.8 between them; 90 and 101% delivered against 76. Eight times gained no more |
+| The idle share is the lesser of two counts | The kernel samples idle time on the tick that also ends the naps, and read 32% where 20% was true. Its sum of tasks' time is exact, but lacks what a hypervisor steals | Not timed alone. The wait now starts to grow at a true 25%, which is about where it did |
+| Waits of up to 48 ms | At a million the machine needs 26 to 35, and more after any burst | Not timed alone |
+| A surge leaps to 20 ms, not 48 | At 500,000 the wait then peaks at 26 to 36 ms, and is within a third of its 16 or 17 after about a second | At a leap from 20,000 to a million, in turn: 2,933 and 1,338 ms with 48; 1,702 and 976 with 20. Both refused messages, and the order explains more than the rule |
+| A queue of 44 KiB leaves at once; the outbox is flushed at 2 MiB, not 512 KiB | Larger rounds would have split every train | Routers -1%, within the noise |
+
+Together, in one run of `peak-cut` at 1,000,000 a second, **every promise held, but 3,625 messages were refused, and the cut took 700 ms** for a target of 450. The first second took 942.
+The build before delivered 641,000 a second on such a machine, though without that optimisation. At 500,000 the median of five cuts was 369 ms, for a target of 250.
+
+**Only a throng waits 48 ms.** At first every crowded lab could. Beside compilers, `small/hostile-border` then took 1,144 ms at worst against 491 (one run each). A hundred nodes save nothing by so long a wait, whoever has filled the machine.
+So the longest wait is a setting, which a lab raises from 512 nodes a machine on.
+
+**The exact count needs cgroup v1.** `/proc/schedstat` has one too, but the kernels at hand lacked it, so that was not built.
+
+| Also tried | Result |
+| --- | --- |
+| Routers neither shed nor trim; nor does the C library | At a fixed 24 ms, 12.9 cores against 12.8 and 12.8 |
+| A core router's wait grows by the first or the eighth power | No difference beyond the scatter |
+| A surge leaps to 10 ms | At 500,000: 730 ms in the first second, against 745. Those messages wait for knocks, not batches |
