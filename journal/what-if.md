@@ -33,11 +33,13 @@ A release build on two cores of a busy machine, one run each:
 | `transit-peak` | 3.1 | 5.9 |
 | `bad-day`, with two cores and 90 routers failed | 5.5 | 10.5 |
 | `global-peak`, 1,050 members | 12 | 21 |
-| `peak-cut`, only 50 senders, with the sequence `0* 1-ff00:1:4 0*` | 3.1 | 5.8 |
-| The same with `0 0 0 0 0 0` | 6.8 | 11 |
-| The same with `0* 2 0* 3 0*` | **20** | 39 |
+| `peak-cut`, only 50 senders, with the sequence `0* 1-ff00:1:4 0*` | 3.2 | 5.5 |
+| The same with `0 0 0 0 0 0` | 7.2 | 12 |
+| The same with `0* 2 0* 3 0*` | 3.6 | 6.3 |
 
 The first version ran both sweeps always, and queued every walk to a state that was not yet settled. Its profile showed the heap and the lists of parts. Now a walk is queued only if it is cheaper or lacks a shared part, and the second sweep runs only if the first leaves a doubt. I did not time those two apart.
+
+The last row took 20 s at first. Its cheapest walks come to a domain twice, so most pairs went to the search. Under a sequence, states among cores now remember their domains, if there are at most eight. That left the two rows above it as they were.
 
 ## Checks
 
@@ -47,4 +49,4 @@ The first version ran both sweeps always, and queued every walk to a state that 
 
 ## What stands in the way
 
-**Sequences miss the 10 s.** If all 420 senders had one of those above, it would take 25 to 170 s on two cores. Their cheapest walks come to a domain twice, I believe, so that most pairs go to the search. A sweep that remembers domains while it is among cores should close that gap.
+**Sequences miss the 10 s.** If all 420 senders had one of those above, it would take 27 to 60 s on two cores. The profile now shows the sweeps themselves, whose states multiply by the sequence's steps and by the sets of domains. Senders with the same parents repeat nearly all of that work, and could share it.

@@ -6,17 +6,20 @@
 //! so may find too few. Where they differ, which is rare, the search decides.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use foldhash::HashMap;
 use tessa_wire::{IfId, IsdAs};
 
 use super::{Edge, Lists, MAX_TRIED, Search, Searcher, Stage, State, entered, places_of};
 use crate::map::ListedLink;
+use crate::policy::Progress;
 use crate::{PathHop, Policy};
 
 /// The most links that one sweep tries.
 const MAX_SWEPT: usize = 20 * MAX_TRIED;
+/// Each domain that states remember doubles their number.
+const MAX_WATCHED_DOMAINS: usize = 8;
 
 /// The links of every member of a network that need not exist. Nobody has signed them, so no path comes of them.
 #[derive(Clone, Debug, Default)]
@@ -70,6 +73,11 @@ impl LinkPlan {
         let search = Search { src, dst: src, policy, is_out, shunned: &[], limit: 1 };
         let mut searcher = Searcher::new(self, &search);
         searcher.watched.extend(places_of(src));
+        // Only a sequence makes it worth a walk's while to come back to a domain.
+        let domains = BTreeSet::from_iter(self.0.keys().map(|it| places_of(*it)[0]));
+        if policy.start() != Progress::default() && domains.len() <= MAX_WATCHED_DOMAINS {
+            searcher.watched.extend(domains.into_iter().filter(|it| it.isd() != src.isd()));
+        }
         let mut paths = searcher.sweep(parts_of, true).unwrap_or_default();
         let mut walks = None;
         let prospect = |&dst: &IsdAs| {
@@ -178,7 +186,9 @@ impl Searcher<'_> {
                 return None;
             }
             for edge @ Edge { link, .. } in edges.iter().filter(|edge| !edge.is_into_blank) {
-                let Some(state) = self.cross(here, edge) else { continue };
+                let Some(mut state) = self.cross(here, edge) else { continue };
+                // On the way down it enters no further domain, so those behind it tell no states apart.
+                state.been = if state.stage == Stage::Down { been } else { state.been };
                 let more = [parts_of(at, link.id), parts_of(link.neighbour, link.remote)];
                 let has = |part| more.as_flattened().contains(part) || parts.contains(part);
                 let cost = cost + self.cost(here.at, link);
