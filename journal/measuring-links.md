@@ -18,7 +18,7 @@ The hard case is the idle link. Hosts leave a lossy link, and a spare never had 
 | Probes all the time | 40 a second on 10,500 link ends, each a wake-up. Not built |
 | **Packet counts in a report every 2 s, topped up** | Chosen. It is RFC 6374's direct loss measurement. All traffic is the sample, and the counters were there |
 
-Topping up has two steps. Copies of the report bring an idle link to 8 packets a second; they leave as one train, so they cost one system call. By arithmetic, a first loss then comes within 40 s in 99.9% of cases, against 85% with keepalives alone.
+Topping up has two steps. Copies of the report bring an idle link to 8 packets a second; they leave as one train every 6 s, so they cost one system call. A link with traffic sends no train: its report shares a datagram. By arithmetic, a first loss then comes within 42 s in 99.9% of cases, against 85% with keepalives alone.
 A first loss turns on 40 probes a second for 10 s. Reports are no sign of life, so that failover behaves as before.
 
 Three things would have given false alarms or wrong rates:
@@ -36,11 +36,11 @@ Two real routers in virtual time, 1,000 seeds a row, until both ends name the li
 
 | Packets a second | Loss | Seconds: median, 99%, worst | Over 60 s | Rate when first named: 5%, median, 95% |
 | --- | --- | --- | --- | --- |
-| 2,000 | 2% | 7, 9, 9 | 0 | 1.7, 2.0, 2.3% |
-| 100 | 2% | 7, 10, 11 | 0 | 1.3, 2.0, 2.9% |
-| None | 2% | 20, 45, 65 | **1** | 1.3, 2.1, 3.7% |
-| None | 25% | 8, 13, 17 | 0 | 20, 25, 30% |
-| None | 1% | 37, over 120, over 120 | 175 | 0.9, 1.1, 1.9% |
+| 2,000 | 2% | 7, 9, 10 | 0 | 1.7, 2.0, 2.3% |
+| 100 | 2% | 7, 10, 12 | 0 | 1.3, 2.0, 2.9% |
+| None | 2% | 20, 45, 62 | **1** | 1.3, 2.1, 3.7% |
+| None | 25% | 10, 16, 20 | 0 | 20, 25, 30% |
+| None | 1% | 38, over 120, over 120 | 192 | 0.8, 1.1, 1.9% |
 
 On real processes, one run on an idle link at 2%: 13 s, and 2.3%.
 
@@ -56,7 +56,11 @@ Cost, on two cores of a busy machine, in turn with the commit before:
 | 80 idle routers with 400 links, cores, 2 runs | 0.106, 0.112 | 0.116, 0.130 |
 
 The machine's speed swung by 40% between runs, so the second row decides nothing, and the third is the evidence. Forwarding gained one subtraction for each train, and nothing for each packet.
-**Idle routers cost 10 to 16% more,** which would be 0.2 cores for all 420 members. That is the price of the idle link's minute.
+
+Those figures are of trains of 12 copies every 2 s. I took the trains for the idle cost, and made them 36 every 6 s, which finds a loss as soon. **That guess was mostly wrong.**
+Beside a build that sends no reports, idle routers then cost 10 to 15% more in four samples, and 5 to 7% in two with the labs started in the other order. So about 4 points of both figures come from the order.
+The profile has no peak: the meter and its decoding are a twentieth of the difference, and the rest is further rounds, with their sleeps, polls and readings of the machine's load.
+**Idle routers cost about 9% more,** which would be 0.13 cores for all 420 members. That is the price of the idle link's minute. The rarer trains stay, since a full machine pays by the train.
 
 ## `paths --probe`
 
@@ -67,4 +71,5 @@ My first pace was 50 requests a second on each path. A sound path then showed 22
 - A first loss on an idle link at 1% takes too long, and ten losses need more than the 30 s window. More probes, or a longer window with a slower all-clear, would mend that.
 - A router probes ten links at a time. If all its 25 idle links lose 2%, each gets about 24 packets a second, so naming takes longer. Not measured.
 - A filter that drops whole trains before they are split, as nftables does on loopback, leaves an idle link with its keepalives alone until the first loss.
+- A line that is overfull from its first report on has no floor to tell its queue by, and is called lossy until the queue drains once.
 - A policer has no delay to tell it by, and is called lossy.

@@ -10,7 +10,7 @@ impl Net {
         let mut net = Net::new(Routers::One);
         net.nodes.retain(|node| node.network <= 2);
         net.rng.seed(seed);
-        net.wait(8000 + seed as u32 * 137 % 2000);
+        net.wait(20_000 + seed as u32 * 137 % 6000);
         net
     }
 
@@ -143,8 +143,8 @@ fn reports_are_few_on_a_calm_link_and_bounded_on_a_lossy_one() {
     let per_second = |net: &mut Net| {
         net.wait(20_000);
         net.link_reports = 0;
-        net.wait(10_000);
-        net.link_reports / 10
+        net.wait(12_000);
+        net.link_reports / 12
     };
     assert!(per_second(&mut net) <= 2 * 7);
     net.loss.insert((1, 2), 0.1);

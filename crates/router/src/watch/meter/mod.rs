@@ -21,9 +21,10 @@ use crate::table::{Link, Table};
 
 /// Reports leave with the first keepalives after each multiple of this on the wall clock, and so wake nobody.
 const REPORT_EVERY_S: u64 = 2;
-/// Copies make up so many packets from one report to the next. A link that loses 2% then shows it
-/// within 40 s, in 999 cases of 1,000.
-const LEAST_PACKETS: u64 = 17;
+/// An idle link reports only once in so many of those periods, and copies then make up so many packets
+/// since the last time. One that loses 2% thus shows it within 42 s, in 999 cases of 1,000.
+const IDLE_PERIODS: u64 = 3;
+const LEAST_PACKETS: u64 = 50;
 /// A router probes at most so many links at a time, in turn, so trouble adds at most 400 packets a second.
 const PROBE_EVERY: Duration = Duration::from_millis(25);
 const PROBED_AT_ONCE: usize = 10;
@@ -58,9 +59,10 @@ pub(crate) struct Meter {
     round_trips: [Option<Duration>; 3],
     suspect_until: Mono,
     explained_until: Mono,
-    /// Our latest report, and its period.
-    told: (Report, u64),
-    /// The packets sent up to its last copy.
+    /// Our latest report, and the last period that has been seen to.
+    told: Report,
+    period: u64,
+    /// The packets sent up to the link's last turn for copies.
     counted: u64,
 }
 
@@ -97,7 +99,7 @@ impl Meter {
 
     fn hear(&mut self, report: Report, at: Mono, [packets, bytes_received]: [u64; 2]) {
         match self.far.filter(|(_, heard)| at - *heard < WINDOW) {
-            Some((last, _)) if last.run == report.run && last.clock_us >= report.clock_us => return,
+            Some((last, _)) if last.run == report.run && last.place() >= report.place() => return,
             Some((last, _)) if last.run == report.run => {}
             _ => (self.window, self.round_trips) = Default::default(),
         }
@@ -114,6 +116,10 @@ impl Meter {
         {
             self.suspect_until = at + SUSPECT_FOR;
         }
+    }
+
+    fn is_heard(&self) -> bool {
+        self.far.is_some_and(|(report, _)| report.echo_run == self.run)
     }
 
     fn owes_probes(&self, now: Mono) -> bool {
@@ -160,15 +166,18 @@ impl Watched {
         self.meter.report(now, (self.packets_out + self.others_out).saturating_sub(self.unsent))
     }
 
-    /// A lone report goes behind the packets that it counts, and shares their datagram.
+    /// A lone report goes behind the packets that it counts, and shares their datagram. The last of
+    /// several counts the others, so that their loss shows at once.
     fn send(&mut self, table: &Table, link: &Link, report: Report, copies: u64, out: &mut Outbox) {
-        let fill = |out: &mut Vec<u8>| report.write(table, link, out);
-        match copies {
-            1 => out.queue(link.route, fill),
-            _ => out.queue_apart(link.route, copies as usize, fill),
+        let last = Report { sent: report.sent + copies - 1, ..report };
+        if copies == 1 {
+            out.queue(link.route, |out| last.write(table, link, out));
+        } else {
+            out.queue_apart(link.route, copies as usize - 1, |out| report.write(table, link, out));
+            out.queue_apart(link.route, 1, |out| last.write(table, link, out));
         }
         self.others_out += copies;
-        self.meter.told.0 = report;
+        self.meter.told = report;
     }
 }
 
@@ -181,7 +190,8 @@ impl Watch {
     /// Call it before the watch [observes](Self::observe) the packets that came with the report.
     pub(crate) fn hear_report(&mut self, Reported { link, report, arrived, after }: Reported) {
         let link = &mut self.links[link];
-        if link.is_reported_on() {
+        // The first comes with the keepalive that brings the link up, and shows its delay before any load.
+        if link.meter.is_taken {
             let received = [link.packets_in + link.others_in + after, link.bytes_in];
             link.meter.hear(report, arrived, received);
             if report.wants_probes {
@@ -211,13 +221,20 @@ impl Watch {
         let gist = |it: Report| (it.wants_probes, it.loss.is_some_and(|loss| loss.is_lossy));
         let links = self.table.links.iter().zip(&mut self.links);
         for (link, watched) in links.filter(|(_, it)| it.is_reported_on()) {
-            let (report, told) = (watched.next_report(self.present), watched.meter.told);
-            if told.1 != period || gist(report) != gist(told.0) {
-                let since = report.sent.saturating_sub(watched.meter.counted);
-                let is_regular = told.1 != period && !watched.meter.owes_probes(now.mono);
-                let copies = if is_regular { LEAST_PACKETS.saturating_sub(since) } else { 1 };
+            let (report, meter) = (watched.next_report(self.present), &mut watched.meter);
+            let mut copies = 0;
+            if std::mem::replace(&mut meter.period, period) != period {
+                let lacking =
+                    LEAST_PACKETS.saturating_sub(report.sent.saturating_sub(meter.counted));
+                // Links take turns, so that a router's copies come in smaller bursts.
+                if (period + u64::from(meter.run)).is_multiple_of(IDLE_PERIODS) {
+                    (copies, meter.counted) = (lacking.max(1), report.sent + lacking);
+                } else if lacking == 0 || report.wants_probes || !meter.is_heard() {
+                    copies = 1;
+                }
+            }
+            if copies > 0 || gist(report) != gist(meter.told) {
                 watched.send(&self.table, link, report, copies.max(1), out);
-                (watched.meter.told.1, watched.meter.counted) = (period, report.sent + copies);
             }
         }
     }

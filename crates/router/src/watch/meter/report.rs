@@ -34,6 +34,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// Its order among those of one run.
+    pub fn place(&self) -> (u64, u64) {
+        (self.clock_us, self.sent)
+    }
+
     /// Appends it as a packet over the empty path, which no router forwards.
     pub fn write(&self, table: &Table, link: &Link, out: &mut Vec<u8>) {
         let Some(to) = link.interface() else { return };
