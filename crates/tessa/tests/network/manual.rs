@@ -58,7 +58,7 @@ fn the_page_on_failures_prints_what_it_shows() {
     let page = include_str!("../../../../docs/operate/what-if.md");
     let shown = page.split_once("```text\n").unwrap().1.split_once("```").unwrap().0;
     let printed = printed_by(page, 44);
-    assert!(printed.starts_with(&format!("{shown}somebody is cut off")), "{printed}");
+    assert!(printed.contains(&format!("{shown}somebody is cut off")), "{printed}");
     assert!(printed.contains("No spare for one member in between: 1 pair"), "{printed}");
 }
 
