@@ -1,65 +1,35 @@
 //! One direction's AES-256-GCM key, with nonces laid out as Noise specifies.
 //!
-//! It calls aws-lc without its Rust wrapper, which hides where an expanded key lies. Expanding one for each
-//! packet costs as much as the encryption, and so does fetching it unasked. See `journal/flat-hosts.md`.
+//! It is ring's, which alone has 256-bit AES instructions for processors without AVX-512. Expanding a key for each
+//! packet costs as much as the encryption, and so does fetching it unasked. See `journal/hosts-toward-the-floor.md`.
 
-use std::ptr::{self, NonNull};
-
-use aws_lc_sys::{
-    EVP_AEAD_CTX, EVP_AEAD_CTX_free, EVP_AEAD_CTX_new, EVP_AEAD_CTX_open_gather,
-    EVP_AEAD_CTX_seal_scatter, EVP_aead_aes_256_gcm,
-};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 /// Bytes that sealing adds.
 pub(crate) const TAG_LEN: usize = 16;
 
-/// An expanded key. aws-lc wipes it when it is dropped.
-pub(crate) struct Key(NonNull<EVP_AEAD_CTX>);
-
-// SAFETY: it owns the context, which belongs to no thread.
-unsafe impl Send for Key {}
-// SAFETY: sealing and opening only read it, and aws-lc's `aead.h` allows them on several threads at once.
-unsafe impl Sync for Key {}
+/// An expanded key. It is wiped when it is dropped.
+pub(crate) struct Key(Box<LessSafeKey>);
 
 impl Key {
     pub fn new(bytes: &[u8; 32]) -> Key {
-        // SAFETY: the key has the stated length.
-        let context = unsafe {
-            EVP_AEAD_CTX_new(EVP_aead_aes_256_gcm(), bytes.as_ptr(), bytes.len(), TAG_LEN)
-        };
-        Key(NonNull::new(context).expect("out of memory"))
+        Key(Box::new(expand(bytes)))
     }
 
     /// Starts loading it.
     #[inline]
     pub fn prefetch(&self) {
-        tessa_underlay::prefetch_at(self.0.as_ptr());
+        tessa_underlay::prefetch(&*self.0);
     }
 
     /// Encrypts `buffer[start..]` and appends the tag. Each `number` may be used only once.
     pub fn seal(&self, number: u64, clear: &[u8], buffer: &mut Vec<u8>, start: usize) {
-        let (nonce, text) = (nonce(number), buffer[start..].as_mut_ptr());
-        let (mut tag, mut tag_len) = ([0; TAG_LEN], 0);
-        // SAFETY: the context is live, and each buffer has the stated length. Input and output may be the same.
-        let is_sealed = unsafe {
-            EVP_AEAD_CTX_seal_scatter(
-                self.0.as_ptr(),
-                text,
-                tag.as_mut_ptr(),
-                &mut tag_len,
-                tag.len(),
-                nonce.as_ptr(),
-                nonce.len(),
-                text,
-                buffer.len() - start,
-                ptr::null(),
-                0,
-                clear.as_ptr(),
-                clear.len(),
-            ) == 1
-        };
-        assert!(is_sealed && tag_len == TAG_LEN, "a packet is far below AES-GCM's limit");
-        buffer.extend_from_slice(&tag);
+        let tag = self.0.seal_in_place_separate_tag(
+            nonce(number),
+            Aad::from(clear),
+            &mut buffer[start..],
+        );
+        buffer.extend_from_slice(tag.expect("a packet is far below AES-GCM's limit").as_ref());
     }
 
     /// Decrypts `sealed` into `scratch`, unless it or `clear` was altered.
@@ -70,41 +40,26 @@ impl Key {
         sealed: &[u8],
         scratch: &'a mut Vec<u8>,
     ) -> Option<&'a [u8]> {
-        let (sealed, tag) = sealed.split_last_chunk::<TAG_LEN>()?;
-        if scratch.len() < sealed.len() {
-            scratch.resize(sealed.len(), 0);
-        }
-        let (nonce, plain) = (nonce(number), &mut scratch[..sealed.len()]);
-        // SAFETY: the context is live, each buffer has the stated length, and the output is as long as the input.
-        let is_genuine = unsafe {
-            EVP_AEAD_CTX_open_gather(
-                self.0.as_ptr(),
-                plain.as_mut_ptr(),
-                nonce.as_ptr(),
-                nonce.len(),
-                sealed.as_ptr(),
-                sealed.len(),
-                tag.as_ptr(),
-                tag.len(),
-                clear.as_ptr(),
-                clear.len(),
-            ) == 1
-        };
-        is_genuine.then_some(plain)
+        sealed.clone_into(scratch);
+        Some(self.0.open_in_place(nonce(number), Aad::from(clear), scratch).ok()?)
     }
 }
 
 impl Drop for Key {
     fn drop(&mut self) {
-        // SAFETY: `EVP_AEAD_CTX_new` made it, and nothing uses it after this.
-        unsafe { EVP_AEAD_CTX_free(self.0.as_ptr()) }
+        // SAFETY: the place is live and aligned, and what it held owns nothing else.
+        unsafe { (&raw mut *self.0).write_volatile(expand(&[0; 32])) }
     }
 }
 
-fn nonce(number: u64) -> [u8; 12] {
+fn expand(bytes: &[u8; 32]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, bytes).expect("it has the cipher's length"))
+}
+
+fn nonce(number: u64) -> Nonce {
     let mut bytes = [0; 12];
     bytes[4..].copy_from_slice(&number.to_be_bytes());
-    bytes
+    Nonce::assume_unique_for_key(bytes)
 }
 
 #[cfg(test)]
@@ -117,7 +72,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn it_seals_as_the_wrapper_does_and_opens_nothing_that_was_altered(
+        fn it_seals_as_aws_lc_does_and_opens_nothing_that_was_altered(
             bytes: [u8; 32],
             number: u64,
             clear: [u8; 13],
@@ -126,10 +81,10 @@ mod tests {
         ) {
             let (key, mut packet, scratch) = (Key::new(&bytes), [&clear[..], &plain].concat(), &mut vec![]);
             key.seal(number, &clear, &mut packet, clear.len());
-            let wrapper = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &bytes).unwrap());
+            let other = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &bytes).unwrap());
             let nonce = Nonce::try_assume_unique_for_key(&u128::from(number).to_be_bytes()[4..]);
             let mut sealed = plain.clone();
-            wrapper.seal_in_place_append_tag(nonce.unwrap(), Aad::from(clear), &mut sealed).unwrap();
+            other.seal_in_place_append_tag(nonce.unwrap(), Aad::from(clear), &mut sealed).unwrap();
             prop_assert_eq!(&packet, &[&clear[..], &sealed].concat());
 
             prop_assert_eq!(key.open(number, &clear, &sealed, scratch), Some(&plain[..]));
