@@ -68,6 +68,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [A payment stays on its thread](gateway-speed.md)
 - [What wakes an idle router](idle-routers.md)
 - [Flattening a message's path](flat-hosts.md)
+- [Hosts toward the floor, and under overload](hosts-toward-the-floor.md)
 - [Evidence on links, for the whole host](shared-evidence.md)
 - [Trust and policies, tried from the manual](testing-trust.md)
 - [Trials that fail as the lab does](trials.md)
