@@ -50,6 +50,14 @@ Beside 300 that are put off, 156 of 1,000 sound messages came in 20 s, after up 
 A server's FIN that acknowledges no byte of the request was sent before any came. The gateway takes that as proof only on a connection that has been answered before, and only if its read has seen an orderly end.
 A reset proves nothing: a server that has read the request and crashed gives one too, before its delayed acknowledgement. So a request that nginx had received but not read at a reload stays `unknown`.
 
+Sixteen clients paid for 30 s through nginx on loopback, which was reloaded 120 times, on two cores. Each run had 19,000 to 23,000 payments, and none was booked twice.
+
+| | `unknown` |
+| --- | --- |
+| Before | 20; 42 |
+| After | 5; 12; 6. All six of the last met a broken connection, and no orderly end |
+| After, with `keepalive_timeout 0` | 0 |
+
 ## Left
 
 - The messages that are under way as an outage begins are lost, and so is each that a balancer gives to a dead server among live ones. Only a ledger mends those.

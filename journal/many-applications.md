@@ -31,6 +31,7 @@ So all URLs must share one table. Since two tables is what a bank would build un
 
 The sending sides keep open keys in hash tables. An ordered index would cost every payment, and a scan for each page would hold the lock 100 times for 100,000 keys.
 So the first page copies the names once, and sorts them on another thread. Each key is then read as a GET reads it, so the list tells nothing that the disk lacks.
+100,000 stored keys took 2.0 s in 100 pages, and the slowest page 0.19 s, in one run on two busy cores.
 
 ## Headers that travel (PU-13)
 

@@ -12,7 +12,7 @@ from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, logged, start_network
 from harness.setting import BIN, CONTROL, write
-from harness.timing import wait
+from harness.timing import Later, tally, wait
 from harness.tls import Certificate, Door
 from harness.verdict import judge, judge_faults
 from names.named import NAME, publish
@@ -103,6 +103,20 @@ def test_clients_keep_to_their_rights_and_keys() -> None:
     booked = [it.key for it in books.deliveries]
     faults.append(booked != ["earlier", "paid", "statement"] and f"the application got {booked}")
     judge_faults(faults, "each kept to its own")
+
+
+def test_key_that_two_clients_race_for_is_one_clients() -> None:
+    start_network()
+    books, alice = Application(), Gateway("alice", start=False)
+    bob, names = Gateway("bob", books), ["one", "one" if CONTROL else "two"]
+    clients = [Client(alice, it) for it in names]
+    text = "".join(f"{it}: {{token_file: {it}.token, pays: ['*']}}\n" for it in set(names))
+    alice.command += ["--clients", str(write("clients.yaml", text))]
+    alice.start()
+    races = ([Later(it.pay, bob, f"key-{number}") for it in clients] for number in range(100))
+    ends = [sorted(it.result().status for it in race) for race in races]
+    is_wrong = any(it != [200, 200 if CONTROL else 500] for it in ends) or len(books.deliveries) != len(ends)
+    judge(is_wrong, tally(ends))
 
 
 def test_certificate_names_its_client() -> None:
