@@ -84,7 +84,7 @@ impl Holds {
         }
         let Some(pass) = pass else { return };
         match came {
-            Came::Decided => outage.decided(pass),
+            Came::Decided => outage.decided(pass, Deadline::now()),
             Came::NotTaken | Came::Refused(_) => outage.not_taken(pass),
             Came::Undecided(status, _) => outage.lost(pass, status, Deadline::now()),
         }

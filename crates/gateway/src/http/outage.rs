@@ -32,7 +32,8 @@ pub(super) struct Outage {
     doubt: Option<Doubt>,
     /// What a probe has got just after a message was decided.
     healthy: Option<Status>,
-    is_learning: bool,
+    /// From when the next probe shows that.
+    learns_from: Option<Deadline>,
 }
 
 /// It lasts from a lost outcome until a later message is decided.
@@ -97,8 +98,10 @@ impl Outage {
     }
 
     /// The message's reply has decided it.
-    pub fn decided(&mut self, pass: Pass) {
-        self.is_learning |= self.doubt.take_if(|it| it.all.last <= pass.at).is_some();
+    pub fn decided(&mut self, pass: Pass, now: Deadline) {
+        if self.doubt.take_if(|it| it.all.last <= pass.at).is_some() {
+            self.learns_from = Some(now);
+        }
     }
 
     /// The message has cost nothing, so the next may try in its place.
@@ -119,20 +122,22 @@ impl Outage {
         for losses in own.into_iter().chain([&mut doubt.all]) {
             (losses.rounds, losses.last) = (losses.rounds + u32::from(losses.last <= pass.at), now);
         }
-        (doubt.status, self.is_learning) = (status, false);
+        (doubt.status, self.learns_from) = (status, None);
     }
 
     /// Whether a probe is due at once. While it [is down](Self::is_down), more are.
     pub fn wants_probe(&self) -> bool {
         let is_unprobed = |it: &Doubt| it.probe.is_none_or(|(began, _)| began < it.all.last);
-        self.is_learning || self.doubt.as_ref().is_some_and(is_unprobed)
+        self.learns_from.is_some() || self.doubt.as_ref().is_some_and(is_unprobed)
     }
 
     pub fn probed(&mut self, began: Deadline, got: Status) {
         let was_down = self.is_down();
         match &mut self.doubt {
             Some(doubt) => doubt.probe = Some((began, got)),
-            None if std::mem::take(&mut self.is_learning) => self.healthy = Some(got),
+            None if self.learns_from.take_if(|from| *from <= began).is_some() => {
+                self.healthy = Some(got)
+            }
             None => {}
         }
         if was_down && !self.is_down() {
@@ -209,7 +214,7 @@ mod tests {
                 let Turn::Go(pass) = turn else { continue };
                 handed += 1;
                 match post {
-                    Some(StatusCode::OK) => self.outage.decided(pass),
+                    Some(StatusCode::OK) => self.outage.decided(pass, self.now),
                     Some(StatusCode::TOO_MANY_REQUESTS) => self.outage.not_taken(pass),
                     status => self.outage.lost(pass, status, self.now),
                 }
@@ -267,6 +272,18 @@ mod tests {
     }
 
     #[test]
+    fn a_probe_from_before_the_recovery_does_not_count_as_healthy() {
+        let mut play = Play::new();
+        play.offer("1-1", 1, 0, 0);
+        let (began, member, now) = (play.now, "1-1".parse().unwrap(), play.now + TICK);
+        play.outage.decided(Pass { member, at: now }, now);
+        play.outage.probed(began, None);
+        play.now = now;
+        assert_eq!(play.offer("1-1", 1, 200, 204), 10);
+        assert_eq!(play.offer("1-1", 20, 0, 0), 1);
+    }
+
+    #[test]
     fn a_message_that_is_put_off_begins_no_further_pause() {
         let mut play = Play::new();
         play.offer("1-1", 1, 400, 400);
@@ -280,7 +297,7 @@ mod tests {
             (Outage::default(), "1-1".parse().unwrap(), Deadline::now());
         let (pass, later) = (Pass { member, at: now }, now + TICK);
         (0..10).for_each(|_| outage.lost(pass, Some(StatusCode::INTERNAL_SERVER_ERROR), later));
-        outage.decided(pass);
+        outage.decided(pass, later);
         assert_eq!(outage.turn(member, later, later), Turn::AwaitProbe);
         outage.probed(later, Some(StatusCode::OK));
         assert!(matches!(outage.turn(member, later, later), Turn::Go(_)));
