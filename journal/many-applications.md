@@ -46,3 +46,6 @@ A signature was dropped, and its payment acknowledged. A call's label has 1 KiB,
 | Which | Three | `Signature` of RFC 9421 covers a method and a URL that change on the way, and a bank's own proxies add it |
 
 An offer with a signature copies its body once more.
+
+A model tester found two holes within minutes. A repeat without the header that prolonged a stored message took its signature away, and a signed repeat joined an unsigned try. Both get 500 now.
+And signed messages for 0.4 counted as their line's failure, so they held up unsigned ones. They count as put off.

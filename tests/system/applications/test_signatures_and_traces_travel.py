@@ -3,7 +3,9 @@
 It must also outlast the outbox and restarts, and never be dropped in silence by the last release. Control: no headers.
 """
 
+import http.client
 import time
+from contextlib import closing
 
 import pytest
 
@@ -27,6 +29,14 @@ def pay(payer, payee, key, headers, **terms):
     return payer.post(payee, key, headers=lines, **terms or {"timeout": 20})
 
 
+def store(payer, payee, key, headers, hours=1):
+    """Returns the status."""
+    with closing(http.client.HTTPConnection("127.0.0.1", payer.port)) as connection:
+        target = payer.target(payee, deadline=time.time() + 3600 * hours, wait="0")
+        connection.request("POST", target, b"pay 100", headers | payer.log_header() | {"Idempotency-Key": key})
+        return connection.getresponse().status
+
+
 def wrong_delivery(books, key, headers):
     it = books.got(key)
     came = it and ({name: it.headers[name] for name in [*SIGNED, "x-other"] if name in it.headers}, it.body)
@@ -48,12 +58,9 @@ def test_signatures_and_traces_travel() -> None:
     too_long = pay(alice, bob, "long", {"x-jws-signature": "a" * 5000})
     faults.append(too_long.status != 400 and f"a long signature gets {too_long}")
     bob.stop()
-    target = alice.target(bob, deadline=time.time() + 3600, wait="0")
-    with alice.connect() as connection:
-        lines = SIGNED | alice.log_header() | {"Idempotency-Key": "stored", "Host": "localhost", "Content-Length": 7}
-        head = "".join(f"{name}: {value}\r\n" for name, value in lines.items())
-        connection.sendall(f"POST {target} HTTP/1.1\r\n{head}\r\npay 100".encode())
-        need(b" 202 " in connection.recv(100), "it was not stored")
+    need(store(alice, bob, "stored", SIGNED) == store(alice, bob, "unsigned", {}) == 202, "they were not stored")
+    repeats = store(alice, bob, "stored", {}, hours=2), store(alice, bob, "unsigned", SIGNED)
+    faults.append(not CONTROL and repeats != (500, 500) and f"repeats that drop or add a signature get {repeats}")
     alice.kill()
     alice.start()
     bob.start()
@@ -70,5 +77,9 @@ def test_last_release_drops_no_signature_of_a_payment() -> None:
     faults = [wrong_answer(pay(alice, carol, "traced", TRACED), {}), wrong_delivery(old_books, "traced", {})]
     signed = pay(alice, carol, "signed", SIGNED)
     faults.append(not CONTROL and (signed.outcome != "not_sent" or old_books.got("signed")) and f"signed: {signed}")
+    for number in range(200):
+        store(alice, carol, f"waiting-{number}", SIGNED)
+    store(alice, carol, "behind", {})
+    faults.append(alice.outcome("behind", 15) != "acknowledged" and "signed messages hold up one that is not")
     faults.append(wrong_answer(pay(carol, bob, "from-old", {}), {}))
     judge_faults(faults, f"the signed payment is {signed}")

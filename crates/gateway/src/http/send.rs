@@ -24,7 +24,7 @@ use super::rights::Client;
 use super::threads::Threads;
 use crate::settle::foreign::{self, Inquiry};
 use crate::settle::sender::{self, Action, Call, Claim, Claims, Heard, Outbox, Roll, Sent};
-use crate::settle::wire::{Enclosed, Question, Word};
+use crate::settle::wire::{Enclosed, Question, Why, Word};
 use crate::settle::{
     Arbiter, Book, Census, Deletion, Key, NoOutcome, Order, Record, Ruling, State, Told, head,
 };
@@ -306,17 +306,20 @@ impl Gateway {
         astray: impl Future<Output = ()>,
     ) -> (Heard, Enclosed) {
         let endpoint = &self.station.endpoint;
+        let no_headers = || (Heard::Word(Word::Declined(Why::NoHeaders)), Enclosed::default());
         match sent {
             Sent::Call(question, body) => {
                 let (label, body) = head::write_call(&question, body);
                 let terms = Terms { label, ..terms };
                 let result = self.courier.call_until(to, body, terms, astray).await;
-                result.map_or_else(|it| (failed(it), Enclosed::default()), replied)
+                let is_signed =
+                    matches!(&question, Question::Offer { kind, .. } if head::is_signed(kind));
+                match result.map_or_else(|it| (failed(it), Enclosed::default()), replied) {
+                    (Heard::Word(Word::Declined(Why::Unreadable)), _) if is_signed => no_headers(),
+                    ended => ended,
+                }
             }
-            Sent::Plain { kind, .. } if head::overhead(&kind) > 0 => {
-                let why = "it is no gateway, so it would not get the message's headers".to_owned();
-                (Heard::Unsent { why, may_pass: false }, Enclosed::default())
-            }
+            Sent::Plain { kind, .. } if head::is_signed(&kind) => no_headers(),
             Sent::Plain { key, kind, body } => {
                 let kind = head::type_of(&kind).to_owned();
                 let terms = Terms { label: Label::new(kind, key).to_bytes(), ..terms };

@@ -58,6 +58,11 @@ fn split(head: &str) -> (&str, &str) {
     lines.split_once("\ntraceparent:").unwrap_or((lines, ""))
 }
 
+/// Whether it has a header that must arrive.
+pub(crate) fn is_signed(head: &str) -> bool {
+    overhead(head) > 0
+}
+
 /// How many bytes a head adds to its message's body.
 pub(crate) fn overhead(head: &str) -> usize {
     Some(split(head).0.len()).filter(|&len| len > 0).map_or(0, |len| 2 + len)

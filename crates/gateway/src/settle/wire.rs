@@ -101,6 +101,9 @@ pub(crate) enum Why {
     /// It has not seen this offer, which leaves no doubt even before a ledger.
     #[error("its application has asked for the message later")]
     PutOff,
+    /// The sender's own word for it, which no reply has.
+    #[error("it runs 0.4 or is no gateway, and so cannot take the message's signature or digest")]
+    NoHeaders,
 }
 
 impl Why {
@@ -111,7 +114,7 @@ impl Why {
 
     /// Whether the same instance may take the message a little later.
     pub fn may_pass(self) -> bool {
-        !matches!(self, Why::Unreadable | Why::NoApplication)
+        !matches!(self, Why::Unreadable | Why::NoApplication | Why::NoHeaders)
     }
 }
 

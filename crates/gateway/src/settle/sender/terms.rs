@@ -14,7 +14,7 @@ use super::payment::Payment;
 use super::turn::Shared;
 use crate::log::Stage;
 use crate::settle::plan::{After, Kept};
-use crate::settle::{EVERY_TRY, Key, NoOutcome, Order, Record};
+use crate::settle::{EVERY_TRY, Key, NoOutcome, Order, Record, head};
 
 impl<W> Shared<W> {
     /// Takes a request for the same payment. With a later deadline it prolongs the try, or is the next.
@@ -31,6 +31,7 @@ impl<W> Shared<W> {
         let latest = waiting.max(Some(record.deadline)).max(is_barred.then_some(record.voided));
         let is_later = order.deadline > latest && !record.state.is_verdict();
         if !is_barred {
+            check_signed(payment, &order, is_later)?;
             self.amend(payment, &order, is_later, now)?;
         }
         self.widen(payment, &order.to, order.name.is_none(), now);
@@ -149,6 +150,19 @@ impl<W> Shared<W> {
         self.open_tries.remove(payment.mark);
         payment.begin(None, now);
         self.open_tries.add(payment.mark);
+    }
+}
+
+/// Refuses a repeat whose signature would not be delivered, or that would go on without the try's.
+fn check_signed<W>(payment: &Payment<W>, order: &Order, is_later: bool) -> Result<(), NoOutcome> {
+    let offered = || payment.attempt.as_ref().or(payment.unsent.as_ref())?.head();
+    let own = payment.record.kept().map(|it| &*it.kind).or_else(offered);
+    match (own.map(head::is_signed), head::is_signed(&order.kind)) {
+        (Some(false), true) => Err(NoOutcome::Unmet("it has no signature or digest, as this has")),
+        (Some(true), false) if is_later => {
+            Err(NoOutcome::Unmet("a later deadline needs its signature or digest too"))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -208,6 +208,11 @@ impl Attempt {
         self.phase.message().is_some_and(|message| message.is_bulk)
     }
 
+    /// Its message's [head](crate::settle::head), while that may be offered.
+    pub fn head(&self) -> Option<&str> {
+        Some(&self.phase.message()?.kind)
+    }
+
     pub fn awaits_answer(&self) -> bool {
         matches!(self.offer, Offer::Sent { .. })
     }
@@ -594,7 +599,7 @@ impl Attempt {
                 ("its application has given no final answer".to_owned(), true, true)
             }
             Heard::Word(Word::Declined(why)) => {
-                self.is_deferred |= matches!(why, Why::NotTaken | Why::PutOff);
+                self.is_deferred |= matches!(why, Why::NotTaken | Why::PutOff | Why::NoHeaders);
                 (why.to_string(), why.may_pass(), false)
             }
             Heard::Unsent { why, may_pass } => (why, may_pass || offer.is_none(), false),
