@@ -74,6 +74,7 @@ A phase lasts 2.5 to 5 s. Single phases differ by about 3% in cores and 100 ms a
 | A queue of 44 KiB leaves at once; the outbox is flushed at 2 MiB, not 512 KiB | Larger rounds would have split every train | Routers -1%, within the noise |
 
 Together, in one run of `peak-cut` at 1,000,000 a second, **every promise held, but 3,625 messages were refused, and the cut took 700 ms** for a target of 450. The first second took 942.
+A second run, on d107bf7e or just after and a machine that lost 14 s to other tenants, **refused 187,204 and broke promise 4,** mostly as the link states came. So a million is within reach, and does not hold.
 The build before delivered 641,000 a second on such a machine, though without that optimisation. At 500,000 the median of five cuts was 369 ms, for a target of 250.
 
 **Only a throng waits 48 ms.** At first every crowded lab could. Beside compilers, `small/hostile-border` then took 1,144 ms at worst against 491 (one run each). A hundred nodes save nothing by so long a wait, whoever has filled the machine.
@@ -85,4 +86,5 @@ So the longest wait is a setting, which a lab raises from 512 nodes a machine on
 | --- | --- |
 | Routers neither shed nor trim; nor does the C library | At a fixed 24 ms, 12.9 cores against 12.8 and 12.8 |
 | A core router's wait grows by the first or the eighth power | No difference beyond the scatter |
+| The wait grows from 15% or 40% idle; hosts rank six steps higher | Six cuts each at 500,000, on a machine that lost 285 s to other tenants and collapsed for half a minute. It shows nothing, so **the best spare share is still open** |
 | A surge leaps to 10 ms | At 500,000: 730 ms in the first second, against 745. Those messages wait for knocks, not batches |

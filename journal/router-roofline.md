@@ -104,3 +104,18 @@ fourth change. The medians are 382, 330 and 326, so **the 13% are not shown to b
 
 **Whole-program link-time optimisation** with one code unit had not finished after 9 minutes on a busy machine, where the usual build of our crates took 1.5 to 4.5. It was not run; [three](batching.md)
 [earlier](peak-ceiling.md) [tries](spending-the-wait.md) at such optimisation gained nothing.
+
+## At full size, with growing batches
+
+One profile of 2 s, at 800,000 messages a second with waits of 24 ms and 8 in the cores, on 32 cores without AVX-512. Routers took about 14 cores, for 48,000 rounds, 500,000 sends and 7 million packets a second.
+
+| Part | Share | Its largest pieces |
+| --- | --- | --- |
+| Sending | 36.5% | The receiver's half of the stack 12.7; the copy 5.7; the rest of making the buffer 6.4 |
+| Receiving | 13.6% | The copy 4.5 |
+| Polling; napping | 2.8; 2.7% | |
+| Page faults, trimming, and reading the idle gauge | 1.6% | |
+| Own code | 40.9% | Checking and queueing packets 9.2; their MACs 1.8; copies 2.8; cutting bundles 2.0 |
+
+**What stands in the way** is the kernel's half, which goes by sends and bytes, and which a bare relay pays too. The three copies are 13%, and one could go at best. Entering the kernel is 1%, so io_uring has
+nothing to save, as before. Signatures for notices do not show. Fewer sends are the one large lever, and [the hosts pay for those](short-paths-wait.md). Nothing further was built.
