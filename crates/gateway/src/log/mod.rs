@@ -439,7 +439,10 @@ impl Log {
 
     /// The entries of the open keys, oldest first.
     pub fn open_entries(&self) -> Vec<(Entry, Seq)> {
-        self.0.table().open_entries()
+        // Not under the lock, which a seat needs for each heartbeat.
+        let mut open = self.0.table().open_entries();
+        open.sort_by_cached_key(|(_, seq)| *seq);
+        open
     }
 
     /// The latest deadline of any key with this [`Key::from`] that has been forgotten, but for those

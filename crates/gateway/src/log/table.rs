@@ -149,9 +149,7 @@ impl Table {
     pub fn open_entries(&self) -> Vec<(Entry, Seq)> {
         let open = self.recent.values().chain(self.overdue.values());
         let open = open.filter(|live| live.entry.stage == Stage::Open);
-        let mut open: Vec<_> = open.map(|live| (live.entry.clone(), live.seq)).collect();
-        open.sort_unstable_by_key(|(_, seq)| *seq);
-        open
+        open.map(|live| (live.entry.clone(), live.seq)).collect()
     }
 
     /// Whether a tenth of the records wait that may.

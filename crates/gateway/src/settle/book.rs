@@ -178,7 +178,7 @@ impl Book {
 
     /// The open keys that were received, or those that were sent.
     pub(super) fn open(&self, is_received: bool) -> Result<Vec<Last>, String> {
-        self.open_keys(is_received).map(Open::read).collect()
+        self.open_keys(is_received).map(|it| it.read()).collect()
     }
 
     /// The same, oldest first, with no record read yet.
@@ -205,8 +205,8 @@ pub(super) struct Open {
 }
 
 impl Open {
-    pub fn read(self) -> Result<Last, String> {
-        Ok((read(self.key, &self.last.0)?, self.last.1))
+    pub fn read(&self) -> Result<Last, String> {
+        Ok((read(self.key.clone(), &self.last.0)?, self.last.1))
     }
 }
 

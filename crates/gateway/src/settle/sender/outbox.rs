@@ -11,7 +11,7 @@ use tessa_clock::Mono;
 use tessa_endpoint::{Address, IsdAs, Name, pacing};
 
 use crate::bodies::{Bodies, Limits};
-use crate::settle::book::Last;
+use crate::settle::book::{Last, Open};
 use crate::settle::{Book, Content, Key, Record};
 
 /// How long a stop gives the rounds that are under way: a failover, and an answer.
@@ -21,6 +21,8 @@ const LAST_ANSWERS: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub(crate) struct Outbox {
     pub bodies: Bodies,
+    /// The open tries that it was opened with, until their sides take them.
+    found: Arc<Mutex<Vec<Open>>>,
     lines: Arc<Mutex<Lines>>,
     followers: Arc<Mutex<Followers>>,
     /// Spares other payments that lock.
@@ -64,12 +66,28 @@ type Followers = BTreeMap<Key, BTreeSet<Key>>;
 impl Outbox {
     pub fn open(book: &Book, limits: Limits) -> Result<Outbox, String> {
         let place = |(it, _): Last| Some((it.to.first()?.isd_as, it.kept()?.place));
-        let kept = book.open_keys(false).filter_map(|it| it.read().map(place).transpose());
+        let found = Vec::from_iter(book.open_keys(false));
+        let kept = found.iter().filter_map(|it| it.read().map(place).transpose());
         let kept = kept.collect::<Result<Vec<_>, _>>()?.into_iter();
         let bodies = Bodies::open(&book.0, limits, kept)
             .map_err(|error| format!("the outbox cannot be read: {error}"))?;
         let (lines, followers, has_followers, stops_at) = Default::default();
-        Ok(Outbox { bodies, lines, followers, has_followers, stops_at })
+        Ok(Outbox {
+            bodies,
+            found: Arc::new(found.into()),
+            lines,
+            followers,
+            has_followers,
+            stops_at,
+        })
+    }
+
+    /// Those of them that are a side's own, oldest first.
+    pub(super) fn take_found(&self, is_own: impl Fn(&Key) -> bool) -> Vec<Open> {
+        let mut found = self.found.lock().expect("nothing panics while it holds them");
+        let own = found.extract_if(.., |it| is_own(&it.key)).collect();
+        found.shrink_to_fit();
+        own
     }
 
     /// The body of a stored message. It waits for the disk.

@@ -39,14 +39,13 @@ impl Untaken {
 impl<W> Sender<W> {
     /// Fails if it cannot read one that does not wait.
     pub(super) fn take_up_all(&mut self, now: Now) -> Result<(), String> {
-        for open in self.shared.book.open_keys(false) {
-            let claim = self.claims.claim_for_any(&open.key);
-            if claim.is_own() && open.may_wait && self.shared.book.0.is_lead() {
+        for open in self.shared.outbox.take_found(|key| self.claims.claim_for_any(key).is_own()) {
+            if open.may_wait && self.shared.book.0.is_lead() {
+                let claim = self.claims.claim(&open.key);
                 self.untaken.0.push_back((open.key, claim));
-            } else if claim.is_own() {
-                let key = open.key.clone();
+            } else {
                 self.take_up(open.read()?, now)?;
-                self.advance(&key, now);
+                self.advance(&open.key, now);
             }
         }
         Ok(())
