@@ -16,9 +16,11 @@ mod entries;
 mod fill;
 mod lead;
 mod outgoing;
+mod replica;
 mod seat;
 mod start;
 mod state;
+mod status;
 mod store;
 #[cfg(test)]
 pub(crate) mod trials;
@@ -27,7 +29,8 @@ mod wire;
 use std::time::Duration;
 
 pub use self::daemon::{Group, Key, Options, View};
-pub use self::seat::{Action, Ended, Role, Seat, Status};
+pub use self::seat::{Action, Ended, Seat};
+pub use self::status::{Role, Status};
 pub use self::store::{Done, Found, Job, Store};
 pub use self::wire::{Packet, Run};
 

@@ -5,22 +5,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message as _;
-use raft::eraftpb::{self, Message, MessageType as Kind};
+use raft::eraftpb::{Message, MessageType as Kind};
 use raft::{Config, RawNode, SnapshotStatus, StateRole};
 use tessa_clock::{Mono, Now};
 use tokio::sync::Notify;
 
-use super::entries::{Entries, bytes_of, end_of};
+use super::entries::Entries;
 use super::fill::{Fill, Step};
 use super::lead::Lead;
 use super::outgoing::{Outgoing, Unsaved};
+use super::replica::Replica;
 use super::start::Start;
 use super::state::{Command, Renewal, State};
 use super::store::{Done, Found, Head, Job, Outcome, Saved, Work};
 use super::wire::{self, Body, Chunk, End, Entry, Packet, Report, Run, id};
-use super::{Limits, SEATS, TICK};
-use crate::log::replica::Applied;
-use crate::log::{Barrier, Log, LogError, LogId};
+use super::{Limits, Role, SEATS, Status, TICK};
+use crate::log::{Log, LogError, LogId};
 
 /// In ticks: 60 ms.
 const HEARTBEAT: usize = 3;
@@ -38,11 +38,7 @@ pub struct Seat {
     node: RawNode<Entries>,
     /// The highest that it has saved, or is saving.
     term: u64,
-    /// After the last entry that was applied.
-    state: State,
-    /// The bytes that were applied since the last checkpoint, and the next one while the log's files catch up with it.
-    unchecked: (usize, Option<(State, Applied)>),
-    log: Folder,
+    replica: Replica,
     lead: Option<Lead>,
     fill: Option<Fill>,
     outgoing: Outgoing,
@@ -55,13 +51,6 @@ pub struct Seat {
     wanted: Arc<Notify>,
     actions: Vec<Action>,
     has_ended: bool,
-}
-
-enum Folder {
-    Empty,
-    /// A job has it. Nothing can be applied meanwhile, so Raft stands still.
-    Opening,
-    Open(Log),
 }
 
 /// What a seat's last packet said.
@@ -88,38 +77,11 @@ pub enum Ended {
     Log(#[from] LogError),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Status {
-    pub role: Role,
-    pub term: u64,
-    /// Whether it has caught up since its start. Until all have, no other disk may go back.
-    pub is_current: bool,
-    /// For a leader, how many of its entries each seat has yet to acknowledge.
-    pub lags: Option<[u64; SEATS]>,
-    /// The seats that answer with another group's id.
-    pub foreign: Vec<usize>,
-    /// Why its file cannot be written.
-    pub failure: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// The other seats do not have its log yet.
-    Founding,
-    /// It takes no part until these seats have reported, and are not empty if it is.
-    Waiting(Vec<usize>),
-    /// Of this seat, if it knows one.
-    Follower(Option<usize>),
-    Leader,
-}
-
 impl Seat {
     /// `random` must differ at each start.
     pub fn new(seat: usize, found: Found, limits: Limits, random: u64) -> Result<Seat, LogError> {
         let Found { log, head, entries } = found;
-        let (runs, state) =
-            (std::array::from_fn(|seat| head.runs[seat]), entries.checkpoint.clone());
-        log.iter().try_for_each(|(log, _)| log.apply(&state.batch()))?;
+        let runs = std::array::from_fn(|seat| head.runs[seat]);
         let mut outgoing = Outgoing::default();
         // What it has read may be in the page cache alone.
         outgoing.change(Unsaved::All);
@@ -128,11 +90,9 @@ impl Seat {
             start: Start::new(seat, runs, random, !head.is_filled),
             group: log.as_ref().map(|it| it.1),
             is_founding: head.is_founding,
+            replica: Replica::new(log.map(|it| it.0), entries.checkpoint.clone())?,
             node: node(seat, entries, head.term),
             term: head.term,
-            state,
-            unchecked: (0, None),
-            log: log.map_or(Folder::Empty, |it| Folder::Open(it.0)),
             lead: None,
             fill: None,
             outgoing,
@@ -149,7 +109,7 @@ impl Seat {
 
     /// Its own copy of the log, which has only what is committed.
     pub fn log(&self) -> Option<&Log> {
-        if let Folder::Open(log) = &self.log { Some(log) } else { None }
+        self.replica.log()
     }
 
     /// The log to put records into, and a number that each later lead of the group exceeds. Whatever was made on a
@@ -265,9 +225,7 @@ impl Seat {
                     Err(error) => tracing::error!(%error, seat = to.0, "cannot fill another seat"),
                 }
             }
-            Outcome::Opened(Ok(log)) => {
-                self.log = log.map_or(Folder::Empty, |it| Folder::Open(it.0))
-            }
+            Outcome::Opened(Ok(log)) => self.replica.open(log.map(|it| it.0)),
             Outcome::Opened(Err(error)) => self.end(error.into()),
         }
     }
@@ -311,8 +269,8 @@ impl Seat {
             end: self.end_of_log(),
             runs: self.start.runs.to_vec(),
             is_filling: self.start.is_filling,
-            is_current: self.start.is_current(&self.state.renewal),
-            foundation: self.is_founding.then(|| self.state.clone()),
+            is_current: self.start.is_current(&self.replica.state.renewal),
+            foundation: self.is_founding.then(|| self.replica.state.clone()),
         }
     }
 
@@ -330,8 +288,9 @@ impl Seat {
             self.term = report.term;
             self.outgoing.change(Unsaved::Head);
         }
-        if let Some(foundation) =
-            report.foundation.filter(|_| self.start.is_filling && self.state.end == End::default())
+        if let Some(foundation) = report
+            .foundation
+            .filter(|_| self.start.is_filling && self.replica.state.end == End::default())
         {
             self.begin_fill(from, foundation, None);
         }
@@ -363,7 +322,7 @@ impl Seat {
     }
 
     fn is_running(&self) -> bool {
-        self.start.has_joined && !matches!(self.log, Folder::Opening)
+        self.start.has_joined && !self.replica.is_opening()
     }
 
     /// For what it gets, and for what it sends.
@@ -376,21 +335,22 @@ impl Seat {
     fn begin_fill(&mut self, from: usize, target: State, snapshot: Option<Message>) {
         let source = (from, self.start.runs[from]);
         if self.fill.as_ref().is_none_or(|it| it.source != source) {
-            let files = self.fill.take().map_or_else(|| self.state.files.clone(), |it| it.files);
+            let files =
+                self.fill.take().map_or_else(|| self.replica.state.files.clone(), |it| it.files);
             self.fill = Some(Fill::new(source, target, snapshot, files));
         }
     }
 
     fn take_chunk(&mut self, from: usize, chunk: Chunk) {
         let log = self.log().cloned();
-        let is_wanted = self.lead.is_none() && !matches!(self.log, Folder::Opening);
+        let is_wanted = self.lead.is_none() && !self.replica.is_opening();
         let Some(fill) = self.fill.as_mut().filter(|it| it.source.0 == from && is_wanted) else {
             return;
         };
         match fill.take(chunk, log.as_ref()) {
             Ok(None) => {}
             Ok(Some(start)) => {
-                (self.log, self.unchecked.1) = (Folder::Opening, None);
+                self.replica.close();
                 self.actions.push(Action::Work(Job(Work::Skip(log, start))));
             }
             Err(error) => self.end(error.into()),
@@ -402,7 +362,7 @@ impl Seat {
         self.fill.take_if(|it| {
             self.node.raft.state == StateRole::Leader || it.target.end.index <= committed
         });
-        let Some(fill) = self.fill.as_mut().filter(|_| !matches!(self.log, Folder::Opening)) else {
+        let Some(fill) = self.fill.as_mut().filter(|_| !self.replica.is_opening()) else {
             return Ok(());
         };
         match (fill.step(log.as_ref(), now)?, fill.source) {
@@ -412,7 +372,8 @@ impl Seat {
                 Fill { snapshot: Some(message), .. } => _ = self.node.step(message),
                 Fill { target, .. } => {
                     self.node = node(self.start.seat, Entries::after(target.clone()), self.term);
-                    (self.state, self.start.is_filling) = (target, false);
+                    self.replica.jump_to(target);
+                    self.start.is_filling = false;
                     self.outgoing.change(Unsaved::All);
                 }
             },
@@ -446,10 +407,14 @@ impl Seat {
         if self.start.reach(self.node.store().end()) {
             self.outgoing.change(Unsaved::Head);
         }
-        if self.start.is_current(&self.state.renewal) {
+        if self.start.is_current(&self.replica.state.renewal) {
             self.current_from.get_or_insert(self.outgoing.mark());
         }
-        self.check_point();
+        if let Some(checkpoint) = self.replica.checkpoint(self.limits.checkpoint_bytes) {
+            self.node.mut_store().checkpoint = checkpoint;
+            self.outgoing.change(Unsaved::All);
+        }
+        self.node.mut_store().trim(self.limits.tail_bytes);
         if let Some(unsaved) = self.outgoing.begin_save(now.mono) {
             self.actions.push(Action::Work(Job(Work::Save(self.saved(unsaved)))));
         }
@@ -494,7 +459,7 @@ impl Seat {
 
     /// Begins and ends the lead, and proposes what it has put.
     fn mind_lead(&mut self, now: Now) {
-        let (raft, renewal) = (&self.node.raft, &self.state.renewal);
+        let (raft, renewal) = (&self.node.raft, &self.replica.state.renewal);
         let is_doubted = |seat: usize| {
             self.peers[seat].doubts && !renewal.starts.contains(&self.start.runs[seat].random)
         };
@@ -507,15 +472,15 @@ impl Seat {
             return;
         }
         // Its first entry is applied last, so the log then has all that any leader has committed.
-        if self.lead.is_none() && self.state.end == self.end_of_log() {
+        if self.lead.is_none() && self.replica.state.end == self.end_of_log() {
             if needs_run {
-                let run = self.start.run.random.wrapping_add(self.state.end.index).max(1);
+                let run = self.start.run.random.wrapping_add(self.replica.state.end.index).max(1);
                 let renewal =
                     Renewal { run, starts: self.start.runs.iter().map(|it| it.random).collect() };
                 return self.propose(Command { renewal: Some(renewal), ..Command::default() });
             }
             let log = self.log().filter(|it| it.has_written_bodies());
-            self.lead = log.map(|log| Lead::new(log, &self.state, self.wanted(), now.mono));
+            self.lead = log.map(|log| Lead::new(log, &self.replica.state, self.wanted(), now.mono));
         }
         while let Some(command) = self.lead.as_mut().and_then(|it| it.next(now)) {
             self.propose(command);
@@ -531,10 +496,10 @@ impl Seat {
     fn take_ready(&mut self) -> Result<(), LogError> {
         let mut ready = self.node.ready();
         if !ready.snapshot().is_empty() {
-            (self.state, self.unchecked) = (State::of_snapshot(ready.snapshot()), (0, None));
-            *self.node.mut_store() = Entries::after(self.state.clone());
+            self.replica.jump_to(State::of_snapshot(ready.snapshot()));
+            *self.node.mut_store() = Entries::after(self.replica.state.clone());
             // Raft would look for the entries since the last that it has given out.
-            self.node.raft.raft_log.applied = self.state.end.index;
+            self.node.raft.raft_log.applied = self.replica.state.end.index;
             self.outgoing.change(Unsaved::All);
         }
         if let Some(first) = ready.entries().first() {
@@ -553,7 +518,7 @@ impl Seat {
         self.outgoing.hold_ready(ready.number());
         self.node.advance_append_async(ready);
         for entry in &committed {
-            self.apply(entry)?;
+            self.replica.apply(entry, self.lead.is_some())?;
             self.node.advance_apply_to(entry.index);
         }
         // A leader's entries travel while it saves them.
@@ -571,36 +536,6 @@ impl Seat {
                 .for_each(|(to, packet)| self.outgoing.hold(to, packet));
         }
         Ok(())
-    }
-
-    fn apply(&mut self, entry: &eraftpb::Entry) -> Result<(), LogError> {
-        let unfit = LogError::Unfit(self.state.last + 1);
-        let (Ok(command), Some(log)) = (Command::decode(entry.data.clone()), self.log()) else {
-            return Err(unfit);
-        };
-        match &command.batch {
-            Some(batch) if batch.first != self.state.last + 1 => return Err(unfit),
-            Some(batch) if self.lead.is_some() => log.commit(batch, Barrier(command.barrier)),
-            Some(batch) => log.apply(batch)?,
-            None => {}
-        }
-        self.state.apply(end_of(entry), &command);
-        self.unchecked.0 += bytes_of(entry);
-        Ok(())
-    }
-
-    /// Entries go only once the log's files have been synced with all that they say.
-    fn check_point(&mut self) {
-        let Folder::Open(log) = &self.log else { return };
-        if self.unchecked.1.is_none() && self.unchecked.0 >= self.limits.checkpoint_bytes {
-            self.unchecked = (0, Some((self.state.clone(), log.applied())));
-        }
-        if let Some((state, _)) = self.unchecked.1.take_if(|(_, applied)| log.has_written(*applied))
-        {
-            self.node.mut_store().checkpoint = state;
-            self.outgoing.change(Unsaved::All);
-        }
-        self.node.mut_store().trim(self.limits.tail_bytes);
     }
 
     fn saved(&self, unsaved: Unsaved) -> Saved {
@@ -634,7 +569,7 @@ impl Seat {
             seat: self.start.seat as u32,
             run: self.start.run,
             to,
-            doubts: self.start.doubts(&self.state.renewal),
+            doubts: self.start.doubts(&self.replica.state.renewal),
             is_fit: self.is_fit(),
             body: Some(body),
         }
