@@ -3,6 +3,8 @@
 //! **Doubt** begins with an offer that is not proven to have done nothing, or with a restart. Only the
 //! arbiter's record ends it. Without doubt the try may move to another arbiter, or be voided here.
 
+mod deputies;
+mod ends;
 mod states;
 mod ways;
 
@@ -18,10 +20,10 @@ use self::ways::Ways;
 use super::destination::Destination;
 use super::instances::{Doubt, Instance, Instances};
 use super::roll::{PROBE_AFTER, Roll, Standing};
-use super::{Call, Heard, Sent};
-use crate::settle::plan::{Kept, MAX_OFFERING, REMEMBERED};
-use crate::settle::wire::{Question, Why, Word};
-use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, State, Wishes};
+use super::{Call, Sent};
+use crate::settle::plan::{Kept, MAX_OFFERING};
+use crate::settle::wire::Question;
+use crate::settle::{Arbiter, EVERY_TRY, Order, Record, Route, Wishes};
 
 /// The pause from one void to the next doubles within these. The longest lets a key settle within 5 s of
 /// its arbiter's return.
@@ -467,76 +469,6 @@ impl Attempt {
         Some(Step::Call(Box::new(call)))
     }
 
-    /// The deputies to probe, since the offer's instance has left its own probe unanswered.
-    pub fn to_probe(&self, record: &Record, roll: &Roll, now: Mono) -> Vec<Address> {
-        let (Some((_, arbiter)), Offer::Sent { call, .. }, true) = (
-            record.bound,
-            self.offer,
-            self.addresses().len() > 1 && self.phase.message().is_some(),
-        ) else {
-            return Vec::new();
-        };
-        let is_due = |at: &Mono| *at <= now && arbiter != Arbiter::Nobody;
-        let Some(probed_at) = (call.began + PROBE_AFTER <= now)
-            .then(|| roll.health_of(call.to).probed_at())
-            .flatten()
-            .filter(is_due)
-        else {
-            return Vec::new();
-        };
-        let deputies = self.instances.deputies((call.to, arbiter), now, self.ends).map(|it| it.0);
-        deputies.filter(|&it| roll.health_of(it).heard_at < probed_at + PROBE_AFTER).collect()
-    }
-
-    /// Gives the offer up for lost if its instance is silent, and another could settle it. Otherwise returns when
-    /// to look again.
-    fn check(&mut self, record: &Record, roll: &Roll, now: Mono) -> Option<Mono> {
-        let (Some(bound), Some(trail), Offer::Sent { call: offer, leave_by, check_at }) =
-            (record.bound, &self.ways.trail, self.offer)
-        else {
-            return Some(Mono::NEVER);
-        };
-        // A name may gain an instance of its ledger at any time.
-        let is_ledger = matches!(bound.1, Arbiter::Ledger(_));
-        let may_have_deputy = record.name.is_some() && is_ledger || self.addresses().len() > 1;
-        if !may_have_deputy || bound.1 == Arbiter::Nobody {
-            return Some(Mono::NEVER);
-        } else if now < check_at {
-            return Some(check_at);
-        }
-        // One that has not left comes back by itself, and leaves no doubt.
-        let has_left = trail.has_begun() || leave_by + PROBE_AFTER <= now;
-        let health = roll.health_of(offer.to);
-        let is_out = has_left && health.standing(now) == Standing::Out;
-        self.instances.find(bound.1, roll);
-        if is_out {
-            self.instances.forget_hearsay(bound.1);
-        }
-        // A deputy that has answered a later probe than this one's is better off, whatever the round trip.
-        let overtaken_at = health.probed_at().map_or(Mono::NEVER, |at| at + PROBE_AFTER);
-        let takes_over = |(deputy, is_known): (Address, bool)| {
-            let its = roll.health_of(deputy);
-            is_out && (is_known || is_ledger) && its.standing(now) != Standing::Out
-                || has_left
-                    && is_known
-                    && overtaken_at <= its.heard_at
-                    && its.standing(now) == Standing::In
-        };
-        if !self.instances.deputies((offer.to, bound.1), now, self.ends).any(takes_over) {
-            let is_close = overtaken_at <= now && health.standing(now) != Standing::Out;
-            let turns =
-                [health.probed_at(), Some(overtaken_at), health.out_at()].into_iter().flatten();
-            let check_at = turns
-                .filter(|&at| now < at)
-                .fold(now + if is_close { PROBE_AFTER / 8 } else { PROBE_AFTER }, Mono::min);
-            self.offer = Offer::Sent { call: offer, leave_by, check_at };
-            return Some(check_at);
-        }
-        self.hear_call(record, offer.id, Heard::Lost("it has fallen silent".to_owned()));
-        self.ways.give_up(offer.id);
-        None
-    }
-
     /// The call that [`Step::Void`] asked for.
     pub fn void(&mut self, record: &Record, id: u64, now: Mono) -> Call {
         let instance = self.to_void(record).expect("the step has found one");
@@ -549,87 +481,5 @@ impl Attempt {
         self.voids.begin(UnderWay { id, to, began: now });
         let question = record.void_for(arbiter, record.reach_of_void());
         Call::asking(question, record.key.clone(), id, to, deadline)
-    }
-
-    /// Takes the end of a call, with an offer's way or what a void's reply says of that. Returns the arbiter's record, if that has come.
-    pub fn hear(&mut self, record: &Record, id: u64, heard: Heard, route: &Route) -> Option<State> {
-        self.ways.hear(id, route);
-        match (self.offer, self.voids) {
-            (Offer::Sent { call, .. }, _) if call.id == id => self.ways.end_offer(route),
-            (_, Voids::UnderWay(call, _)) if call.id == id => self.ways.end_void(route),
-            _ => {}
-        }
-        self.hear_call(record, id, heard)
-    }
-
-    fn hear_call(&mut self, record: &Record, id: u64, heard: Heard) -> Option<State> {
-        let offer = self.offer.call().filter(|call| call.id == id);
-        let UnderWay { to, began, .. } = offer.or_else(|| self.voids.end(id))?;
-        let ended = offer.map_or(Offer::None, |_| std::mem::replace(&mut self.offer, Offer::None));
-        let (is_describe, is_offer) =
-            (matches!(ended, Offer::Describing(_)), matches!(ended, Offer::Sent { .. }));
-        let is_ledger = matches!(record.bound, Some((_, Arbiter::Ledger(_))));
-        if let Some((_, arbiter)) = record.bound
-            && (matches!(heard, Heard::Lost(_))
-                || self.is_in_doubt && matches!(heard, Heard::Unsent { .. }))
-        {
-            self.instances.forget_hearsay(arbiter);
-        }
-        let (why, may_pass, may_have_acted) = match heard {
-            Heard::Word(
-                Word::Decided(State::Void | State::Conflict)
-                | Word::Settled(State::Void)
-                | Word::Overtaken
-                | Word::Arbiter(Arbiter::Nobody),
-            ) if record.marks.is_inherited => ("it has no verdict".to_owned(), false, false),
-            Heard::Word(Word::Decided(state) | Word::Settled(state)) if !is_describe => {
-                return Some(state);
-            }
-            Heard::Word(Word::Overtaken) if !is_describe => return Some(State::Void),
-            Heard::Word(Word::Arbiter(arbiter)) => {
-                self.instances.learn(to, arbiter);
-                if is_describe {
-                    return None;
-                }
-                ("it has another log or ledger now".to_owned(), true, false)
-            }
-            // Before a ledger, a status proves nothing.
-            Heard::Word(Word::Open | Word::Declined(Why::NotTaken)) if is_ledger => {
-                self.is_deferred |= is_offer;
-                ("its application has given no final answer".to_owned(), true, true)
-            }
-            Heard::Word(Word::Declined(why)) => {
-                self.is_deferred |= matches!(why, Why::NotTaken | Why::PutOff | Why::NoHeaders);
-                (why.to_string(), why.may_pass(), false)
-            }
-            Heard::Unsent { why, may_pass } => (why, may_pass || offer.is_none(), false),
-            Heard::Word(Word::Forgotten) => {
-                ("its log has forgotten so far back".into(), false, true)
-            }
-            Heard::Word(Word::Open | Word::Settled(_) | Word::Overtaken | Word::Decided(_)) => {
-                // A log never hands a message over twice.
-                ("its application has given no final answer".to_owned(), offer.is_none(), true)
-            }
-            Heard::Word(Word::Taken) => {
-                self.phase.settle();
-                ("its application answers as if it had no ledger".to_owned(), false, true)
-            }
-            Heard::Lost(why) => {
-                self.is_deferred &= !is_offer;
-                (why, true, true)
-            }
-        };
-        self.instances.fail(to, why, may_pass, began);
-        if is_offer && may_have_acted {
-            self.is_in_doubt = true;
-            // A peer without calls would take a second offer for a second message, and so would a log that has
-            // forgotten the first by the time it arrives.
-            if matches!(record.bound, Some((_, Arbiter::Nobody)))
-                || !is_ledger && began + REMEMBERED < self.ends
-            {
-                self.phase.settle();
-            }
-        }
-        None
     }
 }

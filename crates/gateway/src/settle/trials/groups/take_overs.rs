@@ -163,3 +163,21 @@ fn a_former_leader_does_not_say_that_a_paid_key_has_no_record() {
     trial.run_for(3 * SECOND);
     trial.judge().unwrap();
 }
+
+#[test]
+fn a_paid_key_is_not_called_not_sent_after_all_of_its_payers_disks_went_back() {
+    let mut trial = Trial::new(1, false, Losses::None);
+    let images = [0, 1, 2].map(|at| trial.payers.cluster.machines[at].disk.snapshot());
+    let key = trial.pay(0, GAP)[0].0;
+    trial.run_for(SECOND);
+    assert!(trial.clients.get_mut(&key).unwrap().verdict_at.take().is_some());
+    for (at, image) in images.into_iter().enumerate() {
+        trial.payers.cluster.crash(at, None, true);
+        trial.payers.cluster.machines[at].disk = image;
+    }
+    trial.mend().unwrap();
+    trial.run_for(2 * SECOND);
+    assert!(trial.ask_for_all(Asked::Delete).is_empty());
+    trial.judge().unwrap();
+    assert!(trial.clients[&key].verdict_at.is_some());
+}
