@@ -60,6 +60,8 @@ struct Peer {
     is_fit: bool,
     is_foreign: bool,
     is_served: bool,
+    /// The ticks since then that this seat has led.
+    silence: usize,
 }
 
 pub enum Action {
@@ -127,6 +129,11 @@ impl Seat {
         self.term
     }
 
+    /// For a leader, whether a seat has left its heartbeats unanswered for as long as would depose a leader.
+    pub fn misses(&self, seat: usize) -> bool {
+        seat != self.start.seat && self.peers[seat].silence > ELECTION + HEARTBEAT
+    }
+
     /// The latest run that it knows of each seat.
     pub fn runs(&self) -> [Run; SEATS] {
         self.start.runs
@@ -161,6 +168,7 @@ impl Seat {
             term: self.term,
             is_current: self.current_from.is_some_and(|it| self.outgoing.has_saved(it)),
             lags: is_leader.then(|| std::array::from_fn(lag)),
+            missed: self.start.others().filter(|&it| self.misses(it)).collect(),
             foreign: self.start.others().filter(|&it| self.peers[it].is_foreign).collect(),
             failure: self.outgoing.failure.clone(),
         }
@@ -193,7 +201,7 @@ impl Seat {
             return;
         }
         self.peers[from] =
-            Peer { doubts: packet.doubts, is_fit: packet.is_fit, ..self.peers[from] };
+            Peer { doubts: packet.doubts, is_fit: packet.is_fit, silence: 0, ..self.peers[from] };
         match body {
             Body::Hello(()) => {}
             Body::Report(report) => self.take_report(from, report),
@@ -429,6 +437,9 @@ impl Seat {
             return;
         }
         let (is_fit, raft) = (self.is_fit(), &mut self.node.raft);
+        self.peers.iter_mut().for_each(|it| {
+            it.silence = if raft.state == StateRole::Leader { it.silence + 1 } else { 0 }
+        });
         // A leader applies only what its own disk has, and its heartbeats would keep the others from standing.
         if self.outgoing.is_stalled(now) {
             if raft.state == StateRole::Leader {

@@ -10,6 +10,8 @@ pub struct Status {
     pub is_current: bool,
     /// For a leader, how many of its entries each seat has yet to acknowledge.
     pub lags: Option<[u64; SEATS]>,
+    /// Those that it [misses](super::Seat::misses).
+    pub missed: Vec<usize>,
     /// The seats that answer with another group's id.
     pub foreign: Vec<usize>,
     /// Why its file cannot be written.

@@ -164,6 +164,10 @@ impl Group {
         {
             snapshot.alarm(format!("{} cannot be reached: {why}", name(seat)));
         }
+        status
+            .missed
+            .iter()
+            .for_each(|&it| snapshot.alarm(format!("{} does not answer its leader", name(it))));
         for &seat in &status.foreign {
             snapshot.alarm(format!("{} has the log of another group", name(seat)));
         }

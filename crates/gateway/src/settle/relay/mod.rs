@@ -1,7 +1,8 @@
 //! Payments through any seat of a [group](crate::group), whose leader alone runs the sender and the receiver.
 //!
 //! Each seat, also the leader's own, has a **session** with the present lead: a connection that keeps its order, and
-//! ends with that lead or at any other time. What a seat has taken outlasts its sessions:
+//! may end at any time. A lead ends that of a seat which it [misses](crate::group::Seat::misses), since calls for a key
+//! wait behind its holder's. What a seat has taken outlasts its sessions:
 //!
 //! - A client's request is relayed again in each, with the time that it has waited, by [`Requests`].
 //! - A peer's offer stays with its [`Holder`], which asks the lead before it hands the message over.

@@ -46,6 +46,8 @@ pub(crate) struct Trial {
     is_unreachable: bool,
     /// By how much the application is slower than the network.
     slowness: u32,
+    /// The receiver's seat that steady payments try first.
+    first_choice: usize,
     books: Books,
     clients: BTreeMap<usize, Client>,
     /// With the machine and the lead that has made each.
@@ -101,7 +103,7 @@ impl Trial {
         );
         let (faults, is_unreachable, books, clients, calls, seen, fault, events, inboxes, count) =
             Default::default();
-        let (now, slowness) = (Mono::START, 1);
+        let (now, slowness, first_choice) = (Mono::START, 1, 0);
         let mut trial = Trial {
             rng,
             now,
@@ -111,6 +113,7 @@ impl Trial {
             faults,
             is_unreachable,
             slowness,
+            first_choice,
             books,
             clients,
             calls,

@@ -130,6 +130,7 @@ impl Trial {
         let Some(seat) = site.cluster.seat(at) else { return self.end_process::<S>(at) };
         let (run, lead) =
             (seat.runs()[at].random, seat.lead().map(|(log, epoch)| (log.clone(), epoch)));
+        let missed = [0, 1, 2].map(|it| seat.misses(it));
         let leader = seat.leader().map(|it| (it, seat.term()));
         if site.hosts[at].as_ref().is_none_or(|it| it.start != start) {
             self.end_process::<S>(at);
@@ -148,6 +149,7 @@ impl Trial {
             (0..SEATS).for_each(|guest| self.end_guest::<S>(at, guest));
             S::site(self).host(at).lead = lead.map(|(log, epoch)| (S::lead(self, at, log), epoch));
         }
+        (0..SEATS).filter(|&it| missed[it]).for_each(|guest| self.end_guest::<S>(at, guest));
         if S::site(self).host(at).session.is_some_and(|it| leader != Some((it.peer, it.term))) {
             self.end_session::<S>(at);
         }
@@ -166,8 +168,9 @@ impl Trial {
         site.last_session += 1;
         let (id, start) = (site.last_session, site.cluster.machines[at].starts);
         self.carry::<S>(at, peer, move |trial| {
+            let is_missed = S::site(trial).cluster.seat(peer).unwrap().misses(at);
             let host = S::site(trial).host(peer);
-            if host.lead.is_none() || host.guests[at].is_some_and(|it| it.id > id) {
+            if is_missed || host.lead.is_none() || host.guests[at].is_some_and(|it| it.id > id) {
                 return;
             }
             trial.end_guest::<S>(peer, at);

@@ -22,6 +22,7 @@ impl Trial {
                 key,
                 super::Client { to: self.payees.addresses.to_vec(), ..Default::default() },
             );
+            self.clients.get_mut(&key).unwrap().to.rotate_left(self.first_choice);
             let wish = self.wish(key, Asked::Post(None), Some(5 * SECOND), 7 * SECOND);
             self.request(at, wish);
             let (sent, gap) = (self.now, GAP.mul_f64(2.0 * self.rng.f64().powi(2)));
@@ -67,12 +68,14 @@ fn a_receivers_dead_seat_leaves_only_its_own_open_posts_unknown_and_none_before_
     run_all(12, |seed| {
         let (has_ledger, dead) = (seed.is_multiple_of(2), seed as usize % SEATS);
         let mut trial = Trial::new(seed, has_ledger, Losses::None);
+        trial.first_choice = seed as usize / 6 % 2;
+        let roles = [trial.payees.cluster.leader() == Some(dead), trial.first_choice == dead];
         let mut paid = trial.pay(0, SECOND);
         trial.payees.cluster.crash(dead, None, true);
         paid.extend(trial.pay(0, 2 * SECOND));
         let (longest, unknown) = trial.cost(&paid)?;
-        println!("payee {has_ledger} {dead} {longest:?} {unknown}");
-        assert!(longest < SECOND && unknown <= if has_ledger || dead > 0 { 0 } else { 10 });
+        println!("payee {has_ledger} {roles:?} {longest:?} {unknown}");
+        assert!(longest < SECOND && unknown <= if has_ledger || !roles[1] { 0 } else { 10 });
         Ok(BTreeSet::<()>::new())
     });
 }
