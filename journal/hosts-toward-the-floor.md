@@ -105,7 +105,7 @@ Single runs at full size, on machines without AVX-512. None has the sender's [sm
 - **Comparing paths.** It was 10% of hosts' time at two million and 18% at three, and routers' signatures about 4 and 8%. At three million replicas also went from 3 cores to 9.
 - **The onset.** No host refuses in the first 0.7 s, since its credit binds only from its second long wait. What it has taken by then keeps delays at seconds.
 - **Memory is not flat.** At two million the lab's collector gets half a core and needs about one. Its backlog grows by 90 MB a second, and clearing those pages takes 2% of hosts' time.
-  A quarter of the collector's time is misses on the ends of flows' runs, which `Judge::warm` does not load.
+  Loading the ends of flows' runs ahead only moved their time: 0.41 µs a message against 0.40.
 - **The first second** has the longest delay because every lease has ended before time 0. A first message waits for a liveness probe, and so takes three trips.
   Its profile is much like any other second's. In the small lab the slowest took 330 to 430 ms in the first 0.4 s, and 120 to 230 after.
   Renewing leases just before time 0 would hide that, and a real peak would still have it, so the lab does not.
