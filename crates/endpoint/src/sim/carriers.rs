@@ -12,13 +12,26 @@ const SIZES: [usize; 5] = [256, 1028, 1028, 2425, 2425];
 
 /// All other links lose 1%.
 pub(super) fn grey(random: &mut Rng) -> Result<Trial, String> {
-    let (mut world, flows) = banks(random);
+    grey_beside(None, random)
+}
+
+/// The same, while one of the banks stalls every second. Only the other banks' flows are judged.
+pub(super) fn slow_peer(random: &mut Rng) -> Result<Trial, String> {
+    grey_beside(Some(IsdAs::new(1, 10)), random)
+}
+
+fn grey_beside(slow: Option<IsdAs>, random: &mut Rng) -> Result<Trial, String> {
+    let (mut world, mut flows) = banks(random);
     let slight = [Fault { loss: 0.01, ..Fault::default() }; 2];
     world.network.links.iter_mut().for_each(|link| link.faults = slight);
     pay(&mut world, &flows, 4, random);
     let loss = [0.25, 0.25, 0.5, 1.0][random.usize(..4)];
     let hostile = Vec::from_iter((1..=BANKS).map(|link| harm(&mut world, link, loss)));
-    pay(&mut world, &flows, 24, random);
+    for _ in 0..24 {
+        slow.into_iter().for_each(|it| world.stall(it, LIMIT * 2 / 5));
+        pay(&mut world, &flows, 1, random);
+    }
+    flows.retain(|it| slow != Some(it.0) && slow != Some(it.1));
     conclude(world, &flows, &[], &hostile)
 }
 

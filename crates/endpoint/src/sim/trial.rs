@@ -39,11 +39,13 @@ pub enum Trouble {
     CutSpares,
     /// In three domains, they lose a third, while all links blink for 5 ms twice a second.
     Blinks,
+    /// As in `Grey`, while all senders have one peer that keeps stalling.
+    SlowPeer,
 }
 
 impl Trouble {
     /// Every kind.
-    pub const ALL: [Trouble; 10] = [
+    pub const ALL: [Trouble; 11] = [
         Self::OneLink,
         Self::TwoLinks,
         Self::Machine,
@@ -54,6 +56,7 @@ impl Trouble {
         Self::Grey,
         Self::CutSpares,
         Self::Blinks,
+        Self::SlowPeer,
     ];
 }
 
@@ -100,6 +103,7 @@ pub fn trial_of(trouble: Trouble, seed: u64) -> Result<Trial, String> {
         Trouble::Grey => carriers::grey(random),
         Trouble::CutSpares => carriers::cut_spares(random),
         Trouble::Blinks => carriers::blinks(random),
+        Trouble::SlowPeer => carriers::slow_peer(random),
         _ => play(trouble, random),
     };
     played.map_err(|broken| format!("seed {seed}: {broken}"))

@@ -128,3 +128,32 @@ fn many_peers_find_the_way_round_a_dead_router_that_takes_nearly_all_their_paths
         assert_all_delivered(&world, SECOND);
     }
 }
+
+/// Alice has 24 links to Bob, of which the last is the slowest. She pays him, and he has just stalled.
+fn after_a_stall() -> World {
+    let mut world = warmed(&Vec::from_iter((0..24).map(|it| (ALICE, BOB, 6 + it))));
+    stream(&mut world, 1000, ms(100), 2 * SECOND);
+    world.stall(BOB, ms(400));
+    stream(&mut world, 1000, ms(100), ms(1600));
+    world
+}
+
+#[test]
+fn a_peer_that_stalls_again_costs_its_sender_little() {
+    let mut world = after_a_stall();
+    let before = world.host(ALICE).stats().bytes_sent;
+    world.stall(BOB, ms(400));
+    stream(&mut world, 1000, ms(100), SECOND);
+    assert_all_delivered(&world, ms(500));
+    let bytes = world.host(ALICE).stats().bytes_sent - before;
+    assert!(bytes < 35_000, "{bytes} bytes for ten payments of 1,000");
+}
+
+#[test]
+fn a_host_that_saves_its_probes_still_finds_the_one_path_that_is_left_within_a_second() {
+    let mut world = after_a_stall();
+    (1..24).for_each(|it| world.link(it).faults = [Fault::CUT; 2]);
+    world.send(ALICE, BOB, 1000);
+    world.run(3 * SECOND);
+    assert_all_delivered(&world, SECOND);
+}

@@ -179,3 +179,9 @@ fn a_delaying_link_does_not_throttle_the_host() {
         trial(seed).unwrap();
     }
 }
+
+/// A stalling peer keeps its senders among queues, which must not starve the trials of their other peers.
+#[test]
+fn one_slow_peer_keeps_no_other_flow_on_a_lossy_carrier() {
+    assert_eq!(broken(Trouble::SlowPeer, 0..20), [""; 0]);
+}

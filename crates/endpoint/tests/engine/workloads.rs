@@ -2,6 +2,7 @@
 //!
 //! One that should panic is a target that the sender still misses.
 
+use tessa_endpoint::sim::Class::Bystander;
 use tessa_endpoint::sim::Figure::{self, *};
 use tessa_endpoint::sim::{Fleet, Setting, Workload};
 
@@ -86,6 +87,16 @@ fn a_cut_among_machines_with_busy_lines_adds_little_traffic() {
 #[test]
 fn one_stall_of_one_host_harms_no_bystander_and_adds_little_traffic() {
     assert_reaches_its_targets(Workload::Fleet(Fleet::OneStall));
+}
+
+/// SM-1: what has waited for the host, and in it, all leaves when it wakes.
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "only the known misses")]
+fn a_host_that_wakes_after_seconds_harms_no_bystander() {
+    let known =
+        [(WorstMsOf(Bystander), 3500.0), (RefusedOf(Bystander), 4000.0), (NormalMs, 3000.0)];
+    assert_reaches_even(Workload::Fleet(Fleet::HungHost), &[1], &known);
 }
 
 /// SM-2.

@@ -304,7 +304,8 @@ impl PathHealth {
                 false => Need::urgent_if(!pressure.is_overloaded(paths)),
             };
             // A peer that answers on no path can tell nothing of links.
-            let is_paid = !(search.stage > 1 && search.is_unanswered()) && extra.may_try(need, now);
+            let is_paid = !(search.stage > 1 && search.is_unanswered())
+                && extra.may_try(need, search.evidence, now);
             if !is_paid || state.links.iter().any(|&id| paths.links()[id].down) {
                 trials.paths.clear();
                 return None;

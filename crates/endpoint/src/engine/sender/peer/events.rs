@@ -107,9 +107,6 @@ impl Peer {
         if ack.sent.is_message(paths.own.is_protected) {
             let is_noisy = health.is_noisy() && !self.steering.was_overloaded();
             recovery.extra.on_ack(is_noisy);
-            if ack.was_queued {
-                recovery.extra.on_queue(now.mono);
-            }
         }
         let search = self.recovery.search();
         let finding = self.health.on_ack(&ack, search, health, paths);
@@ -254,7 +251,9 @@ impl Peer {
         let wanted = self.liveness.wants_early_probe(rtt, shared.recovery.rtt(), now);
         let Some(overdue) = wanted.filter(|_| !self.is_overloaded(shared)) else { return };
         for key in self.sessions.clone() {
-            if sessions.all[key].is_open() && shared.recovery.extra.may_try(Need::Spare, now) {
+            if sessions.all[key].is_open()
+                && shared.recovery.extra.may_try(Need::Spare, self.recovery.search().evidence, now)
+            {
                 self.probe_in(key, shared, sessions);
                 self.liveness.on_early_probe(overdue);
             }

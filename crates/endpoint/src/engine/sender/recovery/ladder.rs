@@ -14,7 +14,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::flight::{Cargo, Sent};
-use super::{Extra, HostRecovery, LEAST_MARGIN, Need, Recovery};
+use super::{Evidence, Extra, HostRecovery, LEAST_MARGIN, Need, Recovery};
 use crate::engine::sender::admission::{Piece, Pressure};
 use crate::engine::sender::health::{Rating, Ratings, in_turn};
 use crate::engine::sender::paths::{PathKey, PathState, Paths};
@@ -53,6 +53,8 @@ pub struct Search {
     pub(super) acked: Mono,
     /// The host could not afford to send a resend on its whole cover.
     lacks_copies: bool,
+    /// What decides which budget pays for trials. It outlasts the search.
+    pub evidence: Evidence,
 }
 
 /// What a peer must do about the pieces that it has just queued again.
@@ -136,8 +138,17 @@ impl Search {
 
     fn begin(&mut self, search: Search, now: Mono) {
         let (widened, due_by, copies) = (self.widened, now + PROMISE, COPIED.0 + search.copies);
-        let acked = self.acked;
-        *self = Search { stage: 1, changed_at: now, due_by, copies, widened, acked, ..search };
+        let Search { acked, evidence, .. } = *self;
+        *self = Search {
+            stage: 1,
+            changed_at: now,
+            due_by,
+            copies,
+            widened,
+            acked,
+            evidence,
+            ..search
+        };
     }
 }
 

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use tessa_clock::{Budget, Mono, Now};
 use tessa_wire::notice::{Load, Report};
 
-pub use self::extra::{Extra, Need};
+pub use self::extra::{Evidence, Extra, Need};
 use self::flight::Flight;
 pub use self::flight::{Cargo, Sent};
 pub use self::ladder::{Found, Reach, Search, Step, Widening};
@@ -63,8 +63,6 @@ pub struct Ack {
     pub held: Duration,
     /// Its round trip, less what either host has held it for, which is no fault of its path.
     pub on_the_way: Duration,
-    /// That shows a queue.
-    pub was_queued: bool,
     /// No other ack of its path has come at this moment.
     pub is_first_of_batch: bool,
     /// It came in time to show that its path delivers. A link that delays a packet for longer is as bad as one
@@ -218,13 +216,22 @@ impl Recovery {
         let (sent, is_late) = self.flight.ack(number, session)?;
         let &Timing { acked: previous, heard, ref rtt, .. } = &paths.read().get(sent.path)?.timing;
         let on_the_way = (now - sent.at).saturating_sub(held + pressure.unread());
+        let evidence = &mut self.search.evidence;
+        evidence.on_ack(&sent, now);
+        if sent.is_message(paths.own.is_protected) {
+            if on_the_way > rtt.most_unqueued(&host.rtt) + TOLERATED {
+                host.extra.on_queue(evidence, now);
+            }
+            if is_late {
+                host.extra.on_unread(held, Some(evidence), now);
+            }
+        }
         let is_timely = !is_late || on_the_way < GRACE;
         let mut ack = Ack {
             sent,
             is_late,
             held,
             on_the_way,
-            was_queued: on_the_way > rtt.most_unqueued(&host.rtt) + TOLERATED,
             is_first_of_batch: heard < now,
             is_timely,
             is_conclusive: is_timely && !self.flight.awaits_before(&sent),
@@ -313,7 +320,9 @@ impl Recovery {
         });
         self.flight.due = self.flight.due.max(now + TIMER_GRAIN);
         for sent in &overdue {
-            paths[sent.path].timing.awaited -= 1;
+            let timing = &mut paths[sent.path].timing;
+            timing.awaited -= 1;
+            self.search.evidence.on_overdue(sent, timing.acked > sent.at, now);
             if sent.charge() > 0 {
                 self.overdue_on = sent.path;
             }
