@@ -79,6 +79,7 @@ The build before delivered 641,000 a second on such a machine, though without th
 
 **Only a throng waits 48 ms.** At first every crowded lab could. Beside compilers, `small/hostile-border` then took 1,144 ms at worst against 491 (one run each). A hundred nodes save nothing by so long a wait, whoever has filled the machine.
 So the longest wait is a setting, which a lab raises from 512 nodes a machine on.
+With that, three seeds side by side with the build before were alike. In one, other work held both at 32 ms, and **both broke promise 4,** 14 and 7 times. Hostile links at 48 ms have not been run.
 
 **The exact count needs cgroup v1.** `/proc/schedstat` has one too, but the kernels at hand lacked it, so that was not built.
 
