@@ -1,7 +1,7 @@
 # Where the time goes in the main job
 
 **Method.** `tessa lab run peak-cut --rate N --time`: all 420 members and 25,000 endpoints, for 30 s, with the cut at 10 s. [The lab's page](../docs/reference/lab.md#where-the-time-went) defines each figure.
-It ran on one quiet virtual machine of 32 AMD EPYC cores without AVX-512, which is not the brief's fleet. So "machines" below are the 512 host processes, the 904 routers and the 1,260 replicas.
+It ran on one quiet virtual machine of 32 AMD EPYC cores without AVX-512, which is not the brief's fleet; [the full rate on 51 machines](the-peak-with-witnesses.md) has its own table. So "machines" below are the 512 host processes, the 904 routers and the 1,260 replicas.
 One run a column. The code is that of a3610eef with this report, built without link-time optimisation.
 
 **How the limits are counted.**

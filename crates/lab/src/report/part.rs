@@ -142,7 +142,7 @@ impl Part {
 
     /// Writes the part as JSON. If it is too large, what only explains a run is left out, the least
     /// useful first, and last what a report without another machine needs; no count
-    /// or verdict is. Its ledgers go into a file beside it.
+    /// or verdict is. Its ledgers go into a file beside it, with all its figures.
     pub fn save(&self, path: &Path) -> Result<()> {
         let mut file = File { part_version: VERSION, part: self.clone() };
         let savings: [fn(&mut Part); 7] = [
@@ -170,7 +170,7 @@ impl Part {
         let write = |path: &Path, json| {
             std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
         };
-        let ledgers = serde_json::to_vec(&(digest(&json), self.findings.ledgers()))?;
+        let ledgers = serde_json::to_vec(&(digest(&json), &self.figures, self.findings.ledgers()))?;
         write(path, json)?;
         write(&ledgers_of(path), ledgers)
     }
@@ -190,13 +190,14 @@ impl Part {
         let beside = ledgers_of(path);
         if beside.exists() {
             let read = || Result::<_>::Ok(serde_json::from_slice(&std::fs::read(&beside)?)?);
-            let (of, ledgers): (u64, Option<Ledgers>) =
+            let (of, figures, ledgers): (u64, Figures, Option<Ledgers>) =
                 read().with_context(|| format!("cannot read {}", beside.display()))?;
             ensure!(
                 of == digest(std::fs::read(path)?.trim_ascii()),
                 "{} is from another run than its part",
                 beside.display()
             );
+            part.figures = figures;
             ledgers.into_iter().for_each(|ledgers| part.findings.set_ledgers(ledgers));
         }
         Ok(part)

@@ -79,8 +79,13 @@ impl Phases {
         }
     }
 
+    /// If a part had no room for its hosts, the others' say nothing of the last.
     pub fn merge(&mut self, other: Phases) {
-        self.hosts.extend(other.hosts);
+        if self.names.is_empty() || other.names.is_empty() {
+            *self = Phases::default();
+        } else {
+            self.hosts.extend(other.hosts);
+        }
     }
 
     /// The phases in which any host had a part.
@@ -141,5 +146,7 @@ mod tests {
             ]
         );
         assert_eq!(all.rows()[0].last_load, 1.75);
+        all.merge(Phases::default());
+        assert!(all.rows().is_empty());
     }
 }
