@@ -14,6 +14,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [The full peak on many machines, with witnesses](the-peak-with-witnesses.md)
 - [Many machines from one command, each with a witness](one-command.md)
 - [Three gateways, one log](three-gateways.md)
+- [Paying through a group](paying-through-a-group.md)
 - [A second reading of the tests that the plain rules changed](second-reading.md)
 - [An application's outage costs time, not outcomes](an-applications-outage.md)
 - [One gateway for many applications](many-applications.md)

@@ -5,7 +5,8 @@
 A bank cannot pay from two data centres. A dead gateway leaves its payments in doubt, and a lost disk loses stored messages that it had confirmed.
 A study chose to replicate the log's records by Raft, with only the leader running today's machines. Nobody had tried founding, snapshots or forgetting.
 
-`crates/gateway/src/group/` now has that, on the real log, in seeded trials. **No gateway runs it yet,** so there is no option and no page in the manual.
+`crates/gateway/src/group/` now has that, in seeded trials and as processes. [Payments through a group](paying-through-a-group.md) run on it in trials.
+**No gateway runs it yet,** so there is no option and no page in the manual.
 
 ## The engine: raft-rs 0.7.0
 
@@ -106,6 +107,24 @@ From the leader's failure to the next leader's first commit, in 200 seeds, with 
 | Has a disk that fails; hangs | 380; 870 | 420; 920 |
 | Hands over | 40 | 280 |
 
+With all rules, 6,000 further seeds of the trial and the storms passed, which had not been used before.
+
+## On real processes
+
+`group/daemon/` runs a seat on sockets and a disk. Seats speak TLS 1.3, and both ends show one raw public key. A certificate was turned down, since its expiry would stop all three on one day.
+
+`group_load` puts keys at whoever leads, two records of 250 bytes each, and checks each new leader for the last confirmed one. It sends no payment. One run each, with all three seats on three cores and one
+disk, of a machine whose load was 190. So these show that it works, and not how fast it is.
+
+| Keys open | A second | A commit, ms: median, p99 | Pause at 4 kills and 2 pauses of the leader, ms | An empty seat has caught up in |
+| --- | --- | --- | --- | --- |
+| 1 | 675 | 0.6, 4.3 | 319 to 397 | 0.3 s, at 5,000 keys |
+| 200 | 29,800 | 2.7, 10.3 | 322 to 420 | 2.7 s, at 260,000 |
+| 2,000 | 59,200 | 15, 45 | 331 to 519, and once 2 s | 26 s, at 1,070,000 |
+
+The 2 s came just after a fill, and was not traced. A seat counts as caught up once it has what the others had at its start, so it was probably still behind, and the new leader needed it.
+A fill competes with the load for the same cores, and chases it.
+
 ## What was wrong at first
 
 - A seat's segments can be ahead of what it knows to be committed, and it then cannot tell the log's age. It wrote nothing until it could, not even the last group that a start writes again.
@@ -114,3 +133,11 @@ From the leader's failure to the next leader's first commit, in 200 seeds, with 
 - A fill left out a file whose only body is empty, and kept files that the group had removed.
 - With the first seat standing just as the others stop trusting the leader, they often ignored it, and the next may lack an entry. Voters now listen a heartbeat sooner.
 - The first plan let each seat forget by itself, with no entry. But a new record of a forgotten key hides the old one at a seat whose horizon is still low. A void would then be given for a booked try.
+- The open keys were sorted under the table's lock, once for each thread. A seat needs that lock for each heartbeat, so a large outbox would have deposed each new leader. This was found by timing, not by a trial.
+
+## What is left
+
+- The founder serves nobody while the others fill. A fill from a lone log that runs would shorten that, since records keep their numbers.
+- A restart amid a fill fetches the outbox's bodies again. A body that the leader's disk has damaged is not mended from another seat.
+- A seat's counts of refused requests reach the log only once it leads.
+- Entries, packets and the file `raft` have no version beyond prost's fields, and no page. A seat's `head` has version 3, which a lone gateway refuses.
