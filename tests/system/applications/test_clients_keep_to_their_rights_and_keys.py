@@ -12,7 +12,7 @@ from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, logged, start_network
 from harness.setting import BIN, CONTROL, write
-from harness.timing import Later, tally, wait
+from harness.timing import Later, tally, wait, wait_for
 from harness.tls import Certificate, Door
 from harness.verdict import judge, judge_faults
 from names.named import NAME, publish
@@ -43,6 +43,7 @@ def test_clients_keep_to_their_rights_and_keys() -> None:
     alice, bob, nobody = Gateway("alice"), Gateway("bob", books), Gateway("bob", start=False)
     publish([bob], alice)
     tessa(f"name publish {statements.address} {bob.address} --ahead --net bob")
+    wait_for(lambda: alice.ask("GET", f"/v1/names/{statements.address}").status == 200, 20, "the second name")
     alice.pay(NAME, "earlier", body=b"", timeout=20)
     alice.stop()
     manual = (BIN / "checkout/docs/reference/gateway.md").read_text()

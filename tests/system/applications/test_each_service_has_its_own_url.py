@@ -25,6 +25,7 @@ def test_each_service_has_its_own_url() -> None:
     bob.start()
     publish([bob], alice)
     tessa(f"name publish {statements.address} {bob.address} --ahead --net bob")
+    wait_for(lambda: alice.ask("GET", f"/v1/names/{statements.address}").status == 200, 20, "the second name")
     alice.pay(NAME, "payment", timeout=20)
     alice.pay(statements, "statement", timeout=20)
     got = [[(it.key, it.headers["tessa-to"]) for it in each.deliveries] for each in (books, archive)]
