@@ -16,6 +16,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Three gateways, one log](three-gateways.md)
 - [Paying through a group](paying-through-a-group.md)
 - [A second reading of the tests that the plain rules changed](second-reading.md)
+- [A second reading, from the rollback rules to signatures](reading-after-the-plain-rules.md)
 - [An application's outage costs time, not outcomes](an-applications-outage.md)
 - [One gateway for many applications](many-applications.md)
 - [Running without root, and in a container](as-a-bank-runs-it.md)
