@@ -49,3 +49,10 @@ An offer with a signature copies its body once more.
 
 A model tester found two holes within minutes. A repeat without the header that prolonged a stored message took its signature away, and a signed repeat joined an unsigned try. Both get 500 now.
 And signed messages for 0.4 counted as their line's failure, so they held up unsigned ones. They count as put off.
+
+## Left
+
+- The gateway's speed was not measured after these changes. A delivery takes one lock twice more, and one more `getsockopt`.
+- Only the log knows a key's client. The receiver's audit names the member, and a line does not say which client voided or settled its key.
+- Messages that are put off have no metric of their own. The examples show no token.
+- Hosts behind NAT ([an earlier design](nat.md)) and receipts were not begun. The first changes the router's delivery and the host's driver.
