@@ -30,7 +30,7 @@ Of 6,000 further outbox seeds, three failed with those two messages before 03b1e
 | 52de75d1 | A 502 was learnt as the healthy answer to a probe, which cost 6 outcomes in place of 1 | Fixed by its author |
 | 75f40b95 | A signed stored message that an unsigned repeat prolongs is delivered unsigned, against the manual. A signed POST that joins an unsigned try gets 200 | Fixed in 1e88a6e3, and run again |
 | 75f40b95 | 60 signed stored messages to a receiver on 0.4 stay stored, and hold up an unsigned one for over 30 s | The hold-up is fixed there too, and the changelog says that they stay |
-| d107bf7e | One peer's queue restrains the host's failover to every peer. With that state forced on, which is the worst case, 41 of 600 trials broke a bound, against 2 unforced and 1 before. In 15, a lossy link was left after 1.1 to 9.7 s | Changed in 70c72d52 |
+| d107bf7e | One peer's queue restrains the host's failover to every peer. With that state forced on, which is the worst case, 41 of 600 trials broke a bound, against 2 unforced and 1 before. In 15, a lossy link was left after 1.1 to 9.7 s | Narrowed in 70c72d52. Of 660 trials, 29 then broke forced, and 2 unforced (Grey, seeds 880001 and 880031). In 5 forced ones a lossy link was used 1.2 to 22.5 s after a loss |
 | 007c6d1b | A virtual machine's stop can be hidden from a lease's clock, and a test's bound had been loosened | Both mended before it landed |
 | b9f77cd1 | By reading: the parsers' new refusals also apply to root configurations and certificates that are already stored | Reported |
 
