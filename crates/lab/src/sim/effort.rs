@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tessa_clock::{TICK, Wall};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{LinksMessage, Scope, links_message::Kind};
+use tessa_proto::tessa::trust::{TrustMessage, trust_message};
 
 use super::transport::protocol;
 
@@ -36,6 +37,13 @@ impl Effort {
                 Kind::Question(_) | Kind::Answer(_) => "among cores",
                 Kind::States(_) => "link states",
                 _ => "links",
+            },
+            Body::Trust(TrustMessage { kind: Some(kind) }) => match kind {
+                trust_message::Kind::Have(_) => "trust offers",
+                trust_message::Kind::Want(_) => "trust wants",
+                trust_message::Kind::Batch(_) => "trust batches",
+                trust_message::Kind::Digest(_) => "trust digests",
+                _ => "trust",
             },
             other => protocol(other),
         };
