@@ -43,6 +43,7 @@ impl Effort {
                 trust_message::Kind::Want(_) => "trust wants",
                 trust_message::Kind::Batch(_) => "trust batches",
                 trust_message::Kind::Digest(_) => "trust digests",
+                trust_message::Kind::KeyInUse(_) => "announcements",
                 _ => "trust",
             },
             other => protocol(other),
