@@ -93,6 +93,9 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [New keys, counted by cause](new-keys-by-cause.md)
 - [The storms, counted by cause](storms-by-cause.md)
 - [What to remove from the storms, in order](storms-cures.md)
+- [Freshness and the majority as standing facts](standing-facts.md)
+- [What a link state costs a host, and the route that never settled](routes-left-short.md)
+- [What a new root's 165,000 messages are](a-new-roots-messages.md)
 - [A planned rollover signs nothing at once](planned-rollover.md)
 - [An emergency rollover within 10 s](emergency-rollover.md)
 - [Every chain everywhere, or only those that a member needs](chains-on-need.md)

@@ -31,7 +31,22 @@ Nothing that is served rests on an older report than before: the 3.3 s still bin
 
 From 200 to 1,000 lookups, each adds 3.2 messages, where it added 10.0. Rule 4 was not timed; its test counts the sets that are judged.
 
-BENCH
+## At full size
+
+`trunk-stampede` on 32 cores without AVX-512, **one run each.** The first three shared a machine, and the last three another. Those marked * ran under `perf`.
+
+| | Ready, s | Refused | `failover_1s` broken | Probes | Replicas' cores | Seconds that the processors waited for their host |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6f39ee16 | 119 | 1,627 | 2,694 | 1.5 million | 12.4 | 11 |
+| With this, and the first, dear form of [the routes' rule](routes-left-short.md) | 73 | 6,051 | 4,010 | 1.3 million | 10.2 | 65 |
+| The same* | 75 | 568 | 2,000 | 1.2 million | | 24 |
+| 0bef3035*, with both as they are now and a thriftier sender | 103 | 626 | 2,400 | 632,000 | | 166 |
+| Also no renewals of senders' leases* | 75 | 0 | 343 | 457,000 | | 3 |
+| Also the workers four steps nicer* | 73 | 5 | 542 | 501,000 | | 5 |
+
+**It still breaks the second.** The runs with most refusals also had the noisiest host, so the fifth row does not show what renewals cost. No tenth of the tick now has over 12% of the work of replicas and hosts.
+What the phases gain at the peak was not measured. Before the cut replicas take 7.4 to 8.4 cores, where [the first count](storms-by-cause.md) had 8.4 and 10.6: far less gain than the messages promise.
+The lab is also ready 45 s sooner, so its calm seconds lie in the network's first minutes.
 
 ## Options
 
@@ -57,4 +72,6 @@ A server now learns of a link state by its turn or its next tick, and no longer 
 
 - **An idle replica still makes 5.7 turns a second,** not one a tick. Routers' answers, siblings' heartbeats and QUIC's acknowledgement each wake it. Over half of the idle messages are the rounds of comparisons with 25 neighbours,
   and the first minute's ways. Nothing here removes those, so the idle network costs what it did.
+- **The machine is full before the fault:** 26 cores for 60,000 messages a second, of which routers take 10 and hosts 8. For 3 s the stampede adds 7 to 8 cores in replicas and in hosts' directories and checks, and routers fall to between 3 and 7.
+- In the lab a light host runs at niceness 14, a replica's door at 5 and its worker at 15. So control hardly yields to such a host. A nicer worker changed nothing; the door is as large.
 - A domain's 70 members still wake together.
