@@ -75,6 +75,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Trust and policies, tried from the manual](testing-trust.md)
 - [Trials that fail as the lab does](trials.md)
 - [Machines in the seeded trials](machines-in-the-trials.md)
+- [Among queues: what a host may add for trouble](among-queues.md)
 - [Where the peak's worst delay goes, and keeping leases](keeping-leases.md)
 - [The work that follows a link state, and what is left of the peak's delay](link-news.md)
 - [The slowest messages across a cut](the-tail.md)
@@ -183,7 +184,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 ## Built, and set aside
 
 - [Moving waits to where they hurt least](short-paths-wait.md): none for recovery, and longer ones for short paths
-- [A budget for trouble](a-budget-for-trouble.md), which ends the collapse after a stall, and slows failover
+- [A budget for trouble](a-budget-for-trouble.md), which froze on late acks, and led to [among-queues](among-queues.md)
 
 For these, [the recovery of 0.4](recovering-0.4.md) says why, and names the patches:
 
