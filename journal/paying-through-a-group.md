@@ -57,6 +57,20 @@ One machine dies under about 150 payments a second. The slowest verdict, in ms, 
 The trial's own fault hid one: the seat that got the offers was always the leader. Once it was a follower, 14 of 20 deaths before a ledger cost 5 s or a `not_sent`. Its session had not ended, so the deputy's offer waited
 behind its job. A leader now ends the session of a seat that has left its heartbeats unanswered for 300 ms.
 
+## Deputies on real processes
+
+`test_instances_share_the_load_and_outlast_a_kill` kills one of four lone instances of a ledger. Debug builds, on three cores:
+
+| A deputy gets the offer | The worst payment of each run, s |
+| --- | --- |
+| Only once the instance is out | 1.18 |
+| As built | 0.62, 0.70, 0.70, 1.07, 1.08, 1.10, 1.10 |
+| Also if the offer has not left (`has_left` dropped from that clause in `deputies.rs`) | 0.61, 0.66, 0.68, 0.73 |
+
+So an offer that the host still holds waits out its second, which the trials do not show, since there every offer leaves at once. The last row was not taken: it puts a try in doubt that had none,
+and was measured too late to be tried under faults. A group needs it, or a withdrawal that proves that nothing left, to stay under 1 s.
+With six copies of the test on those cores, the first two rows each missed its limits in 11 runs of 12.
+
 ## 100,000 stored messages
 
 From an open log to four sending sides that can serve, in ms, three runs each on a busy machine:
