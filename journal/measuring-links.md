@@ -62,6 +62,28 @@ Beside a build that sends no reports, idle routers then cost 10 to 15% more in f
 The profile has no peak: the meter and its decoding are a twentieth of the difference, and the rest is further rounds, with their sleeps, polls and readings of the machine's load.
 **Idle routers cost about 9% more,** which would be 0.13 cores for all 420 members. That is the price of the idle link's minute. The rarer trains stay, since a full machine pays by the train.
 
+## Probes filled a thin line
+
+Probes are 40 packets of about 115 bytes a second, or 37 kbit/s, whatever the line. On one of 64 kbit/s, an answer of 22 KB overflowed the queue, that loss
+asked for probes, and they kept the queue full, which asked for more. QUIC gave way and the probes did not. I had checked that a full line is not *called* lossy, but not what measuring takes from it.
+
+The rule now: **only spare room is topped up.** A router whose latest report from its neighbour took 25 ms longer than the quickest says `is_crowded`. It then gets one report every 2 s, and neither copies nor probes.
+That loses little, since losses at a queue are not held against the line anyway. The last report of a train is not judged, since it waits behind the train itself.
+
+`test_large_answer_crosses_a_thin_line.py`, 12 to 42 copies at once, at a load of 150 to 230 on 32 cores:
+
+| Build | Failed | Seconds for the answer: median, worst |
+| --- | --- | --- |
+| Before link reports (a3610eef) | 0 of 48 | 5.6, 9.2 |
+| Trains every 2 s (07363d2c) | 12 of 12 | Over 40 |
+| Trains every 6 s (49fd117a) | 10 of 12 | Over 40 |
+| The same with this rule | 0 of 72 | 5.6, 10.7 |
+
+`measuring_leaves_a_full_thin_line_to_its_traffic` plays it in virtual time, and fails without the rule. Two other rules were not built:
+
+- **Probes only make up a rate in bytes.** A link with a few large packets a second would get none, and too few samples to be named.
+- **A queue ends the suspicion.** One late report would then cost an idle link its wait for another first loss. As it is, the next prompt report brings the probes back.
+
 ## `paths --probe`
 
 My first pace was 50 requests a second on each path. A sound path then showed 22% loss: a router's budget of replies is by socket, and SCMP has no port, so a whole machine shares 500 a second. Routers of 0.4 do the same, so the command keeps to 400 in all.
@@ -73,3 +95,5 @@ My first pace was 50 requests a second on each path. A sound path then showed 22
 - A filter that drops whole trains before they are split, as nftables does on loopback, leaves an idle link with its keepalives alone until the first loss.
 - A line that is overfull from its first report on has no floor to tell its queue by, and is called lossy until the queue drains once.
 - A policer has no delay to tell it by, and is called lossy.
+- A line whose delay rises by over 25 ms for good counts as crowded until the window has forgotten the old delay, and longer if it is busy. One that jitters by that much is probed only part of the time. Neither was measured.
+- A policer shows no queue either, so probes still take their 37 kbit/s of a thin one.

@@ -154,6 +154,23 @@ fn reports_are_few_on_a_calm_link_and_bounded_on_a_lossy_one() {
 }
 
 #[test]
+fn measuring_leaves_a_full_thin_line_to_its_traffic() {
+    let packet = udp(host(1), host(2), &path(&[segment(&[2, 1]).up(0)]), &[0; 1000]);
+    // The line has room for 7.2 of these a second, and is offered 8.
+    for seed in 0..5 {
+        let mut net = Net::cores(seed);
+        net.thin.insert((1, 2), ThinLine::default());
+        net.received.clear();
+        for _ in 0..8 * 30 {
+            net.send(1, 2, &packet);
+            net.wait(125);
+        }
+        let arrived = net.received.iter().filter(|(_, it)| it.len() == packet.len()).count();
+        assert!(arrived >= 195, "seed {seed}: {arrived} of about 215");
+    }
+}
+
+#[test]
 fn a_neighbour_that_announces_nothing_is_sent_no_report_and_its_polls_give_the_round_trip() {
     let mut net = Net::cores(5);
     net.foreign = Some(2);

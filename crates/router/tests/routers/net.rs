@@ -78,6 +78,24 @@ pub struct Node {
     pub waiting: VecDeque<(SocketPair, Vec<u8>)>,
 }
 
+/// 64 kbit/s, behind a queue of half a second.
+#[derive(Default)]
+pub struct ThinLine {
+    /// Each packet, with when it arrives and where.
+    queue: VecDeque<(Mono, usize, SocketPair, Vec<u8>)>,
+}
+
+impl ThinLine {
+    fn offer(&mut self, now: Mono, node: usize, route: SocketPair, packet: Vec<u8>) {
+        let free = self.queue.back().map_or(now, |it| it.0);
+        if free <= now + Duration::from_millis(500) {
+            // With the headers of UDP, IP and Ethernet.
+            let takes = Duration::from_micros(125 * (packet.len() as u64 + 42));
+            self.queue.push_back((free + takes, node, route, packet));
+        }
+    }
+}
+
 pub struct Net {
     pub now: Now,
     pub nodes: Vec<Node>,
@@ -85,6 +103,8 @@ pub struct Net {
     pub cut: BTreeSet<(u16, u16)>,
     /// The share of it that is lost.
     pub loss: BTreeMap<(u16, u16), f64>,
+    /// The line that it takes, if that is thin.
+    pub thin: BTreeMap<(u16, u16), ThinLine>,
     pub rng: fastrand::Rng,
     /// A network whose keepalives have the reference router's flow label.
     pub foreign: Option<u16>,
@@ -181,6 +201,7 @@ impl Net {
             nodes,
             cut,
             loss: BTreeMap::new(),
+            thin: BTreeMap::new(),
             rng: fastrand::Rng::with_seed(0),
             foreign: None,
             link_reports: 0,
@@ -221,6 +242,13 @@ impl Net {
     pub fn wait(&mut self, ms: u32) {
         for _ in 0..ms {
             self.now = self.now + Duration::from_millis(1);
+            for line in self.thin.values_mut() {
+                while let Some((_, node, route, packet)) =
+                    line.queue.pop_front_if(|it| it.0 <= self.now.mono)
+                {
+                    self.nodes[node].waiting.push_back((route, packet));
+                }
+            }
             self.settle();
         }
     }
@@ -286,12 +314,16 @@ impl Net {
                 control.write(&mut packet);
             }
         }
-        for node in &mut self.nodes {
+        for (at, node) in self.nodes.iter_mut().enumerate() {
             let Some(socket) = node.sockets().position(|addr| addr == to) else { continue };
             let way = (network, node.network);
             let is_lost = self.loss.get(&way).is_some_and(|share| self.rng.f64() < *share);
             if !self.cut.contains(&way) && !is_lost {
-                node.waiting.push_back((SocketPair { socket, remote: from }, packet));
+                let route = SocketPair { socket, remote: from };
+                match self.thin.get_mut(&way) {
+                    Some(line) => line.offer(self.now.mono, at, route, packet),
+                    None => node.waiting.push_back((route, packet)),
+                }
             }
             return;
         }

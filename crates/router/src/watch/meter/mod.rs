@@ -3,6 +3,7 @@
 //! The two routers tell each other how many packets they have sent, so all traffic is the sample, and
 //! forwarding does nothing more. A link with little traffic is topped up: with copies of each report, so that
 //! a first loss comes soon, and after a loss with frequent reports, called *probes*, to learn the rate.
+//! Only spare room is used for that: a line is *crowded*, and gets neither, while its reports wait in a queue.
 //! None of this counts as a sign of life. journal/measuring-links.md has the alternatives.
 
 mod report;
@@ -59,6 +60,8 @@ pub(crate) struct Meter {
     round_trips: [Option<Duration>; 3],
     suspect_until: Mono,
     explained_until: Mono,
+    /// Its latest report waited for longer than lies between two probes.
+    is_crowded: bool,
     /// Our latest report, and the last period that has been seen to.
     told: Report,
     period: u64,
@@ -103,7 +106,7 @@ impl Meter {
             Some((last, _)) if last.run == report.run => {}
             _ => (self.window, self.round_trips) = Default::default(),
         }
-        self.far = Some((report, at));
+        let last = self.far.replace((report, at));
         if report.echo_run == self.run {
             self.round_trips.rotate_right(1);
             self.round_trips[0] =
@@ -111,6 +114,10 @@ impl Meter {
         }
         let missing = report.sent.wrapping_sub(packets).cast_signed();
         let delay_us = micros(at).wrapping_sub(report.clock_us).cast_signed();
+        // The last of a train has waited behind the others, which says nothing of other traffic.
+        if last.is_none_or(|(last, _)| last.clock_us != report.clock_us) {
+            self.is_crowded = self.window.wait_of(delay_us) > PROBE_EVERY;
+        }
         if self.window.take(Sample { at, sent: report.sent, missing, delay_us, bytes_received })
             && at >= self.explained_until
         {
@@ -122,8 +129,14 @@ impl Meter {
         self.far.is_some_and(|(report, _)| report.echo_run == self.run)
     }
 
+    /// Whether the way to the far end may be topped up.
+    fn has_room(&self) -> bool {
+        self.far.is_none_or(|(report, _)| !report.is_crowded)
+    }
+
     fn owes_probes(&self, now: Mono) -> bool {
-        self.far.is_some_and(|(report, at)| report.wants_probes && now < at + REQUEST_HOLDS)
+        self.has_room()
+            && self.far.is_some_and(|(report, at)| report.wants_probes && now < at + REQUEST_HOLDS)
     }
 
     fn report(&self, now: Mono, sent: u64) -> Report {
@@ -136,6 +149,7 @@ impl Meter {
             echo_us: far.clock_us.wrapping_add((now - heard).as_micros() as u64),
             wants_probes: now < self.suspect_until,
             loss: self.window.loss,
+            is_crowded: self.is_crowded,
         }
     }
 }
@@ -218,7 +232,9 @@ impl Watch {
     /// Sends the reports that are due, or that have news.
     pub(super) fn send_reports(&mut self, now: Now, out: &mut Outbox) {
         let period = now.wall.as_secs() / REPORT_EVERY_S;
-        let gist = |it: Report| (it.wants_probes, it.loss.is_some_and(|loss| loss.is_lossy));
+        let gist = |it: Report| {
+            (it.wants_probes, it.is_crowded, it.loss.is_some_and(|loss| loss.is_lossy))
+        };
         let links = self.table.links.iter().zip(&mut self.links);
         for (link, watched) in links.filter(|(_, it)| it.is_reported_on()) {
             let (report, meter) = (watched.next_report(self.present), &mut watched.meter);
@@ -227,7 +243,10 @@ impl Watch {
                 let lacking =
                     LEAST_PACKETS.saturating_sub(report.sent.saturating_sub(meter.counted));
                 // Links take turns, so that a router's copies come in smaller bursts.
-                if (period + u64::from(meter.run)).is_multiple_of(IDLE_PERIODS) {
+                let has_turn = (period + u64::from(meter.run)).is_multiple_of(IDLE_PERIODS);
+                if !meter.has_room() {
+                    copies = 1;
+                } else if has_turn {
                     (copies, meter.counted) = (lacking.max(1), report.sent + lacking);
                 } else if lacking == 0 || report.wants_probes || !meter.is_heard() {
                     copies = 1;

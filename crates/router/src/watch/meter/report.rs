@@ -31,6 +31,9 @@ pub struct Report {
     /// What the sender has measured of the packets that come to it.
     #[prost(message, optional, tag = "7")]
     pub loss: Option<Loss>,
+    /// The receiver's latest report has waited in a queue, so the line has no room for copies or probes.
+    #[prost(bool, tag = "8")]
+    pub is_crowded: bool,
 }
 
 impl Report {

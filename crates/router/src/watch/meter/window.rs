@@ -127,6 +127,13 @@ impl Window {
         before.is_some_and(|before| sample.missing > before)
     }
 
+    /// How much longer a report took than the quickest that is remembered.
+    pub fn wait_of(&self, delay_us: i64) -> Duration {
+        let least = self.steps.iter().map(|step| step.least_delay_us).chain(self.floor_us).min();
+        let wait_us = least.map_or(0, |least| delay_us.saturating_sub(least));
+        Duration::from_micros(wait_us.try_into().unwrap_or(0))
+    }
+
     /// One of our own sockets has dropped some of the link's packets.
     pub fn overflowed(&mut self) {
         self.steps.back_mut().into_iter().for_each(|step| step.has_overflow = true);
