@@ -56,3 +56,21 @@ scenario. The first two now assert the symptom first, and the third has a succes
 
 `isolation.rs` also plays the symptoms that had been tested only in virtual time against real processes: a replaced key in an open session,
 and abandoned and unanswered messages. One of them was still there: see [renewing-sessions.md](renewing-sessions.md).
+
+## A test that fails on a starved machine
+
+`test_claiming_a_queue_holds_no_flow` failed once in CI: 1 of 1,200 payments crossed the lying carrier after 2 s. It is no more frequent than before.
+The builds ran side by side, 12 to 18 copies on eight cores, at a load of 150 to 370 on 32:
+
+| Build | Failed | Payments that crossed |
+| --- | --- | --- |
+| a3610eef | 7 of 45 | 1 to 4 |
+| 07363d2c, that CI's | 4 of 33 | 2 to 4 |
+| 49fd117a | 3 of 27 | 3 to 5 |
+| The same, with [no probes on a full line](measuring-links.md#probes-filled-a-thin-line) | 1 of 27 | 3 |
+
+In 30 more runs of a3610eef that listed each crossing, the flow always left the carrier within ten payments. Three runs returned to it later, once each and for under 0.1 s, at 2.0, 4.3 and 13.8 s.
+Of five such payments that were printed, four had taken the sound carrier first.
+
+The likely cause, from reading and not from a trace: a stall makes the sound path's acks overdue. A failing path costs twice what one with losses at a reported queue does, and the latter is not barred,
+so it takes the copies. Barring it [harmed lines that really are full](bugs/co-3-carrier-claimed-a-queue.md). The fault is open, and the test is unchanged.
