@@ -55,6 +55,7 @@ The new trouble `SlowPeer` shows it without force.
 
 The rows come from different seeds and close variants. So it is a real trade: hosts that lose 2% cost twice the extra bytes that they could.
 A slow peer can still cost the others one stage when several links are cut at once. Promise 4 says so.
+With the state forced again, 5 of 660 runs still left a lossy link late, by up to 22 s. So this is narrowed, and not closed.
 
 ## Two faults of the guess (SM-2)
 

@@ -126,9 +126,8 @@ fn cuts_between_continents_cost_under_a_second() {
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "only the known misses")]
 fn stalls_are_not_taken_for_losses() {
-    assert_reaches_even(Workload::Stalls, &[1, 2, 3, 4, 5], &[(WorstMs, 1000.0)]);
+    (1..=5).for_each(|seed| assert_seed_reaches_its_targets(Workload::Stalls, seed));
 }
 
 #[test]
