@@ -68,7 +68,7 @@ Where a message's ends are on two machines, its last stage is taken as half of i
    Once tipped, the new build is no better. A line then carries a third more bytes for a quarter fewer messages. Hosts' own bytes explain a quarter more for each message, so the rest is longer paths: the median one grows from 11 to 17 ms.
    **Resends and moves still multiply traffic,** and no share bounds them.
 2. **A line's cost follows its datagrams, and those hardly follow the load.** From 1,000,000 to 2,000,000 a second the median machine's bytes doubled, while its datagrams rose from 28,000 to 37,000 a second and its tunnel from 0.58 to 0.71 of a core.
-   Among machines, the tunnel's time went with the datagrams (0.79 to 0.91) more than with the bytes (0.50 to 0.81). So a carrier that packs them might save a third of a core on each. That is an estimate.
+   In the runs that did not collapse, a tunnel's time correlated with its datagrams (0.79 to 0.91) more than with its bytes (0.50 to 0.81). So a carrier that packs them might save a third of a core on each. That is an estimate.
 3. **No tunnel was full:** the busiest took 0.91 of a core. In the collapsed runs the median machine had under 0.15 of a core idle in its worst second. Processors bound these runs, and not lines.
 
 ## Wrong guesses
