@@ -93,6 +93,24 @@ Real processes, on four cores of a crowded machine:
 Without the rule for a peer's stall, `short-stalls` collapsed in 2 runs of 5. The lossy carrier broke promise 4 in 4 runs of 6, beside 6 of 6 of the old sender:
 that machine was too crowded to tell more, so **it still needs quiet runs.**
 
+## On real processes, in turn with the old sender
+
+a3610eef and 42514b70, three rounds each with fresh seeds, on a machine that ran nothing else. Six labs ran at once on five cores each. Other tenants took 113 to 380 core-seconds of each round's 90 s, so it was not quiet.
+
+| Workload | Runs that broke a promise: old; new | Bystanders refused: old; new | Their worst delay when new, ms | More bytes when new |
+| --- | --- | --- | --- | --- |
+| `one-stall` | 3; 0 of 3 | 86,000 to 144,000; none | 271, 179, 314 | 3 to 5% |
+| `short-stalls` | 3; 0 | 48,000 to 83,000; none | 664, 343, 960 | 8 to 18% |
+| `half-idle` | 3; 0 | 32,000 to 43,000; none | 566, 601, 345 | 13 to 29% |
+| `slow-line` | 3; 1 | 3 to 30; 0 to 27 | 969, 707, 1,168 | 0 to 10% |
+| `starved-router` | 2; 2 | 0 to 20; none | 243, 2,253, 557 | 2 to 4% |
+| `hostile-border` | 2; 0 of 9 | | | |
+| `lossy-carrier` | 1; 0 of 6 | | | |
+| `heavy-flow`, `spares`, `longer-way` | 0; 0 of 3 each | | | |
+
+Behind the slow line, 31% of the messages got through where 15 to 18% did; the aim is 45%. In one `starved-router` run a crossing flow had 13 refused.
+On a machine at a load of 160 to 250, `hostile-border` broke in 3 runs of 5 of a draft, and in 0 of 2 of the old sender. That is not traced, and did not show here.
+
 ## What stands in the way
 
 - **A host that wakes after 6 s** answers 6 s of probes and sends its backlog in one burst. Bystanders then resend a third of their bytes, and their mean path grows from 2.46 to 3.2 links, which keeps the lines full.
