@@ -74,3 +74,19 @@ Of five such payments that were printed, four had taken the sound carrier first.
 
 The likely cause, from reading and not from a trace: a stall makes the sound path's acks overdue. A failing path costs twice what one with losses at a reported queue does, and the latter is not barred,
 so it takes the copies. Barring it [harmed lines that really are full](bugs/co-3-carrier-claimed-a-queue.md). The fault is open, and the test is unchanged.
+
+## A test that small buffers broke
+
+Once the tests ran with Debian's socket buffers, `test_stuttering_host_has_nothing_refused` failed in CI. Ten copies of each build ran side by side, twice:
+
+| Runs that had payments refused, of 20 | 208 KiB | Large buffers, as the test had always had |
+| --- | --- | --- |
+| a3610eef | 12 | 0 |
+| 42514b70 | 11 | 0 |
+
+So it is PU-6, and not the new sender. The test keeps its large buffers, and a twin with small ones is an expected failure.
+
+## A full line that is blamed now and then
+
+`test_full_line_is_not_blamed` failed in a CI of 42514b70, and then in 1 of 48 runs beside a3610eef, which failed none of 48. That is too few to tell whether it is new.
+My guess is that a host [among queues](among-queues.md) has too few probes to clear a link that it suspects. It is not traced, and the test is unchanged.
