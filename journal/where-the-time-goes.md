@@ -59,3 +59,26 @@ The kernel's counts are for the whole 30 s, and not only up to the 90%. The tail
    1,000,000 leaves it 1.4 times the limit, and 500,000 is at 1.65 times now.
 3. 150 ms across the cut needs waits of about 2 ms, at which the limit itself does not fit 32 cores. That figure belongs to many machines.
 4. The collapse is the sender's, and comes before the processors' true limit: a profile-guided build delivered a full million in the fifth second, and then fell to 650,000.
+
+## After growing batches, cheaper hosts and a share for trouble
+
+The profile-guided build of e450200e, on another such machine, three runs a rate in turn with 7ac72b3e. **All six held every promise,** and none lost or doubled a message.
+Other tenants took 48 core-seconds of the first pair of runs, and 3 of each other pair. The limits are those above, and were not run again.
+
+| | 500,000 a second | 1,000,000 |
+| --- | --- | --- |
+| Worst delay across the cut, ms (limit 125; targets 250 and 450) | 316; 269; 282 | 537; 390; 541 |
+| The same for 7ac72b3e | Collapsed with 127 core-seconds stolen, and refused 1.7 million; 395; 441 | Not run |
+| Refused | None | 2,131; 0; 0 |
+| Longest of the run, in its first second | 548; 543; 444 | 758; 579; 583 |
+| Cores; the limit | 26.8; 16.6 | 28.2 to 28.5; 19.9 |
+| **The third run** | | |
+| Hosts across the cut: half; 90%; the last | 167; 225; 283 | 276; 361; 541 |
+| Typical: late host + unsent + lost + links + nodes | 46 = 8 + 0 + 0 + 7 + 30 | 71 = 13 + 1 + 0 + 10 + 47 |
+| The slowest flows across the cut (35; 4) | 250 = 8 + 5 + 142 + 47 + 47 | 434 = 12 + 0 + 275 + 49 + 98 |
+| Routers' cores: computing; in the kernel; waiting for one | 5.1; 10.1; 41 | 5.2; 9.5; 40 |
+| Hosts' | 6.0; 2.0; 64 | 8.2; 1.9; 80 |
+| The batching wait, ms | 13 | 22 |
+
+**What stands in the way.** The cut now sets the figure: over half of the slowest messages' time passes before the try that arrives. Routers take 15 cores at either rate, two thirds of them in the kernel.
+Shorter waits at a cut [made it worse](short-paths-wait.md), since the machine has no processor to spare for them.
