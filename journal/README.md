@@ -9,20 +9,30 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 - [Where the time goes in the main job](where-the-time-goes.md)
 - [Full batches grow with the wait](growing-batches.md)
+- [False warnings of dead links fed the collapse](routers-under-delay.md)
 - [Counting a path's routers](counting-routers.md)
 - [The release build](the-release-build.md)
+- [Release 0.5 on many machines](the-release-on-many-machines.md)
 - [The full peak on many machines, with witnesses](the-peak-with-witnesses.md)
 - [Many machines from one command, each with a witness](one-command.md)
 - [Three gateways, one log](three-gateways.md)
 - [Paying through a group](paying-through-a-group.md)
+- [A group of real gateways](a-group-of-daemons.md)
+- [A group loses its power](power-loss.md)
+- [A record of groups under faults](a-record-of-groups.md)
 - [A second reading of the tests that the plain rules changed](second-reading.md)
 - [A second reading, from the rollback rules to signatures](reading-after-the-plain-rules.md)
 - [An application's outage costs time, not outcomes](an-applications-outage.md)
 - [One gateway for many applications](many-applications.md)
+- [Receipts that are made on request](receipts-on-request.md)
 - [Running without root, and in a container](as-a-bank-runs-it.md)
 - [Measuring a link's loss](measuring-links.md)
 - [Telling a regression from scatter](comparing-runs.md)
 - [Every failure for every pair, in seconds](what-if.md)
+- [A live map](live-map.md)
+- [Hosts behind NAT: an alias, not STUN](nat.md)
+- [A newcomer's tools, and a second reading of NAT](reading-nat-and-the-tools.md)
+- [A newcomer, and a shorter manual](a-newcomer-and-the-manual.md)
 - [Every request names its log](naming-the-log.md)
 - [Splitting the sender's state, with no change of behaviour](splitting-the-sender.md)
 - [A disk that went back](a-disk-that-went-back.md)
@@ -31,6 +41,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [CI in half the time](quick-ci.md)
 - [What a release keeps of earlier ones, and how CI shows it](upgrades.md)
 - [A revocation list is enforced, or its file is refused](revocation-lists.md)
+- [The last check of 0.5](checking-0.5.md)
 - [The last check of 0.4](the-last-check.md)
 - [The peak on many machines, with the new sender](the-peak-on-many-machines.md)
 - [Circles of imports, and what stays hand-written](the-tree.md)
@@ -68,15 +79,22 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [One link on several cores](lanes.md)
 - [A host on several cores](host-lanes.md)
 - [A payment stays on its thread](gateway-speed.md)
+- [Many payments in one request](payments-in-batches.md)
+- [An excess of batches, and a lone payment's syncs](an-excess-of-batches.md)
+- [Older keys' index is on the disk](index-on-disk.md)
 - [What wakes an idle router](idle-routers.md)
 - [Flattening a message's path](flat-hosts.md)
 - [Hosts toward the floor, and under overload](hosts-toward-the-floor.md)
+- [The last percents of a message's cost](the-last-percents.md)
+- [What makes an overloaded host's messages dearer](shedding.md)
 - [Evidence on links, for the whole host](shared-evidence.md)
 - [Trust and policies, tried from the manual](testing-trust.md)
 - [Trials that fail as the lab does](trials.md)
 - [Machines in the seeded trials](machines-in-the-trials.md)
-- [Among queues: what a host may add for trouble](among-queues.md)
+- [The sender's second reading: five rules mended, three deleted](sender-second-reading.md)
+- [Moves in vain: why a tipped network stayed collapsed](moves-in-vain.md)
 - [Where the peak's worst delay goes, and keeping leases](keeping-leases.md)
+- [Which leases to keep, and how long to wait for a probe](which-leases-to-keep.md)
 - [The work that follows a link state, and what is left of the peak's delay](link-news.md)
 - [The slowest messages across a cut](the-tail.md)
 - [Measuring waits](measuring-waits.md)
@@ -95,8 +113,12 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [The storms, counted by cause](storms-by-cause.md)
 - [What to remove from the storms, in order](storms-cures.md)
 - [Freshness and the majority as standing facts](standing-facts.md)
+- [A restart of every replica, with less to do](restart-by-cause.md)
+- [50,000 segments a second that a core has to check](flood-of-wanted-segments.md)
 - [What a link state costs a host, and the route that never settled](routes-left-short.md)
 - [What a new root's 165,000 messages are](a-new-roots-messages.md)
+- [New keys: asking once, and for nothing that is not there yet](asking-once.md)
+- [New keys: how many first paths to ask for, and the storms at release 0.5](first-paths-window.md)
 - [A planned rollover signs nothing at once](planned-rollover.md)
 - [An emergency rollover within 10 s](emergency-rollover.md)
 - [Every chain everywhere, or only those that a member needs](chains-on-need.md)
@@ -111,6 +133,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Packets that run on across datagrams](full-datagrams.md)
 - [Which key a host holds](host-keys.md)
 - [What wakes an idle replica](idle-replicas.md)
+- [What replicas do under the peak, and the ways that came too late](calm-by-cause.md)
 - [Starting 2,700 processes, and leaving none behind](lab-processes.md)
 - [Measuring two million messages a second, exactly](measuring.md)
 - [A report without one machine](missing-machines.md)
@@ -141,6 +164,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 | Entry | What has changed |
 | --- | --- |
+| [Among queues: what a host may add for trouble](among-queues.md) | The share holds, but [for each peer](moves-in-vain.md) |
 | [The HTTP gateway](gateway.md) | Its threads and its socket that refuses to write late hold; the rest is in [keys-that-settle](keys-that-settle.md) |
 | [When it is safe to ask the receiver](late-delivery.md) | It holds for the library. A gateway's clients void their key |
 | [How long to wait for a batch](batching.md) | Only crowded labs wait |
@@ -175,6 +199,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 | [The peak on many small machines](many-machines.md) | [Where the peak is late on virtual machines](stolen-machines.md) |
 | [Twice the capacity, then half](overload.md) | [Telling a queue from a longer path](congestion.md) |
 | [What is left of the peak on one machine](peak-ceiling.md) | [What a message costs its two hosts](cost-of-a-host.md) |
+| [Idle cores beside waiting hosts](idle-cores-and-waiting-hosts.md) | [The figures of 0.5, and what tips the peak](release-0.5-figures.md) |
 | [A domain replaces all its keys](rekeying.md) | [Beaconing by need, within one budget](work-by-need.md) |
 | [Restarting every replica at once](restart.md) | [Beaconing by need, within one budget](work-by-need.md) |
 | [When more than one thing fails](several-failures.md) | [A sender whose delay has a bound](sender.md) |
@@ -183,12 +208,12 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 ## Built, and set aside
 
+- [One carrier for each machine](one-carrier.md), which costs more than it saves
 - [Moving waits to where they hurt least](short-paths-wait.md): none for recovery, and longer ones for short paths
 - [A budget for trouble](a-budget-for-trouble.md), which froze on late acks, and led to [among-queues](among-queues.md)
 
 For these, [the recovery of 0.4](recovering-0.4.md) says why, and names the patches:
 
-- [Signed receipts](receipts.md)
-- [Hosts behind NAT: an alias, not STUN](nat.md)
+- [Receipts that are signed with the payment](receipts.md), which gave way to [those made on request](receipts-on-request.md)
 - [Keeping to shared paths through stalls](keeping-to-shared-paths.md)
 - [A thousand replicas that yield](yielding.md)

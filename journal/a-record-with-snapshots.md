@@ -54,7 +54,7 @@ With no fault at all, the clients that name no log had 4 booked twice (DS-1).
 
 The 421s are many because every key is asked again, also one whose outcome its client had long had.
 
-**365 of those keys are not judged,** since both their payer and a receiver with no ledger had lost them, which [the manual's limits](../docs/reference/gateway.md#restarts-and-snapshots) exclude.
+**365 of those keys are not judged,** since both their payer and a receiver with no ledger had lost them, which [the manual's limits](../docs/operate/log.md#restarts-and-snapshots) exclude.
 That limit is real: 117 of them were booked twice, and DELETE called 153 `not_sent` though they were booked. The receiver had `--new-id` each time, which does not help against a payer that has lost the key too.
 
 The gateway of f22a2d26 had 80 runs, 20 of them of 120 s, with 169,865 keys and 3,566 faults. None had a false outcome or a second booking within the limits.

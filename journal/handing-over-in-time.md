@@ -165,3 +165,23 @@ but only to show a queue, and a queue only lowers the count.
 
 The last two are the price, and cannot be avoided: until its first answers such an application looks like one with four workers, and a payment with 5 s cannot wait for those. With timeouts of 15 s none is refused.
 Three tests demanded that trust, and now give a timeout of five answers' time: `and_while_one_shows_that_it_has_workers`, `a_slow_one_with_workers_to_spare_gets_all_from_the_start` and `test_slow_application_with_many_workers_gets_all.py`.
+
+## An answer stopped counting before its successor came
+
+`test_application_that_takes_4_s_shows_its_workers` failed in about one run of 30. An answer stopped counting a tenth of its time early, so a steady application of 4 s was credited with 36 of its 40 workers.
+A fresh message, with 5 s, made up for that. One that had waited did not, so a line that had once formed could stand for good. Growth was an eighth for each round, where the count allows a quarter.
+
+The tenth is there for a worker whose next answer comes early. That request began after the answer, so **an answer now counts for its whole time until a request that began after it has been answered.**
+
+| 40 runs at once on real processes, with the logs in memory | Of the last 100, acknowledged | The last refusal, of a payment from before |
+| --- | --- | --- |
+| Before | 89, 89, 93, 94, 96, 96, 97, 99, and 32 times 100 | 36 to 60 s |
+| Now | 40 times 100 | 28 to 40 s |
+
+Two guesses were wrong. The split by key was suspected, since the test had not failed before it in 54 runs; but the rule fails with no sides at all, in `each_answer_makes_room_for_a_message_that_has_only_as_long`.
+And letting the newest message pass a line whose head no longer fits ([patch](patches/newest-passes-the-line.patch)) only moved the refusals. In the simulation, all was taken from:
+
+| Many × 4 s | Before | The newest passes | The whole time counts | Both |
+| --- | --- | --- | --- | --- |
+| 10 a second, 5 seeds | 32 to 36 s | 44 to 48 s | 28 s | 28 s |
+| 40 a second, 2 seeds | 72 to 80 s | Not in 90 s | 64 s | 56 s |

@@ -75,5 +75,36 @@ The fuzz target `alias` ran 1.4 million inputs in two minutes with no find.
 - The first script's cut did nothing: a thread that is started inside a network namespace stays there.
 - The 100 ms between asks were not tuned. They are most of the delay across a flush. Asking less often while idle would leave a host that only receives deaf for longer.
 - Two machines with one key and port take the binding from each other ten times a second. Of 400 messages, 329 were acknowledged and had arrived once, and 71 ended unknown. No alarm names this.
-- Within one member packets pass no router, so an alias cannot be sent to from there. Routers would have to take empty paths, and senders to fail over among them.
 - A host behind NAT whose grant names an IP address is still told only that the peer does not answer.
+
+## Landed, with the member's own hosts
+
+The work above was left out of 0.4. It came back with one change. An alias could not be sent to from its own member, where packets pass no router, and a branch that cannot hear from its head office is of little use.
+
+| Option | Against |
+| --- | --- |
+| Refuse such messages, as the patch did | The branch could pay the head office, but got no answer that was longer than a reply |
+| Send each packet through every router | A dead peer would multiply traffic |
+| Give the sender a path for each router | Its rules for links, policies and probes would all need a case with no link |
+| **The driver picks a router, and the next after 50 ms without an answer** | A dead router costs one resend more |
+
+At first the host behind NAT still sent straight to its member's plain hosts. The test showed what that means: a third firewall rule, for every host. It now talks to routers and replicas only.
+
+`tests/system/nat` has the kernel's NAT (`fully-random`) or a stateful firewall, which forgets after 2 s and then drops without a word. Milliseconds for a payment with a 16 KiB answer,
+made at once after the fault; the median and the worst of 20 runs (10 where only one kind has the fault), on a crowded machine:
+
+| After | From another member | From its own | To either | To a member that it must look up first |
+| --- | --- | --- | --- | --- |
+| 7 s of idling | 14, 45 | 12, 31 | 10, 43 | 23, 64 |
+| A new outside address | 213, 351 | 204, 342 | 11, 35 | 1,128, 2,815 |
+| The firewall's flush | 322, 339 | 320, 356 | 9, 28 | 1,122, 1,187 |
+| A new inside address | 46, 329 | 45, 322 | 9, 35 | 1,075, 1,111 |
+| One of two routers killed | 46, 94 | 132, 170 | 9, 46 | |
+
+The last column is the time in which a host gives up a TCP connection that has died without a word. A challenge from a router that had said "bound" would tell it sooner; that is not built.
+The empty cell was about 1,950 ms in four runs, and 852 and 1,953 ms for a host without NAT that paid at the same time, so the test leaves it out.
+
+The same test was run once for each kind with a real idle hour, and a memory of 30 s. The payments after it took 19 to 47 ms, and those to a member that had to be looked up 54 and 410 ms.
+
+`router_load --one-link --neighbours bundles --streams 3`, six runs each in turn: 3.03 to 3.84 million packets a second and core before (median 3.41), and 2.90 to 3.69 after (3.35).
+A delivered packet meets one comparison more in its last router, a sent one two in its host, and a received train two.

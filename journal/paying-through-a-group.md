@@ -1,7 +1,7 @@
 # Paying through a group
 
 [Three seats share one log](three-gateways.md), and only the leader runs the sender and the receiver. Yet a client or a peer may reach any seat, and a former leader does not know that it is one.
-These rules are in `settle/relay/`, `sender/take_up.rs` and `receiver/holders.rs`. They run in seeded trials, with the real machines. No daemon runs them yet.
+These rules are in `settle/relay/`, `sender/take_up.rs` and `receiver/holders.rs`. They run in seeded trials, with the real machines, and [in daemons](a-group-of-daemons.md).
 
 ## The rules
 
@@ -27,9 +27,9 @@ Each seat has a **session** with the lead, which keeps its order and may end at 
 
 `settle/trials/groups/` has one group pay another, with and without a ledger. Both meet the group's faults and storms, but no clones. Clients POST, store, repeat, GET and DELETE at any seat,
 and an operator settles from the books meanwhile. The judge is that of the lone trials. Every key must settle, every stored message be delivered, and every outbox end empty.
-5,100 seeds that had not been used before passed. Plain messages, names and `after` are not among them.
+5,100 seeds that had not been used before passed.
 
-Each rule was switched off in turn ([patch](patches/group-without-each-rule.patch)).
+Each rule was switched off in turn ([patch](patches/group-without-each-rule.patch), for b8d33ca1).
 
 | Without | Fails, of 150 | How |
 | --- | --- | --- |
@@ -68,7 +68,7 @@ behind its job. A leader now ends the session of a seat that has left its heartb
 | Also if the offer has not left (`has_left` dropped from that clause in `deputies.rs`) | 0.61, 0.66, 0.68, 0.73 |
 
 So an offer that the host still holds waits out its second, which the trials do not show, since there every offer leaves at once. The last row was not taken: it puts a try in doubt that had none,
-and was measured too late to be tried under faults. A group needs it, or a withdrawal that proves that nothing left, to stay under 1 s.
+and was measured too late to be tried under faults. [A withdrawal](a-group-of-daemons.md#a-take-over-with-100000-stored) that proves that nothing left has since been built.
 With six copies of the test on those cores, the first two rows each missed its limits in 11 runs of 12.
 
 ## 100,000 stored messages
@@ -86,10 +86,3 @@ Two thirds of what is left lists the keys, and reads each record for its body's 
 ## An open try's states
 
 `Attempt` had 15 fields, with a zero time for "no void yet". Its message, its offer and its voids now each have an enum. In 1,000 runs of the lone trials the calls, the draws and the last replies stayed the same.
-
-## What a daemon still needs
-
-1. **A gateway for each lead.** `http::Gateway` has its senders, its receiver and its log for life. They must be made from `Group::view`, and dropped with the lead.
-2. **Sessions** over `group/daemon/link.rs`. A holder's have their bytes. A client's request has none, and is best relayed as HTTP, with its origin, its client's name and the time that it has waited. The refusals of `post.rs` must then wait as rule 15 says.
-3. `--group`, `--found` (`Store::found`), `--new-id` on a seat (`Store::leave`), `/ready`, the status command, and `Group::set_willing` from SIGTERM and from a host with no routers. The seats' `terms` must have the member, the ledger and `--keep`.
-4. Every seat's arbiter in each record. A payer lists only the seats that it has heard from, so after its restart one that is dead and unlisted holds a sweep up.

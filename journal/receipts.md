@@ -1,5 +1,7 @@
 # Signed receipts
 
+This design was set aside, and is in [a patch](patches/receipts-nat-and-batches.patch). The product [makes receipts on request](receipts-on-request.md).
+
 ## The problem
 
 A session tells each gateway who it talks to, but its keys are symmetric, so neither end can show a third party what the other said. The audit record is its owner's word.

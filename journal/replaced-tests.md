@@ -346,3 +346,36 @@ Each was read, but for the last few below. These now also fail CI for something 
 | KN-13's ends at the first lookup that has the dead link | Its twin runs the same checks to their end |
 
 OR-2's own set-up, which has 4 s, failed once in 14 runs, on a heavily overloaded machine. That would fail CI.
+
+# Tests that changed before 0.5
+
+A model tester who wrote none of them held each against its form at b8d33ca1.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_bad_day` | Its expected failure is `failover_1s`, where it was `busy_when_overloaded` | **Weaker in one promise, and stricter in another.** Busy replies must now hold. Failover had to, and may now break by any amount. Nor does the test notice when all holds, as it did in 3 runs of 3. It has since lost its mark, so every promise must hold |
+| `after_new_keys_replicas_that_hang_are_asked_for_few_routes` | Its successor has no bound on lookups, where it had 14 | **Weaker.** It has since been put back word for word |
+| `between_two_groups_no_outcome_is_false…` | A leader whose clock is an hour behind no longer stores a short try | It hides no wrong answer. With that case put back, 3 of 10,000 seeds failed, each only because a message still waited for its deadline, an hour ahead. But no trial has that case now |
+| `one_nat_leaves_room_for_another_and_keeps_what_it_has` | Became `in_a_full_table_the_largest_holder_gives_way`, and a test of subnets | As strict, under a rule that has changed. A binding can now be lost, and the test names the only one that may be. A newcomer's place, a changed port and the end of a lease are still checked |
+
+## Tests that timed a disk or a cold start
+
+Their limits and assertions are unchanged, as a second model has checked. None of them now times a revocation with a real disk's syncs in its way, or from a cold lab. [The rates and causes](calm-by-cause.md#tests-that-failed-on-a-loaded-machine) have an entry.
+
+| Test | Change | What it no longer shows |
+| --- | --- | --- |
+| `test_lone_replica_holds_up_no_new_session` | The gateway's log is on a tmpfs | That the machine's disk syncs within 2 s |
+| Those in `revocations.rs` that use `SMALL` | The lab is in memory, and has answered one lookup before the test begins | The same, and that a network's very first lookup and payment fit 2 s together |
+
+## Batches that wait
+
+`however_much_is_offered_all_that_can_be_is_decided_and_soon` had ten members that were each offered four times what they could decide. It passed only while the line served them in strict turn. With the mended line one had a queue of 1.5 s,
+which the rule allows on purpose: a slow member holds up no other. The ten now share a gateway that is the limit, and their rate is judged as a sum. The 90% and the 200 ms are unchanged. A second model finds it **weaker:** the old case passed before, and would now fail, and no member's own rate is judged. No outcome is at stake.
+
+## With the sender's second reading
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| Those on `failover/carrier.py` | Their gateways keep their logs in memory, since a stalled disk had payments refused | Load, limits and verdicts are the same. A reply with no `networks` still fails, and now shows its words |
+| `two_spares_share_the_load_of_a_trunk` | No longer expected to fail | Stricter |
+| `a_carrier_that_claims_a_queue_is_left_all_the_same` | Its body is a function that another test shares | The same cases and limit |

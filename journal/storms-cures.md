@@ -2,7 +2,7 @@
 
 [The counts](storms-by-cause.md) say what the work is. **None of these cures is built, and every gain is an estimate** from those counts, for 32 cores without AVX-512.
 The order is by broken promises first, and then by cores. A test counts work, and should fail today; the workload beside it shows the gain. Files are named as in 7ac72b3e.
-Since then, [7 and the phases of 9](standing-facts.md) and [11](routes-left-short.md) have been built, and [5 has proved a wrong guess](a-new-roots-messages.md).
+Since then, [3 and 4](asking-once.md), [7 and the phases of 9](standing-facts.md) and [11](routes-left-short.md) have been built, and [5 has proved a wrong guess](a-new-roots-messages.md).
 
 | | The rule | Where | Gain | Test |
 | --- | --- | --- | --- | --- |

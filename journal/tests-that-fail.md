@@ -72,8 +72,9 @@ The builds ran side by side, 12 to 18 copies on eight cores, at a load of 150 to
 In 30 more runs of a3610eef that listed each crossing, the flow always left the carrier within ten payments. Three runs returned to it later, once each and for under 0.1 s, at 2.0, 4.3 and 13.8 s.
 Of five such payments that were printed, four had taken the sound carrier first.
 
-The likely cause, from reading and not from a trace: a stall makes the sound path's acks overdue. A failing path costs twice what one with losses at a reported queue does, and the latter is not barred,
-so it takes the copies. Barring it [harmed lines that really are full](bugs/co-3-carrier-claimed-a-queue.md). The fault is open, and the test is unchanged.
+A trace has since shown the cause. With no stall it failed none of 42 runs, and with the payee stopped for 60 to 200 ms each second, 10 of 10. One overdue ack makes the sound path failing, at a cost of 1.1.
+The carrier that loses half costs 0.5, since losses at a reported queue do not add up, and so the first step of a search goes there. Barring it [harmed lines that really are full](bugs/co-3-carrier-claimed-a-queue.md).
+`test_stalls_of_the_payee_send_no_flow_back_to_a_claimed_queue` pins it. It has [since been mended](sender-second-reading.md), as has the full line below.
 
 ## A test that small buffers broke
 
@@ -89,4 +90,7 @@ So it is PU-6, and not the new sender. The test keeps its large buffers, and a t
 ## A full line that is blamed now and then
 
 `test_full_line_is_not_blamed` failed in a CI of 42514b70, and then in 1 of 48 runs beside a3610eef, which failed none of 48. That is too few to tell whether it is new.
-My guess is that a host [among queues](among-queues.md) has too few probes to clear a link that it suspects. It is not traced, and the test is unchanged.
+My guess was that a host [among queues](among-queues.md) has too few probes to clear a link that it suspects. That was wrong: b8d33ca1 failed 4 of 90, and in the two that were traced all 812 probes were paid for.
+
+A link is convicted for a while in 26 runs of 42. A burst that moves onto a line whose last notice has lapsed overflows it, and goes overdue before the next notice comes. Those losses have no excuse, and a later notice does not take them back.
+Clearing the link takes up to 62 acks on a path that is full, and that path gets no trial while the one in use is in doubt. b64ebf9e failed none of 40, which is too few to call it mended. The test is unchanged.

@@ -5,8 +5,7 @@
 A bank cannot pay from two data centres. A dead gateway leaves its payments in doubt, and a lost disk loses stored messages that it had confirmed.
 A study chose to replicate the log's records by Raft, with only the leader running today's machines. Nobody had tried founding, snapshots or forgetting.
 
-`crates/gateway/src/group/` now has that, in seeded trials and as processes. [Payments through a group](paying-through-a-group.md) run on it in trials.
-**No gateway runs it yet,** so there is no option and no page in the manual.
+`crates/gateway/src/group/` now has that, in seeded trials and as processes. [Payments through a group](paying-through-a-group.md) run on it, and [so do real gateways](a-group-of-daemons.md).
 
 ## The engine: raft-rs 0.7.0
 
@@ -66,7 +65,7 @@ histories must be equal, with ids and times, and so must the outboxes.
 - **Storms** hold links up and pause leaders, while one disk goes back again and again. The first trial alone found nothing without rule 1 or 2, in 200 seeds each.
 - **Stories** are fixed orders of events, on 20 seeds.
 
-Each rule was switched off in turn ([patch](patches/group-without-each-rule.patch)).
+Each rule was switched off in turn ([patch](patches/group-without-each-rule.patch), for b8d33ca1).
 
 | Without | Fails | How |
 | --- | --- | --- |
@@ -113,7 +112,7 @@ With all rules, 6,000 further seeds of the trial and the storms passed, which ha
 
 `group/daemon/` runs a seat on sockets and a disk. Seats speak TLS 1.3, and both ends show one raw public key. A certificate was turned down, since its expiry would stop all three on one day.
 
-`group_load` puts keys at whoever leads, two records of 250 bytes each, and checks each new leader for the last confirmed one. It sends no payment. One run each, with all three seats on three cores and one
+The example `group_load` (b8d33ca1; `gateway_load --groups` has replaced it) puts keys at whoever leads, two records of 250 bytes each, and checks each new leader for the last confirmed one. It sends no payment. One run each, with all three seats on three cores and one
 disk, of a machine whose load was 190. So these show that it works, and not how fast it is.
 
 | Keys open | A second | A commit, ms: median, p99 | Pause at 4 kills and 2 pauses of the leader, ms | An empty seat has caught up in |
@@ -140,4 +139,4 @@ A fill competes with the load for the same cores, and chases it.
 - The founder serves nobody while the others fill. A fill from a lone log that runs would shorten that, since records keep their numbers.
 - A restart amid a fill fetches the outbox's bodies again. A body that the leader's disk has damaged is not mended from another seat.
 - A seat's counts of refused requests reach the log only once it leads.
-- Entries, packets and the file `raft` have no version beyond prost's fields, and no page. A seat's `head` has version 3, which a lone gateway refuses.
+- Entries, packets and the file `raft` have no version beyond prost's fields. A seat's `head` has version 3, which a lone gateway refuses.

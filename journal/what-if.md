@@ -47,6 +47,23 @@ The last row took 20 s at first. Its cheapest walks come to a domain twice, so m
 - Against the checker: every single failure of three networks of 18, with an access list and a sequence.
 - Against real processes: a dead carrier, and a dead router with a cut. The flows that lose messages are just those that it names.
 
-## What stands in the way
+## Sequences
 
-**Sequences miss the 10 s.** If all 420 senders had one of those above, it would take 27 to 60 s on two cores. The profile now shows the sweeps themselves, whose states multiply by the sequence's steps and by the sets of domains. Senders with the same parents repeat nearly all of that work, and could share it.
+With a `sequence` at all 420 senders it missed the 10 s. I had expected to share whole sweeps among senders with the same parents. Two simpler things were enough:
+
+1. **Each state's links are worked out once,** for up to 16 senders with one policy and domain. States and parts are numbers, so a step hashes nothing, and a walk's parts are marks in one array.
+2. **A search keeps to the members from which a walk can still end at its destination.** Under `0 0 0 0 0 0`, 995 searches that found nothing had tried 90% of all the links tried by searches. They were within one domain, and roamed all six.
+
+Seconds of CPU, one run each, on eight cores of a busy machine. The JSON was the same before and after in every row.
+
+| Question | Before | With 1 | With both | On the clock, before and after |
+| --- | --- | --- | --- | --- |
+| `peak-cut` | 5.3 | 1.5 | 1.5 | 1.3, 0.5 |
+| Everybody has `0* 1-ff00:1:4 0*` | 43 | 9.0 | 6.9 | 8.7, 1.7 |
+| `0 0 0 0 0 0` | 48 | 34 | 5.3 | 12, 0.9 |
+| `0* 2 0* 3 0*` | 37 | 7.1 | 6.5 | 5.3, 1.2 |
+| The same, with two cores failed | 83 | | 13 | 15, 2.5 |
+| Each member has a sequence of its own | 40 | | 11 | 6.7, 2.2 |
+| `transit-peak`, with `0* 1-ff00:1:4 0*` | 140 | | 21 | 25, 4.1 |
+
+On two cores the last row would still take a little over 10 s. The sweeps' own loop is now most of the profile.

@@ -82,3 +82,63 @@ Other tenants took 48 core-seconds of the first pair of runs, and 3 of each othe
 
 **What stands in the way.** The cut now sets the figure: over half of the slowest messages' time passes before the try that arrives. Routers take 15 cores at either rate, two thirds of them in the kernel.
 Shorter waits at a cut [made it worse](short-paths-wait.md), since the machine has no processor to spare for them.
+
+## After patient links, moves that are undone, and shedding
+
+1a494fe0 and b8d33ca1 in turn, **one run each,** with thin link-time optimisation and no profile, on a quiet machine of 32 cores with AVX-512. None lost or doubled a message, or left one unknown.
+
+| `peak-cut` | 500,000 a second: new; old | 1,000,000: new; old | 2,000,000: new |
+| --- | --- | --- | --- |
+| Promises | All held | All held | `failover_1s` broken |
+| Worst delay across the cut, ms | 290; 443 | 629; 512 | 4.8 million refused; the longest took 3,338 |
+| Delivered a second | All | All | 1,840,000 |
+| Cores: routers, hosts, replicas | 15.0, 8.3, 3.6; 14.6, 8.4, 3.8 | 14.4, 10.0, 3.8; 14.3, 9.8, 3.9 | 13.0, 13.9, 3.7 |
+| The batching wait, ms | 13; 12 | 22; 19 | 48 |
+| Core-seconds stolen | 4; 4 | 41; 16 | 4 |
+
+Below capacity these changes gain nothing that one run can show. Past it the network no longer collapses. This is where the time goes at 2,000,000:
+
+```text
+Cores                      processes  own code    kernel   no core  faults/s disk kB/s
+  control                       1260      2.83      0.82     60.76     11608      4245
+  host                           512     12.05      1.76    185.35     13133     18054
+  lab                              2      0.58      0.02      0.53      2338         1
+  router                         904      6.16      6.75     40.72     47339       249
+  1.41 idle, 0.01 idle for a disk, 0.01 stolen
+
+Hosts, ms                       half       90%      last
+  getting ready                37302     39823     46380  5-ff00:5:13/host-1, with 0.49 times the median load
+  other seconds                 2103      2626      3302  3-ff00:3:3e/host-2, with 2.27 times the median load
+  first second                  2160      2757      3338  5-ff00:5:30/host-1, with 1.35 times the median load
+  event 1 (cut)                 1843      2097      3141  4-ff00:4:36/host-1, with 1.24 times the median load
+
+Messages, mean ms              delay host late    unsent      lost     links     nodes
+  typical                      150.4      29.3       8.9         0      15.9      96.4
+  slowest 1%                  1129.5     330.1       311     165.7      19.2     303.7
+  slowest of the run          3135.5     420.2    1089.6    1427.3      20.3     178.2
+  slowest of event 1          2426.8       455     259.3    1278.8      19.9       414
+```
+
+The same two commits without link-time optimisation, one run each on a machine without AVX-512:
+
+| | `rollover`: new; old | `bad-day`: new; old |
+| --- | --- | --- |
+| Refused; unknown | 42,163 and none; 133,645 and 2,873 | None; 3,232 and none |
+| Broken: failover, busy, 20 paths | 2,302, 50, 1; 15,458, 3,116, 972 | **None;** 1, 1,672, 0 |
+| Seconds that the processors waited for their host | 24; 107 | 2; 18 |
+
+The old code had the busier host both times, so part of each difference is the machine's.
+
+## The first run that held at 2,000,000
+
+The profile-guided build of 8829f26e, on 32 cores with AVX-512. The runs are in order within each row, and were not alternated with another build. In brackets are the core-seconds that other tenants took.
+None lost or doubled a message, or left one unknown.
+
+| Offered a second | Worst delay across the cut in ms, or what went wrong |
+| --- | --- |
+| 2,000,000 | 9.0 million refused, two promises broken (182); **583, with every promise held and none refused** (1); 769 and every promise held, but 689,000 refused at the start and from 19 s (3) |
+| 1,500,000 | 1.9 million refused, failover broken (114); 526 (2); 494 (2) |
+| 1,000,000 | 374 (35); 424 (1); 40,016 refused 2 to 3 s after the cut, failover broken (5) |
+| 500,000 | 262 (15); 253 (0) |
+
+The run that held took 28.9 cores at a batching wait of 23 ms, and its median was 74 ms. Without AVX-512 and a profile the same code carries about 1,400,000, so part of the gain is the processor's.

@@ -79,14 +79,14 @@ tests:
             exp_annotations: {summary: "ill refuses new payments: it has no room, cannot write its log, or has no current names."}
   - interval: 1m
     input_series:
-      - {series: 'tessa_gateway_log_fill_ratio{instance="well"}', values: "0.5+0.0001x30"}
-      - {series: 'tessa_gateway_log_fill_ratio{instance="ill"}', values: "0.1+0.001x30"}
+      - {series: 'tessa_gateway_log_fill_ratio{instance="well"}', values: "0.01+0.001x30"}
+      - {series: 'tessa_gateway_log_fill_ratio{instance="ill"}', values: "0.3+0.001x30"}
     alert_rule_test:
       - alertname: TessaLogFilling
         eval_time: 30m
         exp_alerts:
           - exp_labels: {instance: "ill", severity: "warning"}
-            exp_annotations: {summary: "At this rate ill refuses payments within a day, since its log is full of keys. Give a shorter --keep."}
+            exp_annotations: {summary: "ill will refuse payments, since the index of its keys stays in memory. Its /health says why."}
   - interval: 1m
     input_series:
       - {series: 'tessa_spare_paths{instance="well", to="1-ff00:0:111"}', values: "1x10"}

@@ -49,11 +49,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses new payments: it has no room, cannot write its log, or has no current names."
       - alert: TessaLogFilling
-        expr: predict_linear(tessa_gateway_log_fill_ratio[1h], 24 * 3600) >= 1
+        expr: tessa_gateway_log_fill_ratio > 0.25
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "At this rate {{ $labels.instance }} refuses payments within a day, since its log is full of keys. Give a shorter --keep."
+          summary: "{{ $labels.instance }} will refuse payments, since the index of its keys stays in memory. Its /health says why."
       - alert: TessaNoSparePath
         expr: tessa_spare_paths == 0
         for: 5m

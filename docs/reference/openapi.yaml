@@ -76,6 +76,51 @@ paths:
         "500": {$ref: "#/components/responses/Refusal", description: "The log has the key, and the request is too broken to compare, or its `after` cannot be obeyed, or the key is another client's."}
         "507": {$ref: "#/components/responses/NoRoom"}
 
+  /v1/batch:
+    post:
+      operationId: payMany
+      summary: Makes many requests of `pay` at once. Each has its own key and outcome.
+      requestBody:
+        required: true
+        description: Up to 16 MiB.
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [requests]
+              properties:
+                requests:
+                  type: array
+                  maxItems: 500
+                  items:
+                    type: object
+                    required: [query, headers]
+                    oneOf: [{required: [body]}, {required: [base64]}]
+                    properties:
+                      query: {type: string, description: "That of `pay`, percent-encoded.", examples: ["to=payments@BANKDEFF&timeout=2"]}
+                      headers: {$ref: "#/components/schemas/Headers", description: "Those of `pay`. Each needs its own Idempotency-Key and Tessa-Log."}
+                      body: {type: string}
+                      base64: {type: string, contentEncoding: base64}
+      responses:
+        "200":
+          description: What `pay` would have answered to each, in their order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [responses]
+                properties:
+                  responses:
+                    type: array
+                    items:
+                      type: object
+                      required: [status, body]
+                      properties:
+                        status: {type: integer}
+                        body: {anyOf: [{$ref: "#/components/schemas/Outcome"}, {$ref: "#/components/schemas/Refusal"}]}
+        "4XX": {$ref: "#/components/responses/Refusal", description: The batch is wrong. That says nothing of earlier requests with its keys.}
+        "507": {$ref: "#/components/responses/NoRoom"}
+
   /v1/messages/{key}:
     parameters:
       - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
@@ -117,6 +162,44 @@ paths:
         "200": {$ref: "#/components/responses/Outcome"}
         "409": {$ref: "#/components/responses/Refusal", description: The key is not the operator's to settle.}
         "4XX": {$ref: "#/components/responses/Refusal"}
+        "507": {$ref: "#/components/responses/NoRoom"}
+
+  /v1/receipts/{key}:
+    get:
+      operationId: receipt
+      summary: Has both members sign the outcome of a key that is acknowledged or rejected.
+      parameters:
+        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - $ref: "#/components/parameters/Log"
+        - {name: timeout, in: query, description: For how many seconds to try., schema: {type: number, exclusiveMinimum: 0, maximum: 60, default: 5}}
+        - {name: to, in: query, description: Addresses of the payee to ask first., schema: {type: array, items: {type: string}, maxItems: 8}}
+      responses:
+        "200":
+          description: The receipt. Keep its bytes as they are, for `tessa gateway verify`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [statement, payee_signature, payer_signature]
+                properties:
+                  statement:
+                    type: object
+                    required: [payer, payee, key, outcome, by_operator, received_at, body_sha256, fingerprint, answer_sha256]
+                    properties:
+                      payer: {type: string}
+                      payee: {type: string}
+                      key: {$ref: "#/components/schemas/Key"}
+                      outcome: {type: string, enum: [acknowledged, rejected]}
+                      by_operator: {type: boolean}
+                      received_at: {type: [string, "null"], format: date-time}
+                      body_sha256: {type: string}
+                      fingerprint: {type: string}
+                      answer_sha256: {type: [string, "null"]}
+                  payee_signature: {type: string}
+                  payer_signature: {type: string}
+        "409": {$ref: "#/components/responses/Refusal", description: The key has no receipt.}
+        "4XX": {$ref: "#/components/responses/Refusal"}
+        "502": {$ref: "#/components/responses/Refusal", description: The payee has not signed in time. Ask again.}
         "507": {$ref: "#/components/responses/NoRoom"}
 
   /v1/resend/{key}:
@@ -200,6 +283,79 @@ paths:
               schema: {type: object, required: [log], properties: {log: {type: string}}}
         "4XX": {$ref: "#/components/responses/Refusal"}
 
+  /v1/group:
+    get:
+      operationId: group
+      summary: Gives a group's seats, as their leader sees them. A lone gateway answers 404.
+      responses:
+        "200":
+          description: The seats.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [log, leader, term, seats]
+                properties:
+                  log: {type: string}
+                  leader: {type: integer}
+                  term: {type: integer}
+                  seats:
+                    type: array
+                    items:
+                      type: object
+                      required: [seat, state, lag]
+                      properties:
+                        seat: {type: integer}
+                        state: {type: string, enum: [fit, unfit, silent]}
+                        lag: {type: integer}
+        "4XX": {$ref: "#/components/responses/Refusal"}
+
+webhooks:
+  batch:
+    post:
+      operationId: takeBatch
+      summary: What the gateway POSTs to `--deliver-batches-to`. batches.md has the whole contract.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [requests]
+              properties:
+                requests:
+                  type: array
+                  minItems: 1
+                  maxItems: 100
+                  items:
+                    type: object
+                    required: [id, headers]
+                    oneOf: [{required: [body]}, {required: [base64]}]
+                    properties:
+                      id: {type: string}
+                      headers: {$ref: "#/components/schemas/Headers", description: "Those of a message that comes alone, in lower case."}
+                      body: {type: string}
+                      base64: {type: string, contentEncoding: base64}
+      responses:
+        "2XX":
+          description: The reply to each, in any order. Only its own response decides a message.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [responses]
+                properties:
+                  responses:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, status]
+                      properties:
+                        id: {type: string}
+                        status: {type: integer, minimum: 100, maximum: 999}
+                        headers: {$ref: "#/components/schemas/Headers"}
+                        body: {type: string}
+                        base64: {type: string, contentEncoding: base64}
+
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
@@ -223,6 +379,7 @@ components:
 
   schemas:
     Key: {type: string, description: "One line of up to 255 bytes of UTF-8, not in quotes.", minLength: 1, maxLength: 255}
+    Headers: {type: object, additionalProperties: {type: string}, maxProperties: 100}
     Networks: {type: array, items: {type: string, examples: ["1-ff00:0:110"]}}
     Refusal:
       type: object

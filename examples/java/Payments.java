@@ -269,13 +269,15 @@ public final class Payments {
       boolean isFinal = reply.status < 500 && !field(reply.json, "outcome").equals("unknown");
       // A repeat asks again for an answer that has not got through.
       isFinal &= !field(reply.json, "missing").equals("undelivered");
-      isFinal |= reply.status == 503 && newDeadline.equals(deadline);
+      // A load balancer has a 503 of its own.
+      boolean isNotSent = reply.status == 503 && field(reply.json, "outcome").equals("not_sent");
+      isFinal |= isNotSent && newDeadline.equals(deadline);
       if (isFinal || Instant.now().isAfter(giveUp)) {
         return reply.json;
       }
       Thread.sleep(500);
       // An earlier try was not sent, as after a restart. Only a later deadline opens another.
-      newDeadline = reply.status == 503 ? stamp(Instant.now().plusSeconds(PATIENCE_S)) : "";
+      newDeadline = isNotSent ? stamp(Instant.now().plusSeconds(PATIENCE_S)) : "";
       deadline = newDeadline.isEmpty() ? deadline : newDeadline;
     }
   }

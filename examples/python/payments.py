@@ -3,11 +3,13 @@
     payments.py init LEDGER
     payments.py receive LISTEN LEDGER
     payments.py pay GATEWAY ADDRESS FILE...
+    payments.py batch GATEWAY ADDRESS FILE...
 
 GATEWAY is the gateway's --listen, and LISTEN the HOST:PORT of its --deliver-to. Give the receiver's
 gateway --ledger. A payment is a pacs.008 or a pacs.009, and its key is its file's name, less the
 extension. Its answer is a pacs.002, which comes back in the gateway's reply. The payer keeps
-KEY.sent beside each payment, which makes it safe to run again.
+KEY.sent beside each payment, which makes it safe to run again. `batch` is `pay` with many payments
+in each request. The receiver takes batches too, if its gateway has --deliver-batches-to.
 """
 
 import fcntl
@@ -16,7 +18,7 @@ import os
 import re
 import sys
 import time
-from base64 import b64decode
+from base64 import b64decode, b64encode
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
@@ -42,8 +44,14 @@ FINAL = "ACSC", "ACCC", "RJCT"
 SENT = re.compile(r"([0-9a-f]{32}) (\S{24}) (.+)")
 # The longest that a gateway offers a message.
 PATIENCE_S = 60
+# A batch may have 500 payments and 16 MiB.
+PER_BATCH = 100
 # The statuses give a gateway without --ledger the same outcomes. 408 is "not taken".
 STATUS = {"acknowledged": 200, "rejected": 422, "conflict": 409, "not_sent": 408, "": 408}
+
+
+class NoLog(OSError):
+    pass
 
 
 class NoDoctype(TreeBuilder):
@@ -137,14 +145,13 @@ def ask(
         return 504, {"outcome": "unknown", "reason": str(error)}
 
 
-def send(gateway: str, to: str, note: Path, body: bytes) -> dict[str, Any]:
-    """Repeats the request until its reply is final.
+def terms_of(to: str, body: bytes) -> str:
+    return f"{sha256(body).hexdigest()} {to}"
 
-    Every run begins with the log and the deadline of the first. So a gateway that has another log
-    (421), or has forgotten the key (404), says so and does not take it for a new payment.
-    """
-    key, terms, new_deadline = note.stem, f"{sha256(body).hexdigest()} {to}", ""
-    give_up = time.monotonic() + PATIENCE_S
+
+def begin(gateway: str, terms: str, note: Path) -> str:
+    """Notes a payment on the disk before its first POST. Returns its deadline, if that is new."""
+    new_deadline, give_up = "", time.monotonic() + PATIENCE_S
     while terms not in (it[2] for it in noted(note)):
         status, reply = ask(gateway, "GET", "log", {})
         if "log" in reply:
@@ -152,13 +159,47 @@ def send(gateway: str, to: str, note: Path, body: bytes) -> dict[str, Any]:
             with note.open("ab") as file:
                 file.write(f"{reply['log']} {new_deadline} {terms}\n".encode())
         elif status < 500 or time.monotonic() > give_up:
-            return {"reason": f"the gateway names no log, so nothing was sent in this run: {reply}"}
+            raise NoLog(f"the gateway names no log, so nothing was sent in this run: {reply}")
         else:
             time.sleep(0.5)
     sync(sync(note).parent)
-    lines = noted(note)
-    log_id, deadline, _ = lines[0]
-    headers = {"Content-Type": "application/xml", "Idempotency-Key": key, "Tessa-Log": log_id}
+    return new_deadline
+
+
+def headers_of(note: Path) -> dict[str, str]:
+    log_id = noted(note)[0][0]
+    return {"Content-Type": "application/xml", "Idempotency-Key": note.stem, "Tessa-Log": log_id}
+
+
+def send_batch(gateway: str, to: str, bodies: dict[Path, bytes]) -> dict[Path, dict[str, Any]]:
+    """Returns the verdicts that came whole. `send` asks for the rest."""
+    requests = []
+    for note, body in bodies.items():
+        begin(gateway, terms_of(to, body), note)
+        query, text = urlencode({"to": to, "deadline": noted(note)[0][1]}), b64encode(body).decode()
+        requests.append({"query": query, "headers": headers_of(note), "base64": text})
+    batch = json.dumps({"requests": requests}).encode()
+    _, reply = ask(gateway, "POST", "batch", {"Content-Type": "application/json"}, batch)
+    return {
+        note: it["body"]
+        for note, it in zip(bodies, reply.get("responses", []), strict=False)
+        if it["status"] in (200, 424) and "missing" not in (it["body"]["answer"] or {})
+    }
+
+
+def send(gateway: str, to: str, note: Path, body: bytes) -> dict[str, Any]:
+    """Repeats the request until its reply is final.
+
+    Every run begins with the log and the deadline of the first. So a gateway that has another log
+    (421), or has forgotten the key (404), says so and does not take it for a new payment.
+    """
+    key, terms, give_up = note.stem, terms_of(to, body), time.monotonic() + PATIENCE_S
+    try:
+        new_deadline = begin(gateway, terms, note)
+    except NoLog as error:
+        return {"reason": str(error)}
+    lines, headers = noted(note), headers_of(note)
+    deadline = lines[0][1]
     while True:
         query = urlencode({"to": to, "deadline": deadline})
         status, reply = ask(gateway, "POST", f"messages?{query}", headers, body)
@@ -168,11 +209,13 @@ def send(gateway: str, to: str, note: Path, body: bytes) -> dict[str, Any]:
         is_final = status < 500 and reply.get("outcome") != "unknown"
         # A repeat asks again for an answer that has not got through.
         is_final &= (reply.get("answer") or {}).get("missing") != "undelivered"
-        if is_final or (status == 503 and new_deadline == deadline) or time.monotonic() > give_up:
+        # A load balancer has a 503 of its own.
+        is_not_sent = status == 503 and reply.get("outcome") == "not_sent"
+        if is_final or (is_not_sent and new_deadline == deadline) or time.monotonic() > give_up:
             return reply
         time.sleep(0.5)
         # An earlier try was not sent, as after a restart. Only a later deadline opens another.
-        new_deadline = stamp(time.time() + PATIENCE_S) if status == 503 else ""
+        new_deadline = stamp(time.time() + PATIENCE_S) if is_not_sent else ""
         deadline = new_deadline or deadline
 
 
@@ -301,10 +344,32 @@ def receive(address: str, ledger: Path) -> None:
             outcome = decide(entry, headers, body)
         return outcome, report_on(entry) if outcome == "acknowledged" else b""
 
+    def take_in_batch(request: dict[str, Any]) -> dict[str, Any]:
+        headers = Headers()
+        for name, value in request["headers"].items():
+            # The server reads the headers of a lone request so, and a key must stay the same key.
+            headers[name] = value.encode().decode("latin-1")
+        body = request["body"].encode() if "body" in request else b64decode(request["base64"])
+        try:
+            outcome, answer = take(headers, body)
+        except OSError as error:
+            log(str(error))
+            return {"id": request["id"], "status": 500}
+        said = {"Content-Type": "application/xml"} | ({"Tessa-Outcome": outcome} if outcome else {})
+        response = {"id": request["id"], "status": STATUS[outcome], "headers": said}
+        return response | {"body": answer.decode()}
+
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
             body = self.rfile.read(length := int(self.headers["Content-Length"]))
-            self.reply(*take(self.headers, body) if len(body) == length else ("", b""))
+            if len(body) < length:
+                self.reply("", b"")
+            elif "Tessa-From" in self.headers:
+                self.reply(*take(self.headers, body))
+            else:
+                responses = [take_in_batch(it) for it in json.loads(body)["requests"]]
+                self.send_response_only(200)
+                self.end_with("application/json", json.dumps({"responses": responses}).encode())
 
         def do_DELETE(self) -> None:
             self.reply(*take(self.headers, None))
@@ -313,10 +378,13 @@ def receive(address: str, ledger: Path) -> None:
             self.send_response_only(STATUS[outcome])
             if outcome:
                 self.send_header("Tessa-Outcome", outcome)
-            self.send_header("Content-Type", "application/xml")
-            self.send_header("Content-Length", str(len(answer)))
+            self.end_with("application/xml", answer)
+
+        def end_with(self, kind: str, body: bytes) -> None:
+            self.send_header("Content-Type", kind)
+            self.send_header("Content-Length", str(len(body)))
             self.end_headers()
-            self.wfile.write(answer)
+            self.wfile.write(body)
 
     # The gateway makes this many POSTs at once.
     ThreadingHTTPServer.request_queue_size = 1024
@@ -326,7 +394,7 @@ def receive(address: str, ledger: Path) -> None:
     server.serve_forever()
 
 
-def pay(gateway: str, to: str, files: list[Path]) -> bool:
+def pay(gateway: str, to: str, files: list[Path], in_batches: bool) -> bool:
     """Returns whether every payment is known to be settled."""
     files = [it for it in files if it.suffix != ".sent"]
     notes = {file.stem: file.with_suffix(".sent") for file in files}
@@ -338,8 +406,14 @@ def pay(gateway: str, to: str, files: list[Path]) -> bool:
     for key in (key for key, it in payments.items() if len(transactions(it)) != 1):
         sys.exit(f"{key}: not a well-formed pacs.008 or 009 of one transaction; nothing was sent")
 
+    keys, verdicts = list(bodies), dict[Path, dict[str, Any]]()
+    for at in range(0, len(keys) if in_batches else 0, PER_BATCH):
+        verdicts |= send_batch(
+            gateway, to, {notes[it]: bodies[it] for it in keys[at : at + PER_BATCH]}
+        )
+
     def settle(key: str) -> bool:
-        reply = send(gateway, to, notes[key], bodies[key])
+        reply = verdicts.get(notes[key]) or send(gateway, to, notes[key], bodies[key])
         answer = reply.get("answer") or {}
         report = answer.get("body", "").encode() or b64decode(answer.get("base64", ""))
         status = status_of(payments[key], document(report, "002"))
@@ -365,8 +439,8 @@ if __name__ == "__main__":
                 init(Path(ledger))
             case ["receive", address, ledger]:
                 receive(address, Path(ledger))
-            case ["pay", gateway, to, *files] if files:
-                sys.exit(not pay(gateway, to, [Path(file) for file in files]))
+            case ["pay" | "batch" as way, gateway, to, *files] if files:
+                sys.exit(not pay(gateway, to, [Path(file) for file in files], way == "batch"))
             case _:
                 sys.exit(__doc__)
     except OSError as error:

@@ -24,7 +24,7 @@ libfuzzer_sys::fuzz_target!(init: TRUST.with(|_| {}), |bytes: &[u8]| TRUST.with_
             store.poll(checks, NOW + Duration::from_secs(1));
         }
         Err(_) => {
-            let (_, intact) = recover(bytes);
+            let (_, intact) = recover(&bytes.to_vec().into());
             assert_eq!(Soundness::of(&intact), Soundness::Sound(intact.len()));
             Store::new(Config::new(0, 1, 1, b"key"), &with_checksums(bytes), checks, NOW).poll(checks, NOW);
         }

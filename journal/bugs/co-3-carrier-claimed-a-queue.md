@@ -24,5 +24,18 @@
   At 1 Mbit/s nine of the 12 rates collapsed already (WS-6), and all did with this change alone.
 - **Wrong guesses.** That a limit ends the losses of a real queue: on a thin line it swings (EP-4). That the simulator could not show this: it needed only thinner lines.
   That a flow far under its limit needs no excuse: a limit is set from the flow's own rate, so none is far under it.
+- **What was left of it.** One stall of the receiver made the sound path failing, at a cost of 1.1 or more, and the liar still cost 0.5. So a resend, its copies or the whole flow went back.
+  Now a loss at a reported queue that no late ack takes back within 0.7 s makes its path a *last resort*. That is barred, and costs 10 s, as a convicted suspect does.
+  It holds only while another path delivers with no such loss and the peer's own path has no limit, so full lines stay in use.
+
+  | A last resort costs | Simulated stalls of 60 to 250 ms that sent the flow back, of 16 |
+  | --- | --- |
+  | Nothing more | 16 |
+  | 5 s | 12. Three false timeouts convict the sound path, which then costs 6.4 |
+  | 10 s | 0 |
+
+  A stall of 400 ms still does: by stage 3 only an ack counts, and the liar is the nearer.
+- **Still open.** On a loaded machine a pause of 100 ms can last longer. `test_stalls_of_the_payee_send_no_flow_back_to_a_claimed_queue` then failed in CI, and in 6 runs of 24, with 1 to 5 payments of 1,200.
+  Its expected failure had been removed on the strength of the simulation, and is back.
 - **Tests.** `a_carrier_that_claims_a_queue_is_left_all_the_same`, in which 16 of 24 cases failed before. In `tests/system/failover/`, `test_claiming_a_queue_holds_no_flow` and
   `test_claimed_queue_holds_no_slow_flow.py`. `test_full_line_is_not_blamed` guards against the first attempt.

@@ -59,7 +59,7 @@ Older entries name these tests by their bug's id. [One harness](../system-tests.
 | GW-24a | [outcomes/test_void_stops_a_request_whose_client_has_closed.py](../../tests/system/outcomes/test_void_stops_a_request_whose_client_has_closed.py) |
 | GW-24b | [outcomes/test_void_stops_a_request_held_up_with_its_handshake.py](../../tests/system/outcomes/test_void_stops_a_request_held_up_with_its_handshake.py) |
 | GW-24c | [outcomes/test_void_stops_a_request_whose_connection_stays_open.py](../../tests/system/outcomes/test_void_stops_a_request_whose_connection_stays_open.py) |
-| GW-26 | [gateway_log/test_append_only_audit_file_outlasts_a_full_disk.py](../../tests/system/gateway_log/test_append_only_audit_file_outlasts_a_full_disk.py) |
+| GW-26 | gateway_log/test_append_only_audit_file_outlasts_a_full_disk.py |
 | GW-34 | [gateway_load/test_steady_pipeline_is_not_timed_out.py](../../tests/system/gateway_load/test_steady_pipeline_is_not_timed_out.py) |
 | GW-35 | [gateway_log/test_file_size_limit_gives_a_refusal.py](../../tests/system/gateway_log/test_file_size_limit_gives_a_refusal.py) |
 | GW-36 | [outcomes/test_planned_stop_gives_a_pipeline_every_reply.py](../../tests/system/outcomes/test_planned_stop_gives_a_pipeline_every_reply.py) |
@@ -81,7 +81,7 @@ Older entries name these tests by their bug's id. [One harness](../system-tests.
 | GW-98 | [gateway_load/test_slow_answers_have_no_quick_ones_refused.py](../../tests/system/gateway_load/test_slow_answers_have_no_quick_ones_refused.py) |
 | GW-99 | [gateway_log/test_restored_log_outlasts_a_power_cut.py](../../tests/system/gateway_log/test_restored_log_outlasts_a_power_cut.py) |
 | KN-14 | [failover/test_repaired_link_is_used_without_replicas.py](../../tests/system/failover/test_repaired_link_is_used_without_replicas.py) |
-| KN-18 | [gateway_log/test_kill_keeps_the_paths_of_the_last_payments.py](../../tests/system/gateway_log/test_kill_keeps_the_paths_of_the_last_payments.py) |
+| KN-18 | gateway_log/test_kill_keeps_the_paths_of_the_last_payments.py |
 | MSG-16a | [messages/test_standby_with_a_floating_address_gets_no_second_copy.py](../../tests/system/messages/test_standby_with_a_floating_address_gets_no_second_copy.py) |
 | MSG-16b | [messages/test_standby_behind_a_load_balancer_gets_no_second_copy.py](../../tests/system/messages/test_standby_behind_a_load_balancer_gets_no_second_copy.py) |
 | MSG-24 | [messages/test_paused_sender_still_knocks.py](../../tests/system/messages/test_paused_sender_still_knocks.py) |

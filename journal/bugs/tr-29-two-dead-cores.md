@@ -16,7 +16,7 @@
   - A further way had no spare. A core has spares only for its own segments, to its members and to other cores, so giving those adds about one domain's share of the ways, and does not double them.
 - **Last.** A way to a member below another core had no spare for its last part, so news stopped if those parts were cut both ways. Cores now give each other spares too, and pass them on.
   That can double the stored ways, which is why it was put off; a revocation that stops is worse. `a_revocation_takes_second_links_below_two_dead_cores` was its expected failure.
-- **Left.** The further ways come 32 every 10 s, so a new member has its draw within a minute. In a larger network, one whose ways all lead to and from dead members is cut off. So is one whose ways and spares are all cut, since nobody
+- **Left.** A new member has its draw [within seconds](../calm-by-cause.md), but replacements come 32 every 10 s. In a larger network, one whose ways all lead to and from dead members is cut off. So is one whose ways and spares are all cut, since nobody
   can make another while the cores are dead. If the author dies too, others pass its news on at 15 dials a second.
   On a starved machine, where silence proves little, cores are dialled after 10 s, hubs after 20 and the others not at all.
 - **Cost.** One stored segment for each member drawn, in every replica, and as many checks in a segment's life

@@ -144,7 +144,7 @@ pub struct EventFindings {
     pub(crate) is_link_fault: bool,
     /// `worst_delay`, of only the messages that arrived.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub(crate) worst_arrived: Option<Nanos>,
+    pub worst_arrived: Option<Nanos>,
     /// What a message that never arrives counts as.
     pub(crate) rest_of_run: Nanos,
     /// Messages of its window, sent to other machines, that may or may not have arrived.

@@ -22,6 +22,16 @@ impl Runs {
             self.floor = n.saturating_add(1);
             return true;
         }
+        // Between refusals, most numbers go on with the last run or begin the next.
+        match self.above.last_mut() {
+            Some(last) if last.end == n => last.end = n.saturating_add(1),
+            Some(last) if last.end < n => self.above.push(n..n.saturating_add(1)),
+            _ => return self.insert_within(n),
+        }
+        true
+    }
+
+    fn insert_within(&mut self, n: u32) -> bool {
         let fresh = !self.contains(n);
         self.insert_run(n..n.saturating_add(1));
         fresh

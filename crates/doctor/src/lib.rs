@@ -1,9 +1,10 @@
 //! Names what is wrong with a member, from its folder and from what its processes report.
 //!
 //! It changes nothing. It reads a folder of the member, the pages of each router and replica, and this
-//! machine's limits, and sends a traceroute request to each router that has no pages.
+//! machine's limits, and sends a traceroute request to each router that has no pages. A host behind NAT also asks each router for a challenge.
 
 mod alarms;
+mod alias;
 mod buffers;
 mod evidence;
 mod folder;
@@ -54,6 +55,8 @@ pub enum Cause {
     MissingReplica,
     /// A router does not answer.
     MissingRouter,
+    /// A router cannot deliver to this host behind NAT.
+    NoDelivery,
     /// A router refuses the hop fields that a replica makes.
     OtherForwardingKey,
     /// The two ends of a link disagree on an address or a port.
@@ -90,6 +93,7 @@ pub fn examine(netdir: &Path) -> Result<Vec<Finding>, tessa_config::Error> {
     let (mut findings, credentials) = folder::check(&member, &evidence);
     findings.extend(standing::check(&member, credentials.as_ref(), &evidence, clock.now().wall));
     findings.extend(nodes::check(&member, &evidence));
+    findings.extend(alias::check(&member, &evidence));
     let is_host = credentials.is_some_and(|it| it.keys().is_empty());
     findings.extend(links::check(&member, is_host, &evidence, &findings));
     findings.extend(loss::check(&member, &evidence));
@@ -127,6 +131,7 @@ impl fmt::Display for Cause {
             Cause::ClockSkew => "clock skew",
             Cause::MissingReplica => "missing replica",
             Cause::MissingRouter => "missing router",
+            Cause::NoDelivery => "no delivery",
             Cause::OtherForwardingKey => "other forwarding key",
             Cause::WrongPort => "wrong port",
             Cause::WrongNeighbour => "wrong neighbour",

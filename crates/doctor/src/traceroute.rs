@@ -11,7 +11,7 @@ use tessa_wire::{Header, HopField, HopKey, InfoField, Packet, RawPath, ScionAddr
 
 /// A router is in the member's own network, so this is many round trips.
 const PATIENCE: Duration = Duration::from_millis(500);
-const TRIES: usize = 4;
+pub(crate) const TRIES: usize = 4;
 
 /// What a router made of a request to name its first interface.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,7 +49,7 @@ pub(crate) fn ask(member: &Member, router: &Router, now: Wall) -> Option<Reply> 
     })
 }
 
-fn connect(router: &Router) -> io::Result<UdpSocket> {
+pub(crate) fn connect(router: &Router) -> io::Result<UdpSocket> {
     let any: IpAddr = match router.internal_addr.ip() {
         IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
         IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),

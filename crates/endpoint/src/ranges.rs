@@ -9,14 +9,17 @@ use smallvec::SmallVec;
 pub(crate) struct Ranges(SmallVec<[Range<u32>; 1]>);
 
 impl Ranges {
+    #[inline]
     pub fn insert(&mut self, new: Range<u32>) {
-        if new.is_empty() {
-            return;
+        match self.0.last_mut() {
+            _ if new.is_empty() => {}
+            None => self.0.push(new),
+            Some(last) if last.end == new.start => last.end = new.end,
+            Some(_) => self.insert_apart(new),
         }
-        if let Some(last) = self.0.last_mut().filter(|last| last.end == new.start) {
-            last.end = new.end;
-            return;
-        }
+    }
+
+    fn insert_apart(&mut self, new: Range<u32>) {
         let first = self.0.partition_point(|range| range.end < new.start);
         let end = self.0.partition_point(|range| range.start <= new.end);
         if first == end {
@@ -27,19 +30,24 @@ impl Ranges {
         }
     }
 
+    #[inline]
     pub fn covers(&self, wanted: Range<u32>) -> bool {
         let at = self.0.partition_point(|range| range.end < wanted.end);
         wanted.is_empty() || self.0.get(at).is_some_and(|range| range.start <= wanted.start)
     }
 
+    #[inline]
     pub fn contains(&self, number: u32) -> bool {
         self.covers(number..number.saturating_add(1))
     }
 
     /// Forgets the ranges that end at `floor` or before.
+    #[inline]
     pub fn forget_below(&mut self, floor: u32) {
         let ended = self.0.iter().take_while(|range| range.end <= floor).count();
-        if ended > 0 {
+        if ended == 1 && !self.0.spilled() {
+            self.0.clear();
+        } else if ended > 0 {
             self.0.drain(..ended);
             if self.0.len() <= 1 {
                 self.0.shrink_to_fit();

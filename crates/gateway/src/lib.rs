@@ -1,4 +1,4 @@
-//! Ways in for programs that do not link the endpoint library: an HTTP [`Gateway`] for messages,
+//! Ways in for programs that do not link the endpoint library: an HTTP gateway, the [`Daemon`], for messages,
 //! and a [`tunnel`] for TCP.
 
 pub mod audit;
@@ -10,6 +10,7 @@ mod http;
 pub mod log;
 mod meter;
 mod reach;
+pub mod receipt;
 mod settle;
 mod station;
 #[allow(unsafe_code)]
@@ -19,8 +20,8 @@ pub mod tunnel;
 #[cfg(feature = "testing")]
 pub use http::testing::parse_as_each_input;
 pub use http::{
-    Application, BadSite, ClientFile, Gateway, Identity, Options, RunError, ServerTls, Site,
-    TlsError, resend_held, settle_key,
+    Application, BadSite, ClientFile, Daemon, Identity, Options, RunError, ServerTls, Site,
+    TlsError, group_status, resend_held, settle_key,
 };
 pub use settle::NamePattern;
 pub use station::Station;

@@ -64,6 +64,8 @@ pub struct Runs(Vec<(PathBuf, Value)>);
 pub struct Comparison {
     /// How many reports each has.
     pub runs: [usize; 2],
+    /// The least and the most messages that a run was offered, if chance does not explain that difference.
+    pub unequal_loads: Option<[f64; 2]>,
     /// Those that are 0 in every run are left out.
     pub figures: Vec<Figure>,
 }
@@ -168,7 +170,9 @@ impl Comparison {
                 }
             }
         }
-        Ok(Comparison { runs: [a.0.len(), b.0.len()], figures })
+        let offered = all.filter_map(|(_, report)| report["messages"]["offered"].as_f64());
+        let unequal_loads = unequal(&Vec::from_iter(offered));
+        Ok(Comparison { runs: [a.0.len(), b.0.len()], unequal_loads, figures })
     }
 
     /// How many figures have moved that way.
@@ -199,6 +203,13 @@ fn change(a: &[f64], b: &[f64], aim: Aim) -> Option<Change> {
     })
 }
 
+/// The least and the most of some Poisson counts, if they are over four standard deviations of their difference apart.
+fn unequal(counts: &[f64]) -> Option<[f64; 2]> {
+    let [least, most] = [f64::min, f64::max].map(|pick| counts.iter().copied().reduce(pick));
+    let (least, most) = least.zip(most)?;
+    (most - least > (4.0 * (least + most).sqrt()).max(RESOLUTION * least)).then_some([least, most])
+}
+
 /// The least, the median and the most of values that ascend.
 fn spread(values: &[f64]) -> Option<[f64; 3]> {
     let (least, most, count) = (*values.first()?, *values.last()?, values.len());
@@ -226,6 +237,9 @@ impl fmt::Display for Comparison {
         }
         let [worse, better] = [Change::Worse, Change::Better].map(|it| self.count(it));
         writeln!(f, "\nIn B, {worse} worse and {better} better.")?;
+        if let Some([least, most]) = self.unequal_loads {
+            writeln!(f, "UNEQUAL LOADS: the runs were offered from {least} to {most} messages.")?;
+        }
         if a.min(b) < LEAST_RUNS {
             writeln!(f, "Only new failures are marked. The rest needs {LEAST_RUNS} runs of each.")?;
         }
@@ -257,6 +271,18 @@ mod tests {
         for (a, b, aim, expected) in cases {
             assert_eq!(change(a, b, aim), expected, "{a:?}, {b:?}");
         }
+    }
+
+    #[test]
+    fn runs_at_different_rates_are_named_and_those_at_one_rate_are_not() {
+        let warns = |a: &[u64], b: &[u64]| {
+            let run = |offered: &u64| ("r".into(), json!({"messages": {"offered": offered}}));
+            let [a, b] = [a, b].map(|it| Runs(it.iter().map(run).collect()));
+            Comparison::of(&a, &b).unwrap().to_string().contains("UNEQUAL LOADS")
+        };
+        assert!(warns(&[15_000], &[16_500]));
+        assert!(warns(&[15_000, 30_000], &[15_000, 30_000]));
+        assert!(!warns(&[14_800, 15_100], &[15_250]) && !warns(&[80], &[120]));
     }
 
     #[test]

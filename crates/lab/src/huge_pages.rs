@@ -55,6 +55,14 @@ pub(crate) fn collapse_heap() -> Option<()> {
     heap().map(collapse)
 }
 
+/// Moves what it can of a table at these addresses into huge pages.
+pub(crate) fn collapse_table(table: Range<usize>) {
+    let whole = table.start.next_multiple_of(HUGE_PAGE)..table.end / HUGE_PAGE * HUGE_PAGE;
+    if !whole.is_empty() {
+        collapse(whole);
+    }
+}
+
 fn heap() -> Option<Range<usize>> {
     let parts = mappings()?.into_iter().filter(|(_, is_heap)| *is_heap).map(|(range, _)| range);
     parts.reduce(|first, last| first.start..last.end)

@@ -14,6 +14,6 @@ mod table;
 mod watch;
 
 pub use daemon::{Error, Reloader, run};
-pub use forward::{DropReason, Forwarder};
+pub use forward::{Bindings, DropReason, Forwarder};
 pub use table::{Keys, Table};
 pub use watch::{LanePorts, Lanes, Loss, Quality, Thread, Watch};

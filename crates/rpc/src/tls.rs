@@ -86,9 +86,11 @@ fn configure(
     own: Arc<CertifiedKey>,
     pinned: Option<CertificateDer<'static>>,
 ) -> Result<(ClientConfig, ServerConfig), Error> {
-    // X25519 alone keeps the dialler's first flight to one packet.
+    // X25519 alone keeps the dialler's first flight to one packet. The suite matches its strength, and
+    // processors have instructions for SHA-256, which makes the many derivations of keys cheap.
     let provider = Arc::new(CryptoProvider {
         kx_groups: vec![provider::kx_group::X25519],
+        cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
         ..provider::default_provider()
     });
     let raw_keys = pinned.is_some();

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
+use bytes::Bytes;
 use tessa_disk::Lock;
 
 use crate::format::{Soundness, recover};
@@ -59,12 +60,12 @@ impl Disk {
     pub fn open(
         dir: &Path,
         on_done: impl Fn(io::Result<()>) + Send + 'static,
-    ) -> Result<(Disk, Vec<u8>), DiskError> {
+    ) -> Result<(Disk, Bytes), DiskError> {
         let failed = |cause| DiskError::Io { dir: dir.to_owned(), cause };
         tessa_disk::create_folder(dir).map_err(failed)?;
         let lock =
             Lock::take(dir).map_err(failed)?.ok_or_else(|| DiskError::InUse(dir.to_owned()))?;
-        let found = read_if_there(&dir.join(LOG)).map_err(failed)?.unwrap_or_default();
+        let found = Bytes::from(read_if_there(&dir.join(LOG)).map_err(failed)?.unwrap_or_default());
         let (soundness, contents) = recover(&found);
         let damaged = match soundness {
             Soundness::Sound(_) => None,
@@ -108,7 +109,7 @@ struct LogFile {
 
 enum State {
     /// Nothing has been written since the start. `damaged` is a file of which there is no copy yet.
-    Read { intact: Vec<u8>, damaged: Option<Vec<u8>> },
+    Read { intact: Bytes, damaged: Option<Bytes> },
     /// With `has_tail`, bytes may follow `length` that are no part of the log.
     Written { file: File, length: u64, has_tail: bool, name_synced: bool },
 }
@@ -116,15 +117,14 @@ enum State {
 impl LogFile {
     fn write(&mut self, write: DiskWrite) -> io::Result<()> {
         match (write, &mut self.state) {
-            (DiskWrite::Replace(bytes), _) => self.replace(&bytes),
+            (DiskWrite::Replace(bytes), _) => self.replace(&[], &bytes),
             (DiskWrite::Append(bytes), State::Read { intact, .. }) => {
-                let whole = [&intact[..], &bytes].concat();
-                let intact = intact.len() as u64;
-                let outcome = self.replace(&whole);
+                let intact = intact.clone();
+                let outcome = self.replace(&intact, &bytes);
                 if let (Err(_), State::Written { length, has_tail, .. }) =
                     (&outcome, &mut self.state)
                 {
-                    (*length, *has_tail) = (intact, true);
+                    (*length, *has_tail) = (intact.len() as u64, true);
                 }
                 outcome
             }
@@ -143,7 +143,7 @@ impl LogFile {
         }
     }
 
-    fn replace(&mut self, bytes: &[u8]) -> io::Result<()> {
+    fn replace(&mut self, start: &[u8], bytes: &[u8]) -> io::Result<()> {
         if let State::Read { damaged: damaged @ Some(_), .. } = &mut self.state {
             set_aside(&self.dir, damaged.as_deref().unwrap_or_default())?;
             *damaged = None;
@@ -151,7 +151,8 @@ impl LogFile {
         let (draft, log) = (self.dir.join(REPLACEMENT), self.dir.join(LOG));
         let file = File::create(&draft)?;
         let renamed = file
-            .write_all_at(bytes, 0)
+            .write_all_at(start, 0)
+            .and_then(|()| file.write_all_at(bytes, start.len() as u64))
             .and_then(|()| file.sync_data())
             .and_then(|()| fs::rename(&draft, &log));
         if let Err(cause) = renamed {
@@ -160,7 +161,7 @@ impl LogFile {
             return Err(cause);
         }
         let synced = tessa_disk::sync_name(&log);
-        let (length, name_synced) = (bytes.len() as u64, synced.is_ok());
+        let (length, name_synced) = ((start.len() + bytes.len()) as u64, synced.is_ok());
         self.state = State::Written { file, length, has_tail: false, name_synced };
         synced
     }

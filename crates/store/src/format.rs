@@ -8,6 +8,7 @@
 //! Version 1 lacks the first checksum of each line. Later versions must keep the file's header, which
 //! is what tells them from damage.
 
+use bytes::Bytes;
 use prost::Message;
 use tessa_proto::tessa::store::Entry;
 
@@ -37,7 +38,13 @@ impl Soundness {
 
 /// Examines a log file, and makes a sound log in the present format of all its intact entries,
 /// those past any damage too.
-pub fn recover(file: &[u8]) -> (Soundness, Vec<u8>) {
+pub fn recover(file: &Bytes) -> (Soundness, Bytes) {
+    if file.starts_with(&header(VERSION))
+        && let sound @ Soundness::Sound(length) = Soundness::of(file)
+        && length > HEADER_BYTES
+    {
+        return (sound, file.slice(..length));
+    }
     let mut log = Vec::with_capacity(file.len());
     let soundness = scan(file, |payload| {
         if log.is_empty() {
@@ -45,7 +52,7 @@ pub fn recover(file: &[u8]) -> (Soundness, Vec<u8>) {
         }
         push_frame(&mut log, |log| log.extend(payload));
     });
-    (soundness, log)
+    (soundness, log.into())
 }
 
 /// Passes each intact frame's payload to `found`.
@@ -213,7 +220,7 @@ mod tests {
             for (at, flipped) in (0..sound.len()).flat_map(|at| (1..=255).map(move |it| (at, it))) {
                 let mut file = sound.clone();
                 file[at] ^= flipped;
-                let (soundness, log) = recover(&file);
+                let (soundness, log) = recover(&file.into());
                 assert!(matches!(soundness, Soundness::Damaged(_)), "{at} {flipped}");
                 assert_eq!(Soundness::of(&log), Soundness::Sound(log.len()));
                 let kept = bodies_in(&log);
@@ -236,7 +243,8 @@ mod tests {
         fn a_log_of_version_1_is_recovered_whole(first: Vec<u8>, rest: Vec<Vec<u8>>) {
             let bodies = [vec![first], rest].concat();
             let file = old_log_of(&bodies);
-            prop_assert_eq!(recover(&file), (Soundness::Sound(file.len()), log_of(&bodies)));
+            let sound = Soundness::Sound(file.len());
+            prop_assert_eq!(recover(&file.into()), (sound, log_of(&bodies).into()));
         }
     }
 }

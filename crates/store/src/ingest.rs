@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use prost::Message;
 use tessa_clock::{Now, Wall};
 use tessa_path::Segment;
+use tessa_proto::fields;
 use tessa_proto::tessa::store::Entry;
 use tessa_trust::LINGER;
 
@@ -24,10 +25,9 @@ impl Store {
     ) -> Soundness {
         let mut newest = BTreeMap::new();
         let soundness = format::scan(log, |payload| {
-            if let Ok(entry) = Entry::decode(payload)
-                && let Some(head) = Head::from_bytes(&entry.head)
+            if let Ok(entry) = fields::Record::<1>::read(payload)
+                && let Some(head) = Head::from_bytes(entry.bytes(1))
             {
-                // Decoded again below, which is cheaper than the memory for a copy of the whole log.
                 newest.insert(head.key, payload);
             }
         });

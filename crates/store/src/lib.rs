@@ -28,7 +28,7 @@ pub use disk::{Disk, DiskError};
 pub use format::{Soundness, recover};
 pub use group::State;
 pub use log::DiskWrite;
-pub use memo::Memo;
+pub use memo::{Lasting, Memo, Remembers};
 pub use record::{Checks, Record, Shelf};
 pub use refused::Refused;
 pub use store::write::has_only_link_states;

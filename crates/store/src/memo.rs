@@ -1,9 +1,9 @@
-//! `signatures.memo`: which signatures a replica has found good, kept across a restart.
+//! Which signatures a replica has found good, kept across a restart: those on segments in
+//! `signatures.memo`, and those on lasting trust material in `trust.memo`.
 //!
-//! Lookup caches start empty, and checking again what fills them is most of what a restart costs.
-//! The file is a header (`tessa-memo\n`, then a version byte), an HMAC-SHA-256 of the rest, and the
-//! verifier's fingerprints. It is only a shortcut: it is never synced, and one that is missing,
-//! torn, foreign or of another version counts as empty.
+//! Each file is a header (`tessa-memo\n`, then a version byte), an HMAC-SHA-256 of the rest, and
+//! fingerprints. It is only a shortcut: it is never synced, and one that is missing, torn, foreign
+//! or of another version counts as empty.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read};
@@ -15,10 +15,10 @@ use std::time::Duration;
 use aws_lc_rs::hmac;
 use tessa_clock::Mono;
 use tessa_path::Verifier;
+use tessa_trust::lasting;
 
 use crate::seal::derive_key;
 
-const NAME: &str = "signatures.memo";
 const HEADER: &[u8] = b"tessa-memo\n\x01";
 const TAG_BYTES: usize = 32;
 /// More than a verifier remembers.
@@ -28,7 +28,7 @@ const MAX_BYTES: u64 = 4 << 20;
 const SAVE_GAP: Duration = Duration::from_secs(5);
 const BYTES_PER_NEW_SIGNATURE: u64 = 1_024;
 
-/// Keeps a [`Verifier`]'s memory in a replica's data folder.
+/// Keeps one memory of good signatures in a replica's data folder.
 pub struct Memo {
     path: PathBuf,
     key: hmac::Key,
@@ -38,32 +38,83 @@ pub struct Memo {
     writer: Option<JoinHandle<()>>,
 }
 
+/// What a [`Memo`] keeps.
+pub trait Remembers {
+    /// Its file, and the purpose of that file's key.
+    const NAMES: (&str, &[u8]);
+
+    /// How many signatures it has had to check.
+    fn checked(&self) -> u64;
+
+    /// The fingerprints of the good ones.
+    fn remembered(&self) -> Vec<u8>;
+
+    /// Takes those back.
+    fn recall(&mut self, remembered: &[u8]);
+}
+
+impl Remembers for Verifier {
+    const NAMES: (&str, &[u8]) = ("signatures.memo", b"tessa memo seal 1");
+
+    fn checked(&self) -> u64 {
+        self.signatures_checked()
+    }
+
+    fn remembered(&self) -> Vec<u8> {
+        Verifier::remembered(self)
+    }
+
+    fn recall(&mut self, remembered: &[u8]) {
+        Verifier::recall(self, remembered);
+    }
+}
+
+/// The process's memory of [`lasting`] signatures.
+pub struct Lasting;
+
+impl Remembers for Lasting {
+    const NAMES: (&str, &[u8]) = ("trust.memo", b"tessa trust memo seal 1");
+
+    fn checked(&self) -> u64 {
+        lasting::checked()
+    }
+
+    fn remembered(&self) -> Vec<u8> {
+        lasting::remembered()
+    }
+
+    fn recall(&mut self, remembered: &[u8]) {
+        lasting::recall(remembered);
+    }
+}
+
 impl Memo {
-    /// Opens the memo of the replica with this number, and gives `verifier` what it holds.
-    pub fn open(
+    /// Opens the memo of the replica with this number, and gives `memory` what it holds.
+    pub fn open<M: Remembers>(
         dir: &Path,
         secret: &[u8],
         replica: u8,
-        verifier: &mut Verifier,
+        memory: &mut M,
         now: Mono,
     ) -> Memo {
-        let (path, key) = (dir.join(NAME), derive_key(secret, b"tessa memo seal 1", replica));
+        let (name, purpose) = M::NAMES;
+        let (path, key) = (dir.join(name), derive_key(secret, purpose, replica));
         let remembered = read(&path, &key).unwrap_or_default();
-        verifier.recall(&remembered);
-        let worthwhile = worthwhile(verifier, &remembered);
+        memory.recall(&remembered);
+        let worthwhile = worthwhile(memory, &remembered);
         Memo { path, key, worthwhile, not_before: now + SAVE_GAP, writer: None }
     }
 
     /// Starts a save on a thread of its own, if one is due. It needs no wake-up: call it when awake.
-    pub fn keep_up(&mut self, verifier: &Verifier, now: Mono) {
-        if verifier.signatures_checked() < self.worthwhile
-            || now < self.not_before
+    pub fn keep_up(&mut self, memory: &impl Remembers, now: Mono) {
+        if now < self.not_before
+            || memory.checked() < self.worthwhile
             || self.writer.as_ref().is_some_and(|writer| !writer.is_finished())
         {
             return;
         }
-        let (path, key, remembered) = (self.path.clone(), self.key.clone(), verifier.remembered());
-        (self.worthwhile, self.not_before) = (worthwhile(verifier, &remembered), now + SAVE_GAP);
+        let (path, key, remembered) = (self.path.clone(), self.key.clone(), memory.remembered());
+        (self.worthwhile, self.not_before) = (worthwhile(memory, &remembered), now + SAVE_GAP);
         let save = move || {
             if let Err(error) = write(&path, &key, &remembered) {
                 tracing::debug!(%error, "the memo of good signatures was not saved");
@@ -79,8 +130,8 @@ impl Drop for Memo {
     }
 }
 
-fn worthwhile(verifier: &Verifier, saved: &[u8]) -> u64 {
-    verifier.signatures_checked() + 1 + saved.len() as u64 / BYTES_PER_NEW_SIGNATURE
+fn worthwhile(memory: &impl Remembers, saved: &[u8]) -> u64 {
+    memory.checked() + 1 + saved.len() as u64 / BYTES_PER_NEW_SIGNATURE
 }
 
 fn read(path: &Path, key: &hmac::Key) -> Option<Vec<u8>> {
@@ -131,7 +182,7 @@ mod tests {
         #[test]
         fn a_cut_or_altered_file_counts_as_empty(remembered: Vec<u8>, at: prop::sample::Index, bit in 0..8u8) {
             let (dir, key) = (tempfile::tempdir().unwrap(), derive_key(b"secret", b"test", 0));
-            let path = dir.path().join(NAME);
+            let path = dir.path().join("memo");
             write(&path, &key, &[7; 200]).unwrap();
             write(&path, &key, &remembered).unwrap();
             prop_assert_eq!(read(&path, &key), Some(remembered));

@@ -111,6 +111,14 @@ impl Record {
         }
     }
 
+    /// About the length of its body.
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Record::Trust(Material::Chain(it)) => it.member().raw().len() + it.ca().raw().len(),
+            _ => self.body().len(),
+        }
+    }
+
     /// One that was made by a fast clock would outrank all that are made by the right one.
     pub(crate) fn is_dated_ahead(&self, now: Wall) -> bool {
         self.segment().is_some_and(|it| it.is_dated_ahead(now))

@@ -235,7 +235,7 @@ impl Table {
             _ => note_withdrawn(&mut self.withdrawn, record),
         }
         self.changes += 1;
-        let bytes = record.body().len();
+        let bytes = record.size();
         self.bytes += bytes;
         *self.counts.entry((head.key.kind, head.key.owner)).or_default() += 1;
         self.by_change.insert(self.changes, head.key);

@@ -15,6 +15,7 @@ pub const BOOLEAN: u8 = 0x01;
 pub const INTEGER: u8 = 0x02;
 pub const BIT_STRING: u8 = 0x03;
 pub const OCTET_STRING: u8 = 0x04;
+const OID: u8 = 0x06;
 pub const UTF8_STRING: u8 = 0x0c;
 pub const PRINTABLE_STRING: u8 = 0x13;
 pub const SEQUENCE: u8 = 0x30;
@@ -65,6 +66,14 @@ impl<'a> Cursor<'a> {
 
     /// The next value without its tag and length.
     fn inside(&mut self) -> Result<&'a [u8], FormatError> {
+        // Most values of a certificate are short ones of these kinds, and every start reads them all.
+        if let [SEQUENCE | SET | OID | OCTET_STRING | UTF8_STRING, length @ ..0x80, rest @ ..] =
+            self.0
+            && let Some((inside, rest)) = rest.split_at_checked(usize::from(*length))
+        {
+            self.0 = rest;
+            return Ok(inside);
+        }
         let mut reader = SliceReader::new(self.0)?;
         let length = Header::decode(&mut reader)?.length;
         let inside = reader.read_slice(length)?;

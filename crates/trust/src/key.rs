@@ -12,6 +12,7 @@ use der::asn1::ObjectIdentifier;
 
 use crate::asn1::{self, Cursor, SEQUENCE, oid};
 use crate::error::{FormatError, require};
+use crate::lasting;
 
 const EC_PUBLIC_KEY: ObjectIdentifier = oid("1.2.840.10045.2.1");
 
@@ -94,6 +95,26 @@ impl PublicKey {
         parts: impl IntoIterator<Item = &'a [u8]>,
         signature: &[u8],
     ) -> bool {
+        self.verifies_digest(hash, &hash.of(parts), signature)
+    }
+
+    /// The same for a signature that is [checked once](lasting).
+    pub(crate) fn verifies_lasting<'a>(
+        &self,
+        hash: Hash,
+        parts: impl IntoIterator<Item = &'a [u8]>,
+        signature: &[u8],
+    ) -> bool {
+        let digest = hash.of(parts);
+        // The hash fixes the digest's length.
+        let head = [&[self.curve as u8, hash as u8][..], &self.point.len().to_be_bytes()].concat();
+        let mut fingerprint = lasting::Fingerprint::default();
+        let all = Hash::Sha256.of([&head[..], &self.point, digest.as_ref(), signature]);
+        fingerprint.copy_from_slice(all.as_ref());
+        lasting::is_good(fingerprint, || self.verifies_digest(hash, &digest, signature))
+    }
+
+    fn verifies_digest(&self, hash: Hash, digest: &Digest, signature: &[u8]) -> bool {
         let algorithm = match (self.curve, hash) {
             (Curve::P256, Hash::Sha256) => &ecdsa::ECDSA_P256_SHA256_ASN1,
             (Curve::P256, Hash::Sha384) => &ecdsa::ECDSA_P256_SHA384_ASN1,
@@ -105,7 +126,6 @@ impl PublicKey {
             (Curve::P521, Hash::Sha384) => &ecdsa::ECDSA_P521_SHA384_ASN1,
             (Curve::P521, Hash::Sha512) => &ecdsa::ECDSA_P521_SHA512_ASN1,
         };
-        let digest = hash.of(parts);
         let check = || {
             PARSED.with_borrow_mut(|slots| {
                 let slot = &mut slots
@@ -118,7 +138,7 @@ impl PublicKey {
                         ParsedPublicKey::new(algorithm, &self.point).ok().map(|key| (hash, key));
                 }
                 slot.as_ref()
-                    .is_some_and(|(_, key)| key.verify_digest_sig(&digest, signature).is_ok())
+                    .is_some_and(|(_, key)| key.verify_digest_sig(digest, signature).is_ok())
             })
         };
         GOOD_SIGNATURES.with_borrow_mut(|good| {

@@ -7,8 +7,10 @@
 //! Only [`folder`] touches the disk, and nothing reads a clock.
 
 mod acts;
+pub mod alias;
 mod announcement;
 mod asn1;
+mod attestation;
 mod authority;
 mod cert;
 mod chain;
@@ -22,6 +24,7 @@ mod grant;
 mod heritage;
 mod key;
 mod kind;
+pub mod lasting;
 mod material;
 mod material_id;
 pub mod names;
@@ -39,6 +42,7 @@ pub use acts::{
     Act, ActId, Acts, BrokenChain, Change, ConfigFile, Deposit, Past, Revived, SecretKind, Topic,
 };
 pub use announcement::Announcement;
+pub use attestation::Attestation;
 pub use authority::Authority;
 pub use cert::{Certificate, Identity};
 pub use chain::Chain;

@@ -132,7 +132,7 @@ impl Roster {
     }
 
     pub(crate) fn verify(&self) -> Result<(), TrustError> {
-        self.0.signed.verify(self.0.ca.key(), &[CONTEXT, self.0.ca.signed()])
+        self.0.signed.verify_lasting(self.0.ca.key(), &[CONTEXT, self.0.ca.signed()])
     }
 }
 

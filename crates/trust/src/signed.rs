@@ -69,8 +69,26 @@ impl Signed {
     pub fn verify(&self, key: &PublicKey, associated: &[&[u8]]) -> Result<(), TrustError> {
         let SignedMessage { header_and_body, signature } = &self.message;
         let parts = input(header_and_body, associated);
-        match self.associated_len == length(associated) && key.verifies(self.hash, parts, signature)
-        {
+        self.verdict(associated, || key.verifies(self.hash, parts, signature))
+    }
+
+    /// The same for a signature that is [checked once](crate::lasting).
+    pub(crate) fn verify_lasting(
+        &self,
+        key: &PublicKey,
+        associated: &[&[u8]],
+    ) -> Result<(), TrustError> {
+        let SignedMessage { header_and_body, signature } = &self.message;
+        let parts = input(header_and_body, associated);
+        self.verdict(associated, || key.verifies_lasting(self.hash, parts, signature))
+    }
+
+    fn verdict(
+        &self,
+        associated: &[&[u8]],
+        verifies: impl FnOnce() -> bool,
+    ) -> Result<(), TrustError> {
+        match self.associated_len == length(associated) && verifies() {
             true => Ok(()),
             false => Err(TrustError::BadSignature(self.isd_as)),
         }

@@ -7,6 +7,7 @@ use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_wire::IsdAs;
 
+use crate::alias::{Claim, Cookie};
 use crate::{Chain, Grant, PrivateKey, PublicKey, TrcId, Validity, signed};
 
 /// A member's key with the chain that certifies it, or a host's key with a [`Grant`] from such a
@@ -49,6 +50,11 @@ impl Signer {
         now: Wall,
     ) -> SignedMessage {
         signed::sign(&self.key, &self.key_name, metadata, body, associated, now)
+    }
+
+    /// Claims one port of this key's alias, in answer to a router's challenge.
+    pub fn claim(&self, port: u16, cookie: Cookie) -> Claim {
+        Claim::sign(&self.key, port, cookie)
     }
 
     /// The member.

@@ -189,6 +189,27 @@ mod tests {
     }
 
     #[test]
+    fn a_backlog_of_long_datagrams_is_read_into_two_buffers() {
+        let (mut ours, other) =
+            (socket("127.0.0.1", false, 1500), UdpSocket::bind("127.0.0.1:0").unwrap());
+        (0..6).for_each(|n| _ = other.send_to(&[n; 24_000], ours.local_addr()).unwrap());
+        let (mut firsts, mut buffers) = (Vec::new(), std::collections::BTreeSet::new());
+        while firsts.len() < 6 {
+            assert!(
+                poll(&mut [PollFd::new(ours.as_fd(), PollFlags::POLLIN)], 5000u16).unwrap() > 0
+            );
+            ours.receive(|_, packet| {
+                firsts.push(packet[0]);
+                buffers.insert(packet.as_ptr());
+            })
+            .unwrap();
+        }
+        firsts.sort_unstable();
+        assert_eq!(firsts, [0, 1, 2, 3, 4, 5]);
+        assert!(buffers.len() <= 2, "{} buffers", buffers.len());
+    }
+
+    #[test]
     fn ipv6_works_alike() {
         if UdpSocket::bind("[::1]:0").is_err() {
             return eprintln!("skipped: this machine has no IPv6 loopback");

@@ -32,6 +32,16 @@ pub fn prefetch_room<T>(list: &[T], count: usize) {
     prefetch_bytes(list.as_ptr_range().end.cast(), count * size_of::<T>());
 }
 
+/// The same for a buffer that has just grown from `before` bytes. It keeps more than the longest usual packet loaded
+/// beyond the end, and asks for each line once.
+#[inline(always)]
+pub(crate) fn prefetch_ahead(buffer: &Vec<u8>, before: usize) {
+    const AHEAD: usize = 2048;
+    let from = if before == 0 { buffer.len() } else { before + AHEAD };
+    let len = buffer.capacity().min(buffer.len() + AHEAD).saturating_sub(from);
+    prefetch_bytes(buffer.as_ptr().wrapping_add(from).cast(), len);
+}
+
 #[inline(always)]
 fn prefetch_bytes(start: *const i8, len: usize) {
     #[cfg(target_arch = "x86_64")]

@@ -26,23 +26,23 @@ def settle(delivery):
 class Bank:
     """An example's receiver, behind a gateway of bob's with --ledger."""
 
-    def __init__(self, language, ledger=None):
+    def __init__(self, language, ledger=None, batches=False):
         self.port = next(PORTS)
         self.ledger = ledger or WORK / f"ledger-{self.port}"
         if not self.ledger.exists():
             example(language, "init", self.ledger)
         self.receiver = example(language, "receive", f"127.0.0.1:{self.port}", self.ledger)
-        self.gateway = Gateway("bob", self.port, ledger=True)
+        self.gateway = Gateway("bob", self.port, ledger=True, batches=batches)
         self.address = self.gateway.address
 
     def entry(self, key):
         return next(self.ledger.glob(f"[!.]* {key}"), None)
 
 
-def run_payer(language, gateway, to, *files):
+def run_payer(language, gateway, to, *files, way="pay"):
     """Its exit status, and all that it printed."""
     before = set(WORK.glob(f"{language}-*.log"))
-    payer = example(language, "pay", f"127.0.0.1:{gateway.port}", to.address, *files)
+    payer = example(language, way, f"127.0.0.1:{gateway.port}", to.address, *files)
     (log,) = set(WORK.glob(f"{language}-*.log")) - before
 
     def result(seconds=150):

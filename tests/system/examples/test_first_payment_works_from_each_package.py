@@ -1,4 +1,5 @@
 """The first page of the manual works in an empty folder, from the Debian package and from the tarball.
+No link in their manual is dead.
 
 Each is installed as the manual says, over a layer on the system's folders that only this test sees.
 """
@@ -18,6 +19,11 @@ from harness.verdict import judge_faults
 CHECKOUT = Path(__file__).parents[3]
 
 pytestmark = pytest.mark.skipif(not shutil.which("dpkg-deb"), reason="dpkg is missing")
+
+
+def dead_links(manual: Path) -> list[str]:
+    links = [(page, it) for page in manual.rglob("*.md") for it in re.findall(r"\]\(([^)#:]+)[)#]", page.read_text())]
+    return [f"{page.name} links to {it}, which is missing" for page, it in links if not (page.parent / it).exists()]
 
 
 def pay_after(install: str, prefix: str) -> None:
@@ -44,6 +50,7 @@ def pay_after(install: str, prefix: str) -> None:
         (done.returncode or paid != 3) and f"exit {done.returncode}: {done.stdout}",
         programs != {f"{prefix}/bin/tessa"} and f"the units run {programs}",
         *(f"{file} is missing" for file in files if not Path(prefix, file).exists()),
+        *dead_links(Path(prefix, "share/doc/tessa")),
     ]
     judge_faults(faults, "a payment, its repeat and one across a cut were acknowledged")
 

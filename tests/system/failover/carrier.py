@@ -27,6 +27,8 @@ HUB, NORTH, SOUTH = "1-ff00:0:1", "1-ff00:0:2", "1-ff00:0:3"
 # The first byte of a payload (docs/reference/protocol/messages.md).
 HELLO, WELCOME, DATA, BUSY = 0x21, 0x29, 0x22, 0x2F
 BODY = bytes(600)
+# For the gateways' logs. One whose disk stalls refuses payments, which then take no path.
+MEMORY = Path("/dev/shm")
 
 
 @dataclass
@@ -100,7 +102,8 @@ class Carrier:
         for source, to in (alice, bob), (bob, alice):
             wait(f"paths from {source.name}", lambda: source.reaches(to, [north, south]), 60)
         self.application = application or Application()
-        self.payer, self.payee = Gateway("alice", policy=policy), Gateway("bob", self.application)
+        self.payer = Gateway("alice", policy=policy, state=MEMORY / "alice")
+        self.payee = Gateway("bob", self.application, state=MEMORY / "bob")
         self.ports = {int(it.address.rpartition(":")[2].split("/")[0]).to_bytes(2) for it in (self.payer, self.payee)}
         self.payer.warm(self.payee)
         wait("the flow to settle on north", lambda: all(map(crosses_north, self.pay(1))), 60)
@@ -136,4 +139,5 @@ def delay(source: socket.socket, sink: socket.socket, to: tuple[str, int], secon
 
 
 def crosses_north(reply: Reply) -> bool:
+    need("networks" in reply.body, f"a payment took no path: {reply.body}")
     return NORTH in reply.body["networks"]

@@ -9,11 +9,14 @@ import struct
 import time
 from collections.abc import Callable
 
+import pytest
+
 from harness.gateways import MEMBERS
 from harness.packets import INTERFACE_DOWN, SCMP
 from harness.segments import isd_as_number
 from harness.setting import CONTROL
-from harness.verdict import judge
+from harness.timing import Later
+from harness.verdict import Fault, judge
 
 from .carrier import BUSY, DATA, Carrier, Packet, crosses_north
 
@@ -32,15 +35,23 @@ def router_is_busy(packet: Packet) -> bytes:
     return packet.udp_reply(0, bytes([BUSY]) + packet.name + report + bytes(64))
 
 
-def play(lie: Callable[[Packet], bytes]) -> None:
+def play(lie: Callable[[Packet], bytes], stalls: int = 0) -> None:
     def passes(packet: Packet) -> bool:
         if packet.kind == DATA and not CONTROL:
             carrier.send_back(lie(packet))
         return packet.kind != DATA or chance.random() < 0.5
 
+    def stall_the_payee() -> None:
+        time.sleep(2)
+        for _ in range(stalls):
+            time.sleep(1)
+            carrier.payee.pause(0.1)
+
     carrier, chance = Carrier(), random.Random(1)
     carrier.outward = passes
+    stalling = Later(stall_the_payee)
     late = carrier.pay(14, RATE)[2 * RATE :]
+    stalling.result()
     crossed = sum(map(crosses_north, late))
     judge(crossed, f"{crossed} of {len(late)} payments crossed north after 2 s; /health: {carrier.payer.health()[1]}")
 
@@ -51,3 +62,8 @@ def test_blaming_another_link_holds_no_flow() -> None:
 
 def test_claiming_a_queue_holds_no_flow() -> None:
     play(router_is_busy)
+
+
+@pytest.mark.xfail(raises=Fault, strict=False, reason="CO-3: a longer stall sends a few payments back")
+def test_stalls_of_the_payee_send_no_flow_back_to_a_claimed_queue() -> None:
+    play(router_is_busy, stalls=8)

@@ -1,11 +1,13 @@
 """What a gateway delivers to: an application that records it, or one of the examples."""
 
+import json
 import select
 import socket
 import subprocess
 import sys
 import threading
 import time
+from base64 import b64decode
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -83,6 +85,28 @@ class Application:
 
     def reply(self, connection: socket.socket, status: int, body: bytes = b"") -> None:
         connection.sendall(f"HTTP/1.1 {status} X\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
+
+
+class BatchApplication(Application):
+    """The same behind --deliver-batches-to. Each message of a batch is a delivery too, and status 0 leaves it out."""
+
+    def __init__(self, answer: Callable[[Delivery], int] = lambda delivery: 204) -> None:
+        self.batches: list[list[Delivery]] = []
+        super().__init__(answer)
+
+    def serve(self, connection: socket.socket, stream: BufferedReader, delivery: Delivery) -> None:
+        if "content-type" not in delivery.headers:
+            super().serve(connection, stream, delivery)
+        elif whole_at := self.read_body(stream, delivery):
+            each = {}
+            for it in json.loads(delivery.body)["requests"]:
+                body = it["body"].encode() if "body" in it else b64decode(it["base64"])
+                each[it["id"]] = Delivery(it["headers"], delivery.at, bytearray(body), whole_at, has_ended=True)
+            self.deliveries += each.values()
+            self.batches.append(list(each.values()))
+            responses = [{"id": id, "status": self.answer(it)} for id, it in each.items()]
+            responses = [it for it in responses if it["status"]]
+            self.reply(connection, 200, json.dumps({"responses": responses}).encode())
 
 
 class Workers:

@@ -1,6 +1,7 @@
 """An application that is fast enough for a load, and the books against which outcomes are judged."""
 
 import asyncio
+import json
 import multiprocessing
 import re
 import socket
@@ -34,6 +35,7 @@ class Bank:
         self.file = WORK / f"books-{self.port}"
         self.file.touch()
         self.overtaken = multiprocessing.Value("i")
+        self.largest_batch = multiprocessing.Value("i")
         with socket.create_server(("127.0.0.1", self.port), backlog=4096) as listener:
             multiprocessing.Process(target=lambda: asyncio.run(self.serve(listener)), daemon=True).start()
 
@@ -49,21 +51,32 @@ class Bank:
     async def converse(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         try:
             while True:
-                (method, *_), headers, _ = await read_message(reader)
+                (method, *_), headers, body = await read_message(reader)
                 if method == "POST" and self.pause:
                     async with self.workers:
                         await asyncio.sleep(self.pause)
-                writer.write(f"HTTP/1.1 204 X\r\n{self.decide(method, headers)}\r\n".encode())
+                if "tessa-from" in headers:
+                    said = "".join(f"{name}: {value}\r\n" for name, value in self.decide(method, headers).items())
+                    writer.write(f"HTTP/1.1 204 X\r\n{said}\r\n".encode())
+                else:
+                    text = self.decide_batch(body) if method == "POST" else ""
+                    writer.write(f"HTTP/1.1 200 X\r\nContent-Length: {len(text)}\r\n\r\n{text}".encode())
         except (OSError, EOFError):
             writer.close()
 
-    def decide(self, method: str, headers: dict[str, str]) -> str:
+    def decide_batch(self, body: bytes) -> str:
+        requests = json.loads(body)["requests"]
+        self.largest_batch.value = max(self.largest_batch.value, len(requests))
+        responses = [{"id": it["id"], "status": 204, "headers": self.decide("POST", it["headers"])} for it in requests]
+        return json.dumps({"responses": responses[::-1]})
+
+    def decide(self, method: str, headers: dict[str, str]) -> dict[str, str]:
         """Returns the reply's headers."""
         key = headers["idempotency-key"]
         if not self.has_ledger:
             # Only a ledger is told which try it has, so this booking stands for the earliest.
             print(key, 0, file=self.books)
-            return ""
+            return {}
         values: dict[str, str | None] = {
             "member": headers["tessa-from"].partition(",")[0],
             "key": key,
@@ -76,7 +89,7 @@ class Bank:
             print(key, values["deadline"], file=self.books)
         (outcome,) = self.database.execute(self.select, values).fetchone()
         self.overtaken.value += (method, outcome) == ("POST", "not_sent")
-        return f"Tessa-Outcome: {outcome}\r\n"
+        return {"Tessa-Outcome": outcome}
 
     def booked(self) -> dict[str, list[str]]:
         """The deadlines of each key's bookings."""

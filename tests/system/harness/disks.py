@@ -8,10 +8,11 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from .commands import run
+from .commands import call, run
 from .process import Process
 from .setting import PORTS, WORK
-from .verdict import need
+from .timing import wait
+from .verdict import AT_END, need
 
 
 class Disk:
@@ -31,7 +32,7 @@ class Disk:
         (self.path / "filler").unlink(missing_ok=True)
 
 
-class Volume:
+class Volume(Disk):
     """An ext4 file system of its own, on an image in memory."""
 
     # EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH, from linux/ext4.h.
@@ -42,14 +43,35 @@ class Volume:
         self.path.mkdir()
         run("mkfs.ext4", "-q", self.image, f"{mib}m")
         run("mount", "-o", "loop", self.image, self.path)
+        # Not even SIGKILL ends a process that waits for a frozen file system.
+        AT_END.append(lambda: call("fsfreeze", "--unfreeze", self.path, check=False))
 
-    def cut_power(self) -> None:
-        """Drops what was not synced. No process may have a file open on it."""
+    def fill(self) -> None:
+        """Takes all its room, with little memory."""
+        with open(self.path / "filler", "wb") as filler, suppress(OSError):
+            os.posix_fallocate(filler.fileno(), 0, self.image.stat().st_size)
+        super().fill()
+
+    def free(self) -> None:
+        """For good, even if its power is cut."""
+        super().free()
+        run("sync", self.path)
+
+    def fail(self) -> None:
+        """Drops what was not synced, and fails every call until its power is cut."""
         descriptor = os.open(self.path, os.O_RDONLY)
         fcntl.ioctl(descriptor, self.SHUTDOWN, struct.pack("I", self.WITHOUT_FLUSH))
         os.close(descriptor)
-        run("umount", self.path)
+
+    def cut_power(self) -> None:
+        """Drops what was not synced. No process may have a file open on it."""
+        self.fail()
+        self.unmount()
         run("mount", "-o", "loop", self.image, self.path)
+
+    def unmount(self) -> None:
+        """A child that another thread has just forked has this process's files open for a moment."""
+        wait(f"{self.path} to be free", lambda: call("umount", self.path, check=False).returncode == 0, 10)
 
 
 def thin_volume() -> tuple[Path, Path]:

@@ -97,6 +97,7 @@ class Gateway(Process):
         log: Path | int | None = None,
         state: Path | None = None,
         ledger: bool = False,
+        batches: bool = False,
         program: str = TESSA,
         start: bool = True,
     ) -> None:
@@ -109,7 +110,7 @@ class Gateway(Process):
         url = port and f"http://127.0.0.1:{port}/"
         for option, value in (
             ("--bind", f"127.0.0.1:{bind}"),
-            ("--deliver-to", url),
+            ("--deliver-batches-to" if batches else "--deliver-to", url),
             ("--policy", policy),
             ("--state", state),
             ("--ledger", ledger and "books"),
@@ -194,6 +195,21 @@ class Gateway(Process):
             except OSError:
                 pass  # A reply may have come all the same.
             return read_reply(connection, began)
+
+    def post_batch(self, to: "Receivers", timeouts: Mapping[str, float]) -> dict[str, str | None]:
+        """One batch of these keys, each with its own timeout. Returns their outcomes."""
+        requests = [
+            {
+                "query": self.target(to, timeout).partition("?")[2],
+                "headers": self.log_header() | {"Idempotency-Key": key},
+                "body": "pay 100",
+            }
+            for key, timeout in timeouts.items()
+        ]
+        with closing(http.client.HTTPConnection("127.0.0.1", self.port, timeout=90)) as connection:
+            connection.request("POST", "/v1/batch", json.dumps({"requests": requests}))
+            responses = json.load(connection.getresponse())["responses"]
+        return {key: it["body"].get("outcome") for key, it in zip(timeouts, responses, strict=True)}
 
     def pay(self, to: "Receivers", key: str, **options: Any) -> Reply:
         """A POST that must succeed."""

@@ -25,15 +25,12 @@ def avoiding(network: str) -> str:
     return f'acl: ["- {network}", "+"]\n'
 
 
-class Network:
-    def __init__(self, alice_mbit: float | None = None) -> None:
-        """`alice_mbit` is the rate of each of ALICE's two links."""
-        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-        allow_many_files()
-        rate = f", bandwidth_mbit: {alice_mbit}" if alice_mbit else ""
-        topology = write(
-            "four.topo",
-            f"""
+def write_four(alice_mbit: float | None = None) -> Path:
+    """The topology's file."""
+    rate = f", bandwidth_mbit: {alice_mbit}" if alice_mbit else ""
+    return write(
+        "four.topo",
+        f"""
 ASes:
   "{NORTH}": {{core: true, voting: true, authoritative: true, issuing: true, replicas: 1}}
   "{SOUTH}": {{core: true, replicas: 1, cert_issuer: "{NORTH}"}}
@@ -46,7 +43,15 @@ links:
   - {{a: "{NORTH}-A#2", b: "{BOB}-A#1", linkAtoB: CHILD, latency_ms: 1}}
   - {{a: "{SOUTH}-A#2", b: "{BOB}-B#2", linkAtoB: CHILD, latency_ms: 5}}
 """,
-        )
+    )
+
+
+class Network:
+    def __init__(self, alice_mbit: float | None = None) -> None:
+        """`alice_mbit` is the rate of each of ALICE's two links."""
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        allow_many_files()
+        topology = write_four(alice_mbit)
         self.dir = WORK / "lab"
         run(TESSA, "lab", "up", topology, "--dir", self.dir)
         self.manifest = json.loads((self.dir / "lab.json").read_text())

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import json
 import time
+from base64 import b64encode
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
@@ -44,6 +45,11 @@ class Payer:
         await self.probe
 
     async def ask(self, method: str, target: str, key: str, body: bytes = b"", log: str | None = None) -> Result:
+        return self.note(key, *await self.exchange(method, target, key, body, log))
+
+    async def exchange(
+        self, method: str, target: str, key: str, body: bytes, log: str | None = None
+    ) -> tuple[int | None, dict[str, Any]]:
         head = f"{method} {target} HTTP/1.1\r\nHost: localhost\r\nTessa-Log: {log or self.log}\r\n"
         head += f"Idempotency-Key: {key}\r\nContent-Length: {len(body)}\r\n\r\n"
         while self.idle and self.idle[-1][0].at_eof():
@@ -58,17 +64,27 @@ class Payer:
         except (OSError, EOFError):
             if writer:
                 writer.close()
-            return None, None
+            return None, {}
         self.idle.append((reader, writer))
-        reply = json.loads(text)
+        return int(status), json.loads(text)
+
+    def note(self, key: str, status: int | None, reply: dict[str, Any]) -> Result:
         if reply.get("answer"):
             self.answers[key] = reply["answer"]
         if "outcome" in reply:
             self.told[key].append((reply["outcome"], reply.get("deadline", "9")))
-        return int(status), reply.get("outcome")
+        return status, reply.get("outcome")
 
     async def post(self, key: str, body: bytes = BODY, log: str | None = None, **terms: Any) -> Result:
         return await self.ask("POST", self.gateway.target(self.to, **terms), key, body, log)
+
+    async def post_batch(self, keys: list[str], **terms: Any) -> dict[str, Result]:
+        query, text = self.gateway.target(self.to, **terms).partition("?")[2], b64encode(BODY).decode()
+        each = ({"Idempotency-Key": key, "Tessa-Log": self.log} for key in keys)
+        batch = {"requests": [{"query": query, "headers": headers, "base64": text} for headers in each]}
+        status, reply = await self.exchange("POST", "/v1/batch", keys[0], json.dumps(batch).encode())
+        responses = reply.get("responses") or [{"status": status, "body": reply}] * len(keys)
+        return {key: self.note(key, it["status"], it["body"]) for key, it in zip(keys, responses, strict=True)}
 
     async def get(self, key: str, wait: float = 0) -> Result:
         return await self.ask("GET", f"/v1/messages/{key}?wait={wait}", key)

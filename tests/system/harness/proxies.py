@@ -64,3 +64,19 @@ class HaProxy(Proxy):
                 retries 0
                 server one 127.0.0.1:{upstream}\n"""
         self.serve("haproxy", "-db", "-f", write("haproxy.cfg", settings))
+
+
+class Balancer(Proxy):
+    """HAProxy before the gateways at those `ports`, set up as in the manual.
+
+    One that `repeats` also ends its requests at a gateway that it finds down, and sends again one that got no reply.
+    """
+
+    def __init__(self, ports: list[int], repeats: bool) -> None:
+        super().__init__()
+        manual = (BIN / "checkout/docs/operate/groups.md").read_text().split("```haproxy")[1].split("```")[0]
+        lines = [it for it in manual.splitlines() if not it.strip().startswith(("bind", "server"))]
+        lines = ["global", "maxconn 4000", "nbthread 1", *lines, f"bind 127.0.0.1:{self.port}"]
+        lines += ["retry-on conn-failure empty-response", "default-server on-marked-down shutdown-sessions"] * repeats
+        lines += [f"server gateway-{it} 127.0.0.1:{it}" for it in ports]
+        self.serve("haproxy", "-db", "-f", write(f"haproxy-{self.port}.cfg", "\n".join(lines) + "\n"))

@@ -5,11 +5,13 @@ import select
 import socket
 import struct
 import termios
+import time
 from collections.abc import Callable
 from contextlib import suppress
+from queue import SimpleQueue
 
 from .process import Program
-from .timing import Later
+from .timing import Later, sleep_until
 
 
 def accept_all(listener: socket.socket, handle: Callable[[socket.socket], object]) -> None:
@@ -45,6 +47,37 @@ def relay(port: int, connect: Callable[[], socket.socket], loses: Callable[[byte
                     (client if source is far else far).sendall(data)
 
     accept_all(socket.create_server(("127.0.0.1", port)), carry)
+
+
+def delayed(port: int, seconds: float) -> int:
+    """Returns a port that leads to `port`, as over a link with that delay each way. Connecting takes a round trip."""
+
+    def pump(source: socket.socket, sink: socket.socket) -> None:
+        under_way: SimpleQueue[tuple[float, bytes]] = SimpleQueue()
+
+        def deliver() -> None:
+            with suppress(OSError):
+                while (due_and_data := under_way.get())[1]:
+                    sleep_until(due_and_data[0])
+                    sink.sendall(due_and_data[1])
+                sink.shutdown(socket.SHUT_RDWR)
+
+        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        delivering = Later(deliver)
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                under_way.put((time.monotonic() + seconds, data))
+        under_way.put((0, b""))
+        delivering.join()
+
+    def carry(client: socket.socket) -> None:
+        time.sleep(2 * seconds)
+        with socket.create_connection(("127.0.0.1", port)) as far:
+            back = Later(pump, far, client)
+            pump(client, far)
+            back.join()
+
+    return server(carry)
 
 
 def echo(connection: socket.socket) -> None:

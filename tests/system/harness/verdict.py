@@ -4,12 +4,14 @@ import os
 import threading
 import time
 import traceback
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from types import TracebackType
 from typing import NoReturn
 
 BEGAN = time.monotonic()
 EXIT_CODES = {"HELD": 0, "FAULT": 1, "UNSURE": 2}
+# What must be undone however the test ends, since the end of its namespaces does not undo it.
+AT_END: list[Callable[[], object]] = []
 
 
 class Fault(AssertionError):
@@ -25,6 +27,8 @@ def say(text: object) -> None:
 
 
 def _end(word: str, text: str) -> NoReturn:
+    for undo in AT_END:
+        undo()
     print(f"{word}: {' '.join(text.split())}", flush=True)
     os._exit(EXIT_CODES[word])
 

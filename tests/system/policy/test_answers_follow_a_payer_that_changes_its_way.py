@@ -60,7 +60,9 @@ def test_answers_obey_a_restarted_payer_that_has_not_called() -> None:
         carrier.payer.reload()
     else:
         carrier.payer.kill()
-        carrier.payer.command += ["--state", str(WORK / "empty"), "--new-log"]
+        command = carrier.payer.command
+        command[command.index("--state") + 1] = str(WORK / "empty")
+        command.append("--new-log")
         carrier.payer.start()
     time.sleep(2)
     sizes = []

@@ -14,13 +14,13 @@ import shutil
 import signal
 import struct
 import time
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from itertools import combinations, count
 from urllib.parse import urlencode
 
 from harness.bank import read_message
 from harness.commands import run
-from harness.disks import Disk, Volume
+from harness.disks import Volume
 from harness.domains import Network
 from harness.gateways import MEMBERS, stamp
 from harness.pages import fetch
@@ -32,7 +32,7 @@ from record import check, tap
 
 SEED, LOAD_S = int(os.environ.get("SEED", "1")), float(os.environ.get("LOAD_S", "70"))
 RATE, WITHOUT = float(os.environ.get("RATE", "60")), os.environ.get("WITHOUT", "").split(",")
-AT_ONCE = int(os.environ.get("AT_ONCE", "4"))
+AT_ONCE, DISK_MIB = int(os.environ.get("AT_ONCE", "4")), int(os.environ.get("DISK_MIB", "160"))
 CORES, NAME = [f"1-ff00:0:{n}" for n in (1, 2, 3)], "payments@BANKDEFF"
 RECORD, PIPE = WORK / "record", asyncio.subprocess.PIPE
 NOISE = random.Random(0).randbytes(3 << 20)
@@ -107,53 +107,8 @@ def log_of(run_id):
     return run_id[:16]
 
 
-class Gateway:
-    """With its application. `ledger` is the table that its instances share."""
-
-    def __init__(self, name, member, ledger=None):
-        self.name, self.member, self.ledger = name, member, ledger
-        self.port, self.listen, self.inbox = next(PORTS), next(PORTS), next(PORTS)
-        self.address = f"{MEMBERS[member]},127.0.0.1:{self.port}/0"
-        self.volume = Volume(160)
-        self.state, self.dial, self.older = self.volume.path / "state", write(f"{name}.dial", bytes(16)), 0
-        self.pool, self.talks, self.log, self.books = [], set(), None, {}
-        self.forbid(None)
-        self.command = [TESSA, "gateway", "--net", member, "--bind", f"127.0.0.1:{self.port}", "--keep", "10m"]
-        self.command += ["--listen", f"127.0.0.1:{self.listen}", "--deliver-to", f"http://127.0.0.1:{self.inbox}/"]
-        self.command += ["--state", self.state, "--policy", f"{name}.yaml"] + ["--ledger", member] * (ledger == {})
-
-    def forbid(self, network):
-        write("policy.new", "acl: [" + f"'- {network}', " * bool(network) + "'+']").rename(f"{self.name}.yaml")
-        note("policy", host=self.name, forbids=network)
-
-    def set_clock(self, wall):
-        with open(self.dial, "r+b") as file:
-            file.write(struct.pack("ll", self.older, wall))
-
-    async def start(self, *more):
-        env = os.environ | {"LD_PRELOAD": str(WORK / "clocks.so"), "DIAL": str(self.dial)}
-        log = os.open(RECORD / f"{self.name}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-        words = map(str, [*self.command, *more] + ["--new-log"] * (not self.state.exists()))
-        self.process = await asyncio.create_subprocess_exec(*words, stdout=PIPE, stderr=log, env=env)
-        os.close(log)
-        has_started = await self.process.stdout.readline()
-        need(has_started, f"{self.name} did not start: {(RECORD / f'{self.name}.log').read_text()[-400:]}")
-        self.is_doomed, self.watcher = False, spawn(self.watch())
-        self.log = (await self.ask("GET", "/v1/log"))[1].get("log")
-
-    async def watch(self):
-        note("exit", host=self.name, code=await self.process.wait(), expected=self.is_doomed)
-        while self.pool:
-            self.pool.pop()[1].close()
-
-    def signal(self, number):
-        if self.process.returncode is None:
-            os.kill(self.process.pid, number)
-
-    async def stop(self, number):
-        self.is_doomed = True
-        self.signal(number)
-        await self.watcher
+class Server:
+    """Whatever answers a payer's requests at the port `listen`. `pool` has the idle connections."""
 
     async def ask(self, method, target, headers=(), body=b""):
         head = [f"{method} {target} HTTP/1.1", "Host: 127.0.0.1", f"Content-Length: {len(body)}", *headers, "", ""]
@@ -172,7 +127,67 @@ class Gateway:
             writer.close()
         else:
             self.pool.append(opened)
-        return int(status), json.loads(text)
+        # A proxy's own page is no reply of a gateway.
+        return (
+            (None, {"reason": f"a proxy's {status}"}) if text.startswith(b"<html>") else (int(status), json.loads(text))
+        )
+
+
+class Gateway(Server):
+    """With its application. `ledger` is the table that its instances share."""
+
+    def __init__(self, name, member, ledger=None):
+        self.name, self.member, self.ledger = name, member, ledger
+        self.port, self.listen, self.inbox = next(PORTS), next(PORTS), next(PORTS)
+        self.address = f"{MEMBERS[member]},127.0.0.1:{self.port}/0"
+        self.volume = Volume(DISK_MIB)
+        self.state, self.dial, self.older = self.volume.path / "state", write(f"{name}.dial", bytes(16)), 0
+        self.pool, self.talks, self.log, self.books = [], set(), None, {}
+        self.forbid(None)
+        self.command = [TESSA, "gateway", "--net", member, "--bind", f"127.0.0.1:{self.port}", "--keep", "10m"]
+        self.command += ["--listen", f"127.0.0.1:{self.listen}", "--deliver-to", f"http://127.0.0.1:{self.inbox}/"]
+        self.command += ["--state", self.state, "--policy", f"{name}.yaml"] + ["--ledger", member] * (ledger == {})
+
+    def forbid(self, network):
+        write("policy.new", "acl: [" + f"'- {network}', " * bool(network) + "'+']").rename(f"{self.name}.yaml")
+        note("policy", host=self.name, forbids=network)
+
+    def set_clock(self, wall):
+        with open(self.dial, "r+b") as file:
+            file.write(struct.pack("ll", self.older, wall))
+
+    async def launch(self, *more):
+        """Returns whether it has started."""
+        env = os.environ | {"LD_PRELOAD": str(WORK / "clocks.so"), "DIAL": str(self.dial)}
+        log = os.open(RECORD / f"{self.name}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        words = map(str, [*self.command, *more])
+        self.process = await asyncio.create_subprocess_exec(*words, stdout=PIPE, stderr=log, env=env)
+        os.close(log)
+        if has_started := await self.process.stdout.readline():
+            self.is_doomed, self.watcher = False, spawn(self.watch())
+        return bool(has_started)
+
+    def last_words(self):
+        return (RECORD / f"{self.name}.log").read_text()[-400:]
+
+    async def start(self, *more):
+        if not await self.launch(*more, *["--new-log"] * (not self.state.exists())):
+            need(False, f"{self.name} did not start: {self.last_words()}")
+        self.log = (await self.ask("GET", "/v1/log"))[1].get("log")
+
+    async def watch(self):
+        note("exit", host=self.name, code=await self.process.wait(), expected=self.is_doomed)
+        while self.pool:
+            self.pool.pop()[1].close()
+
+    def signal(self, number):
+        if self.process.returncode is None:
+            os.kill(self.process.pid, number)
+
+    async def stop(self, number):
+        self.is_doomed = True
+        self.signal(number)
+        await self.watcher
 
     async def open_application(self):
         self.application = await asyncio.start_server(self.converse, "127.0.0.1", self.inbox, backlog=2048)
@@ -188,6 +203,8 @@ class Gateway:
 
     async def serve(self, line, head, body):
         """Before a ledger stands a proxy, which may give up on a request that is committed all the same."""
+        if line[0] == "OPTIONS":
+            return 204, "", ""
         odd, proxy = Faults.are_on and plays("odd"), Faults.are_on and plays("proxy") and self.ledger is not None
         manners = {"ok": 85, "slow": 5, "busy": 4 * odd, "early": odd, "late": odd, "mute": odd}
         manners |= {"retry": proxy * plays("retry") / 2, "delayed": proxy}
@@ -316,7 +333,7 @@ class Payment:
 
 
 class Faults:
-    are_on = False
+    are_on, clock_steps = False, (-90, -20, -3, 3, 20)
 
     def __init__(self, hosts, links, members):
         self.hosts, self.dice, self.busy, self.owner = hosts, random.Random(SEED), set(), "bob"
@@ -376,9 +393,9 @@ class Faults:
         await host.start()
 
     async def play_full(self, host, seconds, dice):
-        await asyncio.to_thread(Disk.fill, host.volume)
+        await asyncio.to_thread(host.volume.fill)
         await asyncio.sleep(seconds)
-        Disk.free(host.volume)
+        host.volume.free()
         await asyncio.sleep(1)
 
     async def play_shuffle(self, _, seconds, dice):
@@ -393,7 +410,7 @@ class Faults:
         host.signal(signal.SIGCONT)
 
     async def play_clock(self, host, seconds, dice):
-        host.set_clock(dice.choice([-90, -20, -3, 3, 20]))
+        host.set_clock(dice.choice(self.clock_steps))
         await asyncio.sleep(seconds)
         host.set_clock(0)
 
@@ -406,10 +423,15 @@ class Faults:
         await self.filter("input", "".join(f"{it} drop\n" for it in matches), seconds)
 
     async def filter(self, hook, rules, seconds):
+        async with self.filtering(hook, rules):
+            await asyncio.sleep(seconds)
+
+    @asynccontextmanager
+    async def filtering(self, hook, rules):
         table = f"f{next(IDS)}"
         chain = f"chain c {{\ntype filter hook {hook} priority 0;\n{rules}}}\n"
         need((await shell("nft", "-f", "-", text=f"table ip {table} {{\n{chain}}}\n"))[0] == 0, "nft failed")
-        await asyncio.sleep(seconds)
+        yield
         await shell("nft", "delete", "table", "ip", table)
 
     async def play_isolate(self, host, seconds, dice):

@@ -18,8 +18,8 @@ from harness.gateways import MEMBERS, stamp, start_network
 from harness.process import allow_many_files
 from harness.setting import CONTROL, LAST_RELEASE, TESSA, write
 from harness.timing import wait
-from harness.verdict import judge_faults, need, say
-from record import check, load, truth
+from harness.verdict import AT_END, judge_faults, need, say
+from record import check, load, receipts, truth
 from record.load import HISTORY, IDS, NOISE, RATE, RECORD, SEED, digest, for_all, note, pick, plays, shell, spawn
 
 NAMES = {"ledger@BANKDEFF": "l1 l2", "sites@BANKDEFF": "n1 n2"}
@@ -56,12 +56,15 @@ class Machine(load.Gateway):
         while self.snapshots[first:]:
             os.remove(self.snapshots.pop()[1])
 
+    async def replace_disk(self, image):
+        await asyncio.to_thread(self.volume.unmount)
+        await must("cp", "--sparse=always", image, self.volume.image)
+        await must("mount", "-o", "loop", self.volume.image, self.volume.path)
+
     async def go_back(self, number):
         await self.stop(signal.SIGKILL)
         self.drop_snapshots(number + 1)
-        await must("umount", self.volume.path)
-        await must("cp", "--sparse=always", self.snapshots[number][1], self.volume.image)
-        await must("mount", "-o", "loop", self.volume.image, self.volume.path)
+        await self.replace_disk(self.snapshots[number][1])
         note("lost", host=self.name, since=self.snapshots[number][0])
 
     async def open_tries(self):
@@ -73,9 +76,11 @@ class Machine(load.Gateway):
         """The operator of a receiver with no ledger says what the books have."""
         for it in await self.open_tries():
             key, word = it["key"], self.books.get(it["key"], "not_sent")
-            at = "--at", f"127.0.0.1:{self.listen}", "--from", MEMBERS["alice"], "--deadline", it["deadline"]
-            code, *_ = await shell(TESSA, "gateway", "settle", *at, key, word)
-            note("settle", host=self.name, key=key, word=word, code=code)
+            sender = it["from"].partition(",")[0]
+            if sender != MEMBERS[self.member]:
+                at = "--at", f"127.0.0.1:{self.listen}", "--from", sender, "--deadline", it["deadline"]
+                code, _, said = await shell(TESSA, "gateway", "settle", *at, key, word)
+                note("settle", host=self.name, key=key, word=word, code=code, said=said)
 
     async def start_as_copy(self):
         """A log that has been replaced must never run again, so its snapshots go."""
@@ -88,11 +93,15 @@ class Machine(load.Gateway):
 class Bank:
     """The payer's side."""
 
+    payers, routes, names, stored_for = ["p1", "p2"], ROUTES, NAMES, (70, 3600)
+    # The share of its clients that were written for 0.4, and name the log only once they are told to.
+    old_clients = 0.1
+
     def __init__(self, hosts):
         self.hosts, self.payments, self.stories, self.ids, self.is_over = hosts, [], [], [], False
 
     def balance(self):
-        return self.hosts[pick.choice(["p1", "p2"])]
+        return self.hosts[pick.choice(self.payers)]
 
     async def some_id(self):
         """Mostly the newest, and else one that was fetched up to a few seconds ago."""
@@ -118,26 +127,28 @@ class Bank:
 
 
 class Payment:
-    def __init__(self, bank, log, payer, invoice):
+    def __init__(self, bank, log, payer, invoice=None, plain=None):
+        """A `plain` one has no options, and those terms and that many bytes."""
         self.bank, self.log, self.payer, self.number = bank, log, payer, next(IDS)
-        self.key, self.route = f"k{self.number}", pick.choice(ROUTES)
-        self.invoice, self.instances = invoice or self.key, NAMES.get(self.route, self.route).split()
+        self.key, self.route = f"k{self.number}", pick.choice(bank.routes)
+        self.invoice, self.instances = invoice or self.key, bank.names.get(self.route, self.route).split()
         self.addresses = [bank.hosts[it].address for it in self.instances]
         self.body = NOISE[self.number :][: pick.choices([0, 2400, 70_000], [2, 96, 2])[0]]
         self.terms, self.more, self.void_until, self.last = {}, {}, "", None
-        # Such a client was written for 0.4, and names the log only once it is told to.
-        self.names_log = pick.random() > 0.1
+        self.names_log = pick.random() > bank.old_clients
         self.renew(pick.choice(["timeout", "deadline", "deadline", "both", "stored", "stored"]))
         leads = [it.key for it in bank.payments[-12:] if it.log == log]
         for option, value in ("priority", "bulk"), ("protected", "true"), ("after", leads and pick.choice(leads)):
             if value and pick.random() < 0.07:
                 self.more[option] = value
+        if plain:
+            self.terms, self.body, self.more, self.names_log = plain[0], NOISE[self.number :][: plain[1]], {}, True
         facts = {"route": self.route, "instances": self.instances, "digest": digest(self.body), "log": log}
         note("key", key=self.key, invoice=self.invoice, payer=payer, **facts, **self.more)
 
     def renew(self, kind):
         short = pick.choice([0.03, 0.5, 2, 5])
-        lasts = {"stored": pick.choice([70, 3600]), "both": 30}.get(kind, short)
+        lasts = {"stored": pick.choice(self.bank.stored_for), "both": 30}.get(kind, short)
         deadline = stamp(time.time() + lasts)
         if deadline > max(self.terms.get("deadline", ""), self.void_until):
             self.terms = {"timeout": short} if kind in ("timeout", "both") else {}
@@ -149,8 +160,8 @@ class Payment:
 
     async def ask(self, method, wait):
         """Asks until the balancer has picked the gateway with the payment's log, or both have said that they lack it."""
-        refused, is_by_name = set(), self.route in NAMES
-        while len(refused) < 2:
+        refused, is_by_name = set(), self.route in self.bank.names
+        while len(refused) < len(self.bank.payers):
             if method == "POST" and not self.may_post():
                 method = "GET"
             payer, path, query = self.bank.balance(), f"/v1/messages/{self.key}", {"wait": wait}
@@ -252,66 +263,85 @@ class Faults(load.Faults):
             await self.bank.resend(host)
 
 
-async def wind_up(bank, phase, method):
+async def wind_up(payments, unledgered, phase, method):
     """Asks until only those keys are open that `truth.py` expects to be. Where there is no ledger, bob's operator helps."""
     note("phase", name=phase)
-    end, left = time.monotonic() + SETTLE_S, list(bank.payments)
+    end, left = None, list(payments)
 
     async def look(payment):
         await payment.ask(method, 0.2)
+        if method == "GET":
+            return
         if payment.last[0] in (404, 421) or payment.more.get("after") and payment.last[1] == "unknown":
             await payment.ask("DELETE", 0.2)
 
-    while left and time.monotonic() < end:
-        await asyncio.gather(*(bank.hosts[it].settle_open_keys() for it in ("n1", "n2", "r1")))
+    while left and not (end and end < time.monotonic()):
+        await asyncio.gather(*(it.settle_open_keys() for it in unledgered))
         await for_all(left, look)
         world = truth.World(HISTORY)
         left = [it for it in left if it.last[1] in (None, "unknown") and not world.why_open(it.key)]
+        if method == "GET":
+            left = [it for it in left if it.last[0] != 404 and "after" not in it.more]
+        end = end or time.monotonic() + SETTLE_S
         await asyncio.sleep(bool(left))
 
 
-async def play():
+async def open_bank(program=TESSA):
+    """Starts the gateways and their applications, and publishes their names."""
     shared = {}
     hosts = [Machine(it, "alice") for it in ("p1", "p2")] + [Machine(it, "bob", shared) for it in ("l1", "l2")]
     hosts += [Machine(it, "bob", {}, it) for it in ("o1", "o2")] + [Machine(it, "bob") for it in ("n1", "n2", "r1")]
     bank = Bank({it.name: it for it in hosts})
-    run(TESSA, "name", "give", "BANKDEFF", MEMBERS["bob"], "--net", "core1")
+    for it in hosts:
+        it.command[0] = program if it.command[0] == TESSA else it.command[0]
+    run(program, "name", "give", "BANKDEFF", MEMBERS["bob"], "--net", "core1")
     for name, instances in NAMES.items():
         addresses = [bank.hosts[it].address for it in instances.split()]
-        run(TESSA, "name", "publish", name, *addresses, "--ahead", "--net", "bob")
+        run(program, "name", "publish", name, *addresses, "--ahead", "--net", "bob")
     await asyncio.gather(*(it.open_application() for it in hosts), *(it.start() for it in hosts))
     wait(
         "the names",
         lambda: all(load.fetch(("127.0.0.1", it.listen), f"/v1/names/{name}")[0] == 200 for it in hosts[:2]),
         60,
     )
+    return bank
+
+
+async def play():
+    bank = await open_bank()
+    hosts = list(bank.hosts.values())
     await asyncio.gather(*(it.take_snapshot() for it in hosts))
     faults, end = spawn(Faults(bank).run()), time.monotonic() + load.LOAD_S
+    bank.stories.append(spawn(receipts.watch([bank])))
     while time.monotonic() < end:
         await asyncio.sleep(pick.expovariate(RATE))
         bank.stories.append(spawn(bank.pay()))
     bank.is_over = True
     await asyncio.gather(faults, *bank.stories)
     say(f"{len(bank.payments)} keys")
-    await wind_up(bank, "repeats", "POST")
+    await wind_up(bank.payments, hosts[-3:], "repeats", "POST")
     say("all were repeated")
     for host in hosts[:2] * (not CONTROL):
         await host.go_back(pick.randrange(len(host.snapshots)))
         await host.start()
-    await wind_up(bank, "deletes", "DELETE")
+    await wind_up(bank.payments, hosts[-3:], "deletes", "DELETE")
     await asyncio.gather(*(it.stop(signal.SIGKILL) for it in hosts))
 
 
-def main(seconds):
+def keep_record():
+    if keep := os.environ.get("KEEP"):
+        (RECORD / "history.jsonl").write_text("".join(json.dumps(it) + "\n" for it in HISTORY))
+        shutil.copytree(RECORD, keep, dirs_exist_ok=True)
+
+
+def main(seconds, play=play, world=truth.World, start_network=start_network):
     load.LOAD_S = float(os.environ.get("LOAD_S", seconds))
     allow_many_files()
     RECORD.mkdir()
     run("cc", "-shared", "-fPIC", "-O1", "-o", "clocks.so", write("clocks.c", load.CLOCKS), "-ldl")
     start_network()
+    AT_END.append(keep_record)
     asyncio.new_event_loop().run_until_complete(play())
-    (RECORD / "history.jsonl").write_text("".join(json.dumps(it) + "\n" for it in HISTORY))
-    if keep := os.environ.get("KEEP"):
-        shutil.copytree(RECORD, keep, dirs_exist_ok=True)
-    broken, missed = truth.report([HISTORY])
+    broken, missed = truth.report([HISTORY], world)
     need(broken or not missed, f"the checker missed doctored records: {missed}")
     judge_faults(broken, f"the record of seed {SEED} breaks no rule")

@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from copy import deepcopy
 from pathlib import Path
 
+from record import receipts
 from record.check import STATUSES, VERDICTS, answer_of, by, read, short, unix
 
 # What a request gets with no outcome: no reply, or the manual's refusals of a request that is well formed.
@@ -20,8 +21,27 @@ class World:
         self.of = by("event", events)
         self.stories = {key: by("event", story) for key, story in by("key", events).items() if key}
         self.losses, self.replaced = by("host", self.of["lost"]), by("host", self.of["replaced"])
-        self.phases = defaultdict(lambda: 1e18, {it["name"]: it["at"] for it in self.of["phase"]})
         self.invoices = by("invoice", self.of["key"])
+
+    def judge(self, of):
+        """The rules that one key's events break."""
+        return judge_key(self, of)
+
+    def judge_all(self):
+        """The rules that no one key breaks, each with where."""
+        for it in self.of["exit"]:
+            if not it["expected"] or it["code"] not in (0, -9):
+                yield "a gateway crashed", it["host"]
+
+    def doctorings(self):
+        return doctorings()
+
+    def count(self):
+        return count(self)
+
+    def phase(self, name, of):
+        """When that phase began for a key."""
+        return min(it["at"] for it in self.of["phase"] if it["name"] == name and it["at"] > of["key"][0]["at"])
 
     def has_lost(self, host, began, ended):
         """Whether a disk has lost any of what it got between those times."""
@@ -48,6 +68,7 @@ def judge_key(world, of):
     key, booked, asked = of["key"][0], of["booked"], of["asked"]
     posts = [it for it in asked if it["method"] == "POST"]
     truth = booked[0]["outcome"] if booked else None
+    yield from receipts.judge(of)
     if len(booked) > 1:
         yield "booked twice"
     if any(it["digest"] != key["digest"] or it["host"] not in key["instances"] for it in booked):
@@ -75,6 +96,8 @@ def judge_key(world, of):
             yield "booked, though DELETE says not_sent"
         elif booked and booked[0]["at"] < later:
             yield "a false not_sent"
+        elif booked and is_voided_try(of, told["deadline"]):
+            yield "a ledger books a try that was not_sent"
         if told["deadline"] < it.get("deadline", ""):
             yield "not_sent does not cover the request's deadline"
         is_stored = any(was["told"].get("stored") and was["told"]["deadline"] == told["deadline"] for was in asked)
@@ -87,8 +110,14 @@ def judge_key(world, of):
             yield f"it has no final outcome after the {phase}"
 
 
+def is_voided_try(of, deadline):
+    """Whether a ledger has booked a try up to that deadline. A stored message's rounds have deadlines of their own."""
+    given = {it.get("deadline") for it in of["asked"] if it["method"] == "POST"} - {None}
+    return of["booked"][0]["deadline"] in given and of["booked"][0]["deadline"] <= deadline
+
+
 def last_replies(world, of):
-    repeats = [it for it in of["asked"] if it["began"] < world.phases["deletes"]]
+    repeats = [it for it in of["asked"] if it["began"] < world.phase("deletes", of)]
     return {"repeats": repeats[-1], "deletes": of["asked"][-1]}
 
 
@@ -104,11 +133,17 @@ def doctorings():
         tell(of, "POST", 202, outcome="unknown", stored=True)
         tell(of, "GET", 200, outcome="not_sent")
 
+    def book_the_earlier_try(of):
+        tell(of, "POST", 202, outcome="unknown")
+        of["asked"][0] |= {"began": 0, "deadline": "2300-01-01T00:00:00.000Z"}
+        tell(of, "POST", 503, outcome="not_sent")
+        of["asked"][0]["deadline"] = of["booked"][0]["deadline"] = "2100-01-01T00:00:00.000Z"
+
     def narrow(of):
         tell(of, "POST", 503, outcome="not_sent")
-        of["asked"][0]["deadline"] = "2300"
+        of["asked"][0]["deadline"] = "2300-01-01T00:00:00.000Z"
 
-    return {
+    return receipts.doctorings() | {
         "booked twice": lambda of: of["booked"].append(of["booked"][0]),
         "another body": lambda of: of["booked"][0].update(digest="x"),
         "another body is booked, or at another": lambda of: of["booked"][0].update(host="p1"),
@@ -117,6 +152,7 @@ def doctorings():
         "a false acknowledged": lambda of: of["booked"].clear(),
         "a false rejected": lambda of: tell(of, "GET", 200, outcome="rejected"),
         "a false not_sent": lambda of: tell(of, "GET", 200, outcome="not_sent"),
+        "a ledger books a try": book_the_earlier_try,
         "booked, though DELETE": lambda of: tell(of, "DELETE", 200, outcome="not_sent"),
         "a wrong answer": lambda of: tell(of, "GET", 200, outcome="acknowledged", answer="x"),
         "not_sent does not cover": narrow,
@@ -131,11 +167,11 @@ def missed_doctorings(world, sound):
         return is_paid and not world.why_open(of["key"][0]["key"])
 
     plain, missed = [it for it in sound if is_plain(it)], []
-    for rule, change in doctorings().items():
+    for rule, change in world.doctorings().items():
         copies = deepcopy(plain[:50])
         for of in copies:
             change(of)
-        missed += [rule] * (not any(it.startswith(rule) for of in copies for it in judge_key(world, of)))
+        missed += [rule] * (not any(it.startswith(rule) for of in copies for it in world.judge(of)))
     for first, second in zip(plain[:1], plain[1:2], strict=False):
         world.invoices[first["key"][0]["key"]].append(second["key"][0])
         missed += ["paid both ways"] * ("paid both ways" not in judge_key(world, first))
@@ -147,10 +183,12 @@ def count(world):
     counts["requests"], counts["keys"] = len(world.of["asked"]), len(world.stories)
     counts["keys that were paid another way"] = sum(it["invoice"] != it["key"] for it in world.of["key"])
     counts["held keys that resend was given"] = sum(it["keys"] for it in world.of["resend"])
+    counts.update(f"receipt: {it['status']}" for it in world.of["receipt"])
+    counts["receipts that were verified offline"] = sum(it["refusal"] == 0 for it in world.of["receipt"])
     counts.update(f"reply: {it['told'].get('outcome') or it['status']}" for it in world.of["asked"])
     for key, of in world.stories.items():
         payer, began = of["key"][0]["payer"], of["key"][0]["at"]
-        lost = (it for it in world.losses[payer] if it["at"] < world.phases["repeats"])
+        lost = (it for it in world.losses[payer] if it["at"] < world.phase("repeats", of))
         counts["bookings"] += len(of["booked"])
         counts["booked keys that their payer's disk lost amid the load"] += any(
             it["since"] < began and any(was["at"] < it["at"] for was in of["booked"]) for it in lost
@@ -162,17 +200,16 @@ def count(world):
     return counts
 
 
-def judge(events):
+def judge(events, kind):
     """Returns the keys that break each rule, the rules whose doctored records passed, and the counts."""
-    world, found, sound = World(events), defaultdict(list), []
-    counts = count(world)
-    for it in world.of["exit"]:
-        if not it["expected"] or it["code"] not in (0, -9):
-            found["a gateway crashed"].append(it["host"])
+    world, found, sound = kind(events), defaultdict(list), []
+    counts = world.count()
+    for rule, where in world.judge_all():
+        found[rule].append(where)
     for key, of in world.stories.items():
-        broken = set(judge_key(world, of))
+        broken = set(world.judge(of))
         if world.is_beyond_the_promise(of):
-            counts["keys that both their payer and a receiver with no ledger lost"] += 1
+            counts["keys that a limit of the promise concerns"] += 1
             counts.update(f"of those: {it}" for it in broken)
             continue
         for rule in broken:
@@ -181,10 +218,10 @@ def judge(events):
     return found, missed_doctorings(world, sound), counts
 
 
-def report(records):
+def report(records, kind=World):
     broken, missed, counts = [], [], Counter()
     for number, events in enumerate(records):
-        found, passed, more = judge(events)
+        found, passed, more = judge(events, kind)
         broken += [f"{rule} ({len(keys)}, as {keys[:4]} in record {number})" for rule, keys in sorted(found.items())]
         missed += passed
         counts.update(more)
@@ -196,14 +233,18 @@ def show(folder, key):
     events = read(folder)
     first = next(it for it in events if it.get("key") == key)
     for it in events:
-        is_near = it.get("host", it.get("target")) in [first["payer"], *first["instances"]]
-        if it.get("key") == key or it["event"] == "phase" or is_near and "key" not in it:
+        is_near = bool({it.get("host"), it.get("target")} & {first["payer"], *first["instances"]})
+        if it.get("key") == key or it["event"] == "phase" or is_near and "key" not in it and it["event"] != "pulse":
             times = {name: round(it[name] - events[0]["at"], 3) for name in ("at", "began", "since") if name in it}
             print(*(value for name, value in (it | times).items() if name != "digest"))
 
 
-if __name__ == "__main__":
+def main(kind):
     if Path(sys.argv[-1]).is_dir():
-        print(report(map(read, sys.argv[1:])))
+        print(report(map(read, sys.argv[1:]), kind))
     else:
         show(*sys.argv[1:])
+
+
+if __name__ == "__main__":
+    main(World)

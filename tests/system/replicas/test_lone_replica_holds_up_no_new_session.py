@@ -1,6 +1,7 @@
 """A lone replica holds up no new session of a gateway that has paths (L10).
 
 All three of the bank's replicas stop, and one comes back. Control: none comes back.
+The gateway's log is in memory, since a payment also waits for that, and other programs can stall a disk for seconds.
 """
 
 import time
@@ -8,6 +9,7 @@ import time
 import pytest
 
 from harness.clearing import house_and_bank
+from harness.disks import Disk
 from harness.setting import CONTROL
 from harness.verdict import judge, say
 
@@ -18,7 +20,7 @@ LIMIT = 2
 @pytest.mark.long
 def test_lone_replica_holds_up_no_new_session() -> None:
     house, bank, _ = house_and_bank(replicas=3)
-    till, teller = house.host("till").recv(), bank.host("teller").gateway()
+    till, teller = house.host("till").recv(), bank.host("teller").gateway(f"--state {Disk(64).path}/log")
     teller.must_pay(till)
 
     results = []

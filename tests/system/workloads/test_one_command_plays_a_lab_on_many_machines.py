@@ -1,6 +1,7 @@
 """`tessa lab run --machines` reaches three machines by ssh, and leaves nothing on them however it ends.
 
-The machines are three loopback addresses of one real sshd. Control: no machine is stalled or lost.
+The machines are three loopback addresses of one real sshd, whose shell prints a greeting.
+Control: no machine is stalled or lost.
 """
 
 import json
@@ -46,7 +47,8 @@ class Fleet:
         for key in "host", "user":
             run("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key)
         # These mounts last only as long as the test's namespace.
-        Path("passwd").write_text(f"root::0:0::{WORK}:/bin/sh\nsshd:*:100:65534::/run/sshd:/bin/false\n")
+        Path("passwd").write_text(f"root::0:0::{WORK}:/bin/bash\nsshd:*:100:65534::/run/sshd:/bin/false\n")
+        Path(".bashrc").write_text("echo Welcome; printf Hello >&2\n")
         shell("mount --bind passwd /etc/passwd && mount -t tmpfs none /run && mkdir /run/sshd")
         listen = "".join(f"ListenAddress {name}\n" for name in MACHINES)
         Path("sshd_config").write_text(

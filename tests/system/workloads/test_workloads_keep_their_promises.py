@@ -75,9 +75,14 @@ def test_trunk_stampede() -> None:
 
 
 @pytest.mark.full_only
-@pytest.mark.xfail(raises=Fault, reason="WL-3: lookups stop for 10 s after a restart of all replicas")
+@pytest.mark.xfail(raises=Fault, reason="WL-3: now and then a flow returns to a failed link")
 def test_bad_day() -> None:
-    play("bad-day", ["busy_when_overloaded"])
+    play("bad-day", ["failover_1s"])
+
+
+@pytest.mark.full_only
+def test_flood() -> None:
+    play("flood")
 
 
 @pytest.mark.full_only

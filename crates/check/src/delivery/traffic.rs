@@ -1,6 +1,7 @@
 //! The flows, and which links their messages have lately taken.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::messages::Ledger;
@@ -48,6 +49,20 @@ impl Traffic {
         self.flows.iter().flat_map(move |flow| {
             flow.recent_paths(now).flat_map(|path| self.path(path)).map(|slot| (flow.sender, *slot))
         })
+    }
+
+    /// For each flow, the last path that it took and then those of the few seconds before it moved there.
+    pub fn taken(&self) -> impl Iterator<Item = impl Iterator<Item = &[u32]>> {
+        self.flows.iter().map(|flow| {
+            let used = [&flow.latest].into_iter().chain(flow.earlier.iter().rev());
+            used.filter(|(t, _)| *t > 0).map(|(_, path)| self.path(*path))
+        })
+    }
+
+    /// The addresses of the table that each message is looked up in.
+    pub fn memory(&self) -> Range<usize> {
+        let Range { start, end } = self.flows.as_ptr_range();
+        start.addr()..end.addr()
     }
 
     /// How many endpoints sent a message over any of `links` in the 5 s before `now`.

@@ -157,20 +157,22 @@ impl Judge {
         &self.segments.trust
     }
 
-    /// Reads what [`observe`](Self::observe) will need for this line. With many flows each is a miss
-    /// in the cache, and the processor waits for a series of such reads all at once.
+    /// Has `load` ask for the memory that [`observe`](Self::observe) will need for this line. With many flows each
+    /// place is a miss in the cache, and the processor waits for a series of them all at once.
     #[inline]
-    pub fn warm(&self, fact: &Fact) {
+    pub fn warm(&self, fact: &Fact, load: impl Fn(*const u8)) {
         let (flow, arriving) = match *fact {
             Fact::Send { flow, .. } | Fact::Ack { flow, .. } => (flow as usize, false),
             Fact::Deliver { flow, .. } => (flow as usize, true),
             _ => return,
         };
-        let read = |flow: &Flow| if arriving { flow.sender } else { flow.latest.1 };
-        std::hint::black_box(self.traffic.flows.get(flow).map(read));
-        if !matches!(fact, Fact::Ack { .. }) {
-            std::hint::black_box(self.windows.warm(flow, arriving));
-        }
+        let Some(Flow { latest, ledger, .. }) = self.traffic.flows.get(flow) else { return };
+        load(if arriving {
+            (&raw const ledger.delivered).cast()
+        } else {
+            (&raw const *latest).cast()
+        });
+        load(self.windows.place_of(flow, arriving));
     }
 
     /// Takes the next line.

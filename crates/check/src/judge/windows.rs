@@ -98,13 +98,12 @@ impl Windows {
         *worst_us = (*worst_us).max(Seen::micros(t.saturating_sub(due)));
     }
 
-    /// Reads what a flow's next message will change. See [`Judge::warm`](super::Judge::warm).
+    /// What a flow's next message will change. See [`Judge::warm`](super::Judge::warm).
     #[inline]
-    pub fn warm(&self, flow: usize, arriving: bool) -> Option<u32> {
-        if arriving {
-            self.arriving.get(flow).map(|it| it.0)
-        } else {
-            self.sending.get(flow).map(|it| it.0)
+    pub fn place_of(&self, flow: usize, arriving: bool) -> *const u8 {
+        match arriving {
+            true => self.arriving.as_ptr().wrapping_add(flow).cast(),
+            false => self.sending.as_ptr().wrapping_add(flow).cast(),
         }
     }
 

@@ -189,6 +189,14 @@ impl Collector {
         }
     }
 
+    /// A host is short of paths from `origin`.
+    pub fn on_wished(&mut self, cx: &Cx, origin: IsdAs) {
+        if let Some(pool) = self.pools.get_mut(&origin).filter(|pool| pool.has_old_keys()) {
+            pool.on_wished(cx);
+            self.wake_at = cx.now.mono;
+        }
+    }
+
     pub fn on_beacons(&mut self, cx: &Cx, ingress: IfId, answer: Beacons, counters: &mut Counters) {
         let Some(upstream) = self.upstreams.get_mut(&ingress) else { return };
         for bytes in answer.beacons {

@@ -38,8 +38,8 @@ pub(super) enum Urgency {
     None,
     /// This member or one downstream lacks a path or a spare without it.
     Needed,
-    /// The neighbour has been told so.
-    PassedOn,
+    /// The neighbour was told so at this time.
+    PassedOn(Mono),
 }
 
 /// What it takes to have a chosen route's segment up to date.

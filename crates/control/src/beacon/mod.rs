@@ -35,7 +35,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 use tessa_ops::Snapshot;
 use tessa_path::Segment;
-use tessa_path::set::SetKind;
+use tessa_path::set::{SetKind, Standing};
 use tessa_proto::tessa::beacon::beacon_message::Kind;
 use tessa_proto::tessa::beacon::{BeaconMessage, Wish};
 use tessa_proto::tessa::envelope::Body;
@@ -174,7 +174,8 @@ impl Beaconing {
         }
     }
 
-    /// Every replica keeps the wishes, so that a new speaker knows them. Returns whether it was news.
+    /// Every replica keeps the wishes, so that a new speaker knows them. Returns whether it was news,
+    /// or calls for segments to be replaced.
     fn on_wish(&mut self, cx: &mut Cx, wish: Wish) -> bool {
         let (origin, now) = (IsdAs(wish.origin), cx.now.mono);
         let before = self.shares.of(origin);
@@ -189,7 +190,9 @@ impl Beaconing {
             cx.filling.retain(|_, (_, until)| now < *until);
             cx.filling.insert(origin, (self.shares.of(origin), now + FILLED_WITHIN));
         }
-        is_news
+        self.collector.iter_mut().for_each(|collector| collector.on_wished(cx, origin));
+        let is_old = |it| Standing::of(it, &cx.trust, cx.now.wall) != Standing::Good;
+        is_news || cx.trust.warnings() > 0 && cx.store.starting_at(Shelf::Core, origin).any(is_old)
     }
 
     fn share_out(&mut self, cx: &mut Cx) {

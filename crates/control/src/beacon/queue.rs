@@ -16,7 +16,7 @@ use crate::context::Cx;
 /// Tasks that start together. They are taken link by link, so that they share packets.
 const BATCH: usize = 16;
 
-/// A batch of the refill after new keys is followed by a pause of so many times the
+/// A batch of a core's refill after new keys is followed by a pause of so many times the
 /// [strain](tessa_path::set::Work::strain). Its cost falls on siblings and neighbours, where the
 /// budget does not see it, and hosts may still be waiting for their first paths.
 const REFILL_PAUSE: u32 = 20;
@@ -33,9 +33,10 @@ pub(super) fn work_off(
     refill_at: &mut Mono,
 ) -> Mono {
     let (now, mut next) = (cx.now.mono, Mono::NEVER);
+    let is_core = cx.member.topology.core;
     for need in Need::ALL {
         let place = need as usize;
-        let is_refill = |pool: &Pool| need > Need::NoSpare && pool.has_old_keys();
+        let is_refill = |pool: &Pool| is_core && need > Need::NoSpare && pool.has_old_keys();
         let is_paused = now < *refill_at;
         let with_tasks = || pools.values().filter(|pool| !pool.tasks[place].is_empty());
         if is_paused && with_tasks().any(is_refill) {

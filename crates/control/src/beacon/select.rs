@@ -33,7 +33,6 @@ pub(super) struct Candidate<'a> {
 /// 3. the fastest from each origin, and the best from each neighbour, since latency is self-declared;
 /// 4. whatever shares least with those before it, then is fastest.
 pub(super) fn select(candidates: &[Candidate], count: usize) -> Vec<usize> {
-    let mut choice = Choice::new(candidates, count);
     let speed = |&i: &usize| {
         let Candidate { route, latency_us, incumbent } = candidates[i];
         (latency_us, route.steps().len(), !incumbent)
@@ -41,6 +40,7 @@ pub(super) fn select(candidates: &[Candidate], count: usize) -> Vec<usize> {
     let mut by_speed: Vec<usize> = (0..candidates.len()).collect();
     by_speed.sort_by_key(speed);
     let Some(&fastest) = by_speed.first() else { return Vec::new() };
+    let mut choice = Choice::new(candidates, fastest, count);
     choice.take(fastest);
 
     // Each is to avoid as much as it can, so that few suffice.
@@ -72,7 +72,8 @@ pub(super) fn select(candidates: &[Candidate], count: usize) -> Vec<usize> {
     choice.chosen
 }
 
-/// A selection in progress. Parts are numbered, so that costs are sums over small arrays.
+/// A selection in progress. Parts are numbered, so that costs are sums over small arrays. Most
+/// parts cost nothing, and those matter only if the fastest route has them.
 struct Choice<'a> {
     candidates: &'a [Candidate<'a>],
     count: usize,
@@ -87,21 +88,32 @@ struct Choice<'a> {
 }
 
 impl<'a> Choice<'a> {
-    fn new(candidates: &'a [Candidate<'a>], count: usize) -> Choice<'a> {
+    fn new(candidates: &'a [Candidate<'a>], fastest: usize, count: usize) -> Choice<'a> {
+        let weight = |part| match part {
+            Part::Link(..) => SHARED_LINK_US,
+            Part::Domain(_) => SHARED_DOMAIN_US,
+            Part::Router(..) | Part::Network(_) | Part::Border(..) => 0,
+        };
+        let fastest = candidates[fastest].route;
+        let may_matter = |part| match part {
+            Part::Router(member, _) | Part::Network(member) => {
+                fastest.steps().iter().any(|step| step.isd_as == member)
+            }
+            _ => true,
+        };
         let mut numbers =
             HashMap::with_capacity_and_hasher(candidates.len(), FixedState::default());
-        let (mut parts, mut spans, mut weights) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut parts, mut weights) = (Vec::new(), Vec::new());
+        let mut spans = Vec::with_capacity(candidates.len());
         for Candidate { route, .. } in candidates {
             let start = parts.len();
             Part::each_of(route, |part| {
-                parts.push(*numbers.entry(part).or_insert_with(|| {
-                    weights.push(match part {
-                        Part::Link(..) => SHARED_LINK_US,
-                        Part::Domain(_) => SHARED_DOMAIN_US,
-                        Part::Router(..) | Part::Network(_) | Part::Border(..) => 0,
-                    });
-                    weights.len() - 1
-                }));
+                if may_matter(part) {
+                    parts.push(*numbers.entry(part).or_insert_with(|| {
+                        weights.push(weight(part));
+                        weights.len() - 1
+                    }));
+                }
             });
             spans.push(start..parts.len());
         }

@@ -21,7 +21,7 @@ const CORE_SEGMENTS: usize = 1_700;
 const PER_ORIGIN: [usize; 2] = [6, 50];
 
 /// The 20 paths that a host wants, and two to spare.
-const ENOUGH: usize = 22;
+pub(super) const ENOUGH: usize = 22;
 
 /// What wishes may add: those of the core's own hosts, and as much for those of other members.
 /// Further wishes are ignored until one has lapsed.
@@ -69,9 +69,10 @@ impl Shares {
     /// How long a pool makes do with its spares once keys have been superseded. Senders keep their
     /// old paths at first, and every processor is needed to give them new ones. All cores come to
     /// one origin at the same time, so that its segments spread in one wave. Up segments, which have
-    /// no one `origin`, go first: they are little work, and every route of their member needs them.
+    /// no one `origin`, do not wait: they are little work, and every route from or to their member needs them.
     pub fn refill_after(&self, origin: Option<IsdAs>) -> Duration {
-        let draw = origin.map_or(0.0, |origin| fastrand::Rng::with_seed(origin.0).f32());
+        let Some(origin) = origin else { return Duration::ZERO };
+        let draw = fastrand::Rng::with_seed(origin.0).f32();
         // Stores that are not full mean fewer cores too, so the work shrinks with the square.
         let fullness = (self.core_segments as f32 / CORE_SEGMENTS as f32).min(1.0);
         REFILL.mul_f32(fullness * fullness * (0.25 + draw))

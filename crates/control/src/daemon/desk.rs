@@ -8,11 +8,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use tessa_clock::{Clock, Mono};
+use tessa_config::Member;
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
 use tessa_rpc::Peer;
 use tessa_rpc::tls::SiblingTls;
-use tessa_store::{Disk, Memo};
+use tessa_store::{Disk, Lasting, Memo};
 use tokio::sync::oneshot;
 
 use super::fixed::Fixed;
@@ -22,7 +23,7 @@ use super::saver::{SavedFile, Saver};
 use super::{Error, acts, certs, guests, load};
 use crate::context::Action;
 use crate::handle::{Handle, Input};
-use crate::replica::{Replica, Setup};
+use crate::replica::Replica;
 
 pub(super) struct Desk {
     pub replica: Replica,
@@ -39,6 +40,7 @@ pub(super) struct Desk {
     clock: Clock,
     disk: Disk,
     memo: Memo,
+    trust_memo: Memo,
     certs: Saver<tessa_wire::Isd>,
     acts_saver: Saver,
     interfaces: Interfaces,
@@ -69,14 +71,16 @@ impl Desk {
     /// Reads the data folder of the replica at place `index`.
     pub fn open(
         netdir: PathBuf,
-        setup: Setup,
+        member: Member,
         index: u8,
         clock: Clock,
         handle: Handle,
     ) -> Result<Desk, Error> {
-        let (member, secret) = (setup.member.clone(), setup.internal_key.as_bytes().to_vec());
+        let secret = member.dir.internal_key()?.as_bytes().to_vec();
         let name = &member.topology.replicas[usize::from(index)].name;
         let data_dir = member.data_dir(name);
+        let trust_memo = Memo::open(&data_dir, &secret, index, &mut Lasting, clock.mono());
+        let setup = load(member.clone())?;
         let names = NamesFile::new(&data_dir, handle.clone());
         let (disk, log) = Disk::open(&data_dir, move |result| handle.on_written(result))?;
         let (known, acts_saver) = (acts::recall(&data_dir), Saver::new(acts::ALARM));
@@ -111,6 +115,7 @@ impl Desk {
             clock,
             disk,
             memo,
+            trust_memo,
             certs: Saver::new(certs::ALARM),
             acts_saver,
             interfaces,
@@ -162,6 +167,7 @@ impl Desk {
         self.replica.poll(self.clock.now());
         self.collect();
         self.memo.keep_up(self.replica.verifier(), self.clock.mono());
+        self.trust_memo.keep_up(&Lasting, self.clock.mono());
         if std::mem::take(&mut self.is_to_shed) {
             tessa_ops::Heap::shed();
         }
@@ -234,7 +240,7 @@ impl Desk {
     }
 
     fn take_up(&mut self) -> Result<(), Error> {
-        let setup = load(&self.netdir)?;
+        let setup = load(Member::load(&self.netdir)?)?;
         let (old, new) = (&self.replica.member().topology, &setup.member.topology);
         if (old.isd_as, &old.replicas) != (new.isd_as, &new.replicas) {
             return Err(Error::NeedsRestart);

@@ -22,7 +22,7 @@ use super::desk::Desk;
 use super::listen::{Front, bind};
 use super::sockets::Sockets;
 use super::worker::Worker;
-use super::{Error, IsIsolated, Witness, load};
+use super::{Error, IsIsolated, Witness};
 use crate::handle::{Handle, Input, Knock};
 
 /// A worker that has owed a turn for this long cannot vouch for anything: the reports that it last
@@ -222,8 +222,8 @@ fn open(
     clock: Clock,
     handle: Handle,
 ) -> Result<(Desk, Doorway), Error> {
-    let setup = load(&netdir)?;
-    let (member, secret) = (setup.member.clone(), setup.internal_key.as_bytes().to_vec());
+    let member = Member::load(&netdir)?;
+    let secret = member.dir.internal_key()?.as_bytes().to_vec();
     let replicas = &member.topology.replicas;
     let index = member.topology.replica_index(name).ok_or_else(|| Error::UnknownName {
         name: name.to_owned(),
@@ -233,6 +233,6 @@ fn open(
     let bundling = Bundling { enabled: member.settings.bundles, mtu: member.settings.underlay_mtu };
     let socket = HostSocket::bind(addr, bundling).map_err(|error| Error::Listen(addr, error))?;
     let listener = bind(addr).map_err(|error| Error::Listen(addr, error))?;
-    let desk = Desk::open(netdir, setup, index, clock, handle)?;
+    let desk = Desk::open(netdir, member.clone(), index, clock, handle)?;
     Ok((desk, Doorway { member, secret, index, socket, listener }))
 }

@@ -126,8 +126,7 @@ pub fn run_witnessed(
     tokio::task::LocalSet::new().block_on(&runtime, work)
 }
 
-fn load(netdir: &Path) -> Result<Setup, Error> {
-    let member = Member::load(netdir)?;
+fn load(member: Member) -> Result<Setup, Error> {
     Ok(Setup {
         master_key: member.dir.master0()?,
         internal_key: member.dir.internal_key()?,

@@ -3,7 +3,6 @@
 //! Replicas know each other by their place in `control_service`, so two whose lists differ would
 //! count one as two, or two as one. They compare lists first, and talk only if those are equal.
 
-use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
 use std::rc::Rc;
@@ -16,6 +15,7 @@ use tessa_rpc::frame::MAX_FRAME_BYTES;
 use tessa_rpc::tls::{SERVER_NAME, is_other_version};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::listen::Front;
@@ -32,7 +32,7 @@ pub(super) struct Siblings {
     replicas: Vec<Service>,
     digest: Vec<u8>,
     /// How many connections each has to us.
-    connections: Vec<Cell<u32>>,
+    connections: Vec<watch::Sender<u32>>,
 }
 
 impl Siblings {
@@ -42,7 +42,7 @@ impl Siblings {
         Siblings {
             replicas: replicas.to_vec(),
             digest: digest(&SHA256, list.as_bytes()).as_ref().to_vec(),
-            connections: vec![Cell::new(0); replicas.len()],
+            connections: replicas.iter().map(|_| watch::Sender::new(0)).collect(),
         }
     }
 
@@ -56,8 +56,11 @@ impl Front {
     /// to compare lists, since it may be missing from the other's.
     pub async fn call_sibling(self: Rc<Front>, sibling: u8) {
         let addr = self.siblings.replicas[usize::from(sibling)].addr;
+        let mut connections = self.siblings.connections[usize::from(sibling)].subscribe();
         let mut pause = Duration::ZERO;
         loop {
+            // No timer runs beside a connection: each would wake an idle replica twice.
+            drop(connections.wait_for(|&count| count == 0).await);
             sleep(if sibling < self.index { pause } else { COMPARE_EVERY }).await;
             let connector = self.tls.borrow().connector.clone();
             let call = async {
@@ -67,7 +70,7 @@ impl Front {
                 self.compare(connector.connect(name, stream).await, addr.ip()).await
             };
             if !(self.is_isolated)()
-                && self.siblings.connections[usize::from(sibling)].get() == 0
+                && *connections.borrow() == 0
                 && let Ok(Ok(greeted)) = timeout(CALL_LIMIT, call).await
                 && greeted.1 == sibling
                 && sibling < self.index
@@ -130,12 +133,12 @@ impl Front {
         (stream, sibling): (impl AsyncRead + AsyncWrite, u8),
     ) -> io::Result<()> {
         let connections = &self.siblings.connections[usize::from(sibling)];
-        connections.update(|count| count + 1);
+        connections.send_modify(|count| *count += 1);
         let held = &*self.is_isolated;
         let terms = Terms { max_frame_bytes: MAX_FRAME_BYTES, held, heard: &|| {} };
         let ends = self.handle.open(|_| Peer::Sibling(sibling), Default::default()).await;
         let ended = pump(stream, ends, terms).await;
-        connections.update(|count| count - 1);
+        connections.send_modify(|count| *count -= 1);
         ended
     }
 }

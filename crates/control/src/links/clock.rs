@@ -22,6 +22,8 @@ const JUMP: Duration = Duration::from_millis(500);
 const SILENT_AFTER: Duration = Duration::from_secs(5);
 /// Gathers several neighbours' news before the siblings are told.
 const TELL_AFTER: Duration = Duration::from_millis(100);
+/// So many neighbours that agree outvote all else.
+const SETTLED_BY: usize = 2;
 
 pub(super) struct ClockGuard {
     readings: BTreeMap<Witness, Reading>,
@@ -144,13 +146,22 @@ impl ClockGuard {
                     let [wall, _] = earlier.clock.shows(now);
                     theirs.clock.lead_ns(Now { mono: now, wall }).unsigned_abs() > JUMP.as_nanos()
                 });
-                if has_moved || earlier.is_none() {
+                if has_moved || earlier.is_none() && self.is_in_doubt(cx) {
                     self.tell_at = self.tell_at.min(now + TELL_AFTER);
                 }
             }
             _ => return,
         }
         self.judge_again = true;
+    }
+
+    /// Whether one more neighbour's clock could change what a sibling makes of its own. If not, the
+    /// sibling hears of it in the next round.
+    fn is_in_doubt(&self, cx: &Cx) -> bool {
+        let first_hand = (self.readings.iter())
+            .filter(|(witness, it)| matches!(witness, Witness::Neighbour(_)) && it.first_hand);
+        first_hand.count() <= SETTLED_BY
+            || self.readings.values().any(|it| !it.clock.agrees(cx.now))
     }
 
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {

@@ -81,12 +81,26 @@ impl Request {
     /// Whether its client lacks something, and may conclude from the answer that there is no more.
     pub fn is_keen(&self) -> bool {
         let is_whole = self.name.breadth == Breadth::All && self.name != SetName::UP;
-        is_whole || self.park.is_some() || self.max_age < FRESH_FOR
+        // Few segments are never all that there are, and the up set is parked only beside others.
+        let may_be_last = self.name.breadth > Breadth::Few && self.name != SetName::UP;
+        is_whole
+            || !self.is_patient()
+                && (self.park.is_some() && may_be_last || self.max_age < FRESH_FOR)
+    }
+
+    /// Whether it would rather wait for its sources than be told "busy".
+    pub fn is_patient(&self) -> bool {
+        self.park == Some(Gaps::AWAITED) || self.awaits_any()
+    }
+
+    /// Whether its client holds nothing of the few segments, and waits for any. An answer without is no news.
+    pub fn awaits_any(&self) -> bool {
+        self.park.is_some() && self.held == 0 && self.name.breadth == Breadth::Few
     }
 
     /// From when its deadline runs.
     pub fn owed_from(&self) -> Mono {
-        self.arrived + PARK_FOR * u32::from(self.is_parked)
+        self.arrived + PARK_FOR * u32::from(self.is_parked || self.is_patient())
     }
 }
 

@@ -1,5 +1,6 @@
 //! What answers depend on in the replica's other affairs.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
 use tessa_clock::Mono;
@@ -15,13 +16,13 @@ const START_UP: Duration = Duration::from_secs(60);
 /// registers.
 pub(super) const DETOURS_WITHIN: Duration = Duration::from_secs(6);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct Conditions {
     /// How often the link states have changed, and when last.
     pub link_changes: u64,
     pub links_changed: Mono,
-    /// [`LinkView::outlook`](crate::context::links::LinkView::outlook), as of this turn.
-    pub outlook: u64,
+    /// [`LinkView::outlook`](crate::context::links::LinkView::outlook), if this turn has needed it.
+    pub outlook: OnceCell<u64>,
     /// How many link states have come or gone. `link_changes` follows a moment later.
     pub records: u64,
     /// When keys were last replaced or lost their trust, if ever.

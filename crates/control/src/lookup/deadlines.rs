@@ -79,7 +79,7 @@ impl Lookup {
     pub(super) fn say_busy(&mut self, cx: &Cx) {
         let (now, readiness) = (cx.now.mono, readiness(cx));
         let (usual, longest) = (cx.stalls.usual(now), cx.stalls.longest(now));
-        let conditions = self.conditions;
+        let conditions = self.conditions.clone();
         let wait_for = |request: &Request| {
             let for_waits = match starts_anew(cx, request, &conditions) {
                 true => FEWEST_WAITS_LEFT * usual,
@@ -90,8 +90,8 @@ impl Lookup {
                 _ => time_leaving(is_gathered(request), for_waits) - TICK,
             }
         };
-        let queued = self.admission.take_overdue(|it| it.arrived + wait_for(it) <= now);
         let is_late = |it: &Request| wait_for(it).is_zero() || it.owed_from() + wait_for(it) <= now;
+        let queued = self.admission.take_overdue(is_late);
         let waiting = self.turn_away(now, is_late).into_iter().map(|it| (it, Cause::Fetching));
         for (request, cause) in queued.into_iter().map(|it| (it, Cause::Overloaded)).chain(waiting)
         {

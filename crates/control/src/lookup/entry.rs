@@ -32,6 +32,9 @@ const RECHECK_AFTER: Duration = Duration::from_secs(30);
 /// The same, while a link that is down keeps segments out of the set, or a lifted ban may have.
 const RECHECK_REDUCED_AFTER: Duration = Duration::from_secs(2);
 
+/// A part in which beaconing has segments to replace is read again for a request that comes this much later.
+const RECHECK_REFILLING_AFTER: Duration = Duration::from_secs(1);
+
 /// A part that is in doubt, and not watched, serves only the requests that arrive before it does or
 /// this soon after, and the retries of those that it was read for. So does a round with a majority,
 /// from its start, for sets that do not claim to be whole.
@@ -116,7 +119,8 @@ impl Entry {
         waiting.retain_mut(|request| {
             let gaps = self.verdict(cx, request, conditions, upstreams).filter(|_| is_worth_it);
             let Some(gaps) = gaps else { return true };
-            let is_known = request.park == Some(gaps) && request.held == self.view.set.digest();
+            let is_known = request.held == self.view.set.digest()
+                && (request.park == Some(gaps) || request.awaits_any() && gaps.partial);
             if is_known && cx.now.mono < request.arrived + PARK_FOR {
                 request.is_parked = true;
                 return true;
@@ -264,15 +268,18 @@ impl Entry {
             let Some(part) = self.parts.get_mut(&source) else { continue };
             let (held, gaps) = part.fetched.clone().map(|it| (it.set, it.gaps)).unwrap_or_default();
             let (name_there, avoid) = (source.name(name), Default::default());
+            let is_patient = self.waiting.iter().all(Request::is_patient)
+                && upstreams.may_park(cx, source, part.not_at);
             let ask = Ask {
                 name: name_there,
+                is_patient,
                 need,
                 ahead,
                 max_age,
                 made: now,
                 verify_by: Mono::NEVER,
                 held,
-                park: park.then_some(gaps),
+                park: park.then_some(if part.fetched.is_some() { gaps } else { Gaps::AWAITED }),
                 avoid,
                 confirm: self.waiting.iter().any(|request| request.confirm),
             };
@@ -300,6 +307,15 @@ impl Entry {
 
         let unserved = self.waiting.iter().filter(|it| !self.serves(cx, part, it, conditions));
         if let Some(need) = unserved.clone().map(|request| request.need).min() {
+            // The source passes it on in its turn, so an ordinary question could well be told "busy".
+            if unserved.clone().all(Request::awaits_any)
+                && !source.name(name).local
+                && part.fetched.as_ref().is_none_or(|it| it.set.segments().is_empty())
+                && !part.unconfirmed
+                && (part.is_watched() || upstreams.may_park(cx, source, part.not_at))
+            {
+                return (part.open == [None; 2]).then_some((need, MAX_AGE, true));
+            }
             let max_age = unserved.map(|it| max_age(it) + (now - it.arrived)).min()?;
             let may_hedge = need == Need::NoPath
                 && name.breadth == Breadth::All
@@ -397,8 +413,14 @@ impl Entry {
         let restorable = fetched.gaps.reduced
             && fetched.asked < conditions.links_changed
             && max_age(request) < MAX_AGE;
-        let doubtful = empty || restorable || part.is_doubtful() || self.view.expired;
+        let has_any = request.awaits_any() && !self.view.set.segments().is_empty();
+        let doubtful = !has_any && (empty || restorable || part.is_doubtful() || self.view.expired);
+        // Any replacement will do for those who ask for few.
+        let may_have_grown = fetched.gaps.refilling
+            && request.name.breadth > Breadth::Few
+            && request.arrived - part.received > RECHECK_REFILLING_AFTER;
         part.age_at(request.arrived) <= max_age(request)
+            && (!may_have_grown || part.is_watched())
             && (!doubtful || part.is_watched() || request.follows(part.received))
     }
 
@@ -476,6 +498,7 @@ mod tests {
             verify_by: Mono::NEVER,
             held: SegmentSet::default(),
             park: None,
+            is_patient: false,
             avoid: Default::default(),
             confirm: false,
         };

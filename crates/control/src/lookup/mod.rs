@@ -204,8 +204,8 @@ impl Lookup {
                     self.cache.update(name, |entry| {
                         entry.on_fetched(cx, (source, server, &ask), fetched, &self.conditions)
                     });
-                    if ask.park.is_some() { &mut self.changed } else { &mut self.stirred }
-                        .insert(name);
+                    let is_update = ask.park.is_some() && ask.held.digest() != 0;
+                    if is_update { &mut self.changed } else { &mut self.stirred }.insert(name);
                     continue;
                 }
                 Reply::Busy(Cause::Fetching, retry) => {
@@ -415,7 +415,7 @@ impl Module for Lookup {
         let mut deadline = Mono::NEVER;
         if !self.is_idle() {
             let readiness = readiness(cx);
-            self.conditions.outlook = cx.links.outlook(cx.now.mono);
+            self.conditions.outlook.take();
             self.sync(cx);
             self.upstreams.client.discard(|(name, _)| !self.awaited.contains(name));
             self.take_replies(cx);

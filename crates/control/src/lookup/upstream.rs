@@ -94,6 +94,14 @@ impl Upstreams {
         Some(member)
     }
 
+    /// Whether a first question for `source` may be parked. A dead core would then be found out later, so
+    /// it must have just replied, or owe a reply that it cannot put off.
+    pub fn may_park(&mut self, cx: &Cx, source: Source, not_at: Option<IsdAs>) -> bool {
+        self.choose(cx, source, not_at).is_some_and(|core| {
+            self.client.parked_at(core) < MAX_PARKED && self.client.is_watched(core, cx.now.mono)
+        })
+    }
+
     /// Chooses the near cores again if that is due, and returns the choice's generation.
     pub fn renew_near(&mut self, cx: &Cx) -> u64 {
         let now = cx.now.mono;

@@ -105,11 +105,16 @@ impl View {
         let (now, starting) = (cx.now.mono, conditions.is_starting(cx.now.mono));
         let versions =
             Versions { trust: cx.trust.generation(), links: conditions.link_changes, starting };
-        let grounds = [conditions.outlook, conditions.records];
+        let grounds =
+            || [*conditions.outlook.get_or_init(|| cx.links.outlook(now)), conditions.records];
         // Whether a beacon may be stuck also depends on the shelves of other sets.
-        let lasts = cx.links.keen_until <= now
-            && matches!(&self.lasts, Some((of, during)) if *of == grounds && during.contains(&cx.now.wall));
-        if self.made.is_some_and(|(made_of, at)| made_of == versions && (lasts || now - at < LIFE))
+        let lasts = || {
+            cx.links.keen_until <= now
+                && matches!(&self.lasts, Some((of, during)) if during.contains(&cx.now.wall) && *of == grounds())
+        };
+        if self
+            .made
+            .is_some_and(|(made_of, at)| made_of == versions && (now - at < LIFE || lasts()))
         {
             return;
         }
@@ -170,7 +175,7 @@ impl View {
         let ends = segments.iter().map(|it| it.expiry() - MAX_SKEW - LIFE);
         let during = cx.now.wall..ends.fold(cx.now.wall + LONGEST_LIFE, Wall::min);
         let lacks = self.gaps.partial || self.owed || self.held_up || self.lapsed;
-        self.lasts = (!lacks).then_some((grounds, during));
+        self.lasts = (!lacks).then(|| (grounds(), during));
     }
 }
 

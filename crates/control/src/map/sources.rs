@@ -114,8 +114,9 @@ impl Sources {
             match it.peer {
                 Peer::Sibling(_) if is_core => want(it.peer, Reach::Callers, Reach::Core, domain),
                 Peer::Sibling(_) => want(it.peer, Reach::Callers, Reach::All, IsdAs(0)),
-                // It may have no way to a core, and so its list none either.
-                Peer::Neighbour(_) if has_lost_a_link(cx, it.isd_as) => {
+                // It may have no way to a core, and so its list none either. Only its speaker has that: the one
+                // that calls us, and not always the one that we have called.
+                _ if it.interface.is_some() && has_lost_a_link(cx, it.isd_as) => {
                     want(it.peer, Reach::Member, Reach::Callers, it.isd_as)
                 }
                 Peer::Caller(_)

@@ -84,6 +84,7 @@ impl Module for Registration {
 
     fn poll(&mut self, cx: &mut Cx) -> Mono {
         self.recall.poll(cx);
+        self.registrar.poll(cx);
         self.registrant.poll(cx)
     }
 

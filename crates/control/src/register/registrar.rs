@@ -1,14 +1,15 @@
 //! The core's side of registration. Any of its replicas plays it.
 //!
 //! Checks run from the cheapest to the dearest, and each member has its own budget and quota, so a
-//! member that floods costs little and crowds out nobody.
+//! member that floods costs little and crowds out nobody. The signatures of all that has come for one
+//! turn are checked together, so that many members' take several threads.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessa_clock::Budget;
 use tessa_ops::Snapshot;
-use tessa_path::{Malformed, Rejected, Segment, Withdrawal};
+use tessa_path::{Malformed, Rejected, Segment, Verified, Withdrawal};
 use tessa_proto::tessa::beacon::register_message::Kind;
 use tessa_proto::tessa::beacon::registered::Outcome;
 use tessa_proto::tessa::beacon::{Holdings, Recalled, Register, Registered, Saved};
@@ -34,12 +35,20 @@ const RECALLED_BYTES: usize = 1 << 20;
 pub(super) struct Registrar {
     /// Only proven members of our own domain get here.
     budgets: BTreeMap<IsdAs, Budget>,
+    /// Requests of which only the signatures are yet to be checked. One more would not see its member's last.
+    unverified: BTreeMap<IsdAs, Unverified>,
     waiting: BTreeMap<Ticket, Waiting>,
     /// Segments, by what became of their requests.
     saved: u64,
     unsaved: u64,
     busy: u64,
     refused: u64,
+}
+
+struct Unverified {
+    from: Sender,
+    request: Register,
+    withdrawal: Option<Withdrawal>,
 }
 
 struct Waiting {
@@ -86,15 +95,52 @@ impl From<Rejected> for NotTaken {
 
 impl Registrar {
     pub fn on_register(&mut self, cx: &mut Cx, from: Sender, request: Register) {
+        if self.unverified.contains_key(&from.isd_as) {
+            self.poll(cx);
+        }
+        match self.admit(cx, from.isd_as, &request) {
+            Ok(_) if request.recall => self.answer(cx, from, &request, Ok(None)),
+            Ok(withdrawal) => {
+                self.unverified.insert(from.isd_as, Unverified { from, request, withdrawal });
+            }
+            Err(reason) => self.answer(cx, from, &request, Err(reason)),
+        }
+    }
+
+    /// Verifies what has been admitted, and starts to save it.
+    pub fn poll(&mut self, cx: &mut Cx) {
+        if self.unverified.is_empty() {
+            return;
+        }
+        let all = std::mem::take(&mut self.unverified);
+        let encoded = Vec::from_iter(all.values().flat_map(|it| it.request.segments.clone()));
+        let mut verdicts = Vec::with_capacity(encoded.len());
+        cx.verifier.verify_each(&cx.trust, &encoded, cx.now.wall, |_, it| verdicts.push(it));
+        let mut verdicts = verdicts.into_iter();
+        for Unverified { from, request, withdrawal } in all.into_values() {
+            let segments = Vec::from_iter(verdicts.by_ref().take(request.segments.len()));
+            let ticket = put(cx, from.isd_as, withdrawal, segments);
+            self.answer(cx, from, &request, ticket.map(Some));
+        }
+    }
+
+    /// Answers now, or once the store has. A request that only recalls has no ticket.
+    fn answer(
+        &mut self,
+        cx: &mut Cx,
+        from: Sender,
+        request: &Register,
+        taken: Result<Option<Ticket>, NotTaken>,
+    ) {
         let segments = request.segments.len() as u64;
-        let outcome = match self.take(cx, from.isd_as, &request) {
+        let outcome = match taken {
             Ok(None) => Outcome::Recalled(recalled(cx, from.isd_as)),
             Ok(Some(_)) if !cx.can_save() => {
                 self.unsaved += segments;
                 Outcome::Unsaved(holdings(cx, from.isd_as))
             }
             Ok(Some(ticket)) => {
-                let Register { id, digest, .. } = request;
+                let Register { id, digest, .. } = *request;
                 self.waiting.insert(ticket, Waiting { from, id, digest, segments });
                 return;
             }
@@ -143,13 +189,13 @@ impl Registrar {
         }
     }
 
-    /// Starts to save what the request brings. One that only recalls has no ticket.
-    fn take(
+    /// Checks all but the signatures, and returns the request's withdrawal.
+    fn admit(
         &mut self,
-        cx: &mut Cx,
+        cx: &Cx,
         member: IsdAs,
         request: &Register,
-    ) -> Result<Option<Ticket>, NotTaken> {
+    ) -> Result<Option<Withdrawal>, NotTaken> {
         if !cx.member.topology.core || member.isd() != cx.me.isd() || member == cx.me {
             return Err(NotTaken::WrongCore);
         }
@@ -176,25 +222,7 @@ impl Registrar {
         let withdrawal =
             request.withdrawals.first().map(|bytes| Withdrawal::decode(bytes)).transpose()?;
         check(cx, member, &segments, withdrawal.as_ref())?;
-
-        let mut records = Vec::new();
-        if let Some(withdrawal) = withdrawal {
-            records.push(Record::Withdrawal(cx.verifier.verify(
-                &cx.trust,
-                withdrawal,
-                cx.now.wall,
-            )?));
-        }
-        for segment in segments {
-            let segment = cx.verifier.verify(&cx.trust, segment, cx.now.wall)?;
-            records.push(Record::Segment(Shelf::Down, segment));
-        }
-        if records.is_empty() && cx.can_save() {
-            // The registrant will take what we list for saved, so have a majority confirm it.
-            let held = cx.store.ending_at(Shelf::Down, member);
-            records.extend(held.map(|segment| Record::Segment(Shelf::Down, segment.clone())));
-        }
-        Ok(Some(cx.store.put(records, cx.now)?))
+        Ok(withdrawal)
     }
 
     fn confirm(&mut self, cx: &mut Cx, waiting: Waiting, replicas: &[u8]) {
@@ -206,6 +234,28 @@ impl Registrar {
         let outcome = Some(Outcome::Saved(Saved { replicas: replicas.to_vec().into(), holdings }));
         send(cx, from.peer, Kind::Registered(Registered { id, outcome }));
     }
+}
+
+/// Starts to save one request's records, if all are genuine.
+fn put(
+    cx: &mut Cx,
+    member: IsdAs,
+    withdrawal: Option<Withdrawal>,
+    segments: Vec<Result<Verified<Segment>, Rejected>>,
+) -> Result<Ticket, NotTaken> {
+    let mut records = Vec::new();
+    if let Some(withdrawal) = withdrawal {
+        records.push(Record::Withdrawal(cx.verifier.verify(&cx.trust, withdrawal, cx.now.wall)?));
+    }
+    for segment in segments {
+        records.push(Record::Segment(Shelf::Down, segment?));
+    }
+    if records.is_empty() && cx.can_save() {
+        // The registrant will take what we list for saved, so have a majority confirm it.
+        let held = cx.store.ending_at(Shelf::Down, member);
+        records.extend(held.map(|segment| Record::Segment(Shelf::Down, segment.clone())));
+    }
+    Ok(cx.store.put(records, cx.now)?)
 }
 
 fn holdings(cx: &Cx, member: IsdAs) -> Holdings {

@@ -63,6 +63,8 @@ pub struct Replica {
     modules: Modules,
     speaker: Speaker,
     neighbours: Neighbours,
+    /// As of the last full turn, since only those change trust.
+    can_sign: bool,
     trust_generation: u64,
     routes_generation: u64,
     survivor: Survivor,
@@ -108,8 +110,6 @@ impl Replica {
         config.member = Some(member.topology.isd_as);
         let checks = &mut Checks { trust: &mut trust, verifier: &mut verifier };
         let store = Store::new(config, log, checks, now);
-        let shelf = if member.topology.core { Shelf::Core } else { Shelf::Up };
-        let neighbours = Neighbours::new(store.segments(shelf).map(|it| it.last_hop().ingress));
         let mut cx = Cx {
             now,
             me: member.topology.isd_as,
@@ -145,11 +145,12 @@ impl Replica {
         };
         cx.act(Action::Identity(cx.signer.clone()));
         Replica {
+            can_sign: crate::beacon::can_sign(&cx),
             trust_generation: cx.trust.generation(),
+            neighbours: Neighbours::new(&cx),
             cx,
             modules,
             speaker: Speaker::new(index, replicas),
-            neighbours,
             routes_generation: 0,
             outdated: Outdated::default(),
             survivor: Survivor::new(now.mono),
@@ -268,6 +269,7 @@ impl Replica {
             }
         }
         if is_link_news {
+            self.turns.has_link_news = true;
             self.pass_on_link_news();
         } else {
             self.settle();
@@ -278,6 +280,7 @@ impl Replica {
     pub fn on_router(&mut self, router: usize, datagram: &[u8], now: Now) {
         self.cx.now = now;
         self.modules.links.on_router(&mut self.cx, router, datagram);
+        self.turns.has_link_news = true;
         self.pass_on_link_news();
     }
 
@@ -468,7 +471,7 @@ impl Replica {
             (self.cx.now.mono, self.caught_up(), self.cx.links.clock_ok());
         // One that finds no majority to catch up from still has links to keep and news to hear.
         let may_speak = self.cx.footing != Footing::AwaitsSiblings;
-        let can_sign = crate::beacon::can_sign(&self.cx);
+        let can_sign = self.can_sign;
         self.cx.links.is_outdated =
             self.outdated.judge(&self.cx.links.hearing, can_sign, self.cx.watches_links, now);
         let able = caught_up && self.cx.links.is_fit();
@@ -478,6 +481,9 @@ impl Replica {
             tracing::info!(speaking, clock_ok, caught_up, "the speaker changed");
             (self.cx.watches_links, self.cx.speaker) = roles;
             self.cx.raise(Event::SpeakerChanged);
+        }
+        if self.cx.store.take_lease_news() {
+            self.speaker.beat_at_once();
         }
         if self.speaker.beat_due(Beat { able, speaking }, self.cx.domain_time()) {
             let (hearing, steady) = (Some(self.cx.links.hearing.clone()), self.cx.links.is_steady);

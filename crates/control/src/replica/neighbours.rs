@@ -8,6 +8,7 @@ use tessa_config::Interface;
 use tessa_path::set::{HANDSHAKE, Need, Standing};
 use tessa_rpc::Peer;
 use tessa_store::Shelf;
+use tessa_trust::news::is_urgent;
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use crate::context::{Action, Cx};
@@ -21,7 +22,14 @@ const AT_ONCE: usize = 2;
 /// news, and most of a network's links: after a restart of all, they would crowd out the rest.
 const PEERS: Budget = Budget::one_in(Duration::from_secs(2), AT_ONCE as u64);
 
+/// For so long after a restart on a starved machine, links that would only refresh good segments wait.
+/// Whatever stopped this replica has most likely stopped many, and their lookups are due first.
+/// Urgent trust news ends the wait, since it is offered on the connections that we dial.
+const LOOKUPS_FIRST_FOR: Duration = Duration::from_secs(6);
+
 pub(super) struct Neighbours {
+    /// When that ends, and the trust store's generation at the start.
+    lookups_first: (Mono, u64),
     /// The links that had brought beacons before this start.
     upstream: BTreeSet<IfId>,
     dialled: BTreeSet<IfId>,
@@ -36,10 +44,15 @@ pub(super) struct Neighbours {
 }
 
 impl Neighbours {
-    /// For a replica whose stored segments came in by these links.
-    pub fn new(upstream: impl Iterator<Item = IfId>) -> Neighbours {
+    pub fn new(cx: &Cx) -> Neighbours {
+        let segments = cx.store.segments(own_shelf(cx));
+        let upstream = BTreeSet::from_iter(segments.map(|it| it.last_hop().ingress));
         Neighbours {
-            upstream: upstream.collect(),
+            lookups_first: (
+                cx.now.mono + LOOKUPS_FIRST_FOR * u32::from(!upstream.is_empty()),
+                cx.trust.generation(),
+            ),
+            upstream,
             dialled: BTreeSet::new(),
             waiting: BTreeSet::new(),
             peers: (Vec::new(), PEERS),
@@ -132,6 +145,9 @@ impl Neighbours {
         }
         let next_peer = if peers.is_empty() { Mono::NEVER } else { pace.ready_at(1) };
         while let Some(&(need, id)) = self.waiting.first() {
+            if need == Need::Refresh && self.yields_to_lookups(cx) {
+                return self.lookups_first.0;
+            }
             if let Err(at) = cx.work.allows(need, cx.now.mono) {
                 return at.min(next_peer);
             }
@@ -142,13 +158,23 @@ impl Neighbours {
         }
         next_peer
     }
+
+    fn yields_to_lookups(&self, cx: &Cx) -> bool {
+        let (until, generation) = self.lookups_first;
+        cx.now.mono < until
+            && cx.work.is_starved(cx.now.mono)
+            && !cx.trust.since(generation).any(|(_, piece)| is_urgent(piece))
+    }
+}
+
+fn own_shelf(cx: &Cx) -> Shelf {
+    if cx.member.topology.core { Shelf::Core } else { Shelf::Up }
 }
 
 /// The links by which good segments have come in.
 fn supplying(cx: &Cx) -> BTreeSet<IfId> {
-    let shelf = if cx.member.topology.core { Shelf::Core } else { Shelf::Up };
     let mut links = BTreeSet::new();
-    for segment in cx.store.segments(shelf) {
+    for segment in cx.store.segments(own_shelf(cx)) {
         let ingress = segment.last_hop().ingress;
         if !links.contains(&ingress)
             && Standing::of(segment, &cx.trust, cx.now.wall) == Standing::Good

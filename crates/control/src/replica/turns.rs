@@ -23,6 +23,8 @@ pub(super) struct Turns {
     /// When each kind was last asked for.
     links_due: Mono,
     work_due: Mono,
+    /// Whether any has come since the last turn.
+    pub has_link_news: bool,
     /// Since when a full one has been waited for.
     called_at: Mono,
     /// What the last full one knew of the clock. No event tells of a change.
@@ -35,6 +37,7 @@ impl Turns {
         Turns {
             links_due: Mono::NEVER,
             work_due: Mono::NEVER,
+            has_link_news: true,
             called_at: Mono::NEVER,
             clock: [false; 2],
             next_sweep: now + SWEEP_GAP,
@@ -81,6 +84,10 @@ impl Replica {
     pub fn poll_links(&mut self, now: Now) -> Mono {
         let turns = &mut self.turns;
         let due = turns.links_due.min(turns.work_due);
+        // Most wake-ups are for the transport or the worker.
+        if !std::mem::take(&mut turns.has_link_news) && now.mono < due.min(turns.next_sweep) {
+            return turns.links_due;
+        }
         if turns.work_due.min(turns.next_sweep) <= now.mono {
             // From here on it is the full turn that is late, so no wait counts twice.
             turns.work_due = Mono::NEVER;
@@ -110,6 +117,7 @@ impl Replica {
         }
         loop {
             self.find_footing();
+            self.can_sign = crate::beacon::can_sign(&self.cx);
             self.choose_speaker();
             self.settle();
             let (cx, modules) = (&mut self.cx, &mut self.modules);

@@ -4,13 +4,16 @@
 //! announcements go up to parents and across the domain's cores. [`moves`](super::moves) has their use.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tessa_clock::{Budget, MAX_SKEW, Mono};
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::Peer;
-use tessa_trust::{Announcement, Credentials, Material, MaterialId, PrivateKey, PublicKey, news};
+use tessa_trust::{
+    Announcement, Credentials, Material, MaterialId, PrivateKey, PublicKey, TrcId, news,
+};
 use tessa_wire::{IfId, IsdAs, LinkTo};
 
 use super::send;
@@ -20,6 +23,9 @@ use crate::context::{Cx, Sender};
 const GAPS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(60)];
 /// So many follow a new certificate, in case a connection is being replaced just then.
 const REPEATS: u8 = 3;
+/// A new TRC gives a whole domain new certificates at once, and each announcement crosses every link above
+/// its member. A CA that waits for one says so by a provisional chain. The others hear once, within this time.
+const AFTER_ROLLOVER: Range<Duration> = Duration::from_secs(60)..Duration::from_secs(180);
 /// How far an announcement's date may be from the time here: the clocks' skew, and a slow way.
 const LIFE: Duration = MAX_SKEW.saturating_mul(5);
 /// What one link may have passed on, each second and at once: a domain of 250 members that all have new
@@ -31,6 +37,8 @@ pub struct Announcing {
     in_use: PublicKey,
     /// The signer's chain and the trust store's generation, at the last look.
     looked_at: (MaterialId, u64),
+    /// The TRC that the signer's chain rested on then.
+    trc: Option<TrcId>,
     /// Whether it has no trusted chain, or a CA has certified a key that it lacks.
     is_in_doubt: bool,
     repeats: u8,
@@ -51,6 +59,7 @@ impl Announcing {
         Announcing {
             in_use,
             looked_at,
+            trc: cx.trust.standing(cx.signer.chain(), cx.now.wall).ok(),
             is_in_doubt: false,
             repeats: 0,
             next,
@@ -83,7 +92,7 @@ impl Announcing {
         own.keys().iter().find(|key| *key.public() == self.in_use)
     }
 
-    fn follow_trust(&mut self, cx: &Cx, own: &Credentials) {
+    fn follow_trust(&mut self, cx: &mut Cx, own: &Credentials) {
         let seen = (cx.signer.chain().id(), cx.trust.generation());
         let before = std::mem::replace(&mut self.looked_at, seen);
         if before == seen {
@@ -98,11 +107,19 @@ impl Announcing {
         let is_in_doubt = !has_chain || trusted.any(|it| held().all(|key| key != it.key()));
         let was_in_doubt = std::mem::replace(&mut self.is_in_doubt, is_in_doubt);
         // A CA may have been waiting for new roots or a revocation before it would listen.
-        let mut news = cx.trust.since(before.1).map(|(_, piece)| piece);
+        let news = || cx.trust.since(before.1).map(|(_, piece)| piece);
         let is_news = |piece: &Material| piece.isd() == cx.me.isd() && news::is_urgent(piece);
-        if before.0 != seen.0 || is_in_doubt && (!was_in_doubt || news.any(is_news)) {
+        let asks = |piece: &Material| matches!(piece, Material::Chain(it) if it.isd_as() == cx.me && it.member().is_provisional());
+        let is_awaited = is_in_doubt && (!was_in_doubt || news().any(is_news)) || news().any(asks);
+        let (is_renewed, trc) =
+            (before.0 != seen.0, cx.trust.standing(cx.signer.chain(), cx.now.wall));
+        let is_rollover = is_renewed && std::mem::replace(&mut self.trc, trc.ok()) != self.trc;
+        if is_awaited || is_renewed && !is_rollover {
             (self.repeats, self.gap) = (REPEATS, GAPS[0]);
             self.next = self.next.min(cx.now.mono + GAPS[0]);
+        } else if is_rollover {
+            let Range { start, end } = AFTER_ROLLOVER;
+            self.next = self.next.min(cx.now.mono + start + (end - start).mul_f32(cx.rng.f32()));
         }
     }
 

@@ -71,14 +71,22 @@ pub struct Flood {
     kept_back: (Vec<MaterialId>, Mono),
     turns: Turns,
     next_compare: Mono,
-    /// With the generation that it was made at.
-    digest: (u64, [u8; 16]),
+    holdings: Holdings,
     /// By link, or else by member. Hosts share the own member's.
     budgets: BTreeMap<(Option<IfId>, IsdAs), Budget>,
     /// Whether any neighbour has said what it holds, and whether all of that has since come.
     offered: bool,
     caught_up: bool,
     pub over_budget: u64,
+}
+
+/// The pieces that are worth passing on. In a rollover most neighbours' digests differ, and each is offered all.
+#[derive(Default)]
+struct Holdings {
+    /// The trust store's, when they were listed.
+    generation: u64,
+    ids: Vec<MaterialId>,
+    digest: [u8; 16],
 }
 
 /// Whom a missing piece was asked of, and until when we wait.
@@ -138,7 +146,7 @@ impl Flood {
             kept_back: (Vec::new(), Mono::NEVER),
             turns: Turns::default(),
             next_compare: Mono::NEVER,
-            digest: (0, NOTHING_HELD),
+            holdings: Holdings::default(),
             budgets: BTreeMap::new(),
             offered: false,
             caught_up: false,
@@ -244,10 +252,9 @@ impl Flood {
     }
 
     pub fn on_digest(&mut self, cx: &mut Cx, from: Sender, theirs: &[u8]) {
-        let (ours, cost) =
-            (self.digest(cx), || cx.trust.since(0).count() * size_of::<MaterialId>());
+        let (ours, cost) = (self.digest(cx), size_of_val(&self.holdings.ids[..]));
         self.offered |= ours == theirs && self.neighbours.contains_key(&from.peer);
-        if ours != theirs && self.charge(cx, from, cost()) {
+        if ours != theirs && self.charge(cx, from, cost) {
             // What is being gathered goes out in one piece, and not with whichever round comes first.
             let is_gathering = self.offered_up_to < self.gathered_up_to;
             self.offer_all(cx, from.peer, is_gathering.then_some(self.offered_up_to));
@@ -260,11 +267,17 @@ impl Flood {
 
     /// Equal on both sides if they hold the same.
     pub fn digest(&mut self, cx: &Cx) -> [u8; 16] {
-        if self.digest.0 != cx.trust.generation() {
-            let sum = live(cx, 0).fold(0, |sum, (id, _)| sum ^ u128::from_be_bytes(id.0));
-            self.digest = (cx.trust.generation(), sum.to_be_bytes());
+        self.list_holdings(cx);
+        self.holdings.digest
+    }
+
+    fn list_holdings(&mut self, cx: &Cx) {
+        let generation = cx.trust.generation();
+        if self.holdings.generation != generation {
+            let ids = Vec::from_iter(live(cx, 0).map(|(id, _)| id));
+            let digest = ids.iter().fold(0, |sum, id| sum ^ u128::from_be_bytes(id.0));
+            self.holdings = Holdings { generation, ids, digest: digest.to_be_bytes() };
         }
-        self.digest.1
     }
 
     /// Notes that a neighbour has sent this piece, and so needs no offer of it.
@@ -437,9 +450,10 @@ impl Flood {
     }
 
     /// Offers all that is held, or only what was at the generation `up_to`.
-    fn offer_all(&self, cx: &mut Cx, to: Peer, up_to: Option<u64>) {
+    fn offer_all(&mut self, cx: &mut Cx, to: Peer, up_to: Option<u64>) {
+        self.list_holdings(cx);
         let end = up_to.and_then(|it| live(cx, it).next()).map(|(id, _)| id);
-        let ids = live(cx, 0).map(|(id, _)| id).take_while(|&id| Some(id) != end);
+        let ids = self.holdings.ids.iter().copied().take_while(|&id| Some(id) != end);
         let list = self.turns.list(cx, ids);
         send(cx, to, Kind::Have(list));
     }

@@ -64,6 +64,7 @@ pub fn report(cx: &Cx, own: &Credentials, snapshot: &mut Snapshot) {
     report_decisions(cx, snapshot);
     report_unheeded(cx, own, &node, snapshot);
     snapshot.gauge("tessa_trust_pieces", &[], cx.trust.since(0).count() as f64);
+    snapshot.counter("tessa_trust_lasting_checks_total", &[], tessa_trust::lasting::checked());
     snapshot.counter("tessa_trust_signatures_checked_total", &[], cx.trust.signatures_checked());
 }
 

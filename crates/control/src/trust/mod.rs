@@ -36,7 +36,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_proto::tessa::trust::{Batch, LastAct, TrustMessage};
 use tessa_rpc::Peer;
-use tessa_store::Event::Removed;
+use tessa_store::Event::{Changed, Removed};
 use tessa_store::{Record, Shelf};
 use tessa_trust::folder::{Folder, FolderError};
 use tessa_trust::{
@@ -465,6 +465,7 @@ impl Module for Trust {
             Event::TrustChanged => {
                 self.choose_signer(cx);
                 self.deposits.judge(cx, &self.own.past);
+                self.ways.on_segment();
             }
             Event::Reloaded => self.ways.look_again(),
             Event::SpeakerChanged => {
@@ -475,10 +476,10 @@ impl Module for Trust {
             Event::Store(Removed(Record::Segment(Shelf::Beacon, _))) => {
                 self.ways.on_removed(cx.now.mono)
             }
-            Event::Store(ref event) => {
-                self.saving.on_store(cx, event);
-                self.ways.on_store_changed(cx);
+            Event::Store(Changed(Record::Segment(..) | Record::LinkState(_))) => {
+                self.ways.on_segment()
             }
+            Event::Store(ref event) => self.saving.on_store(cx, event),
             _ => {}
         }
     }

@@ -17,6 +17,7 @@ use super::NoPaths;
 use super::detour::{MOST_PATHS, RESTORE_AFTER};
 use super::held::Sets;
 use super::host::{Host, Stock};
+use super::refill::REPLACED_WITHIN;
 use super::refresh::REFILL_AFTER;
 use super::route::{
     ANY_AGE, Plan, RECENT, Refusal, RouteState, SECOND, Step, backoff, is_current, spread,
@@ -162,7 +163,7 @@ impl RouteState {
         };
         self.why = why.filter(|_| self.refusal != Refusal::Doubted);
         self.settled &= self.refusal != Refusal::Doubted;
-        (self.failures, self.failed_since) = (0, None);
+        (self.failures, self.failed_since, self.was_told_busy) = (0, None, false);
         let is_blocked = |segment: &Verified<Segment>| host.link_states.blocks(segment);
         self.reduced = gaps.reduced
             || reading.has_closed_peering
@@ -207,6 +208,9 @@ impl RouteState {
             // It makes do only until the others have had their answers.
             let makes_do = !amiss && is_short;
             let pause = match (amiss, gaps.refilling || is_renewing) {
+                (true, true) if is_short && !gaps.detouring => {
+                    backoff(REPLACED_WITHIN, 2, self.shortfalls / 3, REFILL_AFTER * 2)
+                }
                 (true, true) if gaps.detouring || need < Need::Refresh => REFILL_AFTER,
                 (true, true) => backoff(REFILL_AFTER, 2, self.shortfalls, REFILL_AFTER * 6),
                 (true, false) => backoff(
@@ -225,9 +229,13 @@ impl RouteState {
             let last_look = Some((self.doubted.1 - now.wall).saturating_sub(RECENT));
             let last_look = last_look.filter(|it| *it > RECENT).unwrap_or(Duration::MAX);
             let pause = spread(pause, &mut host.rng).min(last_look).min(renew_in);
-            // Servers fetch the missing part of a partial set again without being told to.
-            let only_partial = gaps.partial && need == Need::Refresh && pause < renew_in;
-            let max_age = if only_partial { ANY_AGE } else { (pause / 8).clamp(RECENT, ANY_AGE) };
+            // Servers fetch a part that is missing or being refilled again without being told to.
+            let is_looked_after = gaps.partial && !is_short || gaps.refilling && !gaps.detouring;
+            let max_age = if is_looked_after && pause < renew_in {
+                ANY_AGE
+            } else {
+                (pause / 8).clamp(RECENT, ANY_AGE)
+            };
             let is_well = !amiss && need == Need::Refresh && host.options.breadth < Breadth::All;
             // Paths that near their end cannot wait for their turn.
             let need = if pause == renew_in { Need::TooFew } else { Need::Refresh };
@@ -346,7 +354,8 @@ impl RouteState {
             Need::NoSpare | Need::TooFew if reading.meet_below_cores && !reading.has_more_downs => {
                 false
             }
-            Need::TooFew if is_early && self.shortfalls == 0 => false,
+            // To ask for an origin's segments is to have them replaced first. Whole sets have no more.
+            Need::TooFew if is_early => next == Step::Wide && (self.shortfalls > 0 || !detouring),
             // Only whole sets show that there is no path.
             Need::NoPath => reading.has_both_ends || reading.has_more_downs,
             // Everybody looks up at once after a cut, so a route that it hit makes do with a spare.

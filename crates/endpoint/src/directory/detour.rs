@@ -143,6 +143,7 @@ impl Directory {
             max_age,
             park,
             avoid,
+            is_patient: false,
             confirm: false,
             replica,
             started: now,

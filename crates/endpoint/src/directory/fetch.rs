@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessa_clock::{Mono, Now, Wall};
-use tessa_path::set::{Ask, Client, Ended, Fetched, Need, Reply, SegmentSet, SetKind, SetName};
+use tessa_path::set::{
+    Ask, Breadth, Client, Ended, Fetched, Gaps, Need, Reply, SegmentSet, SetKind, SetName,
+};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::lookup::{Answer, Cause};
 use tessa_trust::TrustStore;
@@ -37,6 +39,8 @@ pub(super) struct Fetch {
     pub max_age: Duration,
     /// It ends when one of the sets has changed, or else when all of its questions have come back.
     pub park: bool,
+    /// See [`Ask::is_patient`].
+    pub is_patient: bool,
     pub avoid: Arc<[(IsdAs, IfId)]>,
     pub confirm: bool,
     pub replica: usize,
@@ -45,11 +49,20 @@ pub(super) struct Fetch {
     pub losses: u64,
 }
 
+impl Fetch {
+    /// Whether its question for this set is parked until there are segments under present keys.
+    fn awaits_any(&self, name: SetName) -> bool {
+        matches!(self.owner, Owner::Route(.., Queue::Renewal)) && name.breadth == Breadth::Few
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Owner {
     /// With the number of the route's lookup, and the queue that it came from.
     Route(RouteId, u32, Queue),
     Detour(RouteId),
+    /// A look at whether beaconing still refills the shared sets.
+    Refill,
     Uncached(LookupId),
 }
 
@@ -81,6 +94,7 @@ pub(super) struct Fetcher {
 struct Question {
     need: Need,
     max_age: Duration,
+    is_patient: bool,
     /// [`TrustStore::losses`] when the held set that it names was judged.
     losses: u64,
     /// The numbers of the fetches that wait for it.
@@ -208,6 +222,7 @@ impl Fetcher {
             verify_by: Mono::NEVER,
             held,
             park: None,
+            is_patient: false,
             avoid: Arc::default(),
             confirm: false,
         };
@@ -218,22 +233,30 @@ impl Fetcher {
     /// A question whose answer will do for this fetch too. An uncached lookup makes its own for
     /// the destination, and takes no answer to a question that left before it started.
     fn joinable(&self, fetch: &Fetch, name: SetName) -> Option<u64> {
-        let number = *self.newest.get(&(fetch.replica, name, fetch.park))?;
+        let number =
+            *self.newest.get(&(fetch.replica, name, fetch.park || fetch.awaits_any(name)))?;
         let is_own = match fetch.owner {
             Owner::Route(..) => fetch.confirm,
             Owner::Detour(_) => true,
+            Owner::Refill => false,
             Owner::Uncached(_) => {
                 number < self.first_unsent || matches!(name.kind, SetKind::Down(_))
             }
         };
         let question = self.questions.get(&number)?;
-        (!is_own && question.max_age <= fetch.max_age && question.need <= fetch.need)
+        // An application is owed its reply sooner than a patient question may get one.
+        let is_too_slow = question.is_patient && matches!(fetch.owner, Owner::Uncached(_));
+        (!is_own
+            && !is_too_slow
+            && question.max_age <= fetch.max_age
+            && question.need <= fetch.need)
             .then_some(number)
     }
 
     fn ask(&mut self, fetch: &Fetch, name: SetName) -> u64 {
         let (number, &Fetch { need, max_age, replica, .. }) = (self.number(), fetch);
-        let held = self.sets.get(name).filter(|_| fetch.avoid.is_empty());
+        let held =
+            self.sets.get(name).filter(|_| fetch.avoid.is_empty() && !fetch.awaits_any(name));
         let (fetched, losses) = held.map_or((None, 0), |it| (it.fetched.as_ref(), it.losses));
         let ask = Ask {
             name,
@@ -243,10 +266,14 @@ impl Fetcher {
             made: fetch.started.mono,
             verify_by: match fetch.owner {
                 Owner::Uncached(_) => fetch.started.mono + VERIFY_WITHIN,
-                Owner::Route(..) | Owner::Detour(_) => Mono::NEVER,
+                Owner::Route(..) | Owner::Detour(_) | Owner::Refill => Mono::NEVER,
             },
             held: fetched.map(|it| it.set.clone()).unwrap_or_default(),
-            park: fetched.map(|it| it.gaps).filter(|_| fetch.park),
+            park: match fetch.awaits_any(name) {
+                true => Some(Gaps::AWAITED),
+                false => fetched.map(|it| it.gaps).filter(|_| fetch.park),
+            },
+            is_patient: fetch.is_patient,
             avoid: Arc::clone(&fetch.avoid),
             confirm: fetch.confirm,
         };
@@ -254,7 +281,16 @@ impl Fetcher {
             self.newest.insert((replica, name, ask.park.is_some()), number);
         }
         self.client.ask(replica, ask, number, fetch.started.mono);
-        self.questions.insert(number, Question { need, max_age, losses, fetches: SmallVec::new() });
+        self.questions.insert(
+            number,
+            Question {
+                need,
+                max_age,
+                is_patient: fetch.is_patient,
+                losses,
+                fetches: SmallVec::new(),
+            },
+        );
         number
     }
 

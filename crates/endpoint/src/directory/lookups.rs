@@ -37,10 +37,13 @@ impl Directory {
                 self.stats.route_answers += u64::from(ending.is_ok());
                 route.patch(sets, host, now);
             }),
+            Owner::Refill => self.on_refill_seen(now),
             Owner::Route(id, number, queue) => {
                 let window = &mut self.windows[queue.place()];
                 match &ending {
                     _ if fetch.park => {}
+                    // It has waited its time at the server, and says nothing of the others.
+                    _ if queue == Queue::Renewal => window.on_answer(ending.is_ok()),
                     Ok(answers) => {
                         window.on_answer(answers.sets.iter().flatten().all(|it| !it.gaps.partial))
                     }
@@ -65,14 +68,8 @@ impl Directory {
                         }
                         match ending {
                             Ok(_) => {
-                                if route.is_rekeyed {
-                                    self.top_ups.on_answer(now.mono);
-                                }
                                 route.on_answer(sets, host, now);
                                 Map::serve(&mut self.map, id, route, now.mono);
-                                if queue == Queue::Renewal && route.awaits_new_keys() {
-                                    window.on_too_early(now.mono);
-                                }
                             }
                             Err(outcome) => {
                                 route.failed_since.get_or_insert(fetch.started.mono);
@@ -93,7 +90,12 @@ impl Directory {
     /// Starts a batch of the lookups that wait in this queue.
     pub(super) fn start_routes(&mut self, queue: Queue, now: Now) -> Mono {
         let need = queue.need();
-        let Some((due, _)) = self.routes.next_lookup(queue) else { return Mono::NEVER };
+        let Some((due, _)) = self.routes.next_lookup(queue) else {
+            if queue == Queue::Renewal {
+                self.windows[queue.place()].on_empty();
+            }
+            return Mono::NEVER;
+        };
         let window = &self.windows[queue.place()];
         let due = due.max(self.host.refreshes.not_before(queue));
         // Those that are yet to be judged may be more in use.
@@ -115,7 +117,13 @@ impl Directory {
             if self.windows[queue.place()].is_full() {
                 break;
             }
-            let Some(route) = self.routes.get(id).filter(|_| due <= now.mono) else { return due };
+            if now.mono < due {
+                return due;
+            } else if self.await_refill(id, now) {
+                // That may have made paths, and messages must not be kept waiting.
+                return now.mono;
+            }
+            let Some(route) = self.routes.get(id) else { return due };
             let (dst, number, Plan { step, max_age, park, .. }) =
                 (route.dst, route.lookups + 1, route.plan);
             // With no policy in the way, the nearest cores mostly have all the paths that a route can use.
@@ -125,14 +133,23 @@ impl Directory {
             // What a server has fetched for a try that it called busy must do for the next.
             let since = route.failed_since.unwrap_or(now.mono);
             let max_age = max_age.saturating_add(now.mono - since);
+            // Where servers are known to be slow, asking again and again would only slow them further.
+            let is_patient = route.was_told_busy || matches!(queue, Queue::Renewal | Queue::Refill);
             let (stamp, confirm) = (route.stamp, route.refusal == Refusal::Doubted);
-            let is_first_try = route.awaits_new_keys();
-            let all = self.names(dst, step, is_near_enough && need > Need::NoPath, now);
+            let (is_first_try, to_core) =
+                (route.awaits_new_keys(), self.host.is_core(dst, now.wall));
+            let is_early = queue == Queue::Refill
+                && route.refilling(&self.fetcher.sets, &mut self.host, now).next().is_some();
+            let all = self.names(dst, step, is_near_enough && need > Need::NoPath, is_early, now);
             // A question is parked on what the host holds, which another route may have renewed.
             let has_news = self.fetcher.sets.stamp(&all) != stamp;
+            // Each parked question is kept at every server on its way, and new keys change only some of the sets.
+            let is_in_flux = |name: &SetName| name.breadth == Breadth::Few || *name == SetName::UP;
             let is_wanted = |name: &SetName| match park {
-                true => !has_news,
+                _ if step == Step::Few && to_core && name.kind == SetKind::Down(dst) => false,
+                true => !has_news && (step > Step::Few || is_in_flux(name)),
                 false if is_first_try && self.is_renewed(*name, now) => false,
+                false if is_early && self.is_lately_renewed(*name, now) => false,
                 false => confirm || !self.is_intact(*name, max_age, now),
             };
             let names = Names::from_iter(all.iter().copied().filter(is_wanted));
@@ -146,6 +163,7 @@ impl Directory {
                 need,
                 max_age,
                 park,
+                is_patient,
                 avoid: Arc::default(),
                 confirm,
                 replica: self.fetcher.replicas.primary(),
@@ -187,6 +205,7 @@ impl Directory {
                     (true, true) => Duration::ZERO,
                 },
                 park: false,
+                is_patient: false,
                 avoid: Arc::default(),
                 confirm: false,
                 replica: lookup.replica.map_or(replicas.primary(), |at| at % replicas.count()),
@@ -198,8 +217,16 @@ impl Directory {
         self.uncached.next_due()
     }
 
-    /// The sets that a route to `dst` makes its paths of at this step.
-    fn names(&mut self, dst: IsdAs, step: Step, only_near: bool, now: Now) -> Names {
+    /// The sets that a route to `dst` makes its paths of at this step. It `is_early` while beaconing
+    /// replaces segments, when all hosts that are short would have whole sets gathered at once.
+    fn names(
+        &mut self,
+        dst: IsdAs,
+        step: Step,
+        only_near: bool,
+        is_early: bool,
+        now: Now,
+    ) -> Names {
         let (core, down) = (SetKind::Core(dst.isd()), SetKind::Down(dst));
         let mut names = Names::from_iter([SetName::UP]);
         if step == Step::Few {
@@ -215,6 +242,7 @@ impl Directory {
         }
         let (downs, origins, count) = match step {
             Step::Few | Step::Usual => (Breadth::Usual, Breadth::Usual, 0),
+            Step::Wide if is_early => (Breadth::Usual, Breadth::Usual, WIDE_ORIGINS),
             Step::Wide => (Breadth::All, Breadth::Usual, WIDE_ORIGINS),
             Step::All if only_near => (Breadth::All, Breadth::All, WIDE_ORIGINS),
             Step::All => (Breadth::All, Breadth::All, usize::MAX),
@@ -239,7 +267,7 @@ impl Directory {
     /// Whether the host holds segments of the set that are all under present keys. Those do for a
     /// route's first paths after new keys, whatever they lack: a route that they do not serve parks.
     /// Otherwise each route would wait for the up and core sets again, which are in flux by then.
-    fn is_renewed(&mut self, name: SetName, now: Now) -> bool {
+    pub(super) fn is_renewed(&mut self, name: SetName, now: Now) -> bool {
         let held = self.fetcher.sets.fetched(name).map_or(&[][..], |it| it.set.segments());
         let is_good = |it| self.host.is_good(it, now.wall);
         match name.breadth {

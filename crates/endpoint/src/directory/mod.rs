@@ -20,6 +20,7 @@ mod lookups;
 mod map;
 mod names;
 mod news;
+mod refill;
 mod refresh;
 mod reminders;
 mod replicas;
@@ -31,7 +32,6 @@ mod silences;
 mod skew;
 #[cfg(test)]
 mod tests;
-mod top_up;
 mod trusted;
 mod uncached;
 mod verdicts;
@@ -65,12 +65,12 @@ use self::map::Map;
 pub use self::news::{
     Attempt, Event, Found, Lookup, LookupId, NoPaths, Outcome, Output, RouteId, Stats,
 };
+use self::refill::Refill;
 use self::reminders::Reminders;
 use self::replicas::Replicas;
 use self::retiring::Retiring;
 use self::route::{RECENT, RouteState, Step};
 use self::routes::Routes;
-use self::top_up::TopUps;
 use self::trusted::Trusted;
 use self::uncached::Uncached;
 use self::verdicts::Verdicts;
@@ -109,7 +109,7 @@ pub struct Directory {
     verifier: Verifier,
     fetcher: Fetcher,
     routes: Routes,
-    top_ups: TopUps,
+    refill: Refill,
     retiring: Retiring,
     uncached: Uncached,
     events: VecDeque<Event>,
@@ -165,7 +165,7 @@ impl Directory {
             verifier: Verifier::new(),
             fetcher: Fetcher::new(me, replicas),
             routes: Routes::default(),
-            top_ups: TopUps::default(),
+            refill: Refill::default(),
             retiring: Retiring::default(),
             uncached: Uncached::new(),
             events: VecDeque::new(),
@@ -356,11 +356,10 @@ impl Directory {
             }
         }
         deadline = deadline.min(self.renew_retiring(now));
-        self.fit_renewals(now);
         for queue in Queue::ALL {
             deadline = deadline.min(self.start_routes(queue, now));
         }
-        deadline = deadline.min(self.start_uncached(now)).min(self.top_up(now));
+        deadline = deadline.min(self.start_uncached(now)).min(self.look_at_refill(now));
         deadline = deadline.min(self.keep_ways(now)).min(self.use_map(now));
         self.fetcher.flush(&self.host.trust, now.mono);
         deadline = deadline.min(self.fetcher.check_patience(now.mono));

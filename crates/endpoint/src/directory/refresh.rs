@@ -12,7 +12,6 @@ use tessa_clock::Mono;
 use tessa_path::set::Need;
 
 use super::fetch::PATIENCE;
-use super::top_up::PASS_GAP;
 use super::verdicts::DISTRUST_GRACE;
 use super::window::Queue;
 
@@ -28,17 +27,13 @@ const CHECKS_PER_WAIT: u32 = 150;
 /// (`journal/new-keys-by-cause.md`).
 const CHECKS_PER_LOOKUP: u32 = 12;
 
-/// The few routes that are still short once they have been topped up get so many times that.
-const SHORT_SHARE: u32 = 5;
-
 /// Topping up begins once all old paths have ended, and even while some route has no new one.
-const TOP_UP_AFTER: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(17);
+const TOP_UP_AFTER: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(12);
 
 #[derive(Default)]
 pub(super) struct Refreshes {
     /// No lookup starts before this.
     not_before: Mono,
-    short_not_before: Mono,
     /// When routes began to lack paths under new keys, and when one last did.
     began: Mono,
     lacked: Option<Mono>,
@@ -61,16 +56,19 @@ impl Refreshes {
 
     /// No lookup of this queue starts before then.
     pub fn not_before(&self, queue: Queue) -> Mono {
-        let if_short = self.short_not_before.max(self.top_up_from() + PASS_GAP);
         match queue {
-            Queue::Refill => self.not_before.min(if_short),
+            Queue::Refill => self.not_before.min(self.top_up_from()),
             Queue::Of(Need::Refresh) => self.not_before,
             _ => Mono(0),
         }
     }
 
-    /// Topping up costs no server anything, so it waits less for the first paths of others. But it
-    /// never falls in the time in which those must come.
+    pub fn since_new_keys(&self, now: Mono) -> Duration {
+        now - self.began
+    }
+
+    /// Routes that are short wait less for the first paths of others. But their turn never falls in the
+    /// time in which those must come.
     pub fn top_up_from(&self) -> Mono {
         let lacked = self.lacked.unwrap_or_default();
         let (earliest, latest) = (self.began + TOP_UP_AFTER.start, self.began + TOP_UP_AFTER.end);
@@ -79,10 +77,7 @@ impl Refreshes {
 
     pub fn on_checks(&mut self, checks: u32, now: Mono) {
         let pause = self.wait() * checks / CHECKS_PER_WAIT;
-        for (until, share) in [(&mut self.not_before, 1), (&mut self.short_not_before, SHORT_SHARE)]
-        {
-            *until = (now.max(*until) + pause / share).min(now + DISTRUST_GRACE / share);
-        }
+        self.not_before = (now.max(self.not_before) + pause).min(now + DISTRUST_GRACE);
     }
 
     pub fn on_start(&mut self, now: Mono) {

@@ -49,7 +49,7 @@ pub(super) struct Replicas {
     called: (Vec<usize>, Mono),
     primary: usize,
     standing: Standing,
-    /// A primary that had answered when its connection ended. It remembers the signatures of what
+    /// A primary that had answered when it was left for a moment. It remembers the signatures of what
     /// this host asks for, even after a restart.
     home: Option<usize>,
     standby_from: Mono,
@@ -140,7 +140,6 @@ impl Replicas {
     /// Any message shows that a replica runs. "Busy" does not show that it passes news on, since it is
     /// said even while the replica's work stands still.
     pub fn on_message(&mut self, replica: usize, body: &Body, now: Mono) {
-        self.on_heard(replica, now);
         let answers = if let Body::Lookup(message) = body { &message.answers[..] } else { &[] };
         if answers.is_empty()
             || !answers.iter().all(|it| matches!(it.outcome, Some(Outcome::Busy(_))))
@@ -148,14 +147,15 @@ impl Replicas {
             let end = if let Body::Trust(message) = body { feed::end(message) } else { None };
             self.currency.on_heard(replica, end, now);
         }
+        self.on_heard(replica, now);
     }
 
-    /// Returns to the former primary if it is back before another has answered.
+    /// Returns to the former primary if it is back, and does not lack a majority, before another has answered.
     pub fn on_heard(&mut self, replica: usize, now: Mono) {
         if let Some(heard) = self.heard.get_mut(replica) {
             *heard = Some(now);
         }
-        if self.home.take_if(|home| *home == replica).is_some() {
+        if self.home == Some(replica) && self.currency.unsure_since(replica).is_none() {
             self.settle_on(replica);
         }
     }
@@ -285,8 +285,10 @@ impl Replicas {
         let runs =
             |it: &&usize| self.heard[**it].is_some_and(|at| since < at && now - at < QUIET_FOR);
         if let Some(&better) = sure.iter().find(runs) {
+            // Replicas that start together find their majority one after the other.
+            let home = self.home.or(self.standing.has_answered.then_some(self.primary));
             self.settle_on(better);
-            self.stays_until = now + MOVE_GAP;
+            (self.home, self.stays_until) = (home.filter(|&it| it != better), now + MOVE_GAP);
         } else if self.majority_call.replace(since) != Some(since) {
             let call = |&it| Output::Send(it, Body::Lookup(Default::default()));
             self.outputs.extend(sure.iter().map(call));
@@ -336,6 +338,7 @@ impl Replicas {
 #[cfg(test)]
 mod tests {
     use tessa_proto::tessa::lookup::{Answer, LookupMessage};
+    use tessa_proto::tessa::trust::{TrustMessage, trust_message::Kind};
 
     use super::*;
 
@@ -356,6 +359,24 @@ mod tests {
         (0..3).for_each(|replica| replicas.on_heard(replica, Mono(0)));
         replicas.on_stale(home, SetName::UP, Mono(0));
         assert_eq!(replicas.primary(), home);
+    }
+
+    #[test]
+    fn the_former_primary_is_asked_although_a_sibling_has_found_its_majority_first() {
+        let ((mut replicas, home), trust) = (bereft(), TrustStore::new());
+        let sibling = replicas.primary();
+        let mut primary_after = |from, kind, millis| {
+            let now = Mono(0) + Duration::from_millis(millis);
+            replicas.on_message(from, &Body::Trust(TrustMessage { kind }), now);
+            replicas.poll(&trust, now);
+            replicas.primary()
+        };
+        let sure = || Some(Kind::Digest(Default::default()));
+        assert_eq!(primary_after(home, None, 1), home);
+        assert_eq!(primary_after(home, Some(Kind::Unsure(true)), 2), home);
+        assert_eq!(primary_after(sibling, sure(), 3), sibling);
+        assert_eq!(primary_after(home, None, 4), sibling);
+        assert_eq!(primary_after(home, sure(), 5), home);
     }
 
     #[test]

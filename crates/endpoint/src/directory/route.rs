@@ -106,6 +106,8 @@ pub(super) struct RouteState {
     /// Lookups in a row that got no answer, and answers in a row that left something to wish for.
     pub failures: u32,
     pub shortfalls: u32,
+    /// The last of those failures was "busy".
+    pub was_told_busy: bool,
     /// When the first of those failures began.
     pub failed_since: Option<Mono>,
     /// Links that are down kept paths out when it last made them.
@@ -160,6 +162,7 @@ impl RouteState {
             unavoidable: Vec::new(),
             failures: 0,
             shortfalls: 0,
+            was_told_busy: false,
             failed_since: None,
             reduced: false,
             has_missed_link: false,
@@ -251,6 +254,7 @@ impl RouteState {
         };
         // The window waits out the retry time, and it keeps its place there for a few tries. Then
         // the fault may well be its destination's, and others go first.
+        self.was_told_busy = why == NoPaths::Busy;
         let keeps_place =
             why == NoPaths::Busy && !self.plan.park && !self.failures.is_multiple_of(KEEPS_PLACE);
         if !keeps_place {

@@ -122,10 +122,6 @@ impl Routes {
         self.lookups[queue.place()].first().copied()
     }
 
-    pub fn waiting_in(&self, queue: Queue) -> usize {
-        self.lookups[queue.place()].len()
-    }
-
     /// Those to one domain come together.
     pub fn by_destination(&self) -> impl Iterator<Item = RouteId> {
         self.by_key.values().copied()

@@ -9,7 +9,6 @@ use tessa_trust::{Credentials, MaterialId, Trc, TrcId, TrustError, TrustStore, f
 use tessa_wire::Isd;
 
 use super::route::RouteState;
-use super::window::Queue;
 use super::{Directory, Event, OVERDUE, ROUTES_PER_POLL, RouteId};
 
 /// A host that has heard no replica for this long has missed two of its own calls.
@@ -109,14 +108,6 @@ impl Directory {
                 self.trusted.refused_base = Some(id);
             }
         }
-    }
-
-    /// Sizes the window for first paths under new keys, by the route that is next to ask for some.
-    pub(super) fn fit_renewals(&mut self, now: Now) {
-        let next = self.routes.next_lookup(Queue::Renewal).and_then(|(_, id)| self.routes.get(id));
-        let end = next.filter(|it| it.doubted.0 > 0).map_or(now.wall, |it| it.doubted.1);
-        self.windows[Queue::Renewal.place()]
-            .fit(self.routes.waiting_in(Queue::Renewal), end - now.wall);
     }
 
     pub(super) fn follow_trust(&mut self, now: Now) -> Mono {

@@ -4,13 +4,8 @@
 //! fetching what it has said "busy" to, so a window only limits its work if those lookups are tried
 //! again before others, and if it shrinks when servers fall behind.
 
-use std::time::Duration;
-
 use tessa_clock::Mono;
 use tessa_path::set::Need;
-use tessa_trust::CHANGEOVER;
-
-use super::verdicts::DISTRUST_GRACE;
 
 /// Its bounds. The largest brings about 1,000 signatures, which a replica checks well within its
 /// deadline. Answers that draw on the budget would only wait for it, and grow old.
@@ -18,26 +13,16 @@ const SMALLEST: usize = 4;
 const FIRST: usize = 8;
 const LARGEST: [usize; Need::ALL.len()] = [48, 16, 8, SMALLEST];
 
-/// After new keys a host spreads the lookups for its first paths over the time that its old ones have
-/// left, in rounds that are expected to take as long as a replica may. All hosts ask at once, so more
-/// in flight only lengthens the queues while there is time. With none left, messages wait for them.
-const ROUND: Duration = Duration::from_secs(1);
-
-/// A replica checks the few down segments of so many routes within its deadline, like [`LARGEST`].
-/// Only a host whose first round is larger exceeds that.
-const LARGEST_ROUND: usize = 160;
-
-/// A round in which beaconing had nothing yet puts the next off for this long. Those lookups are
-/// parked, where no window limits them.
-const EMPTY_ROUND: Duration = Duration::from_millis(600);
+/// The first questions under new keys are parked until beaconing has segments, and more would only add to the work
+/// of the busiest seconds. But then the time that old paths have left holds few round trips, so the window grows far.
+const RENEWALS: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Queue {
     Of(Need),
     /// For first paths under new keys. Their senders still have the old ones.
     Renewal,
-    /// For the usual sets of routes that new keys have left short of paths. They take the turns of
-    /// refreshes, ahead of routes that have only lost some to spare.
+    /// For the routes that new keys have left short of paths, once others have had their first.
     Refill,
 }
 
@@ -52,18 +37,14 @@ impl Queue {
     ];
 
     pub fn place(self) -> usize {
-        match self {
-            Queue::Of(need) => need as usize,
-            Queue::Renewal => Need::ALL.len(),
-            Queue::Refill => Need::ALL.len() + 1,
-        }
+        Queue::ALL.iter().position(|&it| it == self).expect("all are listed")
     }
 
     pub fn need(self) -> Need {
         match self {
             Queue::Of(need) => need,
             Queue::Renewal => Need::NoPath,
-            Queue::Refill => Need::Refresh,
+            Queue::Refill => Need::TooFew,
         }
     }
 }
@@ -81,7 +62,10 @@ pub(super) struct Window {
 
 impl Window {
     pub fn new(queue: Queue) -> Window {
-        let largest = LARGEST.get(queue.place()).copied().unwrap_or(SMALLEST);
+        let largest = match queue {
+            Queue::Renewal => RENEWALS,
+            _ => LARGEST[queue.need() as usize],
+        };
         Window {
             size: FIRST.min(largest),
             largest,
@@ -89,17 +73,6 @@ impl Window {
             halved: Mono(0),
             closed_until: Mono(0),
         }
-    }
-
-    /// Sizes the window of [`Queue::Renewal`] for the most routes that have waited there since it
-    /// was last empty, and for the time that is `left` until their old paths end.
-    pub fn fit(&mut self, waiting: usize, left: Duration) {
-        let share_in =
-            |time: Duration| waiting.div_ceil((time.div_duration_f32(ROUND) as usize).max(1));
-        let most = share_in(CHANGEOVER + DISTRUST_GRACE).max(LARGEST_ROUND);
-        let before = if waiting + self.open == 0 { SMALLEST } else { self.largest };
-        self.largest = before.max(share_in(left).min(most));
-        self.size = self.largest;
     }
 
     /// One message costs far less than many, so a batch waits until half of the window is free.
@@ -111,6 +84,13 @@ impl Window {
         self.open >= self.size
     }
 
+    /// Nothing waits for it. What it has grown to says nothing about the next time.
+    pub fn on_empty(&mut self) {
+        if self.open == 0 {
+            self.size = self.size.min(FIRST);
+        }
+    }
+
     pub fn on_start(&mut self) {
         self.open += 1;
     }
@@ -119,11 +99,6 @@ impl Window {
     pub fn on_answer(&mut self, is_whole: bool) {
         self.open -= 1;
         self.size = (self.size + usize::from(is_whole)).min(self.largest);
-    }
-
-    /// An answer has given no path, since beaconing is not that far.
-    pub fn on_too_early(&mut self, now: Mono) {
-        self.closed_until = self.closed_until.max(now) + EMPTY_ROUND / self.size as u32;
     }
 
     /// A lookup that `started` then got no answer, and may be tried again at `retry_at`.

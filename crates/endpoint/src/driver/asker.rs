@@ -1,5 +1,7 @@
 //! Sends the directory's questions to other members' replicas, and picks out their answers.
 
+use std::net::SocketAddr;
+
 use tessa_clock::Now;
 use tessa_path::Path;
 use tessa_trust::{Signer, TrustStore, news};
@@ -14,6 +16,7 @@ pub(super) struct HostAsker<'a> {
     pub engine: &'a Engine,
     pub membership: &'a Membership,
     pub socket: &'a mut HostSocket,
+    pub address: SocketAddr,
 }
 
 impl Asker for HostAsker<'_> {
@@ -26,7 +29,7 @@ impl Asker for HostAsker<'_> {
     }
 
     fn send(&mut self, Question { to, path, payload }: Question<'_>) {
-        let from = ScionAddr::new(self.membership.member.topology.isd_as, self.socket.local_addr());
+        let from = ScionAddr::new(self.membership.member.topology.isd_as, self.address);
         if let Some((_, router)) = self.membership.routers().find(|it| it.0 == path.first_egress())
         {
             self.socket

@@ -7,12 +7,16 @@ use std::time::{Duration, Instant};
 
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
+use tessa_clock::Clock;
 use tessa_config::Member;
 use tessa_path::Path;
+use tessa_trust::Credentials;
+use tessa_trust::alias::is_alias;
 use tessa_underlay::HostSocket;
 use tessa_wire::scmp::{Probe, ScmpError};
 use tessa_wire::{Header, IfId, IsdAs, Packet, RawPath, ScionAddr, Scmp};
 
+use super::claimant::Claimant;
 use super::{OpenError, socket};
 
 /// Tests one path. Its answers are not authenticated.
@@ -23,6 +27,8 @@ pub struct Pinger {
     path: RawPath,
     next_hop: SocketAddr,
     sequence: u16,
+    /// Only behind NAT.
+    claimant: Option<(Claimant, Clock)>,
 }
 
 /// What came back for one request.
@@ -62,8 +68,12 @@ impl Pinger {
         let router = member.topology.router_of(path.first_egress());
         let router =
             router.ok_or_else(|| io::Error::other("the path leaves by no router of ours"))?;
-        let socket = socket::bind(member, None)?;
-        let src = ScionAddr::new(member.topology.isd_as, socket.local_addr());
+        let (socket, address) = socket::open(member, None)?;
+        let src = ScionAddr::new(member.topology.isd_as, address);
+        let claimant = match is_alias(address.ip()) {
+            true => socket::claimant(address, Credentials::of(member)?.installed_signer())?,
+            false => None,
+        };
         Ok(Pinger {
             socket,
             src,
@@ -71,6 +81,7 @@ impl Pinger {
             path: path.raw().clone(),
             next_hop: router.internal_addr,
             sequence: 0,
+            claimant: claimant.map(|it| (it, Clock::system())),
         })
     }
 
@@ -115,6 +126,12 @@ impl Pinger {
         (count, interval): (u16, Duration),
         timeout: Duration,
     ) -> io::Result<Vec<Answer>> {
+        let began = Instant::now();
+        while let Some((next_ask, false)) = self.claim()
+            && let Some(left) = timeout.checked_sub(began.elapsed())
+        {
+            self.receive(left.min(next_ask), |_| {})?;
+        }
         let (first, id) = (self.sequence.wrapping_add(1), self.src.port);
         let (mut asked, mut due) = (Vec::<(Instant, Answer)>::new(), Instant::now());
         loop {
@@ -133,12 +150,8 @@ impl Pinger {
             {
                 return Ok(asked.into_iter().map(|(_, answer)| answer).collect());
             }
-            let mut readable = [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)];
-            match ppoll(&mut readable, Some(left.into()), None) {
-                Ok(_) | Err(Errno::EINTR) => {}
-                Err(errno) => return Err(errno.into()),
-            }
-            self.socket.receive(|_, bytes| {
+            let wait = self.claim().map_or(left, |(next_ask, _)| left.min(next_ask));
+            self.receive(wait, |bytes| {
                 if let Some((probe, answer)) = read(bytes).filter(|(probe, _)| probe.id == id)
                     && let Some((sent, known)) =
                         asked.get_mut(usize::from(probe.sequence.wrapping_sub(first)))
@@ -148,6 +161,29 @@ impl Pinger {
                 }
             })?;
         }
+    }
+
+    /// Behind NAT, claims the alias. Returns how soon to do so again, and whether the path's router has bound it.
+    fn claim(&mut self) -> Option<(Duration, bool)> {
+        let (claimant, clock) = self.claimant.as_mut()?;
+        let send = |router, word: &[u8]| self.socket.queue(router, |out| out.extend(word));
+        let again = claimant.poll([self.next_hop].into_iter(), clock.mono(), send);
+        self.socket.flush();
+        Some((again - clock.mono(), claimant.is_bound_at(self.next_hop)))
+    }
+
+    /// Waits up to `timeout` for packets.
+    fn receive(&mut self, timeout: Duration, mut each: impl FnMut(&[u8])) -> io::Result<()> {
+        let mut readable = [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)];
+        match ppoll(&mut readable, Some(timeout.into()), None) {
+            Ok(_) | Err(Errno::EINTR) => {}
+            Err(errno) => return Err(errno.into()),
+        }
+        self.socket.receive(|via, bytes| {
+            self.claimant.iter_mut().for_each(|(claimant, _)| claimant.hear(via, bytes));
+            each(bytes);
+        })?;
+        Ok(())
     }
 }
 
@@ -201,7 +237,7 @@ mod tests {
         if is_echoed {
             router.send_to(&packet(dst, src, Scmp::EchoReply(probe, &[])), host).unwrap();
         }
-        let mut pinger = Pinger { socket, src, dst, path, next_hop, sequence: 0 };
+        let mut pinger = Pinger { socket, src, dst, path, next_hop, sequence: 0, claimant: None };
         pinger.ping(0, Duration::from_secs(1)).unwrap()
     }
 

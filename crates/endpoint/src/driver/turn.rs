@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use nix::poll::{PollFd, PollFlags};
 use tessa_clock::Mono;
+use tessa_trust::alias::is_alias;
 use tessa_underlay::Batch;
 use tessa_wire::notice::Load;
 
@@ -42,7 +43,7 @@ impl Driver {
         let mut now = self.clock.now();
         self.round = (now.mono, Batch::default());
         self.engine.follow_trust(self.directory.trust(), now);
-        let (parts, ip) = ((&mut self.directory, &mut self.engine), self.socket.local_addr().ip());
+        let (parts, ip) = ((&mut self.directory, &mut self.engine), self.address.ip());
         if self.membership.follow_folder(parts, ip, now) {
             self.directory_due = now.mono;
         }
@@ -62,6 +63,11 @@ impl Driver {
             let batch = self.socket.receive_timed(|via, waited, packets| {
                 let now = self.clock.now();
                 engine.set_backlog(self.backlog.take(now.mono, now.mono - waited));
+                let packets = match &mut self.claimant {
+                    Some(claimant) => claimant.sift(via, packets),
+                    None => packets,
+                };
+                self.hairpins.hear(packets);
                 let others = match self.directory.asks_elsewhere() {
                     true => asker::sift(packets, &mut answers),
                     false if self.relay.is_on() => packets.iter().map(|it| &**it).collect(),
@@ -104,15 +110,29 @@ impl Driver {
     pub fn flush(&mut self) {
         let now = self.catch_up(self.clock.now());
         let (engine, membership, socket) = (&self.engine, &self.membership, &mut self.socket);
-        let asks = self.directory.ask_elsewhere(&mut HostAsker { engine, membership, socket }, now);
-        self.inquiry_due = self.engine.inquire(now).min(asks);
+        let routers = &membership.member.topology.routers;
+        let claims = self.claimant.as_mut().map_or(Mono::NEVER, |claimant| {
+            let send = |router, word: &[u8]| socket.queue(router, |out| out.extend(word));
+            claimant.poll(routers.iter().map(|it| it.internal_addr), now.mono, send)
+        });
+        let mut asker = HostAsker { engine, membership, socket, address: self.address };
+        let asks = self.directory.ask_elsewhere(&mut asker, now);
+        self.inquiry_due = self.engine.inquire(now).min(asks).min(claims);
         self.engine.return_untaken(now);
         let socket = &mut self.socket;
-        self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
+        let is_behind_nat = self.claimant.is_some();
+        let is_router = |addr| routers.iter().any(|it| it.internal_addr == addr);
+        self.engine.flush(now, |mut next_hop, packet| {
+            if is_alias(next_hop.ip()) || is_behind_nat && !is_router(next_hop) {
+                next_hop = self.hairpins.next_hop(next_hop, routers, now.mono);
+            }
+            socket.queue(next_hop, |out| out.extend(packet))
+        });
         socket.flush();
         if now.mono >= self.shed_at {
             self.shed_at = now.mono + SHED_EVERY;
             socket.shed();
+            self.hairpins.shed(now.mono);
             self.engine.shed();
         }
         // These come last, since sending is what finds out that paths are needed.

@@ -7,6 +7,7 @@ mod endings;
 mod numbers;
 mod outcome;
 mod received;
+mod trust;
 mod withdrawal;
 mod worker;
 

@@ -50,6 +50,7 @@ pub(super) enum Command {
     Acknowledge(Token, Reply),
     IsAwaited(Token, oneshot::Sender<bool>),
     Status(oneshot::Sender<Status>),
+    Trust(super::trust::Look),
     Order(Order),
 }
 
@@ -297,6 +298,10 @@ impl<L: Lane> Worker<L> {
                 _ = reply.send(self.lane.engine().is_awaited(token, now))
             }
             Command::Status(reply) => drop(reply.send(self.lane.status())),
+            Command::Trust(look) => {
+                let (signer, trust) = self.lane.trust(now);
+                look(signer, trust);
+            }
             Command::Order(order) => return ControlFlow::Break(order),
         }
         ControlFlow::Continue(())

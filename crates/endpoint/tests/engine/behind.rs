@@ -65,7 +65,7 @@ fn a_host_at_three_times_its_capacity_stays_full_refuses_promptly_and_recovers()
     world.run(6 * SECOND);
     let [onset, steady, after] = [onset, steady, after].map(|it| delivered(&world, it));
     println!("{onset:?} {steady:?} {after:?}");
-    assert!(onset.1 < ms(1100) && steady.0 > 3 * 2000 * 9 / 10 && steady.1 < ms(550));
+    assert!(onset.1 < ms(1100) && steady.0 > 3 * 2000 * 9 / 10 && steady.1 < ms(150));
     assert!(after.0 == 1000 && after.1 < ms(30));
 }
 

@@ -263,3 +263,74 @@ fn a_kept_lease_ends_with_its_peer_and_two_probes() {
     world.run(6 * SECOND);
     assert!(matches!(outcome(&world, message), Outcome::NotSent(_)));
 }
+
+/// Alice pays 100 peers, 160 ms away and back, at random for 20 s, with `gap` between any two messages. Returns
+/// the probes for each message of the last 10 s, and how many of those messages have waited for one.
+fn far_peers_paid_at_random(gap: Duration) -> (f64, usize) {
+    let peers = Vec::from_iter((10..110).map(|asn| IsdAs::new(1, asn)));
+    let mut links = vec![(ALICE, NEAR, 40), (NEAR, BOB, 40)];
+    links.extend(peers.iter().map(|&peer| (NEAR, peer, 40)));
+    let (mut world, mut random) = (warmed(&links), fastrand::Rng::with_seed(1));
+    for &peer in &peers {
+        world.start(peer, Default::default());
+        world.send(ALICE, peer, 256);
+    }
+    let [_, (probes, sent)] = [(); 2].map(|()| {
+        let before = world.host(ALICE).stats().probes;
+        let sent = Vec::from_iter((0..10_000 / gap.as_millis()).map(|_| {
+            world.run(gap);
+            world.send(ALICE, peers[random.usize(..peers.len())], 256)
+        }));
+        (world.host(ALICE).stats().probes - before, sent)
+    });
+    world.run(SECOND);
+    let waited = sent.iter().filter(|&&it| world.messages[it].delay().unwrap() > ms(160));
+    (probes as f64 / sent.len() as f64, waited.count())
+}
+
+#[test]
+fn far_peers_keep_their_leases_where_most_are_paid_within_one() {
+    let (probes, waited) = far_peers_paid_at_random(ms(14));
+    assert!(probes < 0.4 && waited == 0, "{probes} probes a message, and {waited} waited");
+}
+
+/// A renewal every 2 s would be three for each message.
+#[test]
+fn far_peers_that_are_seldom_paid_get_few_renewals() {
+    let (probes, waited) = far_peers_paid_at_random(ms(60));
+    assert!(probes < 1.0, "{probes} probes a message, and {waited} waited");
+}
+
+/// Alice pays Bob all the time, and Quiet once in 10 s. Both are 120 ms away and back, until their first link slows
+/// down by `delay` each way, just as a message for Quiet has begun to wait for its knock.
+fn message_to_a_quiet_peer(is_there: bool, delay: Duration) -> (World, usize) {
+    let quiet = IsdAs::new(1, 10);
+    let mut world = warmed(&[(ALICE, NEAR, 40), (NEAR, BOB, 20), (NEAR, quiet, 20)]);
+    world.start(quiet, Default::default());
+    world.send(ALICE, quiet, 256);
+    world.run(10 * SECOND);
+    if !is_there {
+        world.stop(quiet);
+    }
+    stream(&mut world, 256, ms(2), ms(150));
+    world.link(1).faults = [Fault { delay, ..Fault::default() }; 2];
+    let message = world.send(ALICE, quiet, 256);
+    stream(&mut world, 256, ms(2), ms(100));
+    let now = world.now;
+    world.host(ALICE).set_extra_wait(delay / 2);
+    world.host(ALICE).advance(now);
+    world.run(6 * SECOND);
+    (world, message)
+}
+
+#[test]
+fn a_message_stops_waiting_for_its_knock_once_the_machine_has_slowed_too_much_to_afford_one() {
+    let (world, message) = message_to_a_quiet_peer(true, ms(300));
+    assert!(world.messages[message].delay().unwrap() < ms(500));
+}
+
+#[test]
+fn a_quiet_peers_own_silence_ends_no_wait_for_a_knock() {
+    let (world, message) = message_to_a_quiet_peer(false, ms(0));
+    assert!(matches!(outcome(&world, message), Outcome::NotSent(_)));
+}

@@ -253,6 +253,21 @@ fn two_full_lines_carry_more_than_one() {
     }
 }
 
+/// A burst overflows a line between two of its reports.
+#[test]
+fn full_lines_are_not_taken_for_lossy_ones() {
+    for rate in (56..120).step_by(3) {
+        let mut world = reported_lines(2);
+        play(&mut world, 10 * SECOND, |world, tick| {
+            if tick * rate % 1000 < rate {
+                world.send(ALICE, BOB, 2425);
+            }
+            let now = world.now;
+            assert!(world.host(ALICE).status(now).avoided.is_empty(), "at {rate} a second");
+        });
+    }
+}
+
 /// EP-1. A new policy has all that was under way sent again.
 #[test]
 fn a_message_that_leads_passes_a_full_lines_backlog() {

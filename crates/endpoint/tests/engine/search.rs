@@ -157,3 +157,23 @@ fn a_host_that_saves_its_probes_still_finds_the_one_path_that_is_left_within_a_s
     world.run(3 * SECOND);
     assert_all_delivered(&world, SECOND);
 }
+
+/// The longest round trip is 58 ms, so with a margin of 45 the ladder's bound is 338 ms.
+#[test]
+fn one_peers_stall_costs_another_no_step_of_the_ladder() {
+    let mut links = Vec::from_iter((0..24).map(|it| (ALICE, BOB, 6 + it)));
+    links.push((ALICE, FAR, 5));
+    let mut world = warmed(&links);
+    world.start(FAR, Default::default());
+    for tick in 0..130 {
+        if tick == 100 {
+            world.stall(FAR, ms(400));
+        }
+        [BOB, FAR].into_iter().for_each(|to| _ = world.send(ALICE, to, 1000));
+        world.run(ms(20));
+    }
+    (1..24).for_each(|it| world.link(it).faults = [Fault::CUT; 2]);
+    let last = world.send(ALICE, BOB, 1000);
+    world.run(3 * SECOND);
+    assert!(world.messages[last].delay().unwrap() < ms(338));
+}

@@ -82,30 +82,51 @@ fn a_forged_one_counts_only_on_the_path_that_holds_its_forger() {
     assert_eq!(held, [ms(200), Duration::ZERO]);
 }
 
-/// Near drops payments, and answers each with a report. The delay that a report may add is 200 ms.
+/// Near drops payments, and answers each with a report. From 3 s on, the receiver keeps having this `stall`.
+/// Returns for how long the flow uses Near after its first loss.
+fn stay_on_a_liar(gap: u32, loss: f64, (signer, share): (IsdAs, u8), stall: Duration) -> Duration {
+    let mut world = behind_real_routers();
+    let (first, by_near) = (world.messages.len(), world.last_packets[&ALICE].clone());
+    (world.link(1).is_hostile, world.link(1).faults[0].loss) = (true, loss);
+    for tick in 0..10_000 {
+        if tick % (gap / 2) == 0 {
+            world.send(ALICE, DAVE, 1028);
+        }
+        if tick >= 1500 && tick % 750 == 0 {
+            world.stall(DAVE, stall);
+        }
+        world.run(ms(2));
+        let path = |packet: &[u8]| Packet::parse(packet).unwrap().reply_path().unwrap();
+        if tick % 10 == 0 && path(&world.last_packets[&ALICE]) == path(&by_near) {
+            let load = Load { wait: ms(100), share: Share(share) };
+            claim(&mut world, [NEAR, signer], load, &by_near);
+        }
+    }
+    let messages = || world.messages[first..].iter();
+    let lost = messages().find(|it| it.resent_at.is_some()).map(|it| it.submitted);
+    let last = messages().filter_map(|it| it.last_use(1)).max().unwrap();
+    last - lost.unwrap_or(last)
+}
+
+/// The delay that a report may add is 200 ms.
 #[test]
 fn a_carrier_that_claims_a_queue_is_left_all_the_same() {
     let mut stays = Vec::new();
     for (gap, loss) in [(10, 0.5), (10, 0.25), (2, 0.25), (50, 0.25), (200, 0.25), (200, 0.9)] {
-        for (signer, share) in [(NEAR, 80), (DAVE, 80), (NEAR, 1), (DAVE, 1)] {
-            let mut world = behind_real_routers();
-            let (first, by_near) = (world.messages.len(), world.last_packets[&ALICE].clone());
-            (world.link(1).is_hostile, world.link(1).faults[0].loss) = (true, loss);
-            for tick in 0..10_000 {
-                if tick % (gap / 2) == 0 {
-                    world.send(ALICE, DAVE, 1028);
-                }
-                world.run(ms(2));
-                let path = |packet: &[u8]| Packet::parse(packet).unwrap().reply_path().unwrap();
-                if tick % 10 == 0 && path(&world.last_packets[&ALICE]) == path(&by_near) {
-                    let load = Load { wait: ms(100), share: Share(share) };
-                    claim(&mut world, [NEAR, signer], load, &by_near);
-                }
-            }
-            let messages = || world.messages[first..].iter();
-            let lost = messages().find(|it| it.resent_at.is_some()).map(|it| it.submitted);
-            let last = messages().filter_map(|it| it.last_use(1)).max().unwrap();
-            stays.push(last - lost.unwrap_or(last));
+        for lie in [(NEAR, 80), (DAVE, 80), (NEAR, 1), (DAVE, 1)] {
+            stays.push(stay_on_a_liar(gap, loss, lie, Duration::ZERO));
+        }
+    }
+    assert!(stays.iter().all(|&it| it < SECOND), "{stays:?}");
+}
+
+/// CO-3. Each stall has the sound path seem to fail.
+#[test]
+fn stalls_of_the_receiver_send_no_flow_back_to_a_carrier_that_claims_a_queue() {
+    let mut stays = Vec::new();
+    for (stall, loss) in [60, 100, 150, 250].into_iter().flat_map(|it| [(it, 0.5), (it, 0.3)]) {
+        for signer in [NEAR, DAVE] {
+            stays.push(stay_on_a_liar(10, loss, (signer, 80), ms(stall)));
         }
     }
     assert!(stays.iter().all(|&it| it < SECOND), "{stays:?}");
@@ -133,6 +154,38 @@ fn a_starved_receiver_says_so_and_is_sent_nothing_twice() {
     assert_all_delivered(&world, ms(300));
     let resent = world.messages[100..].iter().filter(|it| it.resent_at.is_some()).count();
     assert_eq!(resent, 0);
+}
+
+/// Bob has this `stall` again and again. Then a link is cut under five messages, and a notice says so.
+/// More follow at this `gap`. Returns the longest that one of the five waits for its resend.
+fn cut_before_a_lagging_receiver(stall: Duration, gap: u64) -> Duration {
+    let mut world = diamond();
+    let lag = |world: &mut World, gap, rounds| {
+        for _ in 0..rounds {
+            world.stall(BOB, stall);
+            let until = world.now.mono + stall + ms(10);
+            stream(world, 100, ms(gap), stall + ms(10));
+            world.run(until - world.now.mono);
+        }
+    };
+    lag(&mut world, 50, 5);
+    let path = world.messages.iter().rev().find_map(|it| it.packets.first()).unwrap().1.clone();
+    let (link, first) = (path.hops()[0].egress, world.messages.len());
+    world.link(link).faults = [Fault::CUT; 2];
+    stream(&mut world, 100, ms(1), ms(5));
+    world.inject(ALICE, &notice_of(link, &world.last_packets[&ALICE]));
+    lag(&mut world, gap, 8);
+    world.run(3 * SECOND);
+    let waits = world.messages[first..first + 5].iter();
+    waits.filter_map(|it| Some(it.resent_at? - it.packets[0].0)).max().unwrap()
+}
+
+/// So many timeouts have proved false that the notice resends nothing.
+#[test]
+fn a_receivers_lag_keeps_no_message_waiting_on_a_dead_path() {
+    let [busy, quiet] = [10, 1000].map(|gap| cut_before_a_lagging_receiver(ms(500), gap));
+    assert!(busy < ms(700), "{busy:?}, although later messages were acked");
+    assert!(quiet < SECOND, "{quiet:?}, although the link was reported down");
 }
 
 #[test]
@@ -195,4 +248,24 @@ fn no_report_holds_back_a_packet_that_has_been_overtaken() {
     stream(&mut world, 100, ms(10), SECOND);
     let record = &world.messages[message];
     assert!(record.resent_at.is_some() && record.delay() < Some(ms(400)), "{:?}", record.delay());
+}
+
+#[test]
+fn a_host_that_is_behind_itself_takes_no_report_on_a_routers_backlog() {
+    let taken = [50, 2000].map(|rate| {
+        let mut world = behind_real_routers();
+        world.set_pace(ALICE, Pace { wait: ms(2), each_packet: ms(1) });
+        for _ in 0..rate {
+            world.send(DAVE, ALICE, 100);
+            world.run(SECOND / rate);
+        }
+        world.send_as(ALICE, DAVE, 100, |it| it.leads = true);
+        let now = world.now;
+        let mut last = Vec::new();
+        world.host(ALICE).flush(now, |_, packet| last.push(packet.to_vec()));
+        world.last_packets.insert(ALICE, last[0].clone());
+        tell(&mut world, [NEAR; 2], &last[0]);
+        world.host(ALICE).stats().busy_notices
+    });
+    assert_eq!(taken, [1, 0]);
 }

@@ -2,7 +2,6 @@
 //!
 //! One that should panic is a target that the sender still misses.
 
-use tessa_endpoint::sim::Class::Bystander;
 use tessa_endpoint::sim::Figure::{self, *};
 use tessa_endpoint::sim::{Fleet, Setting, Workload};
 
@@ -74,9 +73,8 @@ fn a_cut_at_the_peak_delays_no_message_by_300_ms() {
 }
 
 #[test]
-#[should_panic(expected = "only the known misses")]
 fn two_spares_share_the_load_of_a_trunk() {
-    assert_reaches_even(Workload::Spares, &[1], &[(WorstMs, 560.0)]);
+    assert_reaches_its_targets(Workload::Spares);
 }
 
 #[test]
@@ -89,14 +87,18 @@ fn one_stall_of_one_host_harms_no_bystander_and_adds_little_traffic() {
     assert_reaches_its_targets(Workload::Fleet(Fleet::OneStall));
 }
 
-/// SM-1: what has waited for the host, and in it, all leaves when it wakes.
+/// Its own flows take seconds to send what has waited, which is the known miss.
 #[test]
-#[ignore = "slow"]
 #[should_panic(expected = "only the known misses")]
 fn a_host_that_wakes_after_seconds_harms_no_bystander() {
-    let known =
-        [(WorstMsOf(Bystander), 3500.0), (RefusedOf(Bystander), 4000.0), (NormalMs, 3000.0)];
-    assert_reaches_even(Workload::Fleet(Fleet::HungHost), &[1], &known);
+    assert_reaches_even(Workload::Fleet(Fleet::HungHost), &[1], &[(NormalMs, 3000.0)]);
+}
+
+/// The surge itself is a tenth of the bytes. Flows that flee from its queues add a third, and keep them full.
+#[test]
+fn queues_that_a_surge_has_built_keep_few_flows_on_longer_paths() {
+    let figures = Workload::Fleet(Fleet::Surge).play(Setting::default(), 1).unwrap();
+    assert_eq!(figures.misses(&[(ExtraBytes, 27.0), (Refused, 500.0), (Unknown, 0.0)]), []);
 }
 
 /// SM-2.

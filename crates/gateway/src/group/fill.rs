@@ -9,7 +9,10 @@ use std::time::Duration;
 use raft::eraftpb::Message;
 use tessa_clock::Mono;
 
+use super::SEATS;
+use super::replica::Replica;
 use super::state::State;
+use super::store::{Job, Work};
 use super::wire::{Chunk, Fetch, Part, Run, Start};
 use crate::log::batch::{Batch, Change, OutboxChange, PIECE_BYTES};
 use crate::log::replica::Applied;
@@ -21,14 +24,22 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// So many chunks may wait for the seat's own disk.
 const WINDOW: u32 = 16;
 
-pub(super) struct Fill {
+/// A seat's own fill, and its part in those of the others.
+#[derive(Default)]
+pub(super) struct Fills {
+    own: Option<Fill>,
+    /// The seats for which it is reading a chunk.
+    served: [bool; SEATS],
+}
+
+struct Fill {
     /// Only that run is known to have all of the target on its disk.
-    pub source: (usize, Run),
-    pub target: State,
+    source: (usize, Run),
+    target: State,
     /// The leader's message, which Raft gets once the seat has what it names. A founder sends none.
-    pub snapshot: Option<Message>,
+    snapshot: Option<Message>,
     /// How many bytes of each outbox file it has.
-    pub files: BTreeMap<u64, u64>,
+    files: BTreeMap<u64, u64>,
     asked: Option<(Fetch, Mono)>,
     chunks: u32,
     has_all: bool,
@@ -38,30 +49,76 @@ pub(super) struct Fill {
 
 pub(super) enum Step {
     Wait,
-    Ask(Fetch),
-    Done,
+    Ask((usize, Run), Fetch),
+    /// The seat's files have reached this checkpoint, for this snapshot.
+    Done(State, Option<Box<Message>>),
 }
 
-impl Fill {
-    pub fn new(
+impl Fills {
+    /// One that is under way keeps its target, since the source's next may be as far off again.
+    pub fn begin(
+        &mut self,
         source: (usize, Run),
         target: State,
         snapshot: Option<Message>,
-        files: BTreeMap<u64, u64>,
-    ) -> Fill {
-        Fill {
-            source,
-            target,
-            snapshot,
-            files,
-            asked: None,
-            chunks: 0,
-            has_all: false,
-            barrier: None,
+        replica: &Replica,
+    ) {
+        if self.own.as_ref().is_none_or(|it| it.source != source) {
+            let files = self.own.take().map_or_else(|| replica.state.files.clone(), |it| it.files);
+            let (asked, chunks, has_all, barrier) = Default::default();
+            self.own =
+                Some(Fill { source, target, snapshot, files, asked, chunks, has_all, barrier });
         }
     }
 
-    pub fn step(&mut self, log: Option<&Log>, now: Mono) -> Result<Step, LogError> {
+    /// Gives its own up, if that comes from this seat.
+    pub fn lose_source(&mut self, seat: usize) {
+        self.own.take_if(|it| it.source.0 == seat);
+    }
+
+    /// Gives its own up, unless that reaches past this entry.
+    pub fn give_up_to(&mut self, index: u64) {
+        self.own.take_if(|it| it.target.end.index <= index);
+    }
+
+    pub fn step(&mut self, replica: &Replica, now: Mono) -> Result<Step, LogError> {
+        let Some(fill) = self.own.as_mut().filter(|_| !replica.is_opening()) else {
+            return Ok(Step::Wait);
+        };
+        let step = fill.step(replica.log(), now)?;
+        self.own.take_if(|_| matches!(step, Step::Done(..)));
+        Ok(step)
+    }
+
+    /// Takes a chunk. If the log must begin anew, it is closed until the job that this returns has ended.
+    pub fn take(
+        &mut self,
+        from: usize,
+        chunk: Chunk,
+        replica: &mut Replica,
+    ) -> Result<Option<Job>, LogError> {
+        let is_wanted = |it: &&mut Fill| it.source.0 == from && !replica.is_opening();
+        let Some(fill) = self.own.as_mut().filter(is_wanted) else { return Ok(None) };
+        let log = replica.log().cloned();
+        let start = fill.take(chunk, log.as_ref())?.inspect(|_| replica.close());
+        Ok(start.map(|start| Job(Work::Skip(log, start))))
+    }
+
+    /// The job that reads a chunk for another seat, which has one at a time.
+    pub fn serve(&mut self, to: (usize, Run), fetch: Fetch, replica: &Replica) -> Option<Job> {
+        let log = replica.log().cloned()?;
+        (!std::mem::replace(&mut self.served[to.0], true))
+            .then_some(Job(Work::Read(log, fetch, to)))
+    }
+
+    /// That job has ended.
+    pub fn end_serving(&mut self, seat: usize) {
+        self.served[seat] = false;
+    }
+}
+
+impl Fill {
+    fn step(&mut self, log: Option<&Log>, now: Mono) -> Result<Step, LogError> {
         if let Some(log) = log {
             self.barrier.take_if(|it| log.has_written(*it));
         }
@@ -69,7 +126,7 @@ impl Fill {
             return Ok(Step::Wait);
         }
         if self.has_all {
-            return Ok(Step::Done);
+            return Ok(Step::Done(self.target.clone(), self.snapshot.take().map(Box::new)));
         }
         let records = Fetch { file: 0, after: log.map(Log::last), until: self.target.last };
         let file = |(&file, &until): (&u64, &u64)| Fetch {
@@ -81,7 +138,7 @@ impl Fill {
         match (all.find(|it| it.after < Some(it.until)), log) {
             (Some(fetch), _) => {
                 self.asked = Some((fetch, now));
-                Ok(Step::Ask(fetch))
+                Ok(Step::Ask(self.source, fetch))
             }
             (None, Some(log)) => {
                 // Any other file is spent, or has all its bytes in later entries.
@@ -96,7 +153,7 @@ impl Fill {
     }
 
     /// Returns where the log must begin anew, if it must.
-    pub fn take(
+    fn take(
         &mut self,
         Chunk { asked, part }: Chunk,
         log: Option<&Log>,

@@ -28,7 +28,7 @@ mod wire;
 
 use std::time::Duration;
 
-pub use self::daemon::{Group, Key, Options, View};
+pub use self::daemon::{Connection, Group, Guest, Key, Options, Session, View};
 pub use self::seat::{Action, Ended, Seat};
 pub use self::status::{Role, Status};
 pub use self::store::{Done, Found, Job, Store};

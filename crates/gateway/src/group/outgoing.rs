@@ -98,6 +98,10 @@ impl Outgoing {
         }
     }
 
+    pub fn is_saving(&self) -> bool {
+        matches!(self.saving, Saving::UnderWay { .. })
+    }
+
     pub fn is_stalled(&self, now: Mono) -> bool {
         self.failure.is_some()
             || matches!(self.saving, Saving::UnderWay { since, .. } if since + STALL <= now)

@@ -4,12 +4,18 @@ use super::SEATS;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
+    /// Its own place.
+    pub seat: usize,
     pub role: Role,
     pub term: u64,
     /// Whether it has caught up since its start. Until all have, no other disk may go back.
     pub is_current: bool,
+    /// As in [`Seat::is_stranded`](super::Seat::is_stranded).
+    pub is_stranded: bool,
     /// For a leader, how many of its entries each seat has yet to acknowledge.
     pub lags: Option<[u64; SEATS]>,
+    /// For a leader, which seats answer, have caught up, can save and are not stopping.
+    pub fit: [bool; SEATS],
     /// Those that it [misses](super::Seat::misses).
     pub missed: Vec<usize>,
     /// The seats that answer with another group's id.

@@ -120,12 +120,10 @@ impl Store {
         Ok((store, Found { log, head, entries }))
     }
 
-    /// Makes a lone log the first seat of a new group. It does nothing to a seat's.
+    /// Makes a lone log, or a new one in an empty folder, the first seat of a new group. It does nothing to a seat's.
     pub fn found(disk: &Arc<dyn Disk>, setup: Setup) -> Result<(), LogError> {
-        match seat::contents(&**disk)? {
-            Contents::Nothing => return Err(LogError::NoLog(disk.path().to_owned())),
-            Contents::Seat(_) => return Ok(()),
-            Contents::Lone => {}
+        if matches!(seat::contents(&**disk)?, Contents::Seat(_)) {
+            return Ok(());
         }
         let (group, now) = (LogId(setup.random[1]), setup.now);
         let (log, mut writer) = Log::open_shared(Arc::clone(disk), setup)?;

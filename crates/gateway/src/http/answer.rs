@@ -9,7 +9,7 @@ use hyper::body::{Body, Incoming};
 use hyper::header::CONTENT_TYPE;
 use serde::Serialize;
 use tessa_endpoint::IsdAs;
-use tessa_endpoint::courier::{Answer, MAX_ANSWER, Missing};
+use tessa_endpoint::courier::{Answer, Missing};
 
 use super::label::travelling;
 use super::request::check_codings;
@@ -20,6 +20,7 @@ pub(super) struct Reading {
     pub body: Incoming,
     /// One byte over the limit at most.
     bytes: Vec<u8>,
+    limit: usize,
     /// Whether it has ended in order, once it has ended.
     end: Option<Result<(), String>>,
 }
@@ -50,12 +51,12 @@ pub(super) enum Content {
 }
 
 impl Reading {
-    pub fn new(body: Incoming) -> Reading {
-        Reading { end: body.is_end_stream().then_some(Ok(())), body, bytes: Vec::new() }
+    pub fn new(body: Incoming, limit: usize) -> Reading {
+        Reading { end: body.is_end_stream().then_some(Ok(())), body, bytes: Vec::new(), limit }
     }
 
     pub fn is_over(&self) -> bool {
-        self.end.is_some() || self.bytes.len() > MAX_ANSWER
+        self.end.is_some() || self.bytes.len() > self.limit
     }
 
     /// Reads some more, and returns whether there was any. Safe to cancel.
@@ -64,7 +65,7 @@ impl Reading {
             match self.body.frame().await {
                 Some(Ok(frame)) => {
                     let data = frame.into_data().unwrap_or_default();
-                    let room = MAX_ANSWER + 1 - self.bytes.len();
+                    let room = self.limit + 1 - self.bytes.len();
                     self.bytes.extend_from_slice(&data[..data.len().min(room)]);
                 }
                 Some(Err(error)) => self.end = Some(Err(error.to_string())),
@@ -74,26 +75,48 @@ impl Reading {
         self.end.is_none()
     }
 
-    /// The answer in a reply with these `headers`, by what has come. An empty body is none.
-    pub fn answer(&mut self, headers: &HeaderMap) -> Option<Answer> {
-        let kind = headers.get(CONTENT_TYPE).map_or(Ok(""), |it| str::from_utf8(it.as_bytes()));
-        let fault = match (&self.end, kind) {
-            (Some(Ok(())), _) if self.bytes.is_empty() => return None,
-            (Some(Err(error)), _) => format!("broke off: {error}"),
-            _ if !self.is_over() => "did not end in time".to_owned(),
-            _ if check_codings(headers).is_err() => {
-                "has a Content-Encoding, or a Transfer-Encoding but chunked".to_owned()
-            }
-            (_, Err(_)) => "has a Content-Type that is not UTF-8".to_owned(),
-            (_, Ok(kind)) => match travelling(headers) {
-                Ok(lines) => {
-                    return Some(head::answer(kind, &lines, std::mem::take(&mut self.bytes)));
-                }
-                Err(why) => format!("cannot travel: {why}"),
-            },
-        };
-        Some(Answer::Missing(Missing::Unreadable, format!("the application's reply {fault}")))
+    /// What has come, which is cut short only if it is over the limit.
+    fn take(&mut self) -> Result<Vec<u8>, String> {
+        match &self.end {
+            Some(Err(error)) => Err(format!("broke off: {error}")),
+            _ if !self.is_over() => Err("did not end in time".to_owned()),
+            _ => Ok(std::mem::take(&mut self.bytes)),
+        }
     }
+
+    /// The answer in a reply with these `headers`, by what has come.
+    pub fn answer(&mut self, headers: &HeaderMap) -> Option<Answer> {
+        self.take().map_or_else(|fault| Some(unreadable(&fault)), |body| answer_of(headers, body))
+    }
+
+    /// The whole body of a reply with these `headers`, if that has come.
+    pub fn whole(&mut self, headers: &HeaderMap) -> Result<Vec<u8>, String> {
+        match self.take().map_err(|fault| format!("it {fault}"))? {
+            body if body.len() > self.limit => Err(format!("it is over {} bytes", self.limit)),
+            _ if check_codings(headers).is_err() => Err(format!("it {IS_PACKED}")),
+            body => Ok(body),
+        }
+    }
+}
+
+const IS_PACKED: &str = "has a Content-Encoding, or a Transfer-Encoding but chunked";
+
+/// The answer in a reply. An empty body is none.
+pub(super) fn answer_of(headers: &HeaderMap, body: Vec<u8>) -> Option<Answer> {
+    let kind = headers.get(CONTENT_TYPE).map_or(Ok(""), |it| str::from_utf8(it.as_bytes()));
+    Some(match kind {
+        _ if body.is_empty() => return None,
+        _ if check_codings(headers).is_err() => unreadable(IS_PACKED),
+        Err(_) => unreadable("has a Content-Type that is not UTF-8"),
+        Ok(kind) => match travelling(headers) {
+            Ok(lines) => head::answer(kind, &lines, body),
+            Err(why) => unreadable(&format!("cannot travel: {why}")),
+        },
+    })
+}
+
+fn unreadable(fault: &str) -> Answer {
+    Answer::Missing(Missing::Unreadable, format!("the application's reply {fault}"))
 }
 
 impl<'a> Shown<'a> {

@@ -21,12 +21,12 @@ use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::answer::Reading;
-use super::gate::Gate;
+use super::gate::{Gate, Permits};
 use super::holds::Holds;
 use super::site::{Site, client};
 use super::threads::MAX_THREADS;
 use crate::cutoff;
-use crate::settle::receiver::MAX_REQUESTS;
+use crate::settle::receiver::{MAX_IN_BATCHES, MAX_REQUESTS};
 
 /// How long a connection is kept for another message. Servers close theirs after 2 s or more
 /// (gunicorn; Apache and Node after 5 s), and a POST that meets such a close ends as unknown.
@@ -41,15 +41,14 @@ const RECHECK: Duration = Duration::from_millis(5);
 const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 /// For so long a connection vouches for the application, which spares it one for each look at `/health`.
 const CHECK_AFTER: Duration = Duration::from_secs(5);
-
-/// The most connections that are not idle, to so many applications.
-pub(super) fn most_connections(applications: usize) -> usize {
-    (MAX_REQUESTS[0] + MAX_REQUESTS[1] + MAX_FINISHING) * applications.max(1)
-}
+/// The longest reply to a batch: 100 answers at their limit, with each byte escaped.
+const MAX_BATCH_REPLY: usize = 16 << 20;
 
 /// The HTTP server that messages are delivered to.
 pub struct Application {
     pub(super) site: Site,
+    /// Whether all its messages come in batches, even a lone one.
+    pub(super) takes_batches: bool,
     /// By the thread that opened them, and oldest first.
     idle: [Mutex<VecDeque<(Deadline, Connection)>>; MAX_THREADS],
     /// When the request began that was last answered late, and when that was.
@@ -83,11 +82,11 @@ pub(super) struct Answer {
 
 /// The limits of one request.
 pub(super) struct Times {
-    /// It is written only while this holds.
-    pub permit: Permit,
+    /// It is written only while these all hold.
+    pub permits: Permits,
     /// No wait before its first byte lasts past this.
     pub begin_by: Deadline,
-    /// If it has arrived whole, its answer is waited for until so long after the permit's end, at least.
+    /// If it has arrived whole, its answer is waited for until so long after the first permit's end, at least.
     pub late: Duration,
 }
 
@@ -102,6 +101,7 @@ impl From<Site> for Application {
     fn from(site: Site) -> Application {
         Application {
             site,
+            takes_batches: false,
             idle: Default::default(),
             last_late: Mutex::default(),
             finishing: Semaphore::new(MAX_FINISHING),
@@ -112,6 +112,21 @@ impl From<Site> for Application {
 }
 
 impl Application {
+    /// Has it get its messages in batches.
+    pub fn with_batches(self) -> Application {
+        Application { takes_batches: true, ..self }
+    }
+
+    /// The most POSTed messages that it has open.
+    pub(super) fn most_messages(&self) -> usize {
+        if self.takes_batches { MAX_IN_BATCHES } else { MAX_REQUESTS[0] }
+    }
+
+    /// The most connections that are not idle. A batch may have one message.
+    pub(super) fn most_connections(&self) -> usize {
+        self.most_messages() + MAX_REQUESTS[1] + MAX_FINISHING
+    }
+
     /// Makes a request once. A 2xx is returned only once all of it has reached the application's machine.
     pub(super) async fn ask(
         &self,
@@ -119,15 +134,18 @@ impl Application {
         method: Method,
         mut headers: HeaderMap,
         body: Bytes,
-        Times { permit, begin_by, late }: &Times,
+        Times { permits, begin_by, late }: &Times,
     ) -> Result<Answer, Failure> {
         cutoff::prepare().map_err(|error| Failure::Unseen(error.to_string()))?;
         headers
             .extend([(HOST, self.site.host_header.clone()), (CONTENT_LENGTH, body.len().into())]);
         let head = head(&method, &self.site.path, &headers);
-        let limit = Instant::from_std(permit.hand_over_by.instant());
+        let limit = Instant::from_std(permits.hand_over_by().instant());
+        let is_batch = self.takes_batches && method == Method::POST;
+        let most_bytes = if is_batch { MAX_BATCH_REPLY } else { courier::MAX_ANSWER };
+        let any_lapse = || permits.0.iter().find_map(lapse);
         loop {
-            lapse(permit).map_or(Ok(()), Err)?;
+            any_lapse().map_or(Ok(()), Err)?;
             let kept = lock(&self.idle[thread]).pop_back().filter(|(since, it)| {
                 Deadline::now() - *since < KEEP_IDLE && !it.gate.is_outdated()
             });
@@ -145,7 +163,7 @@ impl Application {
             if drive(&mut connection.io, connection.sender.ready()).await.is_err() && !is_new {
                 continue;
             }
-            if !connection.gate.open(permit.clone(), head.clone(), body.clone()) {
+            if !connection.gate.open(permits.clone(), head.clone(), body.clone()) {
                 continue;
             }
             // The gate writes the real one.
@@ -164,14 +182,14 @@ impl Application {
                 }
             };
             let (has_ended, why) = match answered.await {
-                Ok(Ok(reply)) => return connection.conclude(reply, limit).await,
+                Ok(Ok(reply)) => return connection.conclude(reply, limit, most_bytes).await,
                 Ok(Err(why)) => (true, format!("the application gave no answer: {why}")),
                 Err(_) => (false, "the application did not answer in time".to_owned()),
             };
             if is_written || connection.gate.may_have_been_read() {
                 return Err(Failure::Unanswered(why));
             } else if is_new || !has_ended {
-                return Err(lapse(permit).unwrap_or(Failure::Unseen(why)));
+                return Err(any_lapse().unwrap_or(Failure::Unseen(why)));
             }
         }
     }
@@ -261,11 +279,21 @@ impl Application {
 impl Answer {
     /// What its body says, if that comes within `patience`.
     pub async fn read(&mut self, patience: Duration) -> Option<courier::Answer> {
+        self.wait_for_body(patience).await;
+        self.reply.answer(&self.headers)
+    }
+
+    /// The body of the reply to a batch, if that comes within `patience`.
+    pub async fn read_whole(&mut self, patience: Duration) -> Result<Vec<u8>, String> {
+        self.wait_for_body(patience).await;
+        self.reply.whole(&self.headers)
+    }
+
+    async fn wait_for_body(&mut self, patience: Duration) {
         if !self.reply.is_over() {
             let reading = async { while self.reply.more().await && !self.reply.is_over() {} };
             _ = timeout(patience, drive(&mut self.connection.io, reading)).await;
         }
-        self.reply.answer(&self.headers)
     }
 }
 
@@ -275,9 +303,10 @@ impl Connection {
         mut self,
         reply: Response<Incoming>,
         limit: Instant,
+        most_bytes: usize,
     ) -> Result<Answer, Failure> {
         let (Parts { status, headers, .. }, reply) = reply.into_parts();
-        let mut reply = Reading::new(reply);
+        let mut reply = Reading::new(reply, most_bytes);
         if !status.is_success() {
             let has_arrived = self.gate.close_if_arrived().is_ok_and(|it| it);
             return Ok(Answer {
@@ -311,7 +340,7 @@ impl Connection {
 }
 
 /// Why a message may no longer be handed over, if so.
-fn lapse(permit: &Permit) -> Option<Failure> {
+pub(super) fn lapse(permit: &Permit) -> Option<Failure> {
     (!permit.still_holds()).then(|| {
         let is_late = permit.hand_over_by.has_passed();
         let why = if is_late { "its time ran out" } else { "its sender lost trust" };

@@ -13,10 +13,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::Gateway;
 use super::connection::{LAST_REQUESTS, converse};
 use super::request::BODY_TIMEOUT;
 use super::seats::Seats;
+use super::{Daemon, STOP_POLL};
 use crate::{ACCEPT_PAUSE, tcp};
 
 /// How long a stopping gateway refuses new payments before it closes idle connections, which spares
@@ -30,20 +30,20 @@ const HANDSHAKE_GLANCE: Duration = Duration::from_millis(100);
 const MAX_LEAVING: usize = 32;
 
 struct Clients<'a> {
-    gateway: &'a Arc<Gateway>,
+    daemon: &'a Arc<Daemon>,
     seats: Seats,
     tasks: JoinSet<u64>,
 }
 
 /// Serves up to `max` clients until `stop`, and then until every request has its reply.
 pub(super) async fn serve(
-    gateway: &Arc<Gateway>,
+    daemon: &Arc<Daemon>,
     listener: TcpListener,
     max: usize,
     stop: impl Future<Output = ()>,
 ) {
-    let state = &gateway.server;
-    let mut clients = Clients { gateway, seats: Seats::new(max), tasks: JoinSet::new() };
+    let state = &daemon.front.server;
+    let mut clients = Clients { daemon, seats: Seats::new(max), tasks: JoinSet::new() };
     let drained = async {
         stop.await;
         state.is_stopping.store(true, SeqCst);
@@ -61,6 +61,10 @@ pub(super) async fn serve(
             } {}
         };
         let _ = timeout(LAST_HANDSHAKES, handshakes).await;
+        // A seat refuses no payment, since another leads. But each reply now ends its connection.
+        while state.relayed.load(SeqCst) > 0 {
+            sleep(STOP_POLL).await;
+        }
     };
     let mut drained = Box::pin(drained);
     loop {
@@ -103,21 +107,20 @@ impl Clients<'_> {
     fn add(&mut self, accepted: io::Result<(TcpStream, SocketAddr)>) -> io::Result<()> {
         let socket = accepted?.0.into_std()?;
         if self.seats.make_room(Deadline::now()) {
-            self.gateway.server.turned_away.fetch_add(1, Relaxed);
+            self.daemon.front.server.turned_away.fetch_add(1, Relaxed);
         }
         self.start(socket);
         Ok(())
     }
 
     fn start(&mut self, socket: std::net::TcpStream) {
-        let (gateway, (number, seat)) =
-            (Arc::clone(self.gateway), self.seats.take(Deadline::now()));
+        let (daemon, (number, seat)) = (Arc::clone(self.daemon), self.seats.take(Deadline::now()));
         let talk = async move {
-            if let Err(error) = converse(&gateway, socket, &seat).await {
+            if let Err(error) = converse(&daemon, socket, &seat).await {
                 tracing::warn!(%error, "cannot serve a connection");
             }
             number
         };
-        self.tasks.spawn_on(talk, self.gateway.threads.pick(number).1);
+        self.tasks.spawn_on(talk, self.daemon.front.threads.pick(number).1);
     }
 }

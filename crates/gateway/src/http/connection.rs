@@ -2,7 +2,6 @@
 
 use std::io;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::server::conn::http1;
@@ -15,8 +14,8 @@ use tokio::time::{sleep, timeout};
 
 use super::request::BODY_TIMEOUT;
 use super::seats::{Doing, Leave, Seat};
-use super::server::{answer, count_refusal};
-use super::{Gateway, Stream};
+use super::server::answer;
+use super::{Daemon, Stream};
 use crate::tcp;
 
 /// How long a connection may wait for its next request. Clients' pools give theirs up sooner (Go's
@@ -38,7 +37,7 @@ const LAST_WRITES: Duration = Duration::from_secs(1);
 const MAX_RESENDS: u8 = 3;
 
 pub(super) async fn converse(
-    gateway: &Arc<Gateway>,
+    daemon: &Daemon,
     socket: std::net::TcpStream,
     seat: &Seat,
 ) -> io::Result<()> {
@@ -60,7 +59,7 @@ pub(super) async fn converse(
         why
     };
     let (mut unwelcome, mut closing) = (pin!(unwelcome), pin!(closing));
-    let (stream, caller): (Box<dyn Stream>, _) = match &gateway.options.tls {
+    let (stream, caller): (Box<dyn Stream>, _) = match &daemon.front.options.tls {
         None => (Box::new(&mut socket), None),
         Some(tls) => tokio::select! {
             biased;
@@ -80,7 +79,7 @@ pub(super) async fn converse(
         .title_case_headers(true)
         .serve_connection(
             TokioIo::new(stream),
-            service_fn(|request| answer(gateway, seat, caller.as_ref(), request)),
+            service_fn(|request| answer(daemon, seat, caller.as_ref(), request)),
         );
     let mut connection = Box::pin(connection);
     let ended = tokio::select! {
@@ -99,7 +98,7 @@ pub(super) async fn converse(
     drop(connection);
     // The library has answered a head that it could not read.
     if let Some(error) = ended.err().filter(hyper::Error::is_parse) {
-        count_refusal(gateway, if error.is_parse_too_large() { 431 } else { 400 });
+        daemon.count_refusal(if error.is_parse_too_large() { 431 } else { 400 });
     }
     if !is_stranger() {
         let mut seeing_off = pin!(timeout(BODY_TIMEOUT, see_off(socket)));

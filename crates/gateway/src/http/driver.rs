@@ -8,6 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use tessa_clock::{Clock, Mono, Now};
 use tokio::sync::Notify;
+use tokio::task::yield_now;
 use tokio::time::sleep_until;
 
 use crate::log::{Log, Seq};
@@ -44,6 +45,11 @@ impl<M: Machine> Driver<M> {
         (result, held.machine.actions())
     }
 
+    /// Has it polled soon, on its own thread.
+    pub fn wake(&self) {
+        self.sooner.notify_one();
+    }
+
     pub fn look<T>(&self, at: impl FnOnce(&M) -> T) -> T {
         at(&self.lock().machine)
     }
@@ -51,13 +57,17 @@ impl<M: Machine> Driver<M> {
     /// Polls the machine whenever it wants that, and has `act` carry out what follows.
     pub async fn run(&self, log: &Log, act: impl Fn(Vec<M::Action>)) -> ! {
         loop {
-            let (actions, (time, seq)) = {
-                let mut held = self.lock();
-                held.machine.poll(self.clock.now());
+            let (actions, (time, seq), now) = {
+                let (mut held, now) = (self.lock(), self.clock.now());
+                held.machine.poll(now);
                 held.awaited = held.machine.wanted();
-                (held.machine.actions(), held.awaited)
+                (held.machine.actions(), held.awaited, now.mono)
             };
             act(actions);
+            // A machine that works off a backlog in steps must let its thread serve between them.
+            if time.is_some_and(|at| at <= now) {
+                yield_now().await;
+            }
             tokio::select! {
                 biased;
                 () = self.sooner.notified() => {}

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::buf::Chain;
 use bytes::{Buf, Bytes};
 use socket2::SockRef;
-use tessa_endpoint::Permit;
+use tessa_endpoint::{Deadline, Permit};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
@@ -50,9 +50,23 @@ struct Shared {
     has_ended: AtomicBool,
 }
 
+/// Those of the messages in one request, which has at least one.
+#[derive(Clone)]
+pub(super) struct Permits(pub Arc<[Permit]>);
+
+impl Permits {
+    pub fn hand_over_by(&self) -> Deadline {
+        self.0.iter().map(|it| it.hand_over_by).min().expect("there is one")
+    }
+
+    fn still_hold(&self) -> bool {
+        self.0.iter().all(Permit::still_holds)
+    }
+}
+
 /// The passage of one request.
 struct Opening {
-    permit: Permit,
+    permits: Permits,
     /// Of its head and its body.
     rest: Chain<Bytes, Bytes>,
     /// Whether the library awaits a reply. It does not if it has found the connection closed.
@@ -91,12 +105,12 @@ impl Gate {
     }
 
     /// Returns false if the server has closed the connection, though the runtime has not heard of that.
-    pub fn open(&self, permit: Permit, head: Bytes, body: Bytes) -> bool {
+    pub fn open(&self, permits: Permits, head: Bytes, body: Bytes) -> bool {
         let (is_long, rest) = (body.len() > SHORT_BODY, head.chain(body));
         let is_kept = self.0.has_been_answered.load(Relaxed);
         let before = is_kept.then(|| tcp::counts(&self.0.socket).ok()).flatten();
         let opening =
-            Opening { permit, rest, is_awaited: false, has_begun: false, is_long, before };
+            Opening { permits, rest, is_awaited: false, has_begun: false, is_long, before };
         let is_open = before.is_none_or(|it| it.is_open);
         *self.0.opening() = is_open.then_some(opening);
         is_open
@@ -175,9 +189,9 @@ impl Gate {
         loop {
             ready!(socket.poll_write_ready(cx))?;
             let mut opening = self.0.opening();
-            let opening = opening.as_mut().filter(|opening| opening.permit.still_holds());
+            let opening = opening.as_mut().filter(|opening| opening.permits.still_hold());
             let opening = opening.ok_or(ErrorKind::TimedOut)?;
-            let limit = opening.permit.hand_over_by;
+            let limit = opening.permits.hand_over_by();
             // The kernel resends by itself, also while this process is paused.
             let patience = limit.left().clamp(USER_TIMEOUTS.0, USER_TIMEOUTS.1);
             SockRef::from(socket).set_tcp_user_timeout(Some(patience))?;

@@ -9,7 +9,7 @@ use percent_encoding::percent_decode_str;
 use tessa_endpoint::Address;
 
 use super::label::Label;
-use super::reply::{Refusal, Reply, Told, json};
+use super::reply::{Refusal, Reply};
 use super::seats::Doing;
 use super::server::Call;
 use crate::settle::foreign::Inquiry;
@@ -136,5 +136,5 @@ pub(super) fn key_in(escaped: &str) -> Result<Key, Refusal> {
 }
 
 pub(super) fn tell(call: &Call, record: &Record) -> Reply {
-    json(StatusCode::OK, &Told::of(record, call.gateway.options.log.run_id()))
+    call.tell(StatusCode::OK, record)
 }

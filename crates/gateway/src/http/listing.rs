@@ -80,7 +80,7 @@ pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
         }
         consume_budget().await;
     }
-    let (log, next) = (gateway.options.log.run_id(), rest.next().and(last));
+    let (log, next) = (gateway.log().run_id(), rest.next().and(last));
     if next.is_none() {
         *listing.names() = Names::default();
     }

@@ -7,7 +7,7 @@ use percent_encoding::percent_decode_str;
 use serde_json::json;
 use tessa_endpoint::{Address, IsdAs, Name, Resolver, Service, Unresolved};
 
-use super::Gateway;
+use super::Front;
 use super::lapses::NamesInUse;
 use super::reply::{Refusal, Reply, json};
 use super::server::Call;
@@ -62,7 +62,7 @@ pub(super) async fn instances(
 
 /// Fails unless `name` is known to lead to the instance `to`, at which an offer has reached this gateway. Only its
 /// payer knows that address for certain.
-pub(super) fn check(gateway: &Gateway, name: &Name, to: Address) -> Result<(), String> {
+pub(super) fn check(gateway: &Front, name: &Name, to: Address) -> Result<(), String> {
     gateway.names_in_use.note(name);
     let here = Address { isd_as: gateway.station.address().isd_as, ..to };
     match gateway.resolver.vouches_for(name, here) {

@@ -1,4 +1,4 @@
-//! The operator's side of `PUT /v1/messages/KEY` and `PUT /v1/resend/KEY`.
+//! The operator's side of `PUT /v1/messages/KEY`, `PUT /v1/resend/KEY` and `GET /v1/group`.
 
 use std::io;
 use std::time::Duration;
@@ -47,6 +47,15 @@ pub async fn resend_held(
 ) -> io::Result<Value> {
     let key = utf8_percent_encode(key, NON_ALPHANUMERIC);
     put(at, token, format!("/v1/resend/{key}?force={is_forced}")).await
+}
+
+/// Its group's seats, as the leader sees them. Failing that, its own `/status`, which says why it has none.
+pub async fn group_status(at: &Site, token: Option<&str>) -> io::Result<Value> {
+    let own = ask(at, token, Request::get("/status")).await?;
+    match ask(at, token, Request::get("/v1/group")).await {
+        Err(_) if own.get("seat").is_some() => Ok(own),
+        group => group,
+    }
 }
 
 async fn put(at: &Site, token: Option<&str>, target: String) -> io::Result<Value> {

@@ -32,7 +32,7 @@ struct Page<'a> {
 }
 
 pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
-    let (query, log) = (call.query(&["after", "wait"])?, &call.gateway.options.log);
+    let (query, log) = (call.query(&["after", "wait"])?, call.gateway.log());
     let (mut next, given) = query.after_record().map_err(Refusal::bad)?;
     let until = call.began + query.wait.unwrap_or_default();
     // An empty list means that there was nothing up to here.
@@ -40,6 +40,7 @@ pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
     if next > end {
         return Err(Refusal::bad(format!("after is {next}, and this log ends at {end}")));
     }
+    log.written(end).await;
     // A disk that went back gives its numbers out again.
     if given.is_none() && next > 0 && !call.names_this_run() {
         return Err(Refusal::bad(
@@ -72,7 +73,7 @@ pub(super) async fn get(call: &Call<'_>) -> Result<Reply, Refusal> {
         }
         let more = async {
             sleep(PACE).await;
-            log.synced(next + 1).await;
+            log.written(next + 1).await;
         };
         tokio::select! {
             _ = timeout(until.left(), more) => {}

@@ -5,20 +5,27 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use hyper::StatusCode;
-use hyper::body::Incoming;
 use tessa_endpoint::MAX_MESSAGE;
 
 use super::keys::{check_quotes, record_of, with_answer};
 use super::label::{Label, travelling};
 use super::query::{OF_POST, Query};
-use super::reply::{Refusal, Reply, Told, json};
+use super::reply::{Refusal, Reply};
+use super::request::Payload;
 use super::seats::Doing;
 use super::server::Call;
 use crate::meter::Outcome;
 use crate::settle::{Content, Key, NoOutcome, Order, Record, State, Wishes, head, system_time};
 
 /// Counts a request as under way.
-struct UnderWay<'a>(&'a AtomicUsize);
+pub(super) struct UnderWay<'a>(&'a AtomicUsize);
+
+impl UnderWay<'_> {
+    pub fn new(count: &AtomicUsize) -> UnderWay<'_> {
+        count.fetch_add(1, SeqCst);
+        UnderWay(count)
+    }
+}
 
 impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
@@ -26,11 +33,10 @@ impl Drop for UnderWay<'_> {
     }
 }
 
-pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
+pub(super) async fn post(call: &Call<'_>, body: &mut Payload<'_>) -> Result<Reply, Refusal> {
     // Counted first, so that a stop either waits for it or is seen by it.
     let state = &call.gateway.server;
-    state.under_way.fetch_add(1, SeqCst);
-    let under_way = UnderWay(&state.under_way);
+    let under_way = UnderWay::new(&state.under_way);
     let head = match state.is_stopping.load(SeqCst) {
         true => Err(Refusal::no_room("the gateway is stopping")),
         false => read_head(call).await,
@@ -44,6 +50,7 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
     };
     let member = query.to.first().map(|to| to.isd_as).unwrap_or_default();
     call.seat.set(Doing::Busy(Some(member)), call.began);
+    let begun = matches!(body, Payload::InBatch { .. }).then(|| state.backlog.begin(member));
     let is_stored = query.is_stored(call.began) && !query.to.is_empty();
     let can_wait = is_stored || wishes.is_bulk;
     let mut body = match state.room.read(&call.head.headers, body, member, can_wait).await {
@@ -82,7 +89,7 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
         body,
         wishes,
         is_of_earlier_run,
-        origin: Default::default(),
+        origin: call.origin,
         client: call.client.name.clone(),
     };
     let offer = |wait| call.gateway.offer(call.client, order.clone(), ends, wait);
@@ -92,6 +99,7 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, 
     };
     // The request that opened the try has just had its turn.
     let is_repeat = || system_time(record.time) < call.began.wall_at_most();
+    begun.into_iter().for_each(|mut it| it.is_decided = record.state.is_verdict() && !is_repeat());
     if record.lacks_answer() && is_repeat() {
         record = with_answer(call, record, &order.to, wait).await;
     }
@@ -138,7 +146,7 @@ fn tell(call: &Call, record: &Record, wait: Option<Duration>) -> Result<Reply, R
         Outcome::Unknown if wait == Some(Duration::ZERO) => StatusCode::ACCEPTED,
         Outcome::Unknown => StatusCode::GATEWAY_TIMEOUT,
     };
-    Ok(json(status, &Told::of(record, call.gateway.options.log.run_id())))
+    Ok(call.tell(status, record))
 }
 
 /// Answers a POST whose head has earned a `refusal`. Clients take a 4xx for "not sent", which is false
@@ -146,7 +154,7 @@ fn tell(call: &Call, record: &Record, wait: Option<Duration>) -> Result<Reply, R
 pub(super) async fn look_up_before(
     mut refusal: Refusal,
     call: &Call<'_>,
-    body: &mut Incoming,
+    body: &mut Payload<'_>,
 ) -> Result<Reply, Refusal> {
     let headers = &call.head.headers;
     let Some(key) = Label::key_of(headers).key().map(Key::sent) else { return Err(refusal) };

@@ -18,6 +18,22 @@ use crate::log::Shares;
 pub(super) const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The most bytes of messages to send that are held at once, as in a host.
 const MAX_HELD_BYTES: u64 = 256 << 20;
+/// What a request of a batch takes of that besides its body. One that comes alone is bounded by its connection.
+const REQUEST_BYTES: u64 = 2 << 10;
+/// Memory is set aside for so many times what has come of a longer body, which spares most a second copy.
+const MOST_RESERVED: u64 = 8;
+
+/// A request's body.
+pub(super) enum Payload<'a> {
+    Arriving(&'a mut Incoming),
+    /// What came of reading it, at the seat that has relayed the request.
+    Relayed(Result<Bytes, (StatusCode, String)>),
+    /// That of one request of a batch. Once it is read, the request itself has `room` for as long as it waits.
+    InBatch {
+        body: Bytes,
+        room: Option<Held>,
+    },
+}
 
 /// The bytes that are held for each receiving member, so that one that is down leaves room for others.
 #[derive(Clone, Default)]
@@ -39,10 +55,23 @@ impl Room {
     pub async fn read(
         &self,
         headers: &HeaderMap,
-        body: &mut Incoming,
+        body: &mut Payload<'_>,
         member: IsdAs,
         can_wait: bool,
     ) -> Result<Bytes, Refusal> {
+        let body = match body {
+            Payload::Arriving(body) => body,
+            Payload::Relayed(Ok(body)) => return self.held(member, can_wait).adopt(body.clone()),
+            Payload::Relayed(Err((status, why))) => return Err(Refusal::new(*status, why.clone())),
+            Payload::InBatch { body, room } => {
+                check_codings(headers)?;
+                let (body, own) = (std::mem::take(body), room.insert(self.held(member, can_wait)));
+                return match own.take(REQUEST_BYTES) {
+                    true => self.held(member, can_wait).adopt(body),
+                    false => Err(Refusal { body: Some(body), ..Refusal::no_room(own.refusal()) }),
+                };
+            }
+        };
         if !headers.contains_key(CONTENT_LENGTH) && !headers.contains_key(TRANSFER_ENCODING) {
             let why =
                 "the request has no Content-Length; give one, even if it is 0, or send chunks";
@@ -81,6 +110,13 @@ impl Held {
         format!("too much is waiting to be sent to {}", self.member)
     }
 
+    fn adopt(mut self, body: Bytes) -> Result<Bytes, Refusal> {
+        match self.take(body.len() as u64) {
+            true => Ok(self.filled(body)),
+            false => Err(Refusal { body: Some(body), ..Refusal::no_room(self.refusal()) }),
+        }
+    }
+
     async fn fill(mut self, body: &mut Incoming) -> Result<Bytes, Refusal> {
         // A body that comes in one piece, as most do, is not copied.
         let mut whole = BytesMut::new();
@@ -101,6 +137,10 @@ impl Held {
             if is_first {
                 self.body = data;
             } else {
+                if whole.is_empty() {
+                    let announced = self.bytes + body.size_hint().lower();
+                    whole.reserve(announced.min(MOST_RESERVED * self.bytes) as usize);
+                }
                 whole.extend_from_slice(&std::mem::take(&mut self.body));
                 whole.extend_from_slice(&data);
             }

@@ -1,5 +1,6 @@
 //! What a client may do.
 
+use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -41,6 +42,16 @@ impl FromStr for Payee {
             _ => text.parse().map(Payee::Within).map_err(|_| {
                 format!("{text:?} is no receiver; give SERVICE@BIC, a member's ISD-AS, or \"*\"")
             }),
+        }
+    }
+}
+
+impl fmt::Display for Payee {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Payee::Any => out.write_str("*"),
+            Payee::Named(pattern) => pattern.fmt(out),
+            Payee::Within(members) => members.fmt(out),
         }
     }
 }

@@ -50,6 +50,14 @@ pub(super) struct Seats {
 }
 
 impl Seat {
+    pub fn new(now: Deadline) -> Seat {
+        Seat { state: Mutex::new((Doing::Stranger, now)), leave: SetOnce::new() }
+    }
+
+    pub fn leave(&self, why: Leave) {
+        _ = self.leave.set(why);
+    }
+
     pub fn set(&self, doing: Doing, now: Deadline) {
         *self.state() = (doing, now);
     }
@@ -78,8 +86,7 @@ impl Seats {
 
     /// A seat for a new connection, and its number.
     pub fn take(&mut self, now: Deadline) -> (u64, Arc<Seat>) {
-        let seat = Seat { state: Mutex::new((Doing::Stranger, now)), leave: SetOnce::new() };
-        let (number, seat) = (self.next, Arc::new(seat));
+        let (number, seat) = (self.next, Arc::new(Seat::new(now)));
         self.taken.insert(number, Arc::clone(&seat));
         self.next += 1;
         (number, seat)
@@ -90,7 +97,7 @@ impl Seats {
     }
 
     pub fn stop(&mut self) {
-        self.taken.values().for_each(|seat| _ = seat.leave.set(Leave::Stop));
+        self.taken.values().for_each(|seat| seat.leave(Leave::Stop));
     }
 
     /// Has one connection give way if all seats are taken, and returns whether they were.
@@ -100,7 +107,7 @@ impl Seats {
             match self.picked.pop() {
                 Some((number, seen)) => {
                     if let Some(seat) = self.taken.get(&number).filter(|it| *it.state() == seen) {
-                        _ = seat.leave.set(Leave::GiveWay);
+                        seat.leave(Leave::GiveWay);
                         self.free(number);
                     }
                 }

@@ -13,20 +13,21 @@ use tessa_endpoint::{
     Address, DEFAULT_TIMEOUT, Deadline, MAX_LATENESS, NotSent, Priority, Refusal, SendError, Terms,
 };
 use tessa_ops::Snapshot;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::task::{JoinSet, yield_now};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::Gateway;
 use super::driver::Driver;
 use super::label::Label;
 use super::rights::Client;
 use super::threads::Threads;
+use super::{Front, Gateway};
 use crate::settle::foreign::{self, Inquiry};
 use crate::settle::sender::{self, Action, Call, Claim, Claims, Heard, Outbox, Roll, Sent};
 use crate::settle::wire::{Enclosed, Question, Why, Word};
 use crate::settle::{
-    Arbiter, Book, Census, Deletion, Key, NoOutcome, Order, Record, Ruling, State, Told, head,
+    Arbiter, Book, Census, Deletion, Key, NoOutcome, Order, Record, Ruling, SETTLE_WAIT, State,
+    Told, head,
 };
 
 /// The most keys that a thread wakes for each sync, so that very many which follow one key hold no payment up.
@@ -56,8 +57,8 @@ pub(super) struct Senders {
 struct Woken {
     keys: Mutex<VecDeque<Key>>,
     added: Notify,
-    /// Ends the thread's calls, at the end of a stop.
-    is_over: Notify,
+    /// Ends the thread's calls, at the end of a stop or of a lead.
+    is_over: SetOnce<()>,
 }
 
 impl Woken {
@@ -96,9 +97,9 @@ impl Senders {
         self.each.iter().all(|it| it.look(|sender| sender.is_quiet(self.clock.mono())))
     }
 
-    /// Withdraws the calls that are still under way, for which closing the endpoint would wait.
+    /// Withdraws the calls that are still under way, for which closing the endpoint would wait, and makes no more.
     pub fn hang_up(&self) {
-        self.woken.iter().for_each(|it| it.is_over.notify_waiters());
+        self.woken.iter().for_each(|it| _ = it.is_over.set(()));
     }
 
     pub fn open_keys(&self) -> Census {
@@ -199,7 +200,12 @@ impl Gateway {
             None => {
                 self.request(&key, |sender, who, now| sender.settle(who, &key, ruling, now)).await
             }
-            Some(_) => super::deliver::settle(self, &key, ruling).await,
+            Some(_) => {
+                let (record, seq) = self.receiving.settle(&key, ruling)?;
+                let late = |_| NoOutcome::NoRoom("the log has not reached the disk in time".into());
+                timeout(SETTLE_WAIT, self.log().synced(seq)).await.map_err(late)?;
+                Ok(Arc::new(record))
+            }
         }
     }
 
@@ -297,8 +303,10 @@ impl Gateway {
         drop(claim);
         told.await.unwrap_or_else(|_| Err(NoOutcome::NoRoom("the gateway is stopping".to_owned())))
     }
+}
 
-    async fn transmit(
+impl Front {
+    pub(super) async fn transmit(
         &self,
         to: Address,
         sent: Sent,
@@ -409,8 +417,13 @@ fn act(gateway: &Arc<Gateway>, thread: usize, actions: Vec<Action<Waiter>>) {
 }
 
 async fn make(gateway: Arc<Gateway>, thread: usize, call: Box<Call>) {
+    let is_over = &gateway.senders.woken[thread].is_over;
+    if is_over.initialized() {
+        return;
+    }
     let at = |time: Mono| gateway.senders.clock.deadline(time);
     let deadline = at(call.deadline);
+    gateway.silence.iter().for_each(|it| it.call(call.to, deadline));
     // With any reserve, an instance that has been quiet for a second is asked first if it is there.
     let leave_by = at(call.leave_by).min(deadline - Duration::from_millis(1));
     let witness = call.trail.clone().map(|trail| trail as _);
@@ -442,8 +455,9 @@ async fn make(gateway: Arc<Gateway>, thread: usize, call: Box<Call>) {
         biased;
         ended = gateway.transmit(call.to, call.sent.clone(), terms, unwanted) => ended,
         never = tracing => never,
-        () = gateway.senders.woken[thread].is_over.notified() => return,
+        _ = is_over.wait() => return,
     };
+    gateway.silence.iter().for_each(|it| it.hear(&heard));
     feed(&gateway, thread, |sender, now| sender.hear(&call, heard, networks, now));
 }
 

@@ -12,17 +12,21 @@ use hyper::header::{CONTENT_LENGTH, EXPECT, HeaderName, TRANSFER_ENCODING};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode};
 use tessa_clock::Deadline;
-use tessa_ops::{Page, Snapshot};
+use tessa_ops::Snapshot;
 use tokio::time::timeout;
 
+use super::backlog::Backlog;
 use super::query::Query;
-use super::reply::{Refusal, Reply, close_after, json, typed};
-use super::request::{BODY_TIMEOUT, Room};
+use super::reply::{Refusal, Reply, Told, close_after, json};
+use super::request::{BODY_TIMEOUT, Payload, Room};
 use super::rights::Client;
 use super::seats::{Doing, Seat};
 use super::tls::Caller;
-use super::{Gateway, Options, guard, keys, listing, outcomes, post, resend};
-use crate::log::LogId;
+use super::{
+    Daemon, Gateway, Role, batch, guard, keys, listing, outcomes, pages, post, receipts, resend,
+};
+use crate::log::{Log, LogId};
+use crate::settle::{Origin, Record};
 
 pub(super) const TESSA_LOG: HeaderName = HeaderName::from_static("tessa-log");
 
@@ -31,12 +35,15 @@ pub(super) struct State {
     pub is_stopping: AtomicBool,
     /// POSTs that were let in before that, and have no reply yet.
     pub under_way: AtomicUsize,
+    /// POSTs that a seat has relayed, and that have no reply yet.
+    pub relayed: AtomicUsize,
     pub connections: AtomicUsize,
     pub turned_away: AtomicU64,
     bad_requests: AtomicU64,
     /// Refusals with a 5xx.
     unserved: AtomicU64,
     pub room: Room,
+    pub backlog: Backlog,
 }
 
 /// A request that has been admitted.
@@ -46,9 +53,19 @@ pub(super) struct Call<'a> {
     pub client: &'a Client,
     pub head: &'a Parts,
     pub began: Deadline,
+    /// Its name at the seat that has relayed it, for each order that it gives.
+    pub origin: Origin,
+    /// Whether its reply is a verdict, which is true even if another seat leads by now.
+    pub is_verdict: AtomicBool,
 }
 
 impl State {
+    /// Counts a request that got no outcome, and has no record.
+    pub fn count_refusal(&self, log: Option<&Log>, status: u16) {
+        if status < 500 { &self.bad_requests } else { &self.unserved }.fetch_add(1, Relaxed);
+        log.inspect(|log| log.count_refusal(status));
+    }
+
     pub fn report(&self, snapshot: &mut Snapshot) {
         snapshot.gauge("tessa_gateway_connections", &[], self.connections.load(Relaxed) as f64);
         snapshot.gauge("tessa_gateway_sends_under_way", &[], self.under_way.load(Relaxed) as f64);
@@ -59,36 +76,46 @@ impl State {
 }
 
 pub(super) async fn answer(
-    gateway: &Arc<Gateway>,
+    daemon: &Daemon,
     seat: &Seat,
     caller: Option<&Caller<'_>>,
     request: Request<Incoming>,
 ) -> Result<Reply, Infallible> {
-    let (head, mut body) = request.into_parts();
-    let admitted = match &gateway.options.clients {
+    let ((head, mut body), front) = (request.into_parts(), &daemon.front);
+    let admitted = match &front.options.clients {
         Some(file) => file.with(|roster| guard::admit(&head.headers, Some(roster), caller)),
         None => guard::admit(&head.headers, None, caller),
     };
-    let (answered, log) = match admitted {
+    let is_admitted = admitted.is_ok();
+    let answered = match admitted {
         Ok(client) => {
-            let call = Call { gateway, seat, client: &client, head: &head, began: Deadline::now() };
-            seat.set(Doing::Busy(None), call.began);
-            let answered = route(&call, &mut body).await;
+            let began = Deadline::now();
+            seat.set(Doing::Busy(None), began);
+            let answered = match &daemon.role {
+                _ if pages::has(&head) => Box::pin(pages::get(daemon, &client, &head)).await,
+                Role::Alone(gateway) => {
+                    let (origin, is_verdict) = Default::default();
+                    let (client, head) = (&*client, &head);
+                    let call = Call { gateway, seat, client, head, began, origin, is_verdict };
+                    Ok(call.answer(&mut Payload::Arriving(&mut body)).await)
+                }
+                Role::Seat(it) => Box::pin(it.relay(seat, &client, &head, &mut body, began)).await,
+            };
             seat.set(Doing::Idle, Deadline::now());
-            (answered, Some(gateway.options.log.run_id()))
+            answered
         }
-        Err(refusal) => (Err(refusal), None),
+        Err(refusal) => Err(refusal),
     };
     let mut reply = answered.unwrap_or_else(|refusal| {
-        count_refusal(gateway, refusal.status.as_u16());
-        refusal.reply(log)
+        daemon.count_refusal(refusal.status.as_u16());
+        refusal.reply(daemon.run_id().filter(|_| is_admitted))
     });
     // Closing on unread bytes would reset the connection, and lose the reply.
     if !body.is_end_stream() && !head.headers.contains_key(EXPECT) {
         let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
         let discarded = tokio::spawn(timeout(BODY_TIMEOUT, discard));
         // A stop does not wait for a connection that has had its reply.
-        if log.is_some() && gateway.server.is_stopping.load(Relaxed) {
+        if is_admitted && front.server.is_stopping.load(Relaxed) {
             let _ = discarded.await;
         }
     }
@@ -96,28 +123,23 @@ pub(super) async fn answer(
     let is_endless = head.method == Method::POST
         && ![CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
     // Its next connection can show a new certificate.
-    let is_distrusted = caller.is_some() && log.is_none();
-    if is_endless || is_distrusted || seat.must_leave() || gateway.server.is_stopping.load(Relaxed)
-    {
+    let is_distrusted = caller.is_some() && !is_admitted;
+    if is_endless || is_distrusted || seat.must_leave() || front.server.is_stopping.load(Relaxed) {
         close_after(&mut reply);
     }
     Ok(reply)
 }
 
-async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
+async fn route(call: &Call<'_>, body: &mut Payload<'_>) -> Result<Reply, Refusal> {
     let (path, method) = (call.head.uri.path(), &call.head.method);
     let is_get = method == Method::GET || method == Method::HEAD;
-    if let Some(page) = Page::at(path).filter(|_| is_get) {
-        call.client.require(call.client.operates || path == "/health", "read that page")?;
-        let (is_ok, kind, text) = page.render(Box::pin(call.gateway.snapshot()).await);
-        let status = if is_ok { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-        return Ok(typed(status, kind, text.into()));
-    }
     let key = path.strip_prefix("/v1/messages/");
     // A GET changes nothing, so it may leave its log unnamed for as long as there has been only one.
-    let tells_outcomes = key.is_some() || ["/v1/outcomes", "/v1/messages"].contains(&path);
+    let receipt = path.strip_prefix(receipts::PATH);
+    let tells_outcomes =
+        key.or(receipt).is_some() || ["/v1/outcomes", "/v1/messages"].contains(&path);
     if [Method::POST, Method::DELETE, Method::PUT].contains(method)
-        || tells_outcomes && call.gateway.options.log.has_predecessor()
+        || tells_outcomes && call.gateway.log().has_predecessor()
     {
         call.require_log()?;
     }
@@ -139,20 +161,26 @@ async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
         }
         _ if held.is_some() => Refusal::of_method("PUT"),
         ("/v1/outcomes", _) if is_get => return Box::pin(outcomes::get(call)).await,
+        ("/v1/group", _) if is_get => return super::group::status::get(call),
         ("/v1/log", _) if is_get => {
             call.query(&[])?;
-            let log = call.gateway.options.log.run_id();
+            let log = call.gateway.log().run_id();
             return Ok(json(StatusCode::OK, &serde_json::json!({ "log": log })));
         }
         _ if let Some(name) = name.filter(|_| is_get) => {
             return Box::pin(super::names::get(call, name)).await;
         }
-        _ if name.is_some() => Refusal::of_method("GET"),
-        ("/v1/outcomes" | "/v1/log", _) => Refusal::of_method("GET"),
+        _ if let Some(key) = receipt.filter(|_| is_get) => {
+            return Box::pin(receipts::get(call, key)).await;
+        }
+        _ if name.or(receipt).is_some() => Refusal::of_method("GET"),
+        ("/v1/outcomes" | "/v1/log" | "/v1/group", _) => Refusal::of_method("GET"),
+        (batch::PATH, _) => Refusal::of_method("POST"),
         _ => Refusal::new(
             StatusCode::NOT_FOUND,
-            "no such path; there are /v1/messages, /v1/messages/KEY, /v1/outcomes, /v1/log, \
-             /v1/names/NAME, /v1/resend/KEY, /health, /metrics and /status",
+            "no such path; there are /v1/messages, /v1/messages/KEY, /v1/batch, /v1/outcomes, \
+             /v1/log, /v1/names/NAME, /v1/receipts/KEY, /v1/resend/KEY, /v1/group, \
+             /ready, /health, /metrics and /status",
         ),
     };
     match *method {
@@ -162,6 +190,32 @@ async fn route(call: &Call<'_>, body: &mut Incoming) -> Result<Reply, Refusal> {
 }
 
 impl Call<'_> {
+    pub async fn answer(&self, body: &mut Payload<'_>) -> Reply {
+        match self.head.method == Method::POST && self.head.uri.path() == batch::PATH {
+            true => self.reply(Box::pin(batch::post(self, body)).await),
+            false => self.answer_one(body).await,
+        }
+    }
+
+    /// For a request that is no batch.
+    pub async fn answer_one(&self, body: &mut Payload<'_>) -> Reply {
+        self.reply(route(self, body).await)
+    }
+
+    fn reply(&self, answered: Result<Reply, Refusal>) -> Reply {
+        answered.unwrap_or_else(|refusal| {
+            let log = self.gateway.log();
+            self.gateway.server.count_refusal(Some(log), refusal.status.as_u16());
+            refusal.reply(Some(log.run_id()))
+        })
+    }
+
+    /// The reply that has this one outcome, and nothing else.
+    pub fn tell(&self, status: StatusCode, record: &Record) -> Reply {
+        self.is_verdict.store(record.state.is_verdict(), Relaxed);
+        json(status, &Told::of(record, self.gateway.log().run_id()))
+    }
+
     pub fn query_text(&self) -> &str {
         self.head.uri.query().unwrap_or("")
     }
@@ -188,14 +242,14 @@ impl Call<'_> {
 
     /// Whether the operator has said that the log which it names will never pay again.
     pub fn names_lost_log(&self) -> bool {
-        let Options { log, lost_logs, .. } = &self.gateway.options;
+        let (log, lost_logs) = (self.gateway.log(), &self.gateway.options.lost_logs);
         let is_lost = |id| lost_logs.iter().chain(log.former_ids()).any(|it| it.is_same_log(id));
         self.named_logs().all(|id| id.is_some_and(is_lost))
     }
 
     /// Whether its payment began before this start, so that the log may have lost it.
     pub fn names_earlier_run(&self) -> bool {
-        self.named_logs().any(|id| id != Some(self.gateway.options.log.run_id()))
+        self.named_logs().any(|id| id != Some(self.gateway.log().run_id()))
     }
 
     pub fn names_this_run(&self) -> bool {
@@ -204,7 +258,7 @@ impl Call<'_> {
 
     /// Refuses a request that is meant for another log.
     pub fn check_log(&self) -> Result<(), Refusal> {
-        let own = self.gateway.options.log.id();
+        let own = self.gateway.log().id();
         if self.named_logs().all(|id| id.is_some_and(|it| it.is_same_log(own))) {
             return Ok(());
         }
@@ -225,11 +279,4 @@ impl Call<'_> {
             _ = self.seat.left() => Box::pin(ask(Duration::ZERO.into())).await,
         }
     }
-}
-
-/// Counts a request that got no outcome, and has no record.
-pub(super) fn count_refusal(gateway: &Gateway, status: u16) {
-    let State { bad_requests, unserved, .. } = &gateway.server;
-    if status < 500 { bad_requests } else { unserved }.fetch_add(1, Relaxed);
-    gateway.options.log.count_refusal(status);
 }

@@ -9,7 +9,7 @@ use super::label::Label;
 use super::query::{OF_POST, Query};
 use super::request::check_codings;
 use super::roster::{Roster, tokens_in};
-use super::{Site, guard};
+use super::{Site, envelope, guard};
 use crate::audit::release_0_3::wal;
 
 /// Reads `bytes` as a request's target with a header on each later line, and as each other input.
@@ -17,7 +17,8 @@ pub fn parse_as_each_input(bytes: &[u8]) {
     let text = String::from_utf8_lossy(bytes);
     _ = (Site::new(&text, None, None), Roster::of_tokens(&text), Label::parse(bytes));
     _ = Roster::of_clients(&text, |file| tokens_in(&file.to_string_lossy()), true);
-    _ = (wal::read(bytes), key_in(&text));
+    _ = (wal::read(bytes), key_in(&text), crate::receipt::verify(bytes, &[]));
+    _ = (envelope::requests(bytes), envelope::responses(bytes, &["0".to_owned()]));
 
     let (label, body) = bytes.split_at(bytes.len() / 2);
     _ = crate::settle::head::read_call(label, &body.to_vec().into());

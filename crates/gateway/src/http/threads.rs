@@ -12,7 +12,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 /// The most threads. They feed the one thread that runs the host, which more could not keep up with.
-pub(super) const MAX_THREADS: usize = 4;
+pub(super) const MAX_THREADS: usize = 8;
 
 thread_local! {
     static NUMBER: Cell<Option<usize>> = const { Cell::new(None) };
@@ -77,15 +77,23 @@ impl Threads {
 pub(super) struct Requests([AtomicUsize; MAX_THREADS]);
 
 impl Requests {
-    /// Gives one to whichever of so many `threads` has least. The first also has the receiving side's own work,
-    /// about as much as a third of all requests. But it is awake, so it gets one that is alone.
-    pub fn begin(&self, threads: usize) -> usize {
+    /// Gives one to the first of so many `threads` if it is alone, so that a slow flow keeps to one connection.
+    /// Otherwise it stays on its `own`, or goes to whichever has least. The first then also has the receiving side's
+    /// work, about as much as a third of all requests.
+    pub fn begin(&self, threads: usize, own: Option<usize>) -> usize {
+        let thread = match own {
+            Some(own) if self.0[own].load(Relaxed) > 0 || !self.are_over() => own,
+            _ => self.least_busy(threads),
+        };
+        self.0[thread].fetch_add(1, Relaxed);
+        thread
+    }
+
+    fn least_busy(&self, threads: usize) -> usize {
         let open = self.0.each_ref().map(|it| it.load(Relaxed));
         let own_work = open.iter().sum::<usize>() / 3;
         let work = |&thread: &usize| open[thread] + if thread == 0 { own_work } else { 0 };
-        let thread = (0..threads).min_by_key(work).expect("there is a thread");
-        self.0[thread].fetch_add(1, Relaxed);
-        thread
+        (0..threads).min_by_key(work).expect("there is a thread")
     }
 
     pub fn end(&self, thread: usize) {
@@ -104,10 +112,10 @@ mod tests {
     #[test]
     fn a_lone_request_stays_on_the_first_thread_and_a_burst_is_shared_out() {
         let (requests, mut each) = (Requests::default(), [0; 3]);
-        assert_eq!(requests.begin(3), 0);
-        requests.end(0);
+        assert_eq!([Some(2); 2].map(|own| requests.begin(3, own)), [0, 2]);
+        [0, 2].into_iter().for_each(|thread| requests.end(thread));
         assert!(requests.are_over());
-        (0..90).for_each(|_| each[requests.begin(3)] += 1);
+        (0..90).for_each(|_| each[requests.begin(3, None)] += 1);
         assert!(each[0] < 15 && each[1..].iter().all(|&it| it > 35), "{each:?}");
     }
 }

@@ -49,7 +49,7 @@ pub trait Disk: Send + Sync + 'static {
 }
 
 /// An open file.
-pub trait DiskFile: Send {
+pub trait DiskFile: Send + Sync {
     fn stamp(&self) -> io::Result<Stamp>;
     fn size(&self) -> io::Result<u64>;
     /// Reads `len` bytes, or as many as there are.

@@ -1,4 +1,4 @@
-//! Where each remembered key's last record is, in 16 bytes a key.
+//! Where the last records of open and of recent keys are, in 16 bytes a key. [Runs](super::runs) have the older ones.
 
 use aws_lc_rs::digest::{Context, SHA256};
 use hashbrown::HashTable;
@@ -15,8 +15,8 @@ pub(super) const MAX_OFFSET: u64 = (1 << OFFSET_BITS) - 1;
 /// A place holds a segment's number modulo this.
 pub(super) const MAX_SEGMENTS: u64 = 1 << (PLACE_BITS - OFFSET_BITS - 1);
 
-/// 90 bits of a keyed hash, which stand for the key. With the index full and 100,000 new keys a
-/// second, two meet once in five million years.
+/// 90 bits of a keyed hash, which stand for the key. With 4,000 million keys remembered and 10,000 new ones a
+/// second, two meet once in a million years.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct KeyId(pub u128);
 
@@ -31,6 +31,11 @@ impl KeyId {
         hash.update(&key.text);
         let bytes = *hash.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes");
         KeyId(u128::from_be_bytes(bytes) >> (128 - KeyId::BITS))
+    }
+
+    /// Which of so many equal parts of all ids it is in.
+    pub fn share_of(self, parts: u64) -> u64 {
+        (((self.0 >> (KeyId::BITS - 64)) * u128::from(parts)) >> 64) as u64
     }
 
     fn shard(self) -> usize {

@@ -1,4 +1,4 @@
-//! The work that no payment waits for: summaries, forgetting, the head, and notes for the audit.
+//! The work that no payment waits for: summaries, runs, forgetting, the head, and notes for the audit.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -8,8 +8,10 @@ use super::disk::if_found;
 use super::entry::{Entry, Horizons, Item, LONGEST_TRY, Stage, millis, raise};
 use super::head::Head;
 use super::index::{KeyId, Place};
+use super::runs::{self, MERGE_STEP_BYTES, Merge, Runs, Spilled};
 use super::segment::{self, Header, Scan};
 use super::summary::{self, Summary};
+use super::table::Table;
 use super::{LogError, Now, Shared};
 
 /// How often the head of a log in use is written.
@@ -18,8 +20,10 @@ const HEAD_PERIOD: Duration = Duration::from_secs(5);
 const REFUSALS_PERIOD: Duration = Duration::from_secs(60);
 /// A request waits 2 s past its deadline, and is then told `unknown`.
 const OVERDUE_AFTER: Duration = Duration::from_secs(2);
-/// Keys that are forgotten at one go, which holds payments up for about 0.1 ms.
+/// Keys that leave memory at one go, which holds payments up for about 0.1 ms.
 const CHUNK: usize = 1024;
+/// From a run that could not be made to the next try, each of which may fill the disk again.
+const RUNS_RETRY: Duration = Duration::from_secs(60);
 
 /// The segments whose keys are forgotten, and which are yet to be renamed.
 pub(super) type Forgotten = VecDeque<u64>;
@@ -33,13 +37,34 @@ pub(super) struct Keeper {
     /// Segments before this one have a summary.
     summarised_before: u64,
     forgotten: Forgotten,
+    merge: Option<Merge>,
+    /// Why the last run could not be made, and when the next is tried.
+    unindexed: Option<(String, Duration)>,
+}
+
+impl Shared {
+    /// The old ones are dropped with no lock held, since that can free a gigabyte, or a file as large.
+    fn set_runs(&self, runs: Runs) {
+        let old = std::mem::replace(&mut self.table().runs, runs);
+        drop(old);
+    }
 }
 
 impl Keeper {
     pub fn new(shared: Arc<Shared>, head: Head, forgotten: Forgotten) -> Keeper {
         let summarised_before = shared.table().segments.back().map_or(0, |last| last.number);
         let (head_at, refusals_at, count_at) = Default::default();
-        Keeper { shared, head, head_at, refusals_at, count_at, summarised_before, forgotten }
+        Keeper {
+            shared,
+            head,
+            head_at,
+            refusals_at,
+            count_at,
+            summarised_before,
+            forgotten,
+            merge: None,
+            unindexed: None,
+        }
     }
 
     pub fn step(&mut self, now: Now) -> Result<(), LogError> {
@@ -57,7 +82,59 @@ impl Keeper {
         }
         // Neither holds the other up.
         let head = if now.running >= self.head_at { self.write_head(now) } else { Ok(()) };
-        head.and(self.summarise()).and(self.forget(now)).and(self.retire())
+        head.and(self.summarise()).and(self.forget(now)).and(self.retire()).and(self.make_runs(now))
+    }
+
+    /// A disk that is nearly full is left to the payments.
+    fn make_runs(&mut self, now: Now) -> Result<(), LogError> {
+        self.unindexed.take_if(|(_, until)| *until <= now.running);
+        if self.unindexed.is_none() && self.shared.table().scarce_room.is_none() {
+            let failure = self.spill().and(self.merge()).err();
+            self.unindexed = failure.map(|it| (it.to_string(), now.running + RUNS_RETRY));
+        }
+        self.unindexed.clone().map_or(Ok(()), |(why, _)| Err(LogError::Unindexed(why)))
+    }
+
+    fn spill(&mut self) -> Result<(), LogError> {
+        let Shared { disk, secret, limits, .. } = &*self.shared;
+        let (runs, due) = {
+            let Table { runs, segments, .. } = &mut *self.shared.table();
+            (runs.clone(), runs.due(segments.make_contiguous(), limits).map(<[_]>::to_vec))
+        };
+        let Some(due) = due else { return Ok(()) };
+        let Spilled { run, found, finals } = runs::spill(&**disk, &due, secret, limits)?;
+        let runs = runs.with(run, limits);
+        // First, so that whoever misses a key in memory then finds it there.
+        self.shared.set_runs(runs);
+        for some in found.chunks(CHUNK) {
+            let index = &mut self.shared.table().index;
+            some.iter()
+                .filter(|it| !it.place.is_open())
+                .for_each(|it| index.remove(it.id, it.place));
+        }
+        let kept = &mut self.shared.table().kept;
+        finals.each().for_each(|(member, count)| kept.remove(member, count));
+        Ok(())
+    }
+
+    fn merge(&mut self) -> Result<(), LogError> {
+        let (disk, limits, table) = (&*self.shared.disk, &self.shared.limits, self.shared.table());
+        let (runs, oldest) = (table.runs.clone(), table.segments.front().map_or(0, |it| it.number));
+        drop(table);
+        if self.merge.take_if(|it| it.is_outdated(oldest)).is_some() {
+            Merge::discard(disk);
+        }
+        let next = self
+            .merge
+            .take()
+            .map(Ok)
+            .or_else(|| Merge::due(disk, &runs, oldest, limits).transpose());
+        let Some(mut merge) = next.transpose()? else { return Ok(()) };
+        match merge.step(disk, MERGE_STEP_BYTES)? {
+            true => self.shared.set_runs(runs.with(merge.finish(disk)?, limits)),
+            false => self.merge = Some(merge),
+        }
+        Ok(())
     }
 
     /// Gives the audit what it lacks, before a stop.
@@ -159,12 +236,20 @@ impl Keeper {
                 places.iter().for_each(|&(id, place)| index.remove(id, place));
             }
             let mut table = self.shared.table();
-            for (&member, &(count, bytes)) in &summary.finals {
-                table.kept.remove(member, count);
-                table.kept_bytes.remove(member, bytes);
+            if table.runs.end().is_none() {
+                for (&member, &(count, bytes)) in &summary.finals {
+                    table.kept.remove(member, count);
+                    table.kept_bytes.remove(member, bytes);
+                }
             }
             table.segments.pop_front();
+            let gone = table.runs.forget(next.number);
+            gone.iter()
+                .flat_map(|it| it.about.shares())
+                .for_each(|(member, bytes)| table.kept_bytes.remove(member, bytes));
             drop(table);
+            // The next start removes one that stays.
+            gone.inspect(|run| _ = self.shared.disk.remove(&run.about.name()));
             self.forgotten.push_back(oldest.number);
         }
         Ok(())
@@ -209,6 +294,8 @@ impl Keeper {
         }
         let mut scan = Scan::of(&*shared.disk, segment.number)?;
         let (mut horizons, mut is_needed) = (Horizons::new(), false);
+        // Only the keeper changes them, and any later record of a key is in memory.
+        let runs = shared.table().runs.clone();
         while scan.next < next.first {
             let (at, stored) = scan.next_synced()?;
             let Item::Entry(entry, _) = &stored.item else { continue };
@@ -221,8 +308,14 @@ impl Keeper {
                 continue;
             }
             let id = KeyId::of(&entry.key, &shared.secret);
+            let place = Place::new(segment.number, at, is_open);
+            let last_here = summary.places.binary_search_by_key(&id, |it| it.0);
+            if last_here.is_ok_and(|at| summary.places[at].1 != place) {
+                continue;
+            }
+            let in_runs = runs.find(&*shared.disk, id, segment.number)?.map(|it| it.place);
             shared.change(|table| {
-                if table.index.get(id) == Some(Place::new(segment.number, at, is_open)) {
+                if table.index.get(id).or(in_runs) == Some(place) {
                     is_needed = true;
                     table.carry(
                         id,

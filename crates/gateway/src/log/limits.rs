@@ -18,7 +18,11 @@ const SHARE_WITH_VOIDS: u64 = 2 * SHARE;
 pub struct Limits {
     /// How long a final key is remembered past its deadline.
     pub keep: Duration,
-    /// With so many final records, new keys are refused. None is forgotten to make room.
+    /// Segments' keys go from memory to the disk once they have so many records together.
+    pub spill_records: u64,
+    /// The memory for telling without a read that a key is not among those.
+    pub filter_bytes: u64,
+    /// If that fails until so many final records are in memory, new keys are refused. None is forgotten to make room.
     pub max_kept: u64,
     /// And with so many open keys.
     pub max_open: u64,
@@ -33,7 +37,11 @@ impl Default for Limits {
         Limits {
             // Outlasts a weekend between two holidays.
             keep: Duration::from_secs(5 * 24 * 3600),
-            // 2.3 GB of index: five days at 166 payments a second.
+            // About 2 million keys, in 70 MB.
+            spill_records: 4_000_000,
+            // All that 1,000 million keys can use.
+            filter_bytes: 2 << 30,
+            // 2.3 GB.
             max_kept: 72_000_000,
             // About 600 MB.
             max_open: 1_000_000,
@@ -52,9 +60,15 @@ impl Limits {
 
 #[cfg(any(test, feature = "testing"))]
 impl Limits {
-    /// Ends a segment after a few records.
+    /// Ends a segment, and spills it, after a few records.
     pub fn tiny() -> Limits {
-        Limits { segment_bytes: 4 << 10, slack_bytes: 8 << 10, ..Limits::default() }
+        Limits {
+            segment_bytes: 4 << 10,
+            slack_bytes: 8 << 10,
+            spill_records: 12,
+            filter_bytes: 4 << 10,
+            ..Limits::default()
+        }
     }
 }
 
@@ -63,7 +77,9 @@ impl Limits {
 pub enum NoRoom {
     #[error("the log has too many open keys with {0}")]
     Open(IsdAs),
-    #[error("the log has too many keys with {0} that --keep does not let it forget yet")]
+    #[error(
+        "the log has too many keys with {0} in memory, and cannot write their index to its disk"
+    )]
     Kept(IsdAs),
     #[error("the log has too many files that --keep does not let it forget yet")]
     Segments,
@@ -102,6 +118,10 @@ impl Shares {
         if *held == 0 {
             self.held.remove(&member);
         }
+    }
+
+    pub fn each(&self) -> impl Iterator<Item = (IsdAs, u64)> {
+        self.held.iter().map(|(&member, &held)| (member, held))
     }
 
     pub fn has_room_for(&self, member: IsdAs, limit: u64) -> bool {

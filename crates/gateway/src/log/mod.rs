@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! put ─▶ table ─▶ writer ─▶ segments ─▶ history
-//! get ◀─ table, or index and one read ─┘   └─ keeper: summaries, forgetting, head
+//! get ◀─ table, or index and a read ───┘   └─ keeper: summaries, runs, forgetting, head
 //! ```
 //!
 //! A [`put`](Log::put) never fails. It is durable some time later, or a crash loses it together with
@@ -16,6 +16,7 @@ mod ahead;
 pub(crate) mod batch;
 pub(crate) mod disk;
 mod entry;
+mod filter;
 mod head;
 mod history;
 mod index;
@@ -26,6 +27,8 @@ mod place;
 mod position;
 mod recover;
 pub(crate) mod replica;
+mod run;
+mod runs;
 pub(crate) mod seat;
 mod segment;
 #[cfg(any(test, feature = "testing"))]
@@ -179,6 +182,10 @@ pub enum LogError {
         folder.display()
     )]
     Missing { folder: PathBuf, from: Seq },
+    #[error("{} is damaged; restart the gateway, which makes it again", .0.display())]
+    BadIndex(PathBuf),
+    #[error("the index of older keys cannot be written, so it takes more memory: {0}")]
+    Unindexed(String),
     #[error("{} is missing from the log; put it back, or start with an empty folder and --new-log", .0.display())]
     Gone(PathBuf),
     #[error(
@@ -187,9 +194,9 @@ pub enum LogError {
         folder.display()
     )]
     Unsaved { folder: PathBuf, records: u64, why: String },
-    #[error("the log in {} belongs to a group, whose other seats may have gone on without it", .0.display())]
+    #[error("the log in {} belongs to a group, whose other seats may have gone on without it; start it with its --group, or if both others are lost for good, once with --new-id", .0.display())]
     OfGroup(PathBuf),
-    #[error("the log in {} belongs to no group; found one on it, or give this seat an empty folder", .0.display())]
+    #[error("the log in {} belongs to no group; if that has run before, start this seat on an empty folder. Only a new group takes --found", .0.display())]
     Lone(PathBuf),
     #[error("the seat in {} has not caught up since its folder was empty; take another seat's", .0.display())]
     Unfilled(PathBuf),
@@ -263,11 +270,13 @@ impl Log {
         Log::open_shared(Arc::new(disk), setup)
     }
 
-    pub(crate) fn open_shared(
-        disk: Arc<dyn Disk>,
-        setup: Setup,
-    ) -> Result<(Log, Writer), LogError> {
-        let Recovered { head, mut table, age, end, forgotten } = recover(&*disk, &setup)?;
+    /// The same, on a disk that others have too.
+    pub fn open_shared(disk: Arc<dyn Disk>, setup: Setup) -> Result<(Log, Writer), LogError> {
+        let Recovered { head, mut table, age, end, forgotten } = match recover(&*disk, &setup) {
+            // That file has been removed.
+            Err(LogError::BadIndex(_)) => recover(&*disk, &setup)?,
+            recovered => recovered?,
+        };
         (table.inherited, table.ahead) = (head.inherited, head.ahead.clone());
         let shared = Arc::new(Shared {
             disk,
@@ -332,7 +341,7 @@ impl Log {
         table.age(self.0.age + table.running)
     }
 
-    /// A key's last entry, synced or not. Only one that is final and synced is read from the disk.
+    /// A key's last entry, synced or not. The disk is read for one that is final and synced, and for a few that are new.
     pub fn get(&self, key: &Key) -> Result<Option<(Entry, Seq)>, LogError> {
         let known = self.look_up(key);
         self.complete(key, known)
@@ -341,7 +350,7 @@ impl Log {
     /// The same, but another thread waits for the disk.
     pub async fn fetch(&self, key: &Key) -> Result<Option<(Entry, Seq)>, LogError> {
         match self.look_up(key) {
-            known @ Known::At { .. } => {
+            known @ (Known::At { .. } | Known::InRuns { .. }) => {
                 let (log, key) = (self.clone(), key.clone());
                 let read = tokio::task::spawn_blocking(move || log.complete(&key, known)).await;
                 read.map_err(|error| self.0.disk.failed("")(error.into()))?
@@ -352,37 +361,46 @@ impl Log {
 
     /// Whether [`get`](Self::get) would read the disk.
     pub fn needs_disk(&self, key: &Key) -> bool {
-        matches!(self.look_up(key), Known::At { .. })
+        matches!(self.look_up(key), Known::At { .. } | Known::InRuns { .. })
     }
 
     fn look_up(&self, key: &Key) -> Known {
         let id = KeyId::of(key, &self.0.secret);
         let table = self.0.table();
         if self.1.is_some() && !table.is_led_by(self.1.as_ref()) {
-            Known::Deposed
-        } else {
-            table.look_up(id)
+            return Known::Deposed;
+        }
+        let known = table.look_up(id);
+        drop(table);
+        match known {
+            Known::InRuns { runs, .. } if !runs.may_have(id) => Known::Nothing,
+            known => known,
         }
     }
 
     fn complete(&self, key: &Key, known: Known) -> Result<Option<(Entry, Seq)>, LogError> {
+        let read = self.read(key, known);
+        if let Err(error @ (LogError::Damaged { .. } | LogError::BadIndex(_))) = &read {
+            *self.0.unreadable.lock().expect("nothing panics here") = Some(error.to_string());
+        }
+        read
+    }
+
+    fn read(&self, key: &Key, known: Known) -> Result<Option<(Entry, Seq)>, LogError> {
         let (segment, offset) = match known {
             Known::Nothing => return Ok(None),
             Known::Deposed => return Err(LogError::Deposed),
             Known::Entry(entry, seq) => return Ok(Some((entry, seq))),
             Known::At { segment, offset } => (segment, offset),
+            Known::InRuns { runs, id, oldest } => match runs.find(&*self.0.disk, id, oldest)? {
+                Some(found) => (found.segment, found.place.offset()),
+                None => return Ok(None),
+            },
         };
-        let read =
-            Scan::of(&*self.0.disk, segment).and_then(|mut scan| match scan.record_at(offset)? {
-                Stored { seq, item: Item::Entry(it, _), .. } if it.key == *key => {
-                    Ok(Some((it, seq)))
-                }
-                _ => Err(scan.damaged_at(offset)),
-            });
-        if let Err(error @ LogError::Damaged { .. }) = &read {
-            *self.0.unreadable.lock().expect("nothing panics here") = Some(error.to_string());
-        }
-        read
+        Scan::of(&*self.0.disk, segment).and_then(|mut scan| match scan.record_at(offset)? {
+            Stored { seq, item: Item::Entry(it, _), .. } if it.key == *key => Ok(Some((it, seq))),
+            _ => Err(scan.damaged_at(offset)),
+        })
     }
 
     /// Whether a new key or try with `member` may begin. What has begun can always be put.
@@ -439,8 +457,13 @@ impl Log {
 
     /// The entries of the open keys, oldest first.
     pub fn open_entries(&self) -> Vec<(Entry, Seq)> {
+        self.open_entries_if(|_| true)
+    }
+
+    /// Those of them that are wanted.
+    pub fn open_entries_if(&self, is_wanted: impl Fn(&Entry) -> bool) -> Vec<(Entry, Seq)> {
         // Not under the lock, which a seat needs for each heartbeat.
-        let mut open = self.0.table().open_entries();
+        let mut open = self.0.table().open_entries(is_wanted);
         open.sort_by_cached_key(|(_, seq)| *seq);
         open
     }
@@ -478,7 +501,9 @@ impl Log {
         snapshot.status("log_folder", self.0.disk.path().display().to_string());
         snapshot.status("horizon", horizon);
         snapshot.counter("tessa_gateway_log_records_total", &[], table.durable);
-        snapshot.gauge("tessa_gateway_log_keys", &[], table.index.len() as f64);
+        let in_runs: u64 = table.runs.all().map(|it| it.about.keys).sum();
+        snapshot.gauge("tessa_gateway_log_keys", &[], (table.index.len() as u64 + in_runs) as f64);
+        snapshot.gauge("tessa_gateway_log_filter_bytes", &[], table.runs.filter_bytes() as f64);
         snapshot.gauge(
             "tessa_gateway_log_fill_ratio",
             &[],

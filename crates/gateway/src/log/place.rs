@@ -42,6 +42,8 @@ pub struct Place<'a> {
     pub is_new: bool,
     /// Whether the log is to take a new id.
     pub is_copy: bool,
+    /// Whether it is a seat's that may be empty, since it is then filled from the other seats and begins no log.
+    pub is_joining: bool,
 }
 
 /// A log's last gateway.
@@ -69,7 +71,9 @@ impl Place<'_> {
             true if self.is_new => return Err(LogError::NotNew(folder)),
             true => {}
             false if self.is_copy => return Err(LogError::NoCopy(folder)),
-            false if self.is_new || !self.host.join(LOGS).exists() => return Ok(None),
+            false if self.is_new || self.is_joining || !self.host.join(LOGS).exists() => {
+                return Ok(None);
+            }
             false => {
                 let why = format!("{} has had one before", self.host.display());
                 return Err(LogError::Absent { folder, why });
@@ -91,7 +95,7 @@ impl Place<'_> {
     pub fn begin(&self) -> Result<Folder, LogError> {
         let taken = Folder::lock(&self.folder())?;
         match self.note() {
-            Err(error) if !self.is_new => {
+            Err(error) if !self.is_new && !self.is_joining => {
                 let why =
                     format!("{} cannot note whether it had one: {error}", self.host.display());
                 Err(LogError::Absent { folder: self.folder(), why })
@@ -181,7 +185,7 @@ mod tests {
     use crate::log::{Log, LogId, Setup};
 
     async fn start(host: &Path, state: Option<&Path>, is_new: bool) -> Result<LogId, LogError> {
-        let place = Place { host, state, is_new, is_copy: false };
+        let place = Place { host, state, is_new, is_copy: false, is_joining: false };
         let folder = place.find().await?.map_or_else(|| place.begin(), Ok)?;
         let (log, _writer) = Log::open(folder, Setup::seeded(fastrand::u64(..)))?;
         place.claim(([127, 0, 0, 1], 4000).into())?;

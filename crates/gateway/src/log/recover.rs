@@ -9,6 +9,8 @@ use super::head::{self, Head};
 use super::index::{Index, KeyId};
 use super::keeper::Forgotten;
 use super::replica::Replica;
+use super::run::Found;
+use super::runs::Runs;
 use super::segment::{self, Header, Scan};
 use super::summary::Summary;
 use super::table::Table;
@@ -65,10 +67,6 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         return Err(missing(head.remembered_from));
     }
 
-    let records = headers.last().map_or(0, |last| last.first - head.remembered_from);
-    // Most keys have two records.
-    let mut table =
-        Table::new(Index::new(records as usize / 2), head.horizons.iter().copied().collect());
     for pair in headers.windows(2) {
         if pair[1].number != pair[0].number + 1 {
             return Err(LogError::Gone(disk.path().join(segment::name(pair[0].number + 1))));
@@ -76,6 +74,19 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
         if setup.new_id {
             read_through(disk, pair[0], pair[1])?;
         }
+    }
+    let (runs, maybe_open) =
+        Runs::recover(disk, &headers, &head.secret, &setup.limits, setup.new_id);
+    let recent = &headers[headers.partition_point(|it| Some(it.number) < runs.end())..];
+    let records = recent.last().map_or(0, |last| last.first - recent[0].first);
+    // Most keys have two records.
+    let mut table =
+        Table::new(Index::new(records as usize / 2), head.horizons.iter().copied().collect());
+    runs.all()
+        .flat_map(|it| it.about.shares())
+        .for_each(|(member, bytes)| table.kept_bytes.add(member, bytes));
+    table.runs = runs;
+    for pair in recent.windows(2) {
         let scan = Scan::of(disk, pair[0].number)?;
         remember(&mut table, Summary::of(disk, scan, pair[1].first, &head.secret)?);
     }
@@ -120,6 +131,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
     }
     let age = headers.last().map_or(Duration::ZERO, |last| last.began);
     table.segments = headers.into();
+    index_open_keys(disk, &mut table, maybe_open)?;
     hold_open_keys(disk, &mut table, &head)?;
     for (_, stored) in unsure {
         table.enqueue_stored(stored.key_id(&head.secret), stored);
@@ -246,6 +258,17 @@ fn remember(table: &mut Table, summary: Summary) {
         table.kept.add(member, count);
         table.kept_bytes.add(member, bytes);
     }
+}
+
+/// Takes those of the runs' open records into memory that are their keys' last.
+fn index_open_keys(disk: &dyn Disk, table: &mut Table, open: Vec<Found>) -> Result<(), LogError> {
+    for it in open {
+        if table.index.get(it.id).is_none() && table.runs.find(disk, it.id, it.segment)? == Some(it)
+        {
+            table.index.insert(it.id, it.place);
+        }
+    }
+    Ok(())
 }
 
 fn hold_open_keys(disk: &dyn Disk, table: &mut Table, head: &Head) -> Result<(), LogError> {

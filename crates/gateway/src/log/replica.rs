@@ -257,6 +257,23 @@ impl Log {
         }
     }
 
+    /// Waits until a barrier has passed, which for a lead that has ended is for ever.
+    pub(crate) async fn passed(&self, barrier: Barrier) {
+        if let Some(lead) = &self.1 {
+            lead.barriers.wait_for(barrier.0).await;
+        }
+    }
+
+    /// The first barrier that has not passed.
+    pub(crate) fn next_barrier(&self) -> Barrier {
+        Barrier(self.1.as_ref().map_or(0, |lead| lead.barriers.durable()) + 1)
+    }
+
+    /// Waits until this seat's own files have a record that is durable.
+    pub(crate) async fn written(&self, seq: Seq) {
+        self.0.waiters.wait_for(seq).await;
+    }
+
     /// No outbox file of this lead has a number up to this, and all those of earlier ones do.
     pub(crate) fn earlier_files(&self) -> u64 {
         self.1.as_ref().map_or(0, |lead| lead.epoch << FILE_BITS)

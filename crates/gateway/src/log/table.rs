@@ -11,6 +11,7 @@ use super::entry::{Horizons, Item, Overdue, Stored, raise};
 use super::index::{Index, KeyId, MAX_SEGMENTS, Place};
 use super::limits::Shares;
 use super::replica::Replica;
+use super::runs::Runs;
 use super::segment::Header;
 use super::{Entry, Limits, NoRoom, Seq, Stage};
 
@@ -62,6 +63,12 @@ pub(super) enum Known {
         segment: u64,
         offset: u64,
     },
+    /// It is not in memory. Only segments from the `oldest` on count.
+    InRuns {
+        runs: Runs,
+        id: KeyId,
+        oldest: u64,
+    },
 }
 
 pub(super) struct Table {
@@ -78,13 +85,15 @@ pub(super) struct Table {
     pub running: Duration,
     /// Of records on the disk.
     pub index: Index,
+    pub runs: Runs,
     /// Those whose keys are remembered, oldest first.
     pub segments: VecDeque<Header>,
     pub horizons: Horizons,
     pub ahead: Ahead,
     pub open: Shares,
+    /// The final records of the segments that are in no run.
     pub kept: Shares,
-    /// What those take of the disk.
+    /// What all remembered keys take of the disk. Those in a run count until all of it is forgotten.
     pub kept_bytes: Shares,
     /// What the disk has set aside, if it has refused more.
     pub scarce_room: Option<u64>,
@@ -113,6 +122,7 @@ impl Table {
             inherited: 0,
             running: Duration::ZERO,
             index,
+            runs: Runs::default(),
             segments: VecDeque::new(),
             horizons,
             ahead: Ahead::default(),
@@ -140,15 +150,17 @@ impl Table {
         if let Some(live) = self.recent.get(&id).or_else(|| self.overdue.get(&id)) {
             return Known::Entry(live.entry.clone(), live.seq);
         }
-        self.index.get(id).map_or(Known::Nothing, |place| Known::At {
-            segment: place.segment(self.segments[0].number),
-            offset: place.offset(),
-        })
+        let oldest = || self.segments[0].number;
+        match self.index.get(id) {
+            Some(place) => Known::At { segment: place.segment(oldest()), offset: place.offset() },
+            None if self.runs.end().is_none() => Known::Nothing,
+            None => Known::InRuns { runs: self.runs.clone(), id, oldest: oldest() },
+        }
     }
 
-    pub fn open_entries(&self) -> Vec<(Entry, Seq)> {
+    pub fn open_entries(&self, is_wanted: impl Fn(&Entry) -> bool) -> Vec<(Entry, Seq)> {
         let open = self.recent.values().chain(self.overdue.values());
-        let open = open.filter(|live| live.entry.stage == Stage::Open);
+        let open = open.filter(|live| live.entry.stage == Stage::Open && is_wanted(&live.entry));
         open.map(|live| (live.entry.clone(), live.seq)).collect()
     }
 
@@ -197,8 +209,8 @@ impl Table {
         let (fill, largest) = (self.kept.fill(limits.max_kept), self.kept.largest()?);
         (fill >= ALARM_FILL).then(|| {
             format!(
-                "the log has used over {:.0}% of its room for keys, and will refuse payments with \
-                 {largest} first; give a shorter --keep, or share the payments with another gateway",
+                "the log has used over {:.0}% of its memory for keys, and will refuse payments with \
+                 {largest} first; their index is not reaching its disk",
                 ALARM_FILL * 100.0
             )
         })

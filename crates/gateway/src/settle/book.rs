@@ -19,7 +19,7 @@ const UNTOLD_STORING: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A key's last record, and its place in the log.
 pub(super) type Last = (Record, Seq);
 
-/// Only [`get`](Self::get) may read the disk, and only for a final key that is known.
+/// Only [`get`](Self::get) may read the disk, and never for an open key.
 #[derive(Clone)]
 pub(crate) struct Book(pub Log);
 
@@ -183,17 +183,16 @@ impl Book {
 
     /// The same, oldest first, with no record read yet.
     pub(super) fn open_keys(&self, is_received: bool) -> impl Iterator<Item = Open> + use<> {
-        let (entries, inherited) = (self.0.open_entries().into_iter(), self.0.inherited());
-        entries.filter(move |(entry, _)| entry.key.from.is_some() == is_received).map(
-            move |(entry, seq)| Open {
-                key: Key {
-                    member: entry.key.from,
-                    name: String::from_utf8_lossy(&entry.key.text).into(),
-                },
-                may_wait: entry.deadline == Entry::no_deadline() && seq > inherited,
-                last: (entry, seq),
+        let entries = self.0.open_entries_if(|entry| entry.key.from.is_some() == is_received);
+        let inherited = self.0.inherited();
+        entries.into_iter().map(move |(entry, seq)| Open {
+            key: Key {
+                member: entry.key.from,
+                name: String::from_utf8_lossy(&entry.key.text).into(),
             },
-        )
+            may_wait: entry.deadline == Entry::no_deadline() && seq > inherited,
+            last: (entry, seq),
+        })
     }
 }
 

@@ -7,6 +7,7 @@
 mod agenda;
 mod book;
 mod census;
+mod evidence;
 pub(crate) mod foreign;
 pub(crate) mod head;
 mod order;
@@ -14,8 +15,7 @@ mod pattern;
 mod plan;
 pub(crate) mod receiver;
 mod record;
-#[cfg_attr(not(test), expect(dead_code, unused_imports, reason = "no daemon runs a group yet"))]
-mod relay;
+pub(crate) mod relay;
 mod route;
 pub(crate) mod sender;
 mod stored;
@@ -28,13 +28,14 @@ use std::time::Duration;
 pub(crate) use self::agenda::Machine;
 pub(crate) use self::book::Book;
 pub(crate) use self::census::Census;
+pub(crate) use self::evidence::Unsigned;
 pub(crate) use self::order::{Deletion, NoOutcome, Order, Ruling, Wishes};
 pub use self::pattern::NamePattern;
-pub(crate) use self::pattern::Services;
+pub(crate) use self::pattern::{Service, Services};
 pub(crate) use self::plan::MAX_OFFERING;
 pub(crate) use self::record::{
     Arbiter, Content, EVERY_TRY, Fingerprint, Id, Key, Marks, Origin, Record, State, deadline_at,
-    deadline_text, ledger_id, system_time,
+    deadline_text, ledger_id, sha256_of, system_time,
 };
 pub(crate) use self::route::{Route, Trail};
 pub(crate) use self::sender::Told;

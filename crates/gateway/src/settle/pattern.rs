@@ -1,5 +1,6 @@
 //! Names with wildcards, and the application that each name leads to.
 
+use std::fmt;
 use std::str::FromStr;
 
 use tessa_endpoint::Name;
@@ -22,6 +23,13 @@ impl FromStr for NamePattern {
     }
 }
 
+impl fmt::Display for NamePattern {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [service, bic] = self.0.each_ref().map(|it| it.as_deref().unwrap_or("*"));
+        write!(out, "{service}@{bic}")
+    }
+}
+
 impl NamePattern {
     pub(crate) fn matches(&self, name: &Name) -> bool {
         self.0.iter().zip(parts(name)).all(|(own, its)| own.as_ref().is_none_or(|own| *own == its))
@@ -34,9 +42,17 @@ fn parts(name: &Name) -> [String; 2] {
     [service, bic].map(str::to_owned)
 }
 
-/// The names that each application takes. One with no pattern takes all other messages.
+/// One for each application.
 #[derive(Clone, Debug)]
-pub(crate) struct Services(pub Vec<Option<NamePattern>>);
+pub(crate) struct Services(pub Vec<Service>);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Service {
+    /// The names that it takes. With none it takes all other messages.
+    pub pattern: Option<NamePattern>,
+    /// The most messages that it has open.
+    pub slots: usize,
+}
 
 impl Services {
     /// The number of the application whose pattern is the closest. A service counts for more than a BIC.
@@ -46,7 +62,7 @@ impl Services {
             Some(it) => it.matches(name?).then(|| Some(it.0.each_ref().map(Option::is_some))),
         };
         let each = self.0.iter().enumerate();
-        each.filter_map(|(at, it)| Some((closeness(it)?, at))).max().map(|(_, at)| at)
+        each.filter_map(|(at, it)| Some((closeness(&it.pattern)?, at))).max().map(|(_, at)| at)
     }
 }
 
@@ -57,11 +73,12 @@ mod tests {
     #[test]
     fn the_closest_pattern_takes_a_name_in_any_spelling() {
         let patterns = ["Pay@bankdeffxxx", "pay@*", "*@BANKDEFF"].map(|it| it.parse().ok());
-        let mut services = Services(patterns.into());
+        let service = |pattern| Service { pattern, slots: 1 };
+        let mut services = Services(patterns.map(service).into());
         let choose = |services: &Services, name: &str| services.choose(name.parse().ok().as_ref());
         let names = ["pay@BANKDEFF", "pay@BANKFRPP", "ask@BANKDEFF", "ask@BANKFRPP", "no name"];
         assert_eq!(names.map(|it| choose(&services, it)), [Some(0), Some(1), Some(2), None, None]);
-        services.0.push(None);
+        services.0.push(service(None));
         assert_eq!(names.map(|it| choose(&services, it)), [0, 1, 2, 3, 3].map(Some));
         for text in ["pay", "*", "p*@BANKDEFF", "pay@BANK*", "@*"] {
             assert!(text.parse::<NamePattern>().is_err(), "{text}");

@@ -58,7 +58,7 @@ pub(crate) type Id = [u8; 16];
 
 /// The id of the ledger with this name.
 pub(crate) fn ledger_id(name: &str) -> Id {
-    *sha256(digest(&SHA256, name.as_bytes())).first_chunk().expect("SHA-256 has 32 bytes")
+    *sha256_of(name.as_bytes()).first_chunk().expect("SHA-256 has 32 bytes")
 }
 
 /// Whose record decides a key.
@@ -87,12 +87,16 @@ pub(crate) struct Content {
 impl Content {
     /// `kind` is its [head](super::head), which may be empty.
     pub fn of(kind: &str, body: &[u8]) -> Content {
-        let digest = sha256(digest(&SHA256, body));
+        let digest = sha256_of(body);
         let mut both = Context::new(&SHA256);
         both.update(&digest);
         both.update(super::head::type_of(kind).as_bytes());
         Content { fingerprint: sha256(both.finish()), digest, bytes: body.len() as u32 }
     }
+}
+
+pub(crate) fn sha256_of(bytes: &[u8]) -> [u8; 32] {
+    sha256(digest(&SHA256, bytes))
 }
 
 fn sha256(digest: aws_lc_rs::digest::Digest) -> [u8; 32] {

@@ -25,7 +25,7 @@ impl Lab {
     ) -> Result<()> {
         let routers = self.nodes(Role::Router);
         progress.say(format_args!("starting {} routers", routers.len()));
-        self.keeper.start(routers.clone())?;
+        progress.during(|| self.keeper.start(routers.clone()))?;
         if deadline.is_none() {
             self.await_links(routers, progress)?;
         }
@@ -41,7 +41,7 @@ impl Lab {
     ) -> Result<()> {
         let replicas = self.nodes(Role::Control);
         progress.say(format_args!("starting {} control replicas", replicas.len()));
-        self.keeper.start(replicas.clone())?;
+        progress.during(|| self.keeper.start(replicas.clone()))?;
         self.await_paths(&replicas, meter, deadline, progress)
     }
 

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result};
 use tessa_check::history::{self, Attempt, Fact, Nanos, Record, Share};
 use tessa_check::{Findings, Judge};
+use tessa_underlay::prefetch_at;
 
 use super::duty::Duty;
 use super::flows::Flows;
@@ -116,8 +117,8 @@ impl Collector {
             let ring = if let Some(duty) = duties.remove(&index) {
                 duty.save(dir, index)?;
                 let routes = duty.outgoing.iter().map(|out| &out.route).chain(&duty.incoming);
-                // A message takes nine words at its sender and three at its receiver.
-                let words = BACKLOG_S * 9.0 * routes.map(|route| rate(route.flow)).sum::<f64>();
+                // A message takes five words at its sender and two at its receiver.
+                let words = BACKLOG_S * 5.0 * routes.map(|route| rate(route.flow)).sum::<f64>();
                 host = Some(Host {
                     number: figures.add_host(node.name.clone()),
                     flows: duty.outgoing.iter().map(|out| (out.route.flow, out.cursor)).collect(),
@@ -158,6 +159,7 @@ impl Collector {
             flows,
         };
         collector.introduce(options.machine);
+        crate::huge_pages::collapse_table(collector.judge.traffic().memory());
         Ok(collector)
     }
 
@@ -231,7 +233,7 @@ impl Collector {
             taken += notes.len();
             for (_, note) in &notes {
                 if let Note::Fact(fact) = note {
-                    self.judge.warm(fact);
+                    self.judge.warm(fact, prefetch_at);
                 }
             }
             for (t, note) in notes.drain(..) {

@@ -18,6 +18,8 @@ pub struct Reader {
     words: Vec<u64>,
     /// How many of them have been read.
     read: usize,
+    /// The time of the last note that was.
+    latest: Nanos,
     /// They are all that the queue held when this round came to it.
     is_all: bool,
 }
@@ -46,7 +48,7 @@ const PIECE: usize = 2048;
 impl Reader {
     /// It leaves unread notes in the queue, for the next run.
     pub fn new(ring: Ring) -> Reader {
-        Reader { ring, words: Vec::new(), read: 0, is_all: false }
+        Reader { ring, words: Vec::new(), read: 0, latest: 0, is_all: false }
     }
 
     pub fn ring(&self) -> &Ring {
@@ -59,9 +61,9 @@ impl Reader {
     pub fn read(&mut self, horizon: Nanos, most: usize, notes: &mut Vec<(Nanos, Note)>) -> bool {
         while notes.len() < most {
             let mut rest = &self.words[self.read..];
-            match Note::unpack(&mut rest) {
+            match Note::unpack(&mut rest, self.latest) {
                 Some(note) if note.0 <= horizon => {
-                    self.read = self.words.len() - rest.len();
+                    (self.read, self.latest) = (self.words.len() - rest.len(), note.0);
                     notes.push(note);
                 }
                 None if !self.is_all => {
@@ -143,6 +145,7 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::load::note::Packed;
 
     #[test]
     fn no_line_is_read_ahead_of_the_faults_from_outside_or_past_the_end() {
@@ -157,10 +160,10 @@ mod tests {
     #[test]
     fn the_next_run_goes_on_at_the_first_note_that_this_one_did_not_read() {
         let folder = tempfile::tempdir().unwrap();
-        let (path, mut words) = (folder.path().join("notes"), Vec::new());
+        let (path, mut words) = (folder.path().join("notes"), Packed::default());
         let note = Note::Fact(Fact::Refuse { flow: 0, seq: 0, due: 0 });
-        (0..2000).for_each(|t| note.pack(t, &mut words));
-        assert!(Ring::create(&path, words.len()).unwrap().push(&words));
+        (0..2000).for_each(|t| words.add(t, &note));
+        assert!(Ring::create(&path, words.words().len()).unwrap().push(words.words()));
         let mut notes = Vec::new();
         for end in [10, Nanos::MAX] {
             assert!(!Reader::new(Ring::open(&path).unwrap()).read(end, usize::MAX, &mut notes));
@@ -174,11 +177,11 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut readers = ["a", "b"].map(|name| {
             let ring = Ring::create(&folder.path().join(name), 1 << 16).unwrap();
-            let mut words = Vec::new();
+            let mut words = Packed::default();
             let send = |seq| Note::Fact(Fact::Send { flow: 0, seq, due: 0, size: 0 });
-            Note::Fact(Fact::Paths { counts: vec![(1, 2); 9000] }).pack(0, &mut words);
-            (1..6000).for_each(|seq| send(seq).pack(Nanos::from(seq) * STEP, &mut words));
-            assert!(ring.push(&words));
+            words.add(0, &Note::Fact(Fact::Paths { counts: vec![(1, 2); 9000] }));
+            (1..6000).for_each(|seq| words.add(Nanos::from(seq) * STEP, &send(seq)));
+            assert!(ring.push(words.words()));
             Reader::new(ring)
         });
         let (mut pace, mut times, mut notes) = (Pace::new(0), Vec::new(), Vec::new());
@@ -206,9 +209,9 @@ mod tests {
         let mut reader = Reader::new(Ring::create(&path, 1 << 16).unwrap());
         let mut notes = Vec::new();
         for t in 0..10_000 {
-            let mut words = Vec::new();
-            Note::Fact(Fact::Ack { flow: 1, seq: 2 }).pack(t + 5, &mut words);
-            assert!(reader.ring().push(&words));
+            let mut words = Packed::default();
+            words.add(t + 5, &Note::Fact(Fact::Ack { flow: 1, seq: 2 }));
+            assert!(reader.ring().push(words.words()));
             reader.read(t, usize::MAX, &mut notes);
         }
         assert!(notes.iter().map(|note| note.0).eq(5..10_000));

@@ -31,8 +31,6 @@ const READ: usize = 8;
 const SAMPLING: usize = 9;
 const HEADER: usize = 16;
 const PAGE: usize = 512;
-/// The writer loads the word so far ahead: two cache lines.
-const AHEAD: usize = 16;
 
 impl Ring {
     /// Makes an empty queue of at least `words`.
@@ -81,7 +79,7 @@ impl Ring {
             let slots = self.rest_of_page(written);
             let (these, later) = words.split_at(words.len().min(slots.len()));
             slots.iter().zip(these).for_each(|(slot, word)| slot.store(*word, Relaxed));
-            tessa_underlay::prefetch_at(slots.as_ptr().wrapping_add(these.len() + AHEAD));
+            tessa_underlay::prefetch(&slots[these.len()..slots.len().min(2 * these.len())]);
             (written, words) = (written + these.len(), later);
         }
         self.file[WRITTEN].store(written as u64, Release);

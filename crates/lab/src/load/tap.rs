@@ -13,7 +13,7 @@ use tessa_path::{LinkState, Segment, SegmentId, Version, Withdrawal};
 use tessa_store::Shelf;
 use tessa_wire::{IfId, IsdAs, Packet, ScionAddr};
 
-use super::note::Note;
+use super::note::{Note, Packed};
 use super::now;
 use super::ring::Ring;
 use crate::emulate::{Witness, is_returning};
@@ -90,9 +90,9 @@ impl Tap {
     }
 
     fn note_at(&self, t: Nanos, note: &Note) {
-        let mut words = Vec::new();
-        note.pack(t, &mut words);
-        self.ring.push_or_drop(&words);
+        let mut packed = Packed::default();
+        packed.add(t, note);
+        self.ring.push_or_drop(packed.words());
     }
 }
 
@@ -173,7 +173,7 @@ mod tests {
             tap.crossed((node.network, 1), &packet, 0, None);
             tap.ring.peek(0, &mut words, 256);
             tap.ring.remove(words.len());
-            let Some((_, Note::Packet { source, .. })) = Note::unpack(&mut &words[..]) else {
+            let Some((_, Note::Packet { source, .. })) = Note::unpack(&mut &words[..], 0) else {
                 panic!("the packet was not noted")
             };
             assert_eq!(replica_keys(&layout).contains(&source), role == Role::Control);

@@ -14,7 +14,7 @@ use cost::{Cpu, Memory, Process};
 pub use counters::ControlWork;
 use counters::Counters;
 use spending::Counts;
-pub(crate) use spending::of_processors;
+pub(crate) use spending::{nanos_waited, of_processors};
 
 use crate::Layout;
 use crate::keeper::{Keeper, State};

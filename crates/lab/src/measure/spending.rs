@@ -11,7 +11,7 @@ use crate::report::{Processors, Spending, Spent};
 pub(crate) struct Counts {
     at: Instant,
     by_process: BTreeMap<Process, [f64; 5]>,
-    processors: [f64; 3],
+    processors: Processors,
 }
 
 impl Counts {
@@ -41,10 +41,15 @@ impl Counts {
                 disk_kb_per_s,
             });
         }
-        let [idle, waiting_for_disk, stolen] = std::array::from_fn(|index| {
-            (self.processors[index] - earlier.processors[index]).max(0.0) / seconds
-        });
-        Spending { roles, processors: Processors { idle, waiting_for_disk, stolen } }
+        let rate = |of: fn(&Processors) -> f64| {
+            (of(&self.processors) - of(&earlier.processors)).max(0.0) / seconds
+        };
+        let processors = Processors {
+            idle: rate(|it| it.idle),
+            waiting_for_disk: rate(|it| it.waiting_for_disk),
+            stolen: rate(|it| it.stolen),
+        };
+        Spending { roles, processors }
     }
 }
 
@@ -55,21 +60,26 @@ fn of_process(pid: i32) -> Option<[f64; 5]> {
     let after_name = stat.rsplit_once(')')?.1;
     let [faults, own_code, kernel] = [10, 14, 15].map(|field| number(after_name, field - 3));
     let waited = fs::read_dir(format!("/proc/{pid}/task")).ok()?.filter_map(|thread| {
-        number(&fs::read_to_string(thread.ok()?.path().join("schedstat")).ok()?, 1)
+        nanos_waited(&fs::read_to_string(thread.ok()?.path().join("schedstat")).ok()?)
     });
     let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
     let on_disk = io.lines().filter_map(|line| {
         number(line.strip_prefix("read_bytes:").or(line.strip_prefix("write_bytes:"))?, 0)
     });
-    let (waited, on_disk) = (waited.sum::<f64>() / 1e9, on_disk.sum::<f64>() / 1e3);
+    let (waited, on_disk) = (waited.sum::<u64>() as f64 / 1e9, on_disk.sum::<f64>() / 1e3);
     Some([seconds(own_code?), seconds(kernel?), waited, faults?, on_disk])
 }
 
+/// How long the thread with this `schedstat` has been ready to run, and has not.
+pub(crate) fn nanos_waited(schedstat: &str) -> Option<u64> {
+    schedstat.split(' ').nth(1)?.parse().ok()
+}
+
 /// Seconds that the processors were idle, idle with a process waiting for a disk, and stolen.
-pub(crate) fn of_processors() -> Option<[f64; 3]> {
+pub(crate) fn of_processors() -> Option<Processors> {
     let stat = fs::read_to_string("/proc/stat").ok()?;
     let [idle, disk, stolen] = [4, 5, 8].map(|field| number(&stat, field).map(seconds));
-    Some([idle?, disk?, stolen?])
+    Some(Processors { idle: idle?, waiting_for_disk: disk?, stolen: stolen? })
 }
 
 fn number(words: &str, index: usize) -> Option<f64> {

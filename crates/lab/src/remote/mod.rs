@@ -25,6 +25,8 @@ use crate::{Scenario, parallel, plan};
 const SHARE: &str = include_str!("share.sh");
 /// What that says once it has unpacked the archive.
 const COPIED: &str = "copied";
+/// What comes before its part. A login shell may print anything before that.
+const PART_FOLLOWS: &str = "the part follows\n";
 /// A machine whose part has not come so long after the load's end is lost.
 const OVERTIME: Duration = Duration::from_secs(60);
 /// So many of a machine's last lines explain why it has failed.
@@ -74,8 +76,10 @@ pub fn run(
     }
     let parts = Vec::from_iter(sessions.iter().filter_map(|session| {
         let part = session.read_part();
-        part.inspect_err(|_| progress.say(format_args!("no part from {}", session.last_words())))
-            .ok()
+        part.inspect_err(|error| {
+            progress.say(format_args!("no part from {}\n    {error:#}", session.last_words()))
+        })
+        .ok()
     }));
     ensure!(!parts.is_empty(), "no machine lasted until the end of the run");
     Ok(parts)
@@ -109,7 +113,7 @@ fn start(sessions: &mut [Session], news: &Receiver<News>, progress: &Progress) -
         let Some(line) = line else {
             bail!("the lab did not start on {}", sessions[number].last_words())
         };
-        if line == COPIED {
+        if line.ends_with(COPIED) {
             lacking = lacking.saturating_sub(1);
             sessions.iter_mut().filter(|_| lacking == 0).for_each(|it| it.write(&[b"go\n"]));
             continue;
@@ -172,8 +176,10 @@ impl Session {
     }
 
     fn read_part(&self) -> Result<Part> {
-        let (mut file, mut output) = (&self.part, String::new());
-        file.rewind().and_then(|()| file.read_to_string(&mut output))?;
+        let (mut file, mut output) = (&self.part, Vec::new());
+        file.rewind().and_then(|()| file.read_to_end(&mut output))?;
+        let output = String::from_utf8_lossy(&output);
+        let (_, output) = output.split_once(PART_FOLLOWS).context("its share did not end well")?;
         let (part, ledgers) = output.split_once('\n').context("it is cut short")?;
         let folder = tempfile::tempdir()?;
         let path = folder.path().join("part");

@@ -1,5 +1,5 @@
 # Runs on each machine. Its input is the machine's name, the archive's length, the archive, and a line
-# that says "go". When that input ends, the share is stopped. Its output is the part, and on a second line its ledgers.
+# that says "go". When that input ends, the share is stopped. Its output is three lines: a mark, the part and its ledgers.
 trap "" HUP PIPE
 read -r name && read -r length && folder=$(mktemp -d) || exit 2
 trap "cd / && rm -rf \"\$folder\"" EXIT
@@ -14,4 +14,4 @@ watcher=$!
 wait $share
 status=$?
 kill $watcher 2>/dev/null
-[ $status = 0 ] && cat part && echo && cat part.ledgers
+[ $status = 0 ] && echo "the part follows" && cat part && echo && cat part.ledgers

@@ -42,6 +42,9 @@ pub struct Figures {
     pub(super) pairs: Pairs,
     #[serde(skip)]
     followed: Followed,
+    /// Until they go into the part's map.
+    #[serde(skip)]
+    pub(super) routes: Vec<Vec<Vec<u32>>>,
     /// By link.
     #[serde(skip)]
     latencies: Vec<Nanos>,
@@ -264,6 +267,7 @@ impl Figures {
             }
         }
         self.listed.close(judge.traffic());
+        self.routes = super::map::routes(judge);
         let latency = |path| {
             judge.traffic().path(path).iter().map(|slot| self.latencies[*slot as usize / 2]).sum()
         };

@@ -1,7 +1,8 @@
-//! The report as one page that needs no script and no other file.
+//! The report as one page that needs no other file.
 
 use super::text::{PROMISES, held_text, verdict};
 use super::{Report, chart};
+use crate::page::Page;
 
 impl Report {
     /// The page.
@@ -20,15 +21,9 @@ impl Report {
         let delays = [("longest", &line.max_delay_ms[..]), ("main", &line.mean_delay_ms)];
         let rates = [("failed", &failed[..]), ("main", &line.delivered_per_s)];
         let stories = self.slowest.iter().chain(&self.failed).map(|story| story.to_string());
-        format!(
-            r#"<!doctype html>
-<html lang="en">
-<meta charset="utf-8">
-<meta name="viewport" content="width=device-width, initial-scale=1">
-<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
-<title>Tessa lab: {headline}</title>
-<style>{style}</style>
-<main>
+        let map = self.map.html();
+        let body = format!(
+            r#"<main>
 <p class="quiet">Tessa lab report</p>
 <h1 class="{class}">{headline}</h1>
 <table class="summary">{summary}</table>
@@ -47,14 +42,9 @@ impl Report {
 {machines}
 <h2>Where the time went</h2>
 <pre>{time}</pre>
-<h2>Domains</h2>
-<p class="quiet">The cores and the links between them. <b class="failed">Red</b> links were cut or degraded.</p>
 {map}
 <details><summary>The slowest messages, and the first that failed</summary><pre>{stories}</pre></details>
-</main>
-</html>
-"#,
-            style = include_str!("page.css"),
+</main>"#,
             remarks = list(&self.remarks),
             promises = self.promise_rows(),
             step = line.step_ms,
@@ -65,9 +55,12 @@ impl Report {
                 self.machine_tables().map(|it| format!("<pre>{}</pre>", escaped(&it)))
             ),
             time = escaped(&self.time.text()),
-            map = self.map.svg(),
             stories = escaped(&stories.collect::<Vec<_>>().join("\n\n")),
-        )
+        );
+        let (title, style) =
+            (&format!("Tessa lab: {headline}"), include_str!("../../web/report.css"));
+        let script = if map.is_empty() { "" } else { include_str!("../../web/report.js") };
+        Page { title, style, body: &body, scripts: &[script] }.html()
     }
 
     fn promise_rows(&self) -> String {

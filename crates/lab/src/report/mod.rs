@@ -144,6 +144,9 @@ pub struct EventReport {
     pub target: Option<String>,
     pub endpoints_hit: Option<u64>,
     pub worst_delay_ms: Option<f64>,
+    /// That is no message's delay, but what one that never arrived counts as.
+    #[serde(skip)]
+    pub is_worst_missing: bool,
     pub moved_off_ms: Option<f64>,
     pub excluded_ms: Option<f64>,
     pub lookups_caused: Option<u64>,
@@ -182,6 +185,7 @@ impl Report {
         for part in parts.into_iter().skip(1) {
             all.measured.merge(part.measured);
             all.figures.merge(part.figures);
+            all.map.merge(part.map);
         }
         Ok(Report::new(all, verdict, missing))
     }
@@ -205,6 +209,7 @@ impl Report {
                 target: found.target,
                 endpoints_hit: found.endpoints_hit,
                 worst_delay_ms: found.worst_delay.map(ms),
+                is_worst_missing: found.worst_delay > found.worst_arrived,
                 moved_off_ms: found.moved_off.map(ms),
                 excluded_ms: found.excluded.map(ms),
                 lookups_caused: played.then_some(figures.lookups_caused),

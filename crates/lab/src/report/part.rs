@@ -35,7 +35,8 @@ pub struct Part {
     pub(super) measured: Measured,
     pub(super) findings: Findings,
     pub(super) figures: Figures,
-    /// Empty but in the first machine's part.
+    /// It travels with the ledgers.
+    #[serde(skip)]
     pub(super) map: Map,
 }
 
@@ -110,7 +111,7 @@ impl Part {
         size: Size,
         measured: Measured,
         findings: Findings,
-        figures: Figures,
+        mut figures: Figures,
     ) -> Part {
         let plan = serde_json::to_vec(&(scenario, &layout.machines)).unwrap_or_default();
         let harmed = scenario
@@ -119,11 +120,12 @@ impl Part {
             .zip(findings.events())
             .filter(|(e, _)| e.action.link().is_some());
         let hit = harmed.flat_map(|(_, found)| found.links.iter().copied());
+        let routes = std::mem::take(&mut figures.routes);
         let names = layout.machines.iter().map(|machine| machine.name.clone());
         let are_apart = names.len() <= MAX_MACHINES_APART.into();
         Part {
             machines: if are_apart { names.collect() } else { Vec::new() },
-            map: if machine == 0 { Map::new(&layout.topology, hit) } else { Map::default() },
+            map: Map::new(&layout.topology, machine == 0, hit.collect(), routes),
             run: digest(&plan),
             machine: (machine, layout.machines[machine].name.clone()),
             size,
@@ -142,16 +144,15 @@ impl Part {
 
     /// Writes the part as JSON. If it is too large, what only explains a run is left out, the least
     /// useful first, and last what a report without another machine needs; no count
-    /// or verdict is. Its ledgers go into a file beside it, with all its figures.
+    /// or verdict is. Its ledgers go into a file beside it, with all its figures and its map.
     pub fn save(&self, path: &Path) -> Result<()> {
         let mut file = File { part_version: VERSION, part: self.clone() };
-        let savings: [fn(&mut Part); 7] = [
+        file.part.figures.pairs.forget();
+        let savings: [fn(&mut Part); 5] = [
             |part| part.figures.stories.shorten(),
-            |part| part.map = Map::default(),
             |part| part.figures.phases = Default::default(),
             |part| part.figures.details.clear(),
             |part| part.figures.timeline.clear(),
-            |part| part.figures.pairs.forget(),
             |part| {
                 part.findings.forget_peers();
                 part.machines.clear();
@@ -170,7 +171,12 @@ impl Part {
         let write = |path: &Path, json| {
             std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
         };
-        let ledgers = serde_json::to_vec(&(digest(&json), &self.figures, self.findings.ledgers()))?;
+        let ledgers = serde_json::to_vec(&(
+            digest(&json),
+            &self.figures,
+            self.findings.ledgers(),
+            &self.map,
+        ))?;
         write(path, json)?;
         write(&ledgers_of(path), ledgers)
     }
@@ -190,14 +196,14 @@ impl Part {
         let beside = ledgers_of(path);
         if beside.exists() {
             let read = || Result::<_>::Ok(serde_json::from_slice(&std::fs::read(&beside)?)?);
-            let (of, figures, ledgers): (u64, Figures, Option<Ledgers>) =
+            let (of, figures, ledgers, map): (u64, Figures, Option<Ledgers>, Map) =
                 read().with_context(|| format!("cannot read {}", beside.display()))?;
             ensure!(
                 of == digest(std::fs::read(path)?.trim_ascii()),
                 "{} is from another run than its part",
                 beside.display()
             );
-            part.figures = figures;
+            (part.figures, part.map) = (figures, map);
             ledgers.into_iter().for_each(|ledgers| part.findings.set_ledgers(ledgers));
         }
         Ok(part)

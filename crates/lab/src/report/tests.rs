@@ -85,6 +85,12 @@ fn a_part_stays_under_50_kb_and_keeps_its_counts() {
 }
 
 #[test]
+fn the_text_gives_no_delay_for_a_message_that_never_arrived() {
+    let text = Report::merge(vec![part(0, 1), part(1, 1)]).unwrap().to_string();
+    assert!(text.contains("around it were refused") && !text.contains("around it took"), "{text}");
+}
+
+#[test]
 fn ledgers_of_another_run_are_refused_and_a_part_opens_without_any() {
     let folder = tempfile::tempdir().unwrap();
     let [ours, other] = ["ours", "other"].map(|name| folder.path().join(name));
@@ -158,7 +164,7 @@ fn parts_that_are_doubled_or_foreign_are_refused() {
 #[test]
 fn text_stays_text_on_the_page() {
     let page = Report::merge(vec![part(0, 1), part(1, 1)]).unwrap().html();
-    assert!(!page.contains("<script") && page.contains("&lt;script&gt;"));
+    assert!(!page.contains(MARKUP) && page.contains("&lt;script&gt;"));
 }
 
 #[test]

@@ -157,7 +157,12 @@ impl EventReport {
         let findings = [
             self.endpoints_hit
                 .map(|hit| format!("{} endpoints were sending that way", grouped(hit))),
-            self.worst_delay_ms.map(|ms| format!("the slowest message around it took {ms} ms")),
+            self.worst_delay_ms.map(|ms| match self.is_worst_missing {
+                true => {
+                    "some messages around it were refused, or are not known to have arrived".into()
+                }
+                false => format!("the slowest message around it took {ms} ms"),
+            }),
             self.moved_off_ms
                 .map(|ms| format!("every flow left the link within {ms} ms of its first loss")),
             self.excluded_ms.map(|ms| format!("lookups stopped offering the link after {ms} ms")),

@@ -23,6 +23,7 @@ use crate::keeper::Keeper;
 use crate::launch::{Advance, Lab, PATIENCE, Progress, ensure_room};
 use crate::layout::Senders;
 use crate::layout::{self, Role, Underlay};
+use crate::live::Door;
 use crate::load::{self, Load};
 use crate::measure::Meter;
 use crate::report::Part;
@@ -50,6 +51,8 @@ pub struct Options {
     pub control: bool,
     /// Where to write the history.
     pub history: Option<PathBuf>,
+    /// Where to serve the live map. The load then waits until that has been opened.
+    pub ui: Option<Door>,
     /// In a plan for many machines: which this is, and time 0 unless that is when all are ready.
     pub share: Option<(String, Option<Wall>)>,
 }
@@ -98,6 +101,11 @@ pub fn run(mut options: Options, progress: &Progress) -> Result<Part> {
         wait_for_all("brought up its links")?;
         lab.start_replicas(&meter, deadline, progress)?;
         wait_for_all("got its paths")?;
+    }
+    if let Some(door) = options.ui {
+        let live = door.serve(lab.dir.path())?;
+        progress.say(format_args!("open {} to see the map; the load waits for that", live.url()));
+        live.await_page()?;
     }
     meter.memory_mib(0.0)?;
     let (backing, started) = thread::scope(|scope| {
@@ -231,7 +239,7 @@ impl Stage<'_> {
         let endpoints: u32 = hosts.iter().map(|host| self.lab.layout.nodes[*host].endpoints).sum();
         self.progress
             .say(format_args!("starting {} hosts with {endpoints} endpoints", hosts.len()));
-        self.lab.keeper.start(hosts)?;
+        self.progress.during(|| self.lab.keeper.start(hosts))?;
         let watched: &[Role] = if self.lab.is_own() {
             &[Role::Router, Role::Control, Role::Host]
         } else {

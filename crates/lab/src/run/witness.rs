@@ -40,7 +40,7 @@ pub(super) fn watch(lab: &Lab, end: Instant) -> Result<Witness> {
             stall = stall.max(woke - due);
         }
         let after = of_processors().unwrap_or_default();
-        let [idle, _, stolen] = [0, 1, 2].map(|it| after[it] - before[it]);
+        let (idle, stolen) = (after.idle - before.idle, after.stolen - before.stolen);
         witness.add_second(from - began, woke - from, stall, idle, stolen);
     }
     witness.add_round_trips(asked, round_trips);

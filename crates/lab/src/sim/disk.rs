@@ -31,7 +31,7 @@ pub(super) struct Disk {
 impl Disk {
     /// What a starting process reads.
     pub fn open(&mut self) -> Vec<u8> {
-        let (_, intact) = recover(&[&self.durable[..], &self.cached].concat());
+        let intact = Vec::from(recover(&[&self.durable[..], &self.cached].concat().into()).1);
         (self.read, self.has_failed) = (Some(intact.clone()), false);
         intact
     }

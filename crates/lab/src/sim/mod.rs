@@ -18,6 +18,7 @@ mod disk;
 mod effort;
 mod exposure;
 mod fault;
+mod flood;
 mod hosts;
 mod keys;
 mod links;

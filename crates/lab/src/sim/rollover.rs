@@ -230,6 +230,22 @@ mod tests {
     }
 
     #[test]
+    fn a_rollover_has_each_key_announced_once_and_not_while_paths_are_replaced() {
+        let (mut world, _) = settled(Shape::new(18, 2, 5));
+        let mut announced_in = |new_keys: Option<bool>, seconds| {
+            world.effort = Default::default();
+            new_keys.map(|new_keys| world.roll_over(1, new_keys));
+            world.run_for(Duration::from_secs(seconds));
+            world.effort.sent(&["announcements"])
+        };
+        for new_keys in [false, true] {
+            assert_eq!(announced_in(Some(new_keys), 30), 0);
+            assert!(announced_in(None, 160) > 0);
+            assert_eq!(announced_in(None, 120), 0);
+        }
+    }
+
+    #[test]
     fn new_keys_leave_no_route_fragile_and_all_paths_return() {
         let (mut world, routes) = settled(Shape { link_factor: 2, ..Shape::new(30, 2, 8) });
         let before = path_counts(&mut world, &routes);
@@ -244,6 +260,26 @@ mod tests {
         assert_eq!(short.collect::<Vec<_>>(), []);
         let topology = &world.blueprint.topology;
         assert_eq!(Census::of(&world).flaws(topology, &topology.graph()), Vec::<String>::new());
+    }
+
+    /// With so many cores, the refill takes most of a minute.
+    #[test]
+    fn segments_that_a_cut_takes_before_the_refill_are_made_up_for() {
+        let topology = Shape { cores: Some(36), ..Shape::new(36, 3, 8) }.generate().unwrap();
+        let blueprint = Blueprint::new(topology, Duration::from_secs(21_600)).unwrap();
+        let [from, to] = ["1-ff00:1:2", "3-ff00:3:a"].map(|core| core.parse().unwrap());
+        let mut world = World::new(&blueprint, 1);
+        world.run_for(Duration::from_secs(20));
+        let host = world.add_host(from);
+        let (directory, now) = world.directory(host);
+        let route = directory.want(to, &Policy::default(), now);
+        world.run_for(Duration::from_secs(2));
+        world.roll_over(1, true);
+        world.run_for(Duration::from_secs(5));
+        world.begin(Fault::Cut(blueprint.slot(to, 7).unwrap()));
+        world.run_for(Duration::from_secs(15));
+        let count = world.directory(host).0.paths(route).len();
+        assert!(count >= 20, "{count}");
     }
 
     #[test]

@@ -1,4 +1,5 @@
-//! A message's random bytes, which the receiver works out again and compares.
+//! A message's bytes, which the receiver works out again and compares. Its words step on from a random one, by a
+//! random and odd amount, so no two are alike, and several are worked out at once.
 //!
 //! The first bytes hold the message's number and due time, masked. A message too short for that is
 //! *unnumbered*: its contents depend on its flow alone.
@@ -6,7 +7,6 @@
 use std::collections::VecDeque;
 
 use bytes::{Bytes, BytesMut};
-use fastrand::Rng;
 use tessa_check::history::Nanos;
 use tessa_check::mix;
 
@@ -65,22 +65,48 @@ pub fn make(schedule: &Schedule, flow: u32, due: Due, size: u32, blocks: &mut Bl
     let block = &mut blocks.present;
     tessa_underlay::prefetch_room(block, (room + USUAL).min(BLOCK));
     block.resize(room, 0);
-    let (mut next, mut rest) = contents(schedule, flow, Some(due).filter(|_| size >= HEADER));
-    for word in block.as_chunks_mut().0 {
-        *word = std::mem::replace(&mut next, rest.u64(..)).to_le_bytes();
+    let contents = Contents::new(schedule, flow, Some(due).filter(|_| size >= HEADER));
+    if let Some((head, rest)) = block.as_chunks_mut().0.split_first_mut() {
+        *head = contents.head.to_le_bytes();
+        let mut next = contents.second;
+        for word in rest {
+            (*word, next) = (next.to_le_bytes(), next.wrapping_add(contents.step));
+        }
     }
     let mut body = block.split();
     body.truncate(size as usize);
     body.freeze()
 }
 
-/// A message's first eight bytes, and what draws the rest.
-#[inline]
-fn contents(schedule: &Schedule, flow: u32, due: Option<Due>) -> (u64, Rng) {
-    let label =
-        due.map_or(0, |due| u64::from(due.seq) << 32 | u64::from((due.after / 1000) as u32));
-    let key = schedule.key(flow);
-    (label ^ key, Rng::with_seed(mix(key, label)))
+/// A message's first two words, and what each further one adds.
+struct Contents {
+    head: u64,
+    second: u64,
+    step: u64,
+}
+
+impl Contents {
+    #[inline]
+    fn new(schedule: &Schedule, flow: u32, due: Option<Due>) -> Contents {
+        let label =
+            due.map_or(0, |due| u64::from(due.seq) << 32 | u64::from((due.after / 1000) as u32));
+        let key = schedule.key(flow);
+        Contents { head: label ^ key, second: mix(key, label), step: mix(!key, label) | 1 }
+    }
+
+    #[inline]
+    fn are(&self, body: &[u8]) -> bool {
+        let Some((head, rest)) = body.split_first_chunk() else {
+            return self.head.to_le_bytes().starts_with(body);
+        };
+        let (words, tail) = rest.as_chunks();
+        let (mut wrong, mut next) = (u64::from_le_bytes(*head) ^ self.head, self.second);
+        for word in words {
+            (wrong, next) =
+                (wrong | u64::from_le_bytes(*word) ^ next, next.wrapping_add(self.step));
+        }
+        wrong == 0 && next.to_le_bytes().starts_with(tail)
+    }
 }
 
 /// Checks a message that arrived `after` time 0.
@@ -101,12 +127,8 @@ pub fn check(schedule: &Schedule, flow: u32, after: Nanos, body: &[u8]) -> Arriv
     if !fits {
         return Arrival::Damaged;
     }
-    let (mut expected, mut rest) = contents(schedule, flow, due);
-    let (words, tail) = body.as_chunks();
-    let mut next = || std::mem::replace(&mut expected, rest.u64(..));
-    let is_right = words.iter().fold(0, |wrong, it| wrong | u64::from_le_bytes(*it) ^ next()) == 0;
     match due {
-        _ if !is_right || !expected.to_le_bytes().starts_with(tail) => Arrival::Damaged,
+        _ if !Contents::new(schedule, flow, due).are(body) => Arrival::Damaged,
         Some(due) => Arrival::Numbered(due),
         None => Arrival::Unnumbered,
     }
@@ -130,6 +152,12 @@ mod tests {
             assert_eq!((body.len(), check(1, &body)), (size as usize, intact));
             assert_eq!(check(2, &body), Arrival::Damaged);
             assert_eq!(check(1, &body[..body.len() - 1]), Arrival::Damaged);
+            for at in (8..body.len()).step_by(8) {
+                let shifted = [&body[at..], &body[..at]].concat();
+                assert_eq!(check(1, &shifted), Arrival::Damaged);
+                let shifted = [&body[..at], &body[at - 8..body.len() - 8]].concat();
+                assert_eq!(check(1, &shifted), Arrival::Damaged);
+            }
             for at in 0..body.len() {
                 let mut damaged = body.to_vec();
                 damaged[at] ^= 1;

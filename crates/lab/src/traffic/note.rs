@@ -90,7 +90,9 @@ impl Counted {
     }
 }
 
-// A note's first word is its kind (8 bits), a flow (24) and a number (32). The second is its time.
+// A note's first word is its kind (8 bits), a flow (24) and a number (32). The second is its time, unless its kind
+// says that it has that of the note before.
+const SAME_TIME: u64 = 0x80;
 const SEND: u64 = 0;
 const TRANSMIT: u64 = 1;
 const RESEND: u64 = 2;
@@ -107,61 +109,103 @@ const JSON: u64 = 9;
 /// The most flows that notes can name.
 pub const MAX_FLOWS: usize = 1 << 24;
 
-impl Note {
-    /// Appends the note to `words`. The frequent kinds take a few words; the rest are JSON.
+/// A message's size takes so many bits of the word that says how long ago it was due.
+const SIZE_BITS: u32 = 25;
+
+/// Notes that enter a queue together, as words. The frequent kinds take one or two; the rest are JSON.
+#[derive(Default)]
+pub struct Packed {
+    words: Vec<u64>,
+    latest: Nanos,
+}
+
+impl Packed {
+    pub fn words(&self) -> &[u64] {
+        &self.words
+    }
+
+    pub fn clear(&mut self) {
+        self.words.clear();
+    }
+
     #[inline(always)]
-    pub fn pack(&self, t: Nanos, words: &mut Vec<u64>) {
-        let head = |kind: u64, flow: u32, number: u32| {
-            kind << 56 | u64::from(flow) << 32 | u64::from(number)
-        };
-        match *self {
-            Note::Fact(Fact::Send { flow, seq, due, size }) => {
-                words.extend([head(SEND, flow, seq), t, due, size.into()])
+    fn put<const N: usize>(&mut self, t: Nanos, (kind, flow, number): Head, rest: [u64; N]) {
+        let head = kind << 56 | u64::from(flow) << 32 | u64::from(number);
+        if std::mem::replace(&mut self.latest, t) == t && !self.words.is_empty() {
+            self.words.push(head | SAME_TIME << 56);
+        } else {
+            self.words.extend([head, t]);
+        }
+        self.words.extend(rest);
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, t: Nanos, note: &Note) {
+        match *note {
+            Note::Fact(Fact::Send { flow, seq, due, size })
+                if t.wrapping_sub(due) >> (64 - SIZE_BITS) == 0 && size >> SIZE_BITS == 0 =>
+            {
+                self.put(t, (SEND, flow, seq), [(t - due) << SIZE_BITS | u64::from(size)])
             }
             Note::Fact(Fact::Transmit { flow, seq, path, lost: None }) => {
-                words.extend([head(TRANSMIT, flow, seq), t, path.into()])
+                self.put(t, (TRANSMIT, flow, seq), [path.into()])
             }
             Note::Fact(Fact::Transmit { flow, seq, path, lost: Some(lost) }) => {
-                words.extend([head(RESEND, flow, seq), t, path.into(), lost.t, lost.path.into()]);
+                self.put(t, (RESEND, flow, seq), [path.into(), lost.t, lost.path.into()])
             }
             Note::Fact(Fact::Deliver { flow, seq, due, asked: None }) => {
-                words.extend([head(DELIVER, flow, seq), t, due])
+                self.put(t, (DELIVER, flow, seq), [due])
             }
-            Note::Fact(Fact::Ack { flow, seq }) => words.extend([head(ACK, flow, seq), t]),
-            Note::Fact(Fact::Refuse { flow, seq, due }) => {
-                words.extend([head(REFUSE, flow, seq), t, due])
-            }
+            Note::Fact(Fact::Ack { flow, seq }) => self.put(t, (ACK, flow, seq), []),
+            Note::Fact(Fact::Refuse { flow, seq, due }) => self.put(t, (REFUSE, flow, seq), [due]),
             Note::Fact(Fact::Unknown { flow, seq, due }) => {
-                words.extend([head(UNKNOWN, flow, seq), t, due])
+                self.put(t, (UNKNOWN, flow, seq), [due])
             }
+            _ => self.add_rare(t, note),
+        }
+    }
+
+    fn add_rare(&mut self, t: Nanos, note: &Note) {
+        match *note {
             Note::Fact(Fact::Path { path, ref exits }) => {
-                words.extend([head(PATH, exits.len() as u32, path), t]);
-                words.extend(exits.iter().flat_map(|End(network, id)| [network.0, u64::from(*id)]));
+                self.put(t, (PATH, exits.len() as u32, path), []);
+                let ends = exits.iter().flat_map(|End(network, id)| [network.0, u64::from(*id)]);
+                self.words.extend(ends);
             }
             Note::Packet { source, ref crossing } => {
                 let Crossing { from, digest, ref header, returning, bad_hop } = **crossing;
                 let flags =
                     u64::from(returning) << 16 | bad_hop.map_or(0, |hop| u64::from(hop) + 1) << 17;
-                let first = head(CROSSING, 0, header.len() as u32);
-                words.extend([first, t, from.0.0, u64::from(from.1) | flags, digest, source]);
-                pack_bytes(header, words);
+                let rest = [from.0.0, u64::from(from.1) | flags, digest, source];
+                self.put(t, (CROSSING, 0, header.len() as u32), rest);
+                pack_bytes(header, &mut self.words);
             }
             _ => {
-                let json = serde_json::to_vec(self).expect("notes are plain data");
-                words.extend([head(JSON, 0, json.len() as u32), t]);
-                pack_bytes(&json, words);
+                let json = serde_json::to_vec(note).expect("notes are plain data");
+                self.put(t, (JSON, 0, json.len() as u32), []);
+                pack_bytes(&json, &mut self.words);
             }
         }
     }
+}
 
-    /// Takes the first note off `words`.
+/// A note's kind, flow and number.
+type Head = (u64, u32, u32);
+
+impl Note {
+    /// Takes the first note off `words`. The one before it was of the time `latest`.
     #[inline]
-    pub fn unpack(words: &mut &[u64]) -> Option<(Nanos, Note)> {
+    pub fn unpack(words: &mut &[u64], latest: Nanos) -> Option<(Nanos, Note)> {
         let mut next = || words.split_off_first().copied();
-        let (head, t) = (next()?, next()?);
+        let head = next()?;
+        let t = if head >> 56 & SAME_TIME == 0 { next()? } else { latest };
         let (flow, seq) = ((head << 8 >> 40) as u32, head as u32);
-        let fact = match head >> 56 {
-            SEND => Fact::Send { flow, seq, due: next()?, size: next()? as u32 },
+        let fact = match head >> 56 & !SAME_TIME {
+            SEND => {
+                let word = next()?;
+                let size = (word % (1 << SIZE_BITS)) as u32;
+                Fact::Send { flow, seq, due: t.wrapping_sub(word >> SIZE_BITS), size }
+            }
             TRANSMIT => Fact::Transmit { flow, seq, path: next()? as u32, lost: None },
             RESEND => {
                 let path = next()? as u32;
@@ -231,6 +275,9 @@ mod tests {
         let packet = Note::Packet { source: 9, crossing: Box::new(crossing) };
         let facts = [
             Fact::Send { flow, seq, due: 1, size: 2 },
+            Fact::Send { flow, seq, due: 0, size: u32::MAX },
+            Fact::Send { flow, seq, due: 0, size: (1 << SIZE_BITS) - 1 },
+            Fact::Send { flow, seq, due: 99, size: 2 },
             Fact::Transmit { flow, seq, path: 3, lost: None },
             Fact::Transmit { flow, seq, path: 3, lost: Some(Attempt { t: 4, path: 5 }) },
             Fact::Deliver { flow, seq, due: 6, asked: None },
@@ -240,12 +287,13 @@ mod tests {
             Fact::Unknown { flow, seq, due: 9 },
             Fact::Path { path: 0, exits: vec![from] },
         ];
-        let notes: Vec<_> =
-            (0..).zip(facts.map(Note::Fact).into_iter().chain([packet, Note::Done])).collect();
-        let mut words = Vec::new();
-        notes.iter().for_each(|(t, note)| note.pack(*t, &mut words));
-        let mut rest = &words[..];
-        let read: Vec<_> = std::iter::from_fn(|| Note::unpack(&mut rest)).collect();
+        let notes = facts.map(Note::Fact).into_iter().chain([packet, Note::Done]);
+        let notes = Vec::from_iter((6..).map(|it| it / 3).zip(notes));
+        let mut packed = Packed::default();
+        notes.iter().for_each(|(t, note)| packed.add(*t, note));
+        let (mut rest, mut latest) = (packed.words(), 0);
+        let next = || Note::unpack(&mut rest, latest).inspect(|it| latest = it.0);
+        let read = Vec::from_iter(std::iter::from_fn(next));
         assert_eq!(format!("{read:?}"), format!("{notes:?}"));
     }
 }

@@ -8,6 +8,7 @@ mod part;
 mod tests;
 mod text;
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +16,7 @@ use anyhow::{Context, Result};
 use foldhash::HashMap;
 use serde::Serialize;
 use tessa_path::Policy;
-use tessa_path::map::Prospect;
+use tessa_path::map::{Prospect, Surveyor};
 use tessa_wire::IsdAs;
 
 pub use self::pairs::{Group, Pairs};
@@ -23,6 +24,9 @@ pub use self::part::Kind;
 use self::part::{Part, Parts};
 use crate::topology::LinkEnd;
 use crate::{Scenario, parallel};
+
+/// So many senders with one policy and domain share their work. More would leave cores idle.
+const SENDERS_TOGETHER: usize = 16;
 
 /// What is asked.
 #[derive(Clone, Debug, Default)]
@@ -46,6 +50,8 @@ pub struct Answer {
     pub members: usize,
     /// Those that were asked about, but for those with a failed member at an end.
     pub pairs: usize,
+    /// What the senders' policies name and the topology lacks, perhaps by a slip.
+    pub unknown_in_policies: BTreeSet<IsdAs>,
     /// What fails.
     pub failed: Vec<Failure>,
     /// The pairs that have no allowed path even before.
@@ -109,26 +115,37 @@ pub fn answer(scenario: &Scenario, question: &Question) -> Result<Answer> {
         }
         Ok(places.into_iter().filter(|it| !failed.contains(&Part(Kind::Member, *it))).collect())
     };
-    let senders = chosen(&question.from).context("--from")?;
+    let mut senders = chosen(&question.from).context("--from")?;
     let receivers = chosen(&question.to).context("--to")?;
     let rules = scenario.policies.iter().map(|it| Policy::new(&it.acl, it.sequence.as_deref()));
     let (rules, any) = (rules.collect::<Result<Vec<_>, _>>()?, Policy::default());
 
     let name = |place: u32| networks[place as usize].isd_as;
     let (whole, left) = (parts.plan_without(&BTreeSet::new()), parts.plan_without(&failed));
-    let tallies = parallel::map(&senders, |&from| {
-        let own = scenario.policy_of(name(from)).map(|at| &rules[at]);
-        let sender = (name(from), question.policy.as_ref().or(own).unwrap_or(&any));
-        let parts_of = &|member, id| parts.at(member, id);
-        let after = left.survey(sender, parts_of);
-        let before = std::cell::LazyCell::new(|| whole.survey(sender, parts_of));
-        let mut tally = Tally::default();
-        for &to in receivers.iter().filter(|to| **to != from) {
-            let before = || if failed.is_empty() { None } else { before.get(&name(to)) };
-            tally.count((from, to), after.get(&name(to)), before);
-        }
-        tally
-    });
+    let policy_of = |from| {
+        let own = || scenario.policy_of(name(from)).map(|at| &rules[at]);
+        question.policy.as_ref().or_else(own).unwrap_or(&any)
+    };
+    senders.sort_by_cached_key(|from| (policy_of(*from), name(*from)));
+    let alike =
+        senders.chunk_by(|a, b| (policy_of(*a), name(*a).isd()) == (policy_of(*b), name(*b).isd()));
+    let tallies = parallel::map(
+        &Vec::from_iter(alike.flat_map(|it| it.chunks(SENDERS_TOGETHER))),
+        |senders| {
+            let parts_of = &|member, id| parts.at(member, id);
+            let [mut whole, mut left] = [&whole, &left].map(|plan| Surveyor::new(plan, parts_of));
+            let mut tally = Tally::default();
+            for &from in *senders {
+                let after = left.survey(name(from), policy_of(from));
+                let before = LazyCell::new(|| whole.survey(name(from), policy_of(from)));
+                for &to in receivers.iter().filter(|to| **to != from) {
+                    let before = || if failed.is_empty() { None } else { before.get(&name(to)) };
+                    tally.count((from, to), after.get(&name(to)), before);
+                }
+            }
+            tally
+        },
+    );
     let tally = tallies.into_iter().fold(Tally::default(), Tally::merged);
 
     let named = |pairs: &[(u32, u32)]| pairs.iter().map(|it| (name(it.0), name(it.1))).collect();
@@ -148,6 +165,11 @@ pub fn answer(scenario: &Scenario, question: &Question) -> Result<Answer> {
     Ok(Answer {
         members: networks.len(),
         pairs: tally.pairs,
+        unknown_in_policies: (senders.iter().flat_map(|from| policy_of(*from).networks()))
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .filter(|named| !networks.iter().any(|it| named.matches(it.isd_as)))
+            .collect(),
         failed: failed.iter().copied().map(failure).collect(),
         unreachable: named(&tally.unreachable),
         cut_off: named(&tally.cut_off),

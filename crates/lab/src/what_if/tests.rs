@@ -40,6 +40,15 @@ fn set(pairs: &Pairs) -> BTreeSet<(IsdAs, IsdAs)> {
 }
 
 #[test]
+fn a_policys_names_that_match_nothing_are_pointed_out() {
+    let policy = Policy::new(&["- 3", "- 1-ff00:1:99", "+"], Some("0* 9? 0*")).ok();
+    let answer = answer(&scenario(1), &Question { policy, ..Question::default() }).unwrap();
+    let unknown = Vec::from_iter(answer.unknown_in_policies.iter().map(IsdAs::to_string));
+    assert_eq!(unknown, ["1-ff00:1:99", "9-0"]);
+    assert!(answer.to_string().contains("A policy names 9-0, which is not in the topology"));
+}
+
+#[test]
 fn each_single_failure_cuts_off_those_that_the_checker_finds_no_path_for() {
     let mut cuts = 0;
     for seed in 1..=3 {

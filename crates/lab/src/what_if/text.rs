@@ -13,6 +13,9 @@ const NAMES: usize = 3;
 impl fmt::Display for Answer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{} members; {} pairs, counting each direction", self.members, self.pairs)?;
+        for name in &self.unknown_in_policies {
+            writeln!(f, "A policy names {name}, which is not in the topology")?;
+        }
         if self.undecided.count > 0 {
             list(f, "Undecided, since their policy is too intricate to search", &self.undecided)?;
         }

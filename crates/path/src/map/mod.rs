@@ -17,7 +17,7 @@ use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
 pub use self::list::{LinkList, ListedLink, RELATIONS};
-pub use self::search::{Finding, LinkPlan, PartsOf, Prospect, Search};
+pub use self::search::{Finding, LinkPlan, PartsOf, Prospect, Search, Surveyor};
 pub use self::way::{Stage, Way, WayRequest};
 use crate::{Rejected, Verified, Verifier};
 

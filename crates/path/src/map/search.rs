@@ -8,6 +8,7 @@
 //! shows that there is no way only if there would be none whatever links those members have.
 
 mod survey;
+mod sweep;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -16,7 +17,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use tessa_wire::{IfId, IsdAs};
 
-pub use self::survey::{LinkPlan, PartsOf, Prospect};
+pub use self::survey::{LinkPlan, PartsOf, Prospect, Surveyor};
 use super::{LinkMap, ListedLink, Stage, Way};
 use crate::policy::{Direction, Progress};
 use crate::{PathHop, Policy};

@@ -140,7 +140,10 @@ fn a_survey_finds_just_the_parts_that_all_allowed_paths_share() {
             for hops in paths.iter().filter(|it| it.len() > 1 && policy.check(it).is_ok()) {
                 allowed.entry(hops[hops.len() - 1].isd_as).or_default().push(parts(hops));
             }
-            let found = plan.survey((src, policy), parts_of);
+            let mut surveyor = Surveyor::new(&plan, parts_of);
+            // What it keeps of another sender's walks must change nothing.
+            surveyor.survey(members[(seed as usize * 7) % 15], policy);
+            let found = surveyor.survey(src, policy);
             assert!(found.keys().eq(allowed.keys()), "seed {seed}, {policy:?}");
             for (dst, prospect) in found {
                 let Prospect::Paths { preferred, needs } = prospect else { panic!("undecided") };

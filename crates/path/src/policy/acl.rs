@@ -56,6 +56,10 @@ impl Acl {
         Acl { entries, by_scope, by_network }
     }
 
+    pub fn predicates(&self) -> impl Iterator<Item = Predicate> {
+        self.entries.iter().map(|entry| entry.predicate)
+    }
+
     /// A peer's list, for the paths towards it. Whether a denial is in vain is that peer's concern,
     /// and takes long to find out.
     pub fn reversed(entries: Vec<Entry>) -> Result<Acl, PolicyError> {

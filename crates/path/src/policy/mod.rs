@@ -243,6 +243,12 @@ impl Policy {
         })
     }
 
+    /// The members and domains that it names, with 0 as a wildcard.
+    pub fn networks(&self) -> impl Iterator<Item = IsdAs> {
+        let listed = self.acl.iter().flat_map(|it| it.predicates());
+        listed.chain(self.sequence.iter().flat_map(|it| it.predicates())).map(|it| it.network)
+    }
+
     /// Whether an access list forbids all of a network's interfaces.
     pub fn forbids(&self, network: IsdAs) -> bool {
         self.both().flat_map(|it| &it.acl).any(|acl| acl.denial_of_network(network).is_some())

@@ -55,6 +55,8 @@ pub struct Ask {
     pub held: SegmentSet,
     /// Has the question parked for as long as the answer would be `held` with these gaps.
     pub park: Option<Gaps>,
+    /// Has one that is not parked wait as long as if it were, in place of being told "busy" and sent again.
+    pub is_patient: bool,
     /// Asks for a few segments that cross none of these interfaces.
     pub avoid: Arc<[(IsdAs, IfId)]>,
     /// A final refusal may rest on the answer, so no single core's word is to be taken for it.
@@ -179,13 +181,22 @@ impl<S: Copy + Ord, T> Client<S, T> {
         self.servers.get(&server).map_or(0, |server| server.sent[1].len() + server.queued.len())
     }
 
+    /// Whether `server` has replied within half of its patience, or has a question that is not parked.
+    pub fn is_watched(&self, server: S, now: Mono) -> bool {
+        self.servers.get(&server).is_some_and(|it| {
+            now - it.heard < self.patience / 2
+                || !it.sent[0].is_empty()
+                || it.queued.values().any(|open| open.ask.parked_on().is_none())
+        })
+    }
+
     /// The questions that may go to `server` now, as one message.
     pub fn flush(&mut self, server: S, now: Mono) -> Option<LookupMessage> {
         let (server, mut message) = (self.servers.get_mut(&server)?, LookupMessage::default());
         while server.sent[0].len() < self.window
             && let Some((id, mut open)) = server.take_queued()
         {
-            let is_parked = open.ask.park.is_some();
+            let is_parked = open.ask.parked_on().is_some();
             open.owed_from = if is_parked { now + PARK_FOR } else { now };
             message.questions.push(open.ask.question(id));
             server.sent[usize::from(is_parked)].insert(id, open);
@@ -371,13 +382,17 @@ impl<S: Copy + Ord, T> Client<S, T> {
 }
 
 impl Ask {
+    fn parked_on(&self) -> Option<Gaps> {
+        self.park.or(self.is_patient.then_some(Gaps::AWAITED))
+    }
+
     fn question(&self, id: u64) -> Question {
         let avoid = self.avoid.iter().take(MAX_AVOIDED);
         Question {
             need: self.need as u32,
-            park: self.park.is_some(),
+            park: self.parked_on().is_some(),
             confirm: self.confirm,
-            held_gaps: self.park.map_or(0, Gaps::bits),
+            held_gaps: self.parked_on().map_or(0, Gaps::bits),
             avoid: avoid.map(|&(at, id)| Interface { network: at.0, id: id.into() }).collect(),
             ..self.name.question(id, self.held.digest(), self.max_age)
         }
@@ -435,6 +450,7 @@ mod tests {
             verify_by: Mono::NEVER,
             held: SegmentSet::default(),
             park: None,
+            is_patient: false,
             confirm: false,
             avoid: Arc::default(),
         }
@@ -494,6 +510,7 @@ mod tests {
             verify_by: Mono::NEVER,
             held: SegmentSet::default(),
             park: None,
+            is_patient: false,
             avoid: Arc::default(),
             confirm: false,
         };

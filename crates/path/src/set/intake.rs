@@ -72,6 +72,17 @@ pub struct Gaps {
 }
 
 impl Gaps {
+    /// No answer has them all. So a question that is parked on these waits only until there is an answer,
+    /// and is not told "busy" while that is being fetched. It is *patient*.
+    pub const AWAITED: Gaps = Gaps {
+        partial: true,
+        truncated: true,
+        reduced: true,
+        detouring: true,
+        unheard: true,
+        refilling: true,
+    };
+
     /// As the protocol writes them.
     pub fn bits(self) -> u32 {
         let Gaps { partial, truncated, reduced, detouring, unheard, refilling } = self;

@@ -15,6 +15,7 @@ use super::ports::Ports;
 use super::report::Board;
 use super::setup::Setup;
 use super::worker::Worker;
+use crate::Bindings;
 use crate::table::INTERNAL;
 use crate::watch::{Lane, Lanes, Thread};
 
@@ -33,6 +34,7 @@ pub struct Shift<'a> {
     pub since: Mono,
     pub sockets: &'a [Arc<Socket>],
     pub agreements: &'a Arc<Agreements>,
+    pub bindings: &'a Arc<Bindings>,
     pub board: &'a Mutex<Board>,
     pub clock: &'a Clock,
     /// Becomes readable when all threads are to return.

@@ -28,6 +28,7 @@ use self::reloader::Change;
 pub use self::reloader::Reloader;
 use self::report::Board;
 use self::setup::Setup;
+use crate::Bindings;
 use crate::watch::Watch;
 
 /// How often a link that lacks its address or its device looks for it.
@@ -89,6 +90,9 @@ pub fn run(
     tracing::info!(network = %setup.table.isd_as, name, addr = %setup.table.addr, "router started");
 
     let (mut agreements, mut since) = (setup.agreements(), clock.mono());
+    let mut secret = [0; 32];
+    aws_lc_rs::rand::fill(&mut secret).expect("the system has a random source");
+    let bindings = Arc::new(Bindings::new(secret));
     let changes = reloader.start(setup.clone(), clock.clone())?;
     let (mut crew, stop) = (Crew::default(), &changes.ready);
     loop {
@@ -97,6 +101,7 @@ pub fn run(
             since,
             sockets: &sockets,
             agreements: &agreements,
+            bindings: &bindings,
             board: &board,
             clock: &clock,
             stop,

@@ -51,7 +51,7 @@ pub fn to_host(
 
 /// Outsiders reach neither groups of hosts nor, in a real network, this machine's loopback.
 #[inline]
-fn is_reachable(table: &Table, host: Host) -> bool {
+pub fn is_reachable(table: &Table, host: Host) -> bool {
     let Host::Ip(ip) = host else { return true };
     let is_ours = ip.is_loopback() && !table.addr.ip().is_loopback();
     tessa_wire::is_one_host(ip) && !is_ours

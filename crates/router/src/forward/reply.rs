@@ -11,7 +11,7 @@ use tessa_wire::{Header, Host, Packet, RawPath, ScionAddr, Scmp, protocol};
 use crate::table::Table;
 
 /// Sockets, hosts and networks are each hashed into so many budgets.
-const BUDGETS: usize = 512;
+pub const BUDGETS: usize = 512;
 /// 500 replies a second to a socket, and 50 at once.
 const PER_SOCKET: Budget = Budget::new(500, 50);
 /// Enough to warn every user of a few links.
@@ -75,7 +75,7 @@ pub fn source(packet: &Packet<&[u8]>) -> (u64, u128, u16) {
     (packet.src_isd_as().0, host, port.map_or(0, |port| u16::from_ne_bytes(*port)))
 }
 
-fn slot(key: impl Hash) -> usize {
+pub fn slot(key: impl Hash) -> usize {
     FixedState::with_seed(0).hash_one(key) as usize % BUDGETS
 }
 

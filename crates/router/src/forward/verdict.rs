@@ -136,4 +136,10 @@ reasons! {
     NoHost = "no_host",
     /// It asks for link states, but not as one of the member's replicas.
     Unauthenticated = "unauthenticated",
+    /// It is for an alias that no host behind NAT has bound here.
+    NoBinding = "no_binding",
+    /// It claims an alias, with a wrong or stale cookie or a wrong signature.
+    BadClaim = "bad_claim",
+    /// It claims an alias, and too many claims have been checked of late.
+    TooManyClaims = "too_many_claims",
 }

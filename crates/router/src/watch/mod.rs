@@ -4,6 +4,7 @@ mod challenge;
 mod keepalive;
 mod lanes;
 mod meter;
+mod patience;
 mod polling;
 mod session;
 

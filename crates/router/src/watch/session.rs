@@ -24,6 +24,7 @@ use tessa_wire::bfd::{Control, State};
 use tessa_wire::status::LAG;
 
 use super::challenge::Challenge;
+use super::patience::Patience;
 use super::polling::Polling;
 
 /// The longest silence of a busy link.
@@ -36,15 +37,8 @@ const NOT_UP: Duration = Duration::from_secs(1);
 const GRID: Duration = Duration::from_millis(10);
 /// Silence for so many tenths of the far end's interval puts the link in doubt.
 const DOUBT_TENTHS: u32 = 28;
-/// A busy link that has been steady is in doubt sooner: after twice its longest recent silence, but
-/// not before this. Silences are remembered for one or two of these periods.
-const SOONEST_DOUBT: Duration = Duration::from_millis(38);
-const SILENCES_PERIOD: Duration = Duration::from_secs(2);
-
 /// One stalled router must not delay the warnings of a real cut by much.
 const MAX_DOUBT_GRACE: Duration = Duration::from_millis(20);
-/// After a false alarm, doubt takes half as long again as that silence did, for this long.
-const FALSE_ALARM_COUNTS_FOR: Duration = Duration::from_secs(3);
 
 /// A link is busy from so many packets in one [`BUSY_WINDOW`], until a window has half as many.
 /// Filling a thin link's gaps with keepalives is the first thing that a crowded machine gives up,
@@ -94,10 +88,7 @@ pub struct Session {
     accounted_until: Mono,
     /// When the last stall began, and until when packets may date from then.
     backlog: (Mono, Mono),
-    /// The longest silence of the period before and of this one, and when this one ends.
-    silences: ([Duration; 2], Mono),
-    /// The longest recent silence that ended well, and until when it counts.
-    false_alarm: (Duration, Mono),
+    patience: Patience,
     /// When anything last went over the link, and when a keepalive last did, and which.
     last_sent: Mono,
     last_keepalive: Option<(Mono, Control)>,
@@ -132,8 +123,7 @@ impl Session {
             mutual: (now, Duration::ZERO),
             accounted_until: now,
             backlog: Default::default(),
-            silences: ([SLOW; 2], now),
-            false_alarm: Default::default(),
+            patience: Patience::new(now, SLOW),
             last_sent: now,
             last_keepalive: None,
             owes_final: false,
@@ -198,14 +188,7 @@ impl Session {
     /// Any packet that passed its checks shows that the link works, even if an overloaded
     /// socket dropped the keepalives.
     pub fn heard(&mut self, now: Mono) {
-        if self.silent {
-            self.false_alarm = (now - self.last_heard, now + FALSE_ALARM_COUNTS_FOR);
-        }
-        let ([before, present], ends) = &mut self.silences;
-        if now >= *ends {
-            (*before, *present, *ends) = (*present, Duration::ZERO, now + SILENCES_PERIOD);
-        }
-        *present = (now - self.last_heard).max(*present);
+        self.patience.on_heard(now, now - self.last_heard);
         (self.last_heard, self.silent) = (self.last_heard.max(now), false);
         self.challenge.unanswered = 0;
         let (stalled_at, backlog_ends) = self.backlog;
@@ -273,9 +256,7 @@ impl Session {
     /// added to the detection time, and a little of it to the time before doubt.
     pub fn judge(&mut self, now: Mono, grace: Duration) {
         (self.grace, self.accounted_until) = (grace, self.accounted_until.max(now));
-        if now >= self.false_alarm.1 {
-            self.false_alarm.0 = Duration::ZERO;
-        }
+        self.patience.on_empty(self.expected_at().map_or(Duration::ZERO, |at| now - at));
         self.turn_window(now);
         if let Some((doubt_at, down_at)) = self.verdicts_at() {
             self.silent = now >= doubt_at;
@@ -349,18 +330,21 @@ impl Session {
     /// When silence means doubt, and when it means down.
     fn verdicts_at(&self) -> Option<(Mono, Mono)> {
         let far = self.far?;
-        let interval = self.far_interval(far);
         let down_at = self.last_heard + self.far_detection(far) + self.grace;
         let allowed = |it: Duration| it * DOUBT_TENTHS / 10 + (self.grace / 4).min(MAX_DOUBT_GRACE);
-        let mut patience = allowed(interval);
-        if interval <= QUICK {
-            let [before, present] = self.silences.0;
-            patience = patience.min((before.max(present) * 2).max(SOONEST_DOUBT));
+        let mut patience = allowed(self.far_interval(far));
+        if !self.is_far_end_idle() {
+            patience = patience.min(self.patience.if_steady());
         } else if let Some(expected_at) = self.challenge.expected_at() {
             patience = patience.min(expected_at - self.last_heard + allowed(QUICK));
         }
-        let patience = patience.max(self.false_alarm.0 * 3 / 2);
-        Some(((self.last_heard + patience).min(down_at), down_at))
+        Some(((self.last_heard + patience + self.patience.margin()).min(down_at), down_at))
+    }
+
+    /// When a busy link should next be heard.
+    fn expected_at(&self) -> Option<Mono> {
+        let busy = self.far.filter(|_| !self.is_far_end_idle())?;
+        Some(self.last_heard + self.far_interval(busy))
     }
 
     fn missed_at(&self) -> Mono {

@@ -311,3 +311,18 @@ fn a_flood_of_keepalives_on_one_link_starves_no_other() {
     }
     assert_eq!(net.received.len(), 0, "the replica was told of a change");
 }
+
+#[test]
+fn silences_that_come_near_a_doubt_put_off_the_next_until_the_link_is_steady_again() {
+    let mut net = Net::new(Routers::One);
+    net.load(1000);
+    for stall_ms in [60, 100, 250, 400] {
+        net.node(1, 2).paused = true;
+        assert_eq!(net.load(stall_ms), [], "a stall of {stall_ms} ms");
+        net.node(1, 2).paused = false;
+        assert_eq!(net.load(500), []);
+    }
+    net.load(8000);
+    net.cut.extend([(1, 2), (2, 1)]);
+    assert_ne!(net.load(45), []);
+}

@@ -3,6 +3,7 @@
 //! Each scenario runs with one router per network and with one per link. An error counts only
 //! once it has travelled all the way back to the sender.
 
+mod aliases;
 mod forwarding;
 mod keepalives;
 mod lanes;

@@ -2,7 +2,7 @@
 //!
 //! A sibling that grants one has saved nothing that the holder lacks, and saves nothing more until the
 //! holder has it or the lease has ended. Only the replica that puts a record calls it saved, so a lease from
-//! every sibling does for a [`Store::sync`]. Leases travel in heartbeats, and cost no message of their own.
+//! every sibling does for a [`Store::sync`]. Leases travel in heartbeats, and cost no message but the first.
 
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ pub(crate) struct Leases {
     /// By replica; our own stays unused.
     siblings: Vec<Sibling>,
     wanted_until: Mono,
+    /// This replica or a sibling has begun to want leases.
+    has_news: bool,
     /// The last reading of both clocks, and until when leases may rest on tokens from before a stop.
     clocks: Now,
     doubted_until: Mono,
@@ -49,7 +51,13 @@ impl Leases {
     pub fn new(replicas: usize, now: Now) -> Leases {
         let sibling = Sibling { granted_until: now.mono + LEASE, ..Sibling::default() };
         let siblings = vec![sibling; replicas];
-        Leases { siblings, wanted_until: Mono(0), clocks: now, doubted_until: Mono(0) }
+        Leases {
+            siblings,
+            wanted_until: Mono(0),
+            has_news: false,
+            clocks: now,
+            doubted_until: Mono(0),
+        }
     }
 
     /// Notices a stop that only the wall clock shows.
@@ -84,11 +92,17 @@ impl Store {
     /// likely for the next minute.
     pub fn is_current(&mut self, now: Now) -> bool {
         let now = self.leases.read_clocks(now);
+        self.leases.has_news |= self.leases.wanted_until <= now;
         self.leases.wanted_until = now + WANTED_FOR;
         let Leases { siblings, doubted_until, .. } = &self.leases;
         let is_held =
             |it: u8| (*doubted_until..siblings[usize::from(it)].held_until).contains(&now);
         self.state() == State::Ready && self.group.siblings().all(is_held)
+    }
+
+    /// Whether a heartbeat should go now. Until the first leases are granted, each lookup costs a sync.
+    pub fn take_lease_news(&mut self) -> bool {
+        std::mem::take(&mut self.leases.has_news)
     }
 
     /// What the next heartbeat to `sibling` asks and grants.
@@ -121,6 +135,7 @@ impl Store {
                 == [sibling, self.group.me].map(|it| self.group.incarnation(it))
         {
             let theirs = &mut self.leases.siblings[usize::from(sibling)];
+            self.leases.has_news |= theirs.request.is_none() && lease.request.is_some();
             theirs.request = lease.request.map(|request| (request, now));
             if let Some(grant) = lease.grant {
                 theirs.held_until = Mono(grant.until).min(now + LEASE) - DRIFT;

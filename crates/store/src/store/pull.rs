@@ -98,10 +98,12 @@ impl Pulls {
         }
     }
 
-    /// Change numbers start again with each incarnation.
+    /// Change numbers start again with each incarnation. An open request for all of them still stands.
     pub fn on_restarted(&mut self, sibling: u8) {
         let source = self.source(sibling);
-        *source = Source { read: source.read, ..Source::default() };
+        if !source.pull.as_ref().is_some_and(|it| it.listed_upto == 0 && it.listed_as.is_none()) {
+            *source = Source { read: source.read, ..Source::default() };
+        }
     }
 
     /// Reads everybody again, which announces a new incarnation of our own.

@@ -17,7 +17,7 @@ fn open(dir: &Path, writes: impl IntoIterator<Item = DiskWrite>) -> Vec<u8> {
         disk.submit(write);
         outcomes.recv().unwrap().unwrap();
     }
-    log
+    log.to_vec()
 }
 
 /// A log, and the same after one more segment.

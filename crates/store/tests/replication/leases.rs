@@ -33,6 +33,19 @@ impl Cluster {
 }
 
 #[test]
+fn the_first_request_and_the_first_grant_call_for_a_heartbeat_and_later_ones_do_not() {
+    let mut cluster = Cluster::new(3);
+    let news = |cluster: &mut Cluster| [0, 1, 2].map(|it| cluster.store(it).take_lease_news());
+    cluster.is_current(2);
+    assert_eq!(news(&mut cluster), [false, false, true]);
+    cluster.beat();
+    assert_eq!(news(&mut cluster), [true, true, false]);
+    cluster.is_current(2);
+    cluster.beat();
+    assert_eq!(news(&mut cluster), [false; 3]);
+}
+
+#[test]
 fn a_put_waits_out_the_lease_of_a_replica_that_is_cut_off_but_only_once() {
     let mut cluster = Cluster::leased();
     cluster.hold(2, &[0]);

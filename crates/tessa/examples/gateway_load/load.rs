@@ -15,14 +15,16 @@ pub const RAMP_S: f64 = 2.0;
 
 pub struct Load {
     pub began: Instant,
-    /// Each thread's payments a second, which come at random.
+    /// Each thread's requests a second, which come at random.
     pub rate: f64,
+    /// Payments in each.
+    pub per_request: u64,
     pub seconds: f64,
     pub next_number: AtomicU64,
 }
 
 impl Load {
-    /// Returns the delays after the ramp, and how many payments failed. Tokio's timers have a grain of 1 ms,
+    /// Returns the requests' delays after the ramp, and how many failed. Tokio's timers have a grain of 1 ms,
     /// which counts as delay.
     pub async fn offer(self: Arc<Self>, client: Arc<Client>) -> (Vec<Duration>, usize) {
         let (mut payments, mut time_s) = (JoinSet::new(), 0.0f64);
@@ -44,9 +46,14 @@ impl Load {
             if due > Instant::now() {
                 tokio::time::sleep_until(due.into()).await;
             }
-            let number = self.next_number.fetch_add(1, Relaxed);
+            let (first, count) =
+                (self.next_number.fetch_add(self.per_request, Relaxed), self.per_request);
             payments.spawn(async move {
-                (time_s >= RAMP_S, client.pay(number).await.map(|()| due.elapsed()))
+                let paid = match count {
+                    1 => client.pay(first).await,
+                    _ => client.pay_together(first..first + count).await,
+                };
+                (time_s >= RAMP_S, paid.map(|()| due.elapsed()))
             });
             std::iter::from_fn(|| payments.try_join_next()).flatten().for_each(&mut note);
         }

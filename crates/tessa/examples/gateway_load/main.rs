@@ -19,7 +19,7 @@ mod ends;
 mod load;
 mod setup;
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -44,10 +44,16 @@ struct Args {
     rate: f64,
     #[arg(long, default_value_t = 10.0)]
     seconds: f64,
+    /// Payments in each of the clients' requests. With more than one, the application takes batches too.
+    #[arg(long, default_value = "1")]
+    per_request: NonZeroU64,
     /// Past so many connections, payments wait for one, and that counts as their delay.
     #[arg(long, default_value = "8192")]
     connections: NonZeroUsize,
-    /// Cores for each gateway.
+    /// Make each end a group of three, in which this seat gets the load.
+    #[arg(long)]
+    groups: Option<setup::Seat>,
+    /// Cores for each gateway, or for each group.
     #[arg(long, default_value_t = 4)]
     cores: usize,
     /// Each of the two links' delay, one way.
@@ -76,12 +82,14 @@ fn main() -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(6).enable_all().build()?.block_on(async {
         let (ledger, url) = Ledger::serve(args.answer_bytes, application).await?;
-        let payee = network.gateway(1, PAYEE, &["--deliver-to", &url])?;
-        let payer = network.gateway(0, PAYER, &[])?;
+        let per_request = args.per_request.get();
+        let delivery = if per_request > 1 { "--deliver-batches-to" } else { "--deliver-to" };
+        let payee = network.end(1, PAYEE, &[delivery, &url], args.groups)?;
+        let payer = network.end(0, PAYER, &[], args.groups)?;
         let new_client = |of| {
             Arc::new(Client::new(
-                payer.listen,
-                &payee.address,
+                payer.listen(),
+                &payee.to(),
                 args.answer_bytes,
                 args.connections.get().div_ceil(of),
             ))
@@ -97,9 +105,15 @@ fn main() -> Result<()> {
         if let Some(count) = args.batch {
             return batch::run(&client, &ledger, count, &args.ways).await;
         }
-        let (began, rate) = (Instant::now(), args.rate / clients.len() as f64);
-        let load =
-            Arc::new(Load { began, rate, seconds: args.seconds, next_number: SINGLES.0.into() });
+        let (began, rate) =
+            (Instant::now(), args.rate / (per_request * clients.len() as u64) as f64);
+        let load = Arc::new(Load {
+            began,
+            rate,
+            per_request,
+            seconds: args.seconds,
+            next_number: SINGLES.0.into(),
+        });
         let mut offers = JoinSet::new();
         for thread in &clients {
             offers.spawn_on(Arc::clone(&load).offer(new_client(clients.len())), thread);
@@ -117,7 +131,10 @@ fn main() -> Result<()> {
         let cores = [0, 1].map(|it| (after[it] - before[it]) / args.seconds);
         println!("under load: {}", summary(&delays));
         println!("cores: {:.2} sending, {:.2} receiving; {failed} failed", cores[0], cores[1]);
-        println!("{:.0} payments/s acknowledged", delays.len() as f64 / took_s);
+        println!(
+            "{:.0} payments/s acknowledged",
+            (per_request * delays.len() as u64) as f64 / took_s
+        );
         ledger.check(load.next_number.load(Relaxed))?;
         ensure!(failed == 0, "not every payment was acknowledged");
         Ok(())

@@ -1,18 +1,29 @@
 //! The network and the gateways, as processes.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::process::Child;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use crate::common::{Network, cpu_s, lines, tessa};
 
 pub const PAYER: &str = "1-2";
 pub const PAYEE: &str = "1-3";
 
-pub struct Gateway {
-    pub address: String,
-    pub listen: SocketAddr,
+/// One end of the payments: a lone gateway, or a group's seats, of which the first gets the load.
+pub struct End(Vec<Gateway>);
+
+/// The seat of a group that gets the load.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Seat {
+    Leader,
+    Follower,
+}
+
+struct Gateway {
+    address: String,
+    listen: SocketAddr,
     process: Child,
 }
 
@@ -27,8 +38,47 @@ pub fn network(cores: usize, latency_ms: u32) -> Result<Network> {
 }
 
 impl Network {
-    /// Starts the gateway at `place`, 0 or 1, on its own cores.
-    pub fn gateway(&self, place: usize, member: &str, more: &[&str]) -> Result<Gateway> {
+    /// Starts the end at `place`, 0 or 1, on its own cores. With a `seat` it is a group.
+    pub fn end(
+        &self,
+        place: usize,
+        member: &str,
+        more: &[&str],
+        seat: Option<Seat>,
+    ) -> Result<End> {
+        let Some(seat) = seat else { return Ok(End(vec![self.gateway(place, member, more)?])) };
+        let file = |name: &str| self.folder(member).join(name).display().to_string();
+        std::fs::write(file("group.key"), rcgen::KeyPair::generate()?.serialize_pem())?;
+        let free = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0"));
+        let places = Vec::from_iter(free.iter().flatten().flat_map(TcpListener::local_addr));
+        let places = Vec::from_iter(places.iter().map(ToString::to_string)).join(",");
+        drop(free);
+        let start = |number| {
+            let (key, state) = (file("group.key"), file(&format!("seat-{number}")));
+            let own =
+                ["--group", &places, "--seat", number, "--group-key", &key, "--state", &state];
+            let found: &[_] = if number == "1" { &["--found"] } else { &[] };
+            self.gateway(place, member, &[more, &own, found].concat())
+        };
+        let mut seats = ["1", "2", "3"].map(start).into_iter().collect::<Result<Vec<_>>>()?;
+        let began = Instant::now();
+        let leader = loop {
+            let mut status = tessa()?;
+            let status = status
+                .args(["gateway", "status", "--at", &seats[0].listen.to_string()])
+                .output()?;
+            let text = String::from_utf8(status.stdout)?;
+            match text.lines().skip(1).position(|it| it.contains("leader")) {
+                Some(leader) if status.status.success() => break leader,
+                _ => std::thread::sleep(Duration::from_millis(100)),
+            }
+            ensure!(began.elapsed() < Duration::from_secs(30), "a group did not begin: {text}");
+        };
+        seats.rotate_left((leader + usize::from(seat == Seat::Follower)) % 3);
+        Ok(End(seats))
+    }
+
+    fn gateway(&self, place: usize, member: &str, more: &[&str]) -> Result<Gateway> {
         let mut command = tessa()?;
         command.args(["gateway", "--listen", "127.0.0.1:0", "--net"]).arg(self.folder(member));
         command.args(more).env("TESSA_LOG", "error");
@@ -40,10 +90,20 @@ impl Network {
     }
 }
 
-impl Gateway {
+impl End {
+    /// Where its clients POST.
+    pub fn listen(&self) -> SocketAddr {
+        self.0[0].listen
+    }
+
+    /// The value of a payer's first `to`, with any further ones.
+    pub fn to(&self) -> String {
+        Vec::from_iter(self.0.iter().map(|it| &*it.address)).join("&to=")
+    }
+
     /// The processor time that it has used.
     pub fn cpu_s(&self) -> Result<f64> {
-        cpu_s(format!("/proc/{}", self.process.id()))
+        self.0.iter().map(|it| cpu_s(format!("/proc/{}", it.process.id()))).sum()
     }
 }
 

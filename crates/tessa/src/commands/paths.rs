@@ -106,6 +106,7 @@ fn to_text(
         lines.push(format!("{number:>3}  {more}{latency:>6.1} ms  {mtu:>5}  {expiry:20}  {path}"));
         lines.extend(probed.and_then(Probed::error).map(|error| format!("     {error}")));
     }
+    lines.extend(probe::suspects(paths, probed));
     if is_partial && !paths.is_empty() {
         lines.push("Partial: not every source has answered, so paths may be missing.".to_owned());
     }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tessa_config::Member;
 use tessa_endpoint::{Answer, Pinger};
-use tessa_path::Path;
+use tessa_path::{Link, Path};
 use tessa_wire::{IsdAs, ScionAddr};
 
 use super::ping::describe;
@@ -47,6 +47,18 @@ pub fn all(member: &Member, dst: IsdAs, paths: &[Path], count: u16) -> Result<Ve
         })
     };
     paths.chunks(AT_ONCE).flat_map(some).collect()
+}
+
+/// Names the links that all failing paths cross, since one bad link must be among those.
+pub fn suspects(paths: &[Path], probed: &[Probed]) -> Option<String> {
+    let failing = paths.iter().zip(probed).filter(|(_, probed)| probed.loss() > 0.0);
+    let failing = Vec::from_iter(failing.map(|(path, _)| path));
+    let is_shared = |link: &Link| failing.iter().all(|path| path.links().any(|it| it == *link));
+    let shared = failing.first()?.links().filter(is_shared).map(|link| link.to_string());
+    let shared = Vec::from_iter(shared).join(", ");
+    let named = if shared.is_empty() { "none" } else { &shared };
+    let (count, all) = (failing.len(), paths.len());
+    Some(format!("{count} of {all} paths lost requests. Links that they share: {named}"))
 }
 
 impl Probed {
@@ -107,9 +119,29 @@ impl Probed {
 
 #[cfg(test)]
 mod tests {
+    use tessa_clock::Wall;
+    use tessa_path::PathHop;
+    use tessa_wire::RawPath;
     use tessa_wire::scmp::ScmpError;
 
     use super::*;
+
+    #[test]
+    fn the_suspects_are_the_links_that_all_failing_paths_cross() {
+        let hop =
+            |number, ingress, egress| PathHop { isd_as: IsdAs::new(1, number), ingress, egress };
+        let paths = [(1, 3), (1, 4), (2, 3)].map(|(first, second)| {
+            let hops = [hop(1, 0, first), hop(2, first, second), hop(3, second, 0)];
+            Path::new(&hops, RawPath::empty(), Wall::NEVER, 1472, Duration::ZERO)
+        });
+        let said = |sent: [usize; 3]| {
+            let one = |sent| Probed { sent, round_trips: vec![Duration::ZERO], error: None };
+            suspects(&paths, &sent.map(one))
+        };
+        assert_eq!(said([1, 1, 1]), None);
+        assert!(said([2, 2, 1]).unwrap().ends_with("share: 1-1#1 to 1-2#1"));
+        assert!(said([1, 2, 2]).unwrap().ends_with("share: none"));
+    }
 
     #[test]
     fn a_paths_state_follows_from_its_answers() {

@@ -14,6 +14,7 @@ use tessa_endpoint::{
     SendError, SharedPath, Terms, Unsettled,
 };
 use tessa_ops::note;
+use tessa_trust::alias::is_alias;
 use tokio::sync::oneshot;
 
 use super::host::{HostArgs, block_on};
@@ -76,6 +77,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let mut code = 0;
         for file in &args.files {
             code = code.max(send(&args, (&endpoint, &to), file, &mut interrupt).await);
+        }
+        // There, a peer's silence may be that of this member's own routers.
+        if code != 0 && is_alias(endpoint.address().host.ip()) {
+            let alarms = host.status().await.into_iter().flat_map(|status| status.alarms);
+            alarms.for_each(|alarm| note!("tessa: {alarm}"));
         }
         Ok(ExitCode::from(code))
     })

@@ -3,6 +3,7 @@
 #![allow(clippy::print_stderr, clippy::print_stdout)]
 
 mod alarms;
+mod aliases;
 mod beaconing;
 mod callers;
 mod ceremony;

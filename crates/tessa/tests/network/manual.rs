@@ -21,21 +21,61 @@ fn printed_by(page: &str, address: u8) -> String {
     fs::read_to_string(run(&script, address).path().join("printed")).unwrap()
 }
 
+const START: &str = include_str!("../../../../docs/start.md");
+
+fn lacks_tools() -> bool {
+    let tools = "curl --version && openssl version && python3 -c 'from datetime import UTC'";
+    let lacks = !Command::new("sh").args(["-c", tools]).output().unwrap().status.success();
+    if lacks {
+        skipped("curl, openssl or Python 3.11 is missing");
+    }
+    lacks
+}
+
+/// The gateways' replies among what a page's commands have printed.
+fn replies(printed: &str) -> Vec<Value> {
+    let lines = printed.lines().filter(|line| line.starts_with('{'));
+    let replies = lines.flat_map(|line| Deserializer::from_str(line).into_iter::<Value>());
+    replies.map(Result::unwrap).collect()
+}
+
 #[test]
 fn the_first_page_pays_once_and_again_across_a_cut() {
-    let tools = "curl --version && python3 -c 'from datetime import UTC'";
-    if !Command::new("sh").args(["-c", tools]).output().unwrap().status.success() {
-        return skipped("curl or Python 3.11 is missing");
+    if lacks_tools() {
+        return;
     }
-    let printed = printed_by(include_str!("../../../../docs/start.md"), 41);
-    let replies = printed.lines().filter(|line| line.starts_with('{'));
-    let replies = replies.flat_map(|line| Deserializer::from_str(line).into_iter::<Value>());
-    let replies = Vec::from_iter(replies.map(Result::unwrap));
-    let [first, repeat, second] = &replies[..] else { panic!("{printed}") };
+    let printed = printed_by(START, 41);
+    let [first, repeat, second] = &replies(&printed)[..] else { panic!("{printed}") };
     assert_eq!([&first["outcome"], &second["outcome"]], ["acknowledged"; 2], "{printed}");
     assert_eq!(first, repeat);
     assert!(first["answer"]["body"].as_str().unwrap().contains("pacs.002"));
     assert!(second["paths"].to_string().contains("1-ff00:0:2 3>2 1-ff00:0:b"), "{second}");
+}
+
+#[test]
+fn the_page_on_groups_grows_one_from_the_first_pages_gateway_and_outlasts_its_first_seat() {
+    if lacks_tools() {
+        return;
+    }
+    let (start, stop) = START.split_once("## Stop").unwrap();
+    let page = include_str!("../../../../docs/operate/groups.md");
+    let trial = page.split("\n## ").find(|section| section.starts_with("Try it")).unwrap();
+    let printed = printed_by(&[start, trial, stop].concat(), 45);
+    let [.., paid, asked] = &replies(&printed)[..] else { panic!("{printed}") };
+    for reply in [paid, asked] {
+        assert_eq!([&reply["key"], &reply["outcome"]], ["third", "acknowledged"], "{printed}");
+    }
+}
+
+#[test]
+fn the_page_on_receipts_proves_the_first_payment() {
+    if lacks_tools() {
+        return;
+    }
+    let page = include_str!("../../../../docs/build/receipts.md");
+    let printed = printed_by(&START.replace("## Cut the link", page), 46);
+    let proven = r#""payee":"1-ff00:0:b","key":"first","outcome":"acknowledged""#;
+    assert!(printed.contains(proven) && printed.contains("refused with 1"), "{printed}");
 }
 
 #[test]

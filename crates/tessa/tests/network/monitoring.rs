@@ -50,6 +50,14 @@ fn every_metric_has_a_help_text_and_the_alerts_name_no_other() {
 }
 
 #[test]
+fn the_manual_says_what_to_do_for_each_alert() {
+    let (rules, page) = (read("deploy/monitoring/alerts.yml"), read("docs/operate/alerts.md"));
+    let alerts = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: "));
+    let rows = page.lines().filter_map(|line| line.strip_prefix("| `")?.split('`').next());
+    assert_eq!(BTreeSet::from_iter(alerts), BTreeSet::from_iter(rows));
+}
+
+#[test]
 fn prometheus_takes_the_alerts_and_has_data_for_every_query_of_the_dashboard() {
     if Command::new("promtool").arg("--version").output().is_err() {
         return skipped("Prometheus is missing");

@@ -88,6 +88,11 @@ fn after_a_restart_of_all_a_lookup_checks_no_known_signature_again() {
     assert_eq!(lab.paths(BOB, ALICE).len(), 8);
     assert!(checked() > before);
     eventually(10, "they are in the memo", || memo_bytes() >= 20.0 * checked());
+    let lasting_checks = || lab.metric(&name, "tessa_trust_lasting_checks_total");
+    assert!(lasting_checks() > 0.0);
+    let trust_memo_bytes =
+        || fs::metadata(memo.with_file_name("trust.memo")).map_or(0, |it| it.len());
+    eventually(15, "so is trust material", || trust_memo_bytes() as f64 >= 32.0 * lasting_checks());
 
     let dead = || lab.page(&name, "/metrics").is_none();
     lab.fault("{do: kill, nodes: ['*/control-*'], for_s: 1}");
@@ -96,4 +101,5 @@ fn after_a_restart_of_all_a_lookup_checks_no_known_signature_again() {
     let before = checked();
     eventually(5, "all paths are back", || lab.paths(BOB, ALICE).len() == 8);
     assert_eq!(checked(), before);
+    assert_eq!(lasting_checks(), 0.0);
 }

@@ -52,7 +52,7 @@ events:
     tessa(&["lab", "check"]).arg(&history).fails(1);
 
     let page = fs::read_to_string(page).unwrap();
-    assert!(page.contains("Every promise held") && page.matches("<svg").count() == 3);
+    assert!(page.contains("Every promise held") && page.matches("<svg viewBox").count() == 2);
 }
 
 #[test]

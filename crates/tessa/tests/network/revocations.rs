@@ -17,6 +17,14 @@ fn from(folder: &Path, args: &[&str]) -> Command {
     command
 }
 
+/// A lab whose replicas have called each other. That takes a first lookup 0.5 s, and on a busy machine all
+/// the time that a payment has here.
+fn warm_lab() -> Lab {
+    let lab = Lab::up_in_memory(SMALL);
+    eventually(20, "a first lookup is answered", || !lab.paths(ALICE, BOB).is_empty());
+    lab
+}
+
 fn first_digest(folder: &Path) -> String {
     from(folder, &["pki", "digests"]).succeeds().split(' ').next().unwrap().to_owned()
 }
@@ -57,7 +65,7 @@ fn pays(lab: &Lab, folder: &Path, address: &str) -> bool {
 
 #[test]
 fn a_revoked_key_is_refused_everywhere_in_time_and_no_backup_brings_it_back() {
-    let lab = Lab::up(SMALL);
+    let lab = warm_lab();
     let (stolen, bob) = (lab.scratch("stolen"), lab.receiver(BOB));
     lab.at(ALICE, &["pki", "export", "replica"]).arg("--out").arg(&stolen).succeeds();
     let (digest, register) =
@@ -111,7 +119,7 @@ fn an_export_replaces_no_good_key_with_a_damaged_one() {
 
 #[test]
 fn a_rollover_with_new_keys_also_replaces_the_key_that_followed_a_revoked_one() {
-    let lab = Lab::up(SMALL);
+    let lab = warm_lab();
     let (second, bob) = (lab.scratch("second"), lab.receiver(BOB));
     lab.at(SECOND_CA, &["pki", "revoke", ALICE, &first_digest(&lab.net(ALICE))]).succeeds();
     eventually(10, "her second key is in use", || pays(&lab, &lab.net(ALICE), &bob.address));
@@ -125,7 +133,7 @@ fn a_rollover_with_new_keys_also_replaces_the_key_that_followed_a_revoked_one() 
 
 #[test]
 fn a_gateway_whose_grant_has_ended_or_is_revoked_says_so() {
-    let lab = Lab::up(SMALL);
+    let lab = warm_lab();
     let hosts = ["ended", "revoked"].map(|name| new_host(&lab, name));
     let start =
         |host| Gateway::of(from(host, &["gateway", "--listen", "127.0.0.1:0"]).background());
@@ -144,7 +152,7 @@ fn a_gateway_whose_grant_has_ended_or_is_revoked_says_so() {
 
 #[test]
 fn a_revoked_host_stays_out_when_its_member_moves_to_the_next_key() {
-    let lab = Lab::up(SMALL);
+    let lab = warm_lab();
     let [stolen, other] = ["stolen", "other"].map(|name| new_host(&lab, name));
     let (bob, digest) = (lab.receiver(BOB), first_digest(&stolen));
     assert!(pays(&lab, &stolen, &bob.address));
@@ -166,7 +174,7 @@ fn a_revoked_host_stays_out_when_its_member_moves_to_the_next_key() {
 
 #[test]
 fn no_core_makes_others_trust_a_domain_and_an_admission_can_be_withdrawn() {
-    let lab = Lab::up(SMALL);
+    let lab = warm_lab();
     let junk = tessa_trust::Domain::with_members(
         &["9-1".parse().unwrap()],
         &[],
@@ -204,7 +212,7 @@ fn no_core_makes_others_trust_a_domain_and_an_admission_can_be_withdrawn() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn open_sessions_end_with_the_grant_or_key_and_honest_ones_carry_on() {
-    let lab = Lab::up(SMALL);
+    let lab = warm_lab();
     let (teller, replica) = (new_host(&lab, "teller"), lab.scratch("replica"));
     lab.at(ALICE, &["pki", "export", "replica"]).arg("--out").arg(&replica).succeeds();
     let bob = lab.receiver(BOB);
@@ -235,7 +243,7 @@ async fn open_sessions_end_with_the_grant_or_key_and_honest_ones_carry_on() {
 
 #[test]
 fn a_host_knows_of_a_revocation_at_a_start_with_no_replica_up() {
-    let lab = Lab::up(SMALL);
+    let lab = warm_lab();
     let (stolen, told) = (new_host(&lab, "stolen"), new_host(&lab, "told"));
     let mut receivers = [&stolen, &told].map(|host| from(host, &["recv"]).background());
     let [thief, honest] = receivers.each_mut().map(|receiver| receiver.line());

@@ -115,8 +115,12 @@ impl Certificate {
 
     /// Whether `issuer` is named as its issuer and signed it.
     pub fn is_issued_by(&self, issuer: &Certificate) -> bool {
+        let (key, signature) = (issuer.key(), self.part(self.0.signature));
         self.names_as_issuer(issuer)
-            && issuer.key().verifies(self.0.hash, [self.signed()], self.part(self.0.signature))
+            && match self.kind() {
+                Kind::Ca => key.verifies_lasting(self.0.hash, [self.signed()], signature),
+                _ => key.verifies(self.0.hash, [self.signed()], signature),
+            }
     }
 
     /// Whether it claims to be issued by `issuer`. No signature is checked.

@@ -20,7 +20,9 @@ impl<'a> Name<'a> {
     pub fn parse(der: &'a [u8]) -> Result<Name<'a>, FormatError> {
         let (mut name, mut sets) = (Name::default(), Cursor::sequence(der)?);
         while !sets.is_empty() {
-            for mut attribute in sets.list(SET, |set| set.enter(SEQUENCE))? {
+            let mut set = sets.enter(SET)?;
+            while !set.is_empty() {
+                let mut attribute = set.enter(SEQUENCE)?;
                 match attribute.read()? {
                     COMMON_NAME => name.common = attribute.text().unwrap_or_default(),
                     ISD_AS if name.isd_as.is_none() => {

@@ -206,6 +206,6 @@ impl Decision {
     }
 
     pub(crate) fn verify(&self, key: &PublicKey) -> Result<(), TrustError> {
-        self.signed.verify(key, &[self.subject.context()])
+        self.signed.verify_lasting(key, &[self.subject.context()])
     }
 }

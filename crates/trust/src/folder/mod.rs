@@ -227,10 +227,13 @@ impl Folder {
         let mut saved = paths.map(read).collect::<Result<Vec<_>, _>>()?;
         saved.retain(|(_, trc)| trc.id().isd == oldest.isd && trc.id().base >= oldest.base);
         saved.sort_by_key(|(_, trc)| Reverse(trc.id()));
-        let mut joined: Vec<Trc> = line.to_vec();
-        joined.extend(saved.iter().map(|(_, trc)| trc.clone()));
-        let mut trust = TrustStore::new();
-        if trust.install(&joined, Wall(0)).is_err() || trust.trc(oldest).is_none() {
+        let is_contradicted = || {
+            let mut joined: Vec<Trc> = line.to_vec();
+            joined.extend(saved.iter().map(|(_, trc)| trc.clone()));
+            let mut trust = TrustStore::new();
+            trust.install(&joined, Wall(0)).is_err() || trust.trc(oldest).is_none()
+        };
+        if saved.iter().any(|(_, trc)| !line.contains(trc)) && is_contradicted() {
             if !admitted {
                 return Ok(());
             }

@@ -7,7 +7,7 @@ mod update;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use der::asn1::ObjectIdentifier;
@@ -19,7 +19,7 @@ pub use update::Update;
 
 use crate::asn1::{self, Cursor, OCTET_STRING, SEQUENCE, SET, field, oid};
 use crate::error::{FormatError, limit, require};
-use crate::{Certificate, Hash, Identity, MaterialId, PlanError, PublicKey, TrcError, TrcId};
+use crate::{Certificate, Hash, Identity, MaterialId, PlanError, TrcError, TrcId};
 use signature::Signature;
 
 const DATA: ObjectIdentifier = oid("1.2.840.113549.1.7.1");
@@ -37,8 +37,6 @@ struct Parsed {
     payload: Payload,
     material_id: MaterialId,
     signatures: Vec<Signature>,
-    /// For each signature, the key that it has been found good for.
-    good_for: Vec<OnceLock<PublicKey>>,
 }
 
 impl Trc {
@@ -63,7 +61,6 @@ impl Trc {
             material_id: MaterialId::of([&raw_payload[..]]),
             raw,
             raw_payload,
-            good_for: vec![OnceLock::new(); signatures.len()],
             signatures,
         })))
     }
@@ -128,10 +125,7 @@ impl Trc {
         };
         for cert in &update.signers {
             match self.signature_of(cert) {
-                Some((_, good_for)) if good_for.get() == Some(cert.key()) => {}
-                Some((signature, good_for)) if verifies(signature, cert) => {
-                    good_for.get_or_init(|| cert.key().clone());
-                }
+                Some(signature) if verifies(signature, cert) => {}
                 Some(_) => return Err(TrcError::BadSignature(cert.to_string())),
                 None => missing.push(cert.to_string()),
             }
@@ -144,8 +138,8 @@ impl Trc {
         self.signature_of(cert).is_some()
     }
 
-    fn signature_of(&self, cert: &Certificate) -> Option<(&Signature, &OnceLock<PublicKey>)> {
-        self.0.signatures.iter().zip(&self.0.good_for).find(|(signature, _)| signature.names(cert))
+    fn signature_of(&self, cert: &Certificate) -> Option<&Signature> {
+        self.0.signatures.iter().find(|signature| signature.names(cert))
     }
 
     /// Its name.

@@ -78,7 +78,7 @@ impl Signature {
     pub fn verifies(&self, digest: &[u8], cert: &Certificate) -> bool {
         let signed = asn1::wrap(SET, [&self.attributes]);
         digest == self.payload_digest
-            && cert.key().verifies(self.hash, [&signed[..]], &self.signature)
+            && cert.key().verifies_lasting(self.hash, [&signed[..]], &self.signature)
     }
 }
 

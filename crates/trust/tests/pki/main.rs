@@ -2,6 +2,7 @@
 
 #![allow(clippy::print_stderr)]
 
+mod attestations;
 mod decisions;
 mod export;
 mod files;

@@ -23,6 +23,7 @@ use super::local::{Local, wake_for};
 use super::parts::Cover;
 use super::route::{Itinerary, Terms};
 use super::select::{Candidate, select};
+use super::share::ENOUGH;
 use crate::context::Cx;
 
 /// The most segments that a pool holds, those that wait for a link or a key included.
@@ -237,6 +238,18 @@ impl Pool {
             entry.urgency = entry.urgency.max(Urgency::Needed);
             self.review_at = cx.now.mono;
         }
+    }
+
+    /// A host is short of paths, so enough of its segments are replaced ahead of the refill. Those over a dead
+    /// link do not count, nor those that the neighbour was asked for in vain.
+    pub fn on_wished(&mut self, cx: &Cx) {
+        let is_overdue =
+            |it: &Entry| matches!(it.urgency, Urgency::PassedOn(at) if at + PENALTY <= cx.now.mono);
+        let counts = |id: &SegmentId| {
+            self.entries.get(id).is_some_and(|it| !it.is_blocked(cx) && !is_overdue(it))
+        };
+        let first = Vec::from_iter(self.chosen.iter().copied().filter(counts).take(ENOUGH));
+        first.into_iter().for_each(|id| self.on_needed(cx, id));
     }
 
     /// The [`Job`] for a route came to nothing.

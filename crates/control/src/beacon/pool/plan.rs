@@ -159,7 +159,7 @@ impl Pool {
                 && entry.urgency == Urgency::Needed
                 && entry.job(cx, local).is_none()
             {
-                entry.urgency = Urgency::PassedOn;
+                entry.urgency = Urgency::PassedOn(cx.now.mono);
                 let needed = vec![Itinerary::encode(entry.route.beacon())];
                 let want = Want { routes: Vec::new(), needed };
                 send(cx, Peer::Neighbour(entry.ingress()), Kind::Want(want));

@@ -1,4 +1,5 @@
-//! Collects ways to far members, slowly, since they are needed only when many are dead.
+//! Collects ways to far members. A member that has none gets them as part of its start. They are replaced
+//! slowly, since they are needed only when many are dead, and whatever spoils them is work for all at once.
 //!
 //! A member asks one of its cores. Cores ask each other, for the members that are not below them.
 
@@ -12,12 +13,14 @@ use tessa_rpc::Peer;
 use tessa_store::Shelf;
 use tessa_wire::IsdAs;
 
-use super::{ASK_GAPS, held, is_core, is_lasting, is_usable, leading_to, own_core};
+use super::{ASK_GAPS, MAX_WAYS, held, is_core, is_lasting, is_usable, leading_to, own_core};
 use crate::context::Cx;
 use crate::trust::send;
 
 /// The longest pause while answers bring ways, and after a change that may have spoilt one.
 const PACE: Duration = Duration::from_secs(10);
+/// A member that begins without ways asks again at the shortest gap for so long. What it lacks then may not exist.
+const FIRST_DRAW_WITHIN: Duration = Duration::from_secs(30);
 /// A core asks so many others at a time.
 const CORES_ASKED: usize = 8;
 /// A way is looked at so often in its life, so that its successor can pass several cores in time.
@@ -30,6 +33,8 @@ const DRAWN_ENDS: u128 = 96;
 pub struct Further {
     ask_at: Mono,
     gap: Duration,
+    /// Until when it is on its first draw. That is known from the first poll on.
+    new_until: Option<Mono>,
 }
 
 impl Further {
@@ -41,9 +46,11 @@ impl Further {
     /// Returns when to ask next.
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
         let now = cx.now.mono;
+        let new_until = || now + FIRST_DRAW_WITHIN * u32::from(held(cx).next().is_none());
+        let is_new = now < *self.new_until.get_or_insert_with(new_until);
         if now < self.ask_at {
             return self.ask_at;
-        } else if cx.work.is_starved(now) {
+        } else if cx.work.is_starved(now) && !is_new {
             return now + PACE;
         } else if let Err(at) = cx.work.allows(Need::Refresh, now) {
             return at;
@@ -53,11 +60,18 @@ impl Further {
         // The way to a member leads through its core.
         ends.sort_by_cached_key(|&end| (!is_core(cx, end), end.isd() != cx.me.isd()));
         if !ends.is_empty() {
-            let ends = Ends { members: ends.into_iter().map(|end| end.0).collect() };
-            givers(cx).into_iter().for_each(|to| send(cx, to, Kind::WantWaysTo(ends.clone())));
+            let mut members = Vec::from_iter(ends.iter().map(|end| end.0));
+            for to in givers(cx) {
+                send(cx, to, Kind::WantWaysTo(Ends { members: members.clone() }));
+                // An answer has room only for the first, so the next giver begins with others.
+                members.rotate_left(MAX_WAYS % ends.len());
+            }
         }
         let lives = held(cx).map(|way| (way.expiry() - way.originated_at()) / LOOKS_PER_LIFE);
-        let longest = lives.fold(ASK_GAPS[1], Duration::min);
+        let longest = match is_new && !ends.is_empty() {
+            true => ASK_GAPS[0],
+            false => lives.fold(ASK_GAPS[1], Duration::min),
+        };
         self.gap = (2 * self.gap).min(longest).max(ASK_GAPS[0]);
         self.ask_at = now + self.gap;
         self.ask_at

@@ -71,6 +71,7 @@ pub struct Ways {
     further: Further,
     /// The hosts that asked for ways while there were none.
     wayless: BTreeSet<Peer>,
+    has_new_segment: bool,
 }
 
 impl Ways {
@@ -126,9 +127,15 @@ impl Ways {
         self.look_again();
     }
 
+    /// A segment has been stored, or one may have become usable.
+    pub fn on_segment(&mut self) {
+        self.has_new_segment = true;
+    }
+
     /// A host can be paid as soon as its member has a segment, so it gets its first ways then.
-    pub fn on_store_changed(&mut self, cx: &mut Cx) {
-        if !self.wayless.is_empty()
+    fn serve_wayless(&mut self, cx: &mut Cx) {
+        if std::mem::take(&mut self.has_new_segment)
+            && !self.wayless.is_empty()
             && let Some(ways) = give::for_hosts(cx)
         {
             let hosts = std::mem::take(&mut self.wayless);
@@ -167,6 +174,7 @@ impl Ways {
     }
 
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
+        self.serve_wayless(cx);
         let now = cx.now.mono;
         if now < self.look_at {
             return self.look_at;

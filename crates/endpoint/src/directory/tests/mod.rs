@@ -40,6 +40,8 @@ enum Manner {
     CutOff,
     /// Says that links which are down keep segments out of its answers.
     Reduces,
+    /// Says that beaconing has yet to replace some segments.
+    Refills,
 }
 
 struct Bench {
@@ -56,6 +58,9 @@ struct Bench {
     parked: Vec<(usize, pb::Question, Mono)>,
     /// Every question so far.
     asked: Vec<pb::Question>,
+    /// How long each output takes to have its effect, and those that have yet to.
+    round_trip: Duration,
+    under_way: VecDeque<(Mono, Output)>,
 }
 
 impl Bench {
@@ -94,6 +99,8 @@ impl Bench {
             segments_sent: 0,
             parked: Vec::new(),
             asked: Vec::new(),
+            round_trip: Duration::ZERO,
+            under_way: VecDeque::new(),
         };
         bench.beacon();
         bench
@@ -118,10 +125,16 @@ impl Bench {
             if !self.parked.is_empty() {
                 deadline = deadline.min(self.now.mono + SECOND / 10);
             }
-            while let Some(output) = self.directory.next_output() {
+            loop {
+                let due = self.now.mono + self.round_trip;
+                let outputs = std::iter::from_fn(|| self.directory.next_output());
+                self.under_way.extend(outputs.map(|output| (due, output)));
+                let arrived = self.under_way.pop_front_if(|it| it.0 <= self.now.mono);
+                let Some((_, output)) = arrived else { break };
                 deadline = self.now.mono;
                 self.carry_out(output);
             }
+            deadline = self.under_way.front().map_or(deadline, |it| deadline.min(it.0));
             self.events.extend(std::iter::from_fn(|| self.directory.next_event()));
             self.now =
                 self.now + (deadline.min(until) - self.now.mono).max(Duration::from_millis(1));
@@ -204,6 +217,7 @@ impl Bench {
                     truncated,
                     partial: manner == Manner::CutOff,
                     reduced: manner == Manner::Reduces,
+                    refilling: manner == Manner::Refills,
                     ..Gaps::default()
                 }
                 .bits(),

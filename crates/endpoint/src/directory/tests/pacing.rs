@@ -34,21 +34,26 @@ impl Bench {
 }
 
 #[test]
-fn after_new_keys_few_routes_are_looked_up_at_first_and_all_before_their_paths_end() {
+fn after_new_keys_each_route_asks_once_and_lets_its_replica_keep_the_question() {
     let (mut bench, routes) = Bench::rekeyed_among_many();
-    bench.manners = [Manner::Busy; 3];
-    let asked_for = |bench: &Bench| {
-        let first = bench.asked.iter().filter(|it| it.need == Need::NoPath as u32);
-        BTreeSet::from_iter(first.filter(|it| it.kind() == pb::Kind::Down).map(|it| it.network))
-            .len()
-    };
     bench.run(SECOND);
-    assert_eq!(asked_for(&bench), routes.len().div_ceil(8));
-    bench.run(SECOND * 7);
-    assert_eq!(asked_for(&bench), routes.len());
-    bench.manners = [Manner::Honest; 3];
-    bench.run(SECOND * 2);
-    assert!(routes.iter().all(|&route| !bench.directory.paths(route).is_empty()));
+    assert!(routes.iter().all(|&route| bench.old_and_new(route).1 > 0));
+    let first = bench.asked.iter().filter(|it| it.need == Need::NoPath as u32);
+    let downs = Vec::from_iter(first.filter(|it| it.kind() == pb::Kind::Down));
+    assert_eq!(downs.len(), BTreeSet::from_iter(downs.iter().map(|it| it.network)).len());
+    assert!(downs.iter().all(|it| it.park && it.held == 0));
+}
+
+#[test]
+fn after_new_keys_all_routes_have_paths_soon_after_busy_or_hung_replicas_answer() {
+    for (manner, lasts_s, within_s) in [(Manner::Busy, 8, 2), (Manner::Hangs, 2, 7)] {
+        let (mut bench, routes) = Bench::rekeyed_among_many();
+        bench.manners = [manner; 3];
+        bench.run(SECOND * lasts_s);
+        bench.manners = [Manner::Honest; 3];
+        bench.run(SECOND * within_s);
+        assert!(routes.iter().all(|&route| bench.old_and_new(route).1 > 0), "after {lasts_s} s");
+    }
 }
 
 #[test]
@@ -61,6 +66,36 @@ fn after_new_keys_replicas_that_hang_are_asked_for_few_routes() {
     bench.manners = [Manner::Honest; 3];
     bench.run(SECOND * 8);
     assert!(routes.iter().all(|&route| !bench.directory.paths(route).is_empty()));
+}
+
+#[test]
+fn after_new_keys_a_hundred_routes_have_new_paths_before_the_old_end_though_answers_are_slow() {
+    let (mut bench, routes) = Bench::rekeyed_among_many();
+    bench.round_trip = SECOND * 7 / 10;
+    bench.run(SECOND * 6);
+    let renewed = routes.iter().filter(|&&route| bench.old_and_new(route).1 > 0);
+    assert_eq!(renewed.count(), routes.len());
+}
+
+#[test]
+fn the_next_new_keys_begin_with_few_questions_again() {
+    let (mut bench, _) = Bench::rekeyed_among_many();
+    bench.run(SECOND * 30);
+    bench.roll_over(true);
+    bench.manners = [Manner::Hangs; 3];
+    let before = bench.lookups();
+    bench.run(SECOND * 2);
+    assert!((5..=14).contains(&(bench.lookups() - before)), "{}", bench.lookups() - before);
+}
+
+#[test]
+fn a_route_that_was_told_busy_lets_its_replica_keep_the_next_question() {
+    let mut bench = Bench::new(1);
+    bench.manners = [Manner::Busy; 3];
+    bench.want();
+    bench.run(SECOND / 2);
+    let parked = Vec::from_iter(bench.asked.iter().map(|it| it.park));
+    assert_eq!(parked, [[false; 3], [true; 3]].concat());
 }
 
 #[test]
@@ -104,7 +139,7 @@ fn after_new_keys_routes_that_are_short_of_paths_are_refilled_before_those_that_
     beacon(&mut bench);
     bench.asked.clear();
     bench.run(SECOND * 10);
-    let refreshes = bench.asked.iter().filter(|it| it.need == Need::Refresh as u32);
+    let refreshes = bench.asked.iter().filter(|it| it.need != Need::NoPath as u32);
     let mut domains = Vec::from_iter(refreshes.map(|it| IsdAs(it.network).isd()));
     domains.retain(|&isd| isd != 0);
     domains.dedup();
@@ -240,7 +275,7 @@ fn a_route_whose_paths_expire_while_it_is_told_busy_asks_as_one_without_a_path()
 }
 
 #[test]
-fn after_new_keys_a_route_has_enough_paths_before_its_own_refill() {
+fn while_the_cores_refill_a_route_makes_up_its_paths_and_asks_for_no_more_until_they_are_done() {
     let mut links = Vec::new();
     for (near, far) in [("1-1", "2-1"), ("1-2", "2-2")] {
         links.extend(vec![Link::child(ia(near), ia(ALICE)); 6]);
@@ -253,12 +288,18 @@ fn after_new_keys_a_route_has_enough_paths_before_its_own_refill() {
     bench.roll_over(true);
     bench.net.renew_signers();
     bench.beacon();
+    bench.manners = [Manner::Refills; 3];
     bench.run(SECOND);
-    bench.manners = [Manner::Busy; 3];
+    bench.asked.clear();
     bench.run(SECOND * 15);
-    let (paths, host) = (bench.directory.paths(route), &mut bench.directory.host);
-    assert!(paths.len() >= 20, "{}", paths.len());
-    assert!(paths.iter().flat_map(Path::segments).all(|it| host.is_good(it, bench.now.wall)));
+    let (old, new) = bench.old_and_new(route);
+    assert!(old == 0 && new >= 20, "{old} {new}");
+    bench.run(SECOND * 30);
+    let has_asked = |bench: &Bench| bench.asked.iter().any(|it| it.breadth > 0 && it.network != 0);
+    assert!(!has_asked(&bench) && bench.asked.len() < 40, "{:?}", bench.asked);
+    bench.manners = [Manner::Honest; 3];
+    bench.run(SECOND * 15);
+    assert!(has_asked(&bench));
 }
 
 #[test]

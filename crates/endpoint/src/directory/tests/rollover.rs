@@ -102,7 +102,7 @@ fn old_paths_stay_beside_the_first_new_ones_and_a_full_set_follows() {
     assert_eq!(bench.old_and_new(route), (0, before));
     // The first questions were for few segments, and only those could not wait.
     let kinds = BTreeSet::from_iter(bench.asked.iter().map(|it| (it.breadth, it.need)));
-    assert_eq!(kinds, [(0, Need::NoPath as u32), (1, Need::Refresh as u32)].into());
+    assert_eq!(kinds, [(0, Need::NoPath as u32), (1, Need::TooFew as u32)].into());
 }
 
 #[test]

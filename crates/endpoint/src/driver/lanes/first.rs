@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use nix::time::ClockId;
 use tessa_clock::{Clock, Mono, Now};
+use tessa_trust::{Signer, TrustStore};
 use tessa_underlay::HostSocket;
 
 use super::assignment::{Assignment, Tally};
@@ -25,7 +26,7 @@ const STEPS: u64 = 8;
 const RENEWALS_PER_REVIEW: usize = 100;
 
 pub(crate) struct FirstLane {
-    driver: Driver,
+    pub driver: Driver,
     /// The most lanes that the host may have.
     most: usize,
     needs_help: bool,
@@ -64,8 +65,8 @@ impl FirstLane {
     }
 
     pub fn address(&self, endpoint: EndpointId) -> Address {
-        let Driver { membership, socket, .. } = &self.driver;
-        Address { isd_as: membership.member.topology.isd_as, host: socket.local_addr(), endpoint }
+        let Driver { membership, address, .. } = &self.driver;
+        Address { isd_as: membership.member.topology.isd_as, host: *address, endpoint }
     }
 
     /// Whether it has work for side lanes, which have yet to be started.
@@ -106,10 +107,9 @@ impl FirstLane {
     }
 
     fn charter(&self) -> Arc<Charter> {
-        let Driver { membership, directory, clock, .. } = &self.driver;
-        let signer = membership.signer(directory.trust(), clock.now());
-        let (trust, routers) = (directory.trust().clone(), membership.routers().collect());
-        Arc::new(Charter { trust, signer, routers })
+        let (signer, trust) = self.trust(self.clock().now());
+        let routers = self.driver.membership.routers().collect();
+        Arc::new(Charter { trust: trust.clone(), signer, routers })
     }
 
     fn hear_pleas(&mut self) {
@@ -239,5 +239,10 @@ impl Lane for FirstLane {
 
     fn status(&self) -> Status {
         self.driver.status()
+    }
+
+    fn trust(&self, now: Now) -> (Signer, &TrustStore) {
+        let trust = self.driver.directory.trust();
+        (self.driver.membership.signer(trust, now), trust)
     }
 }

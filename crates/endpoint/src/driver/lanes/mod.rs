@@ -21,6 +21,7 @@ mod strain;
 use std::io;
 
 use tessa_clock::{Clock, Mono, Now};
+use tessa_trust::{Signer, TrustStore};
 
 pub(crate) use self::assignment::Assignment;
 pub(crate) use self::first::FirstLane;
@@ -46,4 +47,6 @@ pub(crate) trait Lane {
     fn submit_at(&mut self, submission: Submission, now: Now);
     fn next_event_at(&mut self, now: Mono) -> Option<Event>;
     fn status(&self) -> Status;
+    /// What it signs with, and whom it trusts.
+    fn trust(&self, now: Now) -> (Signer, &TrustStore);
 }

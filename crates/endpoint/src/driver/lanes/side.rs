@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use nix::poll::{PollFd, PollFlags};
 use tessa_clock::{Clock, Mono, Now};
 use tessa_config::Settings;
+use tessa_trust::{Signer, TrustStore};
 use tessa_underlay::{Backlog, Batch, HostSocket, Pacer, Poller};
 use tessa_wire::notice::Load;
 
@@ -289,5 +290,9 @@ impl Lane for SideLane {
 
     fn status(&self) -> Status {
         self.engine.status(self.clock.now())
+    }
+
+    fn trust(&self, _: Now) -> (Signer, &TrustStore) {
+        (self.tether.charter.signer.clone(), &self.tether.charter.trust)
     }
 }

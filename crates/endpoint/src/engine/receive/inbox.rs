@@ -76,7 +76,19 @@ impl Inbox {
     }
 
     /// Records the end of a message that was seen. Returns whether its sender still waits for it.
+    #[inline]
     pub fn end(&mut self, message: u32, verdict: Verdict) -> bool {
+        let is_in_turn = message == self.floor && verdict == Verdict::Acknowledged;
+        if is_in_turn && self.acknowledged.pieces() + self.failed.len() == 0 {
+            let was_seen = self.seen.contains(message);
+            self.floor += u32::from(was_seen);
+            self.seen.forget_below(self.floor);
+            return was_seen;
+        }
+        self.end_out_of_turn(message, verdict)
+    }
+
+    fn end_out_of_turn(&mut self, message: u32, verdict: Verdict) -> bool {
         if message < self.floor || self.state(message) != State::Seen {
             return false;
         }

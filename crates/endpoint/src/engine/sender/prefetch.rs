@@ -71,6 +71,8 @@ impl Sender {
             }
             (_, Work::Message) => prefetch(shared.paths[path].path.raw().as_bytes()),
             (_, Work::Receipt) => {
+                shared.health.prefetch(&shared.paths[path].parts);
+                shared.admission.prefetch(&shared.paths[path].parts, shared.now.mono);
                 let oldest = session.messages.values().take(ACKED_TOGETHER);
                 oldest.for_each(|&key| records.messages.prefetch(&sessions.messages, key));
             }

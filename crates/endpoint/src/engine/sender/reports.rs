@@ -105,9 +105,13 @@ impl Sender {
         if !paths.links.set_down((isd_as, interface), down, now) {
             return;
         }
-        self.has_reports |= down;
         for id in paths.links.find((isd_as, interface)) {
-            if down { health.on_link_down(id, now) } else { health.on_link_up(id) }
+            if down {
+                health.on_link_down(id, now);
+                self.news.add(id);
+            } else {
+                health.on_link_up(id);
+            }
         }
         if !down {
             for key in self.sessions.keys_where(|session| session.awaits_paths()) {
@@ -141,7 +145,7 @@ impl Sender {
             if paths.links[link].has_failed() {
                 health.on_link_down(link, now.mono);
             }
-            self.has_reports = true;
+            self.news.add(link);
         }
     }
 
@@ -154,6 +158,13 @@ impl Sender {
     /// Takes a router's report on a queue. It counts only if it came back along the path of the packet
     /// that it quotes, which then holds whoever wrote it. For other paths it must be signed too.
     pub fn on_busy(&mut self, packet: &Packet<&[u8]>, notice: &Notice) -> Option<()> {
+        // A host that is behind starts only as much as arrives, which no router's backlog can outgrow. A limit would add
+        // nothing to that, and its signature costs as much as six messages.
+        if matches!(notice.report.part, Part::Router(_))
+            && self.shared.admission.needs_credit(self.shared.now.mono)
+        {
+            return None;
+        }
         let (session, number) = notice.quote.split_first_chunk()?;
         let number = u32::from_be_bytes(*number.first_chunk()?);
         let (peer, number) = self.quoted(u64::from_be_bytes(*session), number)?;
@@ -180,7 +191,7 @@ impl Sender {
             || paths[key].path.notice_keys(report.isd_as).any(|key| notice.is_signed_by(&key));
         if let Some(part) = part {
             let is_wanted = admission.is_news(Place::Part(part), queue, now.mono);
-            match recovery.on_queue_report(part, &report, is_wanted, is_signed, *now) {
+            match recovery.waits.hear(part, &report, is_wanted, is_signed, *now) {
                 None => return Some(()),
                 Some(true) => {
                     admission.on_queue_report(Place::Part(part), queue, now.mono);

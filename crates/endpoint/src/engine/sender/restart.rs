@@ -96,6 +96,13 @@ impl Sender {
     /// over go again, and the rest are unknown.
     #[inline]
     pub(super) fn judge_predecessors(&mut self, key: SessionKey) {
+        if !self.sessions.all[key].predecessors.is_empty() {
+            self.end_predecessors(key);
+        }
+    }
+
+    #[cold]
+    fn end_predecessors(&mut self, key: SessionKey) {
         for old in std::mem::take(&mut self.sessions.all[key].predecessors) {
             let new = self.sessions.all[key].channel().expect("it is open");
             let (since, machine) = (new.unbroken_since(), new.machine);

@@ -1,6 +1,6 @@
 //! What all of a host's peers share.
 
-use tessa_clock::Now;
+use tessa_clock::{Budget, Now};
 use tessa_wire::IsdAs;
 
 use super::admission::HostAdmission;
@@ -8,6 +8,7 @@ use super::health::HostHealth;
 use super::liveness::HostLiveness;
 use super::paths::PathTable;
 use super::recovery::HostRecovery;
+use super::tuning::REVIEWS;
 
 /// The time, the paths, and the host's half of each part. Only [`Peer`](super::peer::Peer) and the sender are
 /// given this whole, to hand each part what it needs.
@@ -18,6 +19,8 @@ pub struct Shared {
     pub health: HostHealth,
     pub admission: HostAdmission,
     pub liveness: HostLiveness,
+    /// Pays for the plans that can wait.
+    pub reviews: Budget,
 }
 
 impl Shared {
@@ -27,9 +30,10 @@ impl Shared {
             now: Now::default(),
             paths: PathTable::new(local),
             recovery: HostRecovery::new(),
-            health: HostHealth::new(),
+            health: HostHealth::default(),
             admission: HostAdmission::default(),
             liveness: HostLiveness::new(),
+            reviews: REVIEWS,
         }
     }
 }

@@ -42,6 +42,11 @@ pub(super) const GROWS_IN: (Duration, Duration) =
 /// The longest unreported delay that is not taken for a queue. Holding payments back for less would only move
 /// their wait to the sender.
 pub(super) const TOLERATED: Duration = Duration::from_millis(80);
+/// An ack is slow if it is so much later than its way and the usual batching explain. That is about where the
+/// first timeouts come.
+pub(super) const SLOW: Duration = Duration::from_millis(40);
+/// The share of a host's packets that may go again in vain before it trusts its alarms less.
+pub(super) const WASTE: f32 = 0.02;
 /// The delay that a node may add by scheduling and batching alone.
 pub(super) const NOISE: Duration = Duration::from_millis(4);
 /// The signs of a queue needed to set a limit. A reroute gives two: one for each direction.
@@ -72,6 +77,9 @@ pub(super) const STRAINED: Duration = Duration::from_millis(100);
 /// A host that is behind starts as many payments as keep its socket's wait and its receivers' at this, together.
 /// A longer one delivers no more (journal/overloaded-hosts.md).
 pub(super) const AIMED_LAG: Duration = Duration::from_millis(50);
+/// One that refuses payments aims at this, and keeps no more than this waiting. That delivers more, and
+/// sooner (journal/shedding.md).
+pub(super) const SHEDDING_LAG: Duration = Duration::from_millis(20);
 /// The payments that a host which is behind may start for each message that it receives, and the most that it
 /// saves up. Hosts that pay each other slow down only if the first is well under one.
 pub(super) const BESIDE_OTHER_WORK: (f32, f32) = (0.5, 256.0);
@@ -94,7 +102,8 @@ pub(super) const RENEW_TRIES: u8 = 2;
 /// The messages that pay for one renewal. The peak needs about one in sixty (journal/keeping-leases.md).
 pub(super) const MESSAGES_PER_RENEWAL: usize = 16;
 /// On a round trip below the first, a liveness probe costs less than it takes to notice a cut, so no lease is
-/// renewed. Past the second it costs as much as a failover, and one message pays for a renewal (journal/the-tail.md).
+/// renewed. Past the second it costs as much as a failover, and one message pays for a renewal that is likely
+/// to be needed (journal/the-tail.md).
 pub(super) const DEAR_ROUND_TRIP: (Duration, Duration) =
     (Duration::from_millis(50), Duration::from_millis(125));
 
@@ -121,7 +130,7 @@ pub(super) const FEW: usize = 3;
 pub(super) const SEARCHES: Budget = Budget::new(100, 1200);
 /// The acks that earn one probe for searches and one for trials, which keeps both under 2% of a busy host's packets.
 pub(super) const ACKS_PER_PROBE: u32 = 64;
-/// What a host may add for trouble while it is among queues. Hosts that meet one queue all spend at once, so each
+/// What a host may add for the peers that have met a queue. Hosts that meet one queue all spend at once, so each
 /// saves only for two searches.
 pub(super) const SHARE: Budget = Budget::new(2, 16);
 /// So many acks earn one of those, which keeps them to 5% of the host's packets.
@@ -129,6 +138,13 @@ pub(super) const ACKS_PER_SHARE: u32 = 20;
 /// The stages of peers that have fallen silent. Each ack earns one, so this floor binds only a host that
 /// hears next to nothing. The probes of many such hosts would keep a queue full.
 pub(super) const SILENT_RETRIES: Budget = Budget::new(12, 100);
+
+// Steering.
+
+/// The comparisons of paths that no loss or report calls for, at some 20 µs each.
+pub(super) const REVIEWS: Budget = Budget::new(25, 200);
+/// So many acks earn one more, which keeps them to a few percent of a busy host's time.
+pub(super) const ACKS_PER_REVIEW: u32 = 64;
 
 // Path health.
 

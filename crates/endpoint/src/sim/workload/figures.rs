@@ -141,7 +141,9 @@ impl Run {
             (Figure::NormalMs, self.relieved.map(|at| ms(last_trouble(messages) - at))),
             (Figure::ApartMs, self.repaired.map(|at| ms(last_shared(messages) - at))),
         ];
-        let slowest = payments().max_by_key(|it| it.delay()).map(|it| self.story(it));
+        let harmed = self.harmed.as_ref().map_or(&[][..], |it| &it.hosts);
+        let others = payments().filter(|it| it.ends.iter().all(|end| !harmed.contains(end)));
+        let slowest = others.max_by_key(|it| it.delay()).map(|it| self.story(it));
         let (mut values, mut slowest) = (Vec::from(values), slowest.unwrap_or_default());
         if let Some(harmed @ Harmed { traffic: [calm, during], .. }) = &self.harmed {
             values.extend(harmed.figures(&self.world.messages, self.measured.0));

@@ -59,6 +59,10 @@ pub enum Fleet {
     StarvedRouter,
     /// The two busiest hosts get as little, and that trunk is cut.
     StarvedHosts,
+    /// Lines are 80% full, and for a second the load is over half as much again.
+    Surge,
+    /// Lines and processors are 75% full, every machine keeps stopping for up to 200 ms, and a trunk is cut.
+    Stolen,
 }
 
 /// The processes on the harmed machine.
@@ -91,13 +95,17 @@ enum Harm {
     Datagrams(f64),
     /// It loses this share of its datagrams both ways, in bursts.
     Loss(f64),
+    /// Nothing, but for a second all flows send so many times as much.
+    Surge(f64),
+    /// It and every other machine stop for 20 to 200 ms, about every 3 s.
+    Theft,
 }
 
 impl Harm {
     /// The share of its load that the machine can still carry.
     fn spared(self) -> f64 {
         match self {
-            Harm::None => 1.0,
+            Harm::None | Harm::Surge(_) | Harm::Theft => 1.0,
             Harm::Stall(seconds) => 1.0 - seconds / LASTS,
             Harm::Stalls(_) => 0.75,
             Harm::Processor(share) | Harm::Bytes(share) | Harm::Datagrams(share) => share,
@@ -110,6 +118,8 @@ impl Harm {
 struct Victim {
     run: Run,
     victims: Vec<NodeId>,
+    /// The processes of each other machine.
+    others: Vec<Vec<NodeId>>,
     /// The places of that machine and of its processor.
     machine: usize,
     processor: usize,
@@ -123,7 +133,7 @@ struct Victim {
 
 impl Fleet {
     /// Every one.
-    pub const ALL: [Fleet; 10] = [
+    pub const ALL: [Fleet; 12] = [
         Self::Sound,
         Self::OneStall,
         Self::ShortStalls,
@@ -134,6 +144,8 @@ impl Fleet {
         Self::FewDatagrams,
         Self::StarvedRouter,
         Self::StarvedHosts,
+        Self::Surge,
+        Self::Stolen,
     ];
 
     /// Who is harmed and how, and how full the busiest line is.
@@ -150,6 +162,8 @@ impl Fleet {
             Self::FewDatagrams => (Mixed, Harm::Datagrams(0.6), None),
             Self::StarvedRouter => (CoreRouter, Harm::Processor(0.3), None),
             Self::StarvedHosts => (Hosts, Harm::Processor(0.3), None),
+            Self::Surge => (Host, Harm::Surge(1.6), Some(0.8)),
+            Self::Stolen => (Host, Harm::Theft, Some(0.75)),
         }
     }
 
@@ -171,10 +185,13 @@ impl Fleet {
         run.share(roomy, Duration::ZERO);
         run.load(1.0, 1.0);
         let victims = processes.pick(&run);
-        let has_cut = lines.is_none() || self == Self::Sound;
+        let has_cut = lines.is_none() || matches!(self, Self::Sound | Self::Stolen);
         let is_elsewhere = |it: &IfId| routers_of(&run, *it).iter().all(|it| !victims.contains(it));
         let cut = run.busiest_trunks().into_iter().find(is_elsewhere).filter(|_| has_cut);
-        place(&mut run, &victims);
+        let others = place(&mut run, &victims);
+        if self == Self::Stolen {
+            crowd(&mut run, &others, 0.75);
+        }
         let machine = run.world.machines.add(victims.clone());
         let processor = run.world.add_processor(CORES, victims.clone());
         run.load(1.0, 1.0);
@@ -191,7 +208,7 @@ impl Fleet {
         run.load(1.0, 1.0);
         let (began, before) = (run.world.now.mono, run.world.network.carried);
         let mut victim =
-            Victim { run, victims, machine, processor, received, computed, cut, began };
+            Victim { run, victims, others, machine, processor, received, computed, cut, began };
         victim.harm(harm);
         let Victim { mut run, victims, .. } = victim;
         let (during, after) = (began..run.world.now.mono, run.world.network.carried);
@@ -203,6 +220,7 @@ impl Fleet {
         let traffic = [before.since(calm, 1.0), after.since(before, LASTS)];
         run.relieved = Some(match harm {
             Harm::Stall(seconds) => began + Duration::from_secs_f64(seconds),
+            Harm::Surge(_) => began + Duration::from_secs(1),
             _ => during.end,
         });
         run.harmed = Some(Harmed { hosts, links, during, traffic });
@@ -241,8 +259,8 @@ fn routers_of(run: &Run, link: IfId) -> [NodeId; 2] {
     [0, 1].map(|side| run.world.addresses[&(link.ends[side], router::address(link.routers[side]))])
 }
 
-/// Shares the networks out among the machines, so that all get about as many packets.
-fn place(run: &mut Run, victims: &[NodeId]) {
+/// Shares the networks out among the machines, so that all get about as many packets. Returns their processes.
+fn place(run: &mut Run, victims: &[NodeId]) -> Vec<Vec<NodeId>> {
     let mut packets = BTreeMap::<IsdAs, u64>::new();
     for link in &run.world.network.links {
         link.ends.into_iter().for_each(|it| *packets.entry(it).or_default() += link.packets);
@@ -255,9 +273,23 @@ fn place(run: &mut Run, victims: &[NodeId]) {
         emptiest.0 += packets;
         emptiest.1.insert(network);
     }
-    for (_, networks) in machines {
+    let add = |(_, networks): (u64, BTreeSet<IsdAs>)| {
         let nodes = run.world.addresses.iter().filter(|it| networks.contains(&it.0.0));
-        run.world.machines.add(nodes.map(|it| *it.1).filter(|it| !victims.contains(it)));
+        let nodes = Vec::from_iter(nodes.map(|it| *it.1).filter(|it| !victims.contains(it)));
+        run.world.machines.add(nodes.clone());
+        nodes
+    };
+    machines.into_iter().map(add).collect()
+}
+
+/// Gives each of the `machines` one core, which the usual load makes so `full`.
+fn crowd(run: &mut Run, machines: &[Vec<NodeId>], full: f64) {
+    let (cores, first) = (Cores { count: 1, ..CORES }, run.world.nodes.processors.len());
+    machines.iter().for_each(|it| _ = run.world.add_processor(cores, it.clone()));
+    run.load(1.0, 1.0);
+    for it in &mut run.world.nodes.processors[first..] {
+        let left = full - (it.used - it.packet_work).as_secs_f64();
+        it.cores.each_packet = cores.each_packet.mul_f64(left / it.packet_work.as_secs_f64());
     }
 }
 
@@ -276,6 +308,8 @@ impl Victim {
                     self.load(seconds + runs);
                 }
             }
+            Harm::Surge(factor) => self.run.load(1.0, factor),
+            Harm::Theft => self.steal(),
             Harm::Processor(share) => self.starve(share),
             Harm::Bytes(share) => self.narrow(Volume { bytes: bytes * share, ..unlimited }),
             Harm::Datagrams(share) => {
@@ -312,6 +346,21 @@ impl Victim {
         let until = self.run.world.now.mono + duration;
         for &id in &self.victims {
             self.run.world.nodes.change(id, |node| node.stalled_until = until);
+        }
+    }
+
+    fn steal(&mut self) {
+        for _ in 0..(LASTS * 100.0) as u32 {
+            let Run { world, random, .. } = &mut self.run;
+            for nodes in self.others.iter().chain([&self.victims]) {
+                let until = world.now.mono + Duration::from_millis(random.u64(20..=200));
+                if random.u16(..300) == 0 {
+                    nodes
+                        .iter()
+                        .for_each(|&id| world.nodes.change(id, |it| it.stalled_until = until));
+                }
+            }
+            self.load(0.01);
         }
     }
 

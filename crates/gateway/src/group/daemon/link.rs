@@ -1,4 +1,5 @@
-//! The connections between seats. Each seat dials the other two, and sends its packets only on those.
+//! The connections between seats. Each seat dials the other two, and sends its packets only on those. It dials each once
+//! more, for a [session](super::session).
 //!
 //! Both ends first send a [`Greeting`]. That and each packet follow their length, in four bytes.
 
@@ -17,6 +18,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use super::Options;
+use super::session::{Connection, Guest, Stream};
 use crate::group::{Packet, SEATS};
 
 /// A connection that is not made, or takes no byte, within this is made anew. TCP's own pauses would outlast a cut by minutes.
@@ -37,6 +39,9 @@ struct Greeting {
     seat: u32,
     #[prost(string, tag = "2")]
     terms: String,
+    /// The random part of its run, if it asks for a session.
+    #[prost(fixed64, optional, tag = "3")]
+    session: Option<u64>,
 }
 
 /// The way to one other seat.
@@ -82,17 +87,7 @@ impl Link {
         options: &Options,
         seat: usize,
     ) -> io::Result<std::convert::Infallible> {
-        let dial = async {
-            let (address, stream) =
-                (options.seats[seat], TcpStream::connect(options.seats[seat]).await?);
-            tune(&stream)?;
-            let mut stream = options.key.connector.connect(address.ip().into(), stream).await?;
-            match greet(&mut stream, options).await? {
-                its if its == seat => Ok(stream),
-                its => Err(io::Error::other(format!("it says that it has seat {}", its + 1))),
-            }
-        };
-        let mut stream = timeout(PATIENCE, dial).await??;
+        let mut stream = dial(options, seat, None).await?;
         *self.state() = State { waiting: Some(Vec::new()), failure: None };
         loop {
             tokio::select! {
@@ -111,11 +106,31 @@ impl Link {
     }
 }
 
+/// Connects to that seat, for packets or for the `session` of this run.
+pub(super) async fn dial(
+    options: &Options,
+    seat: usize,
+    session: Option<u64>,
+) -> io::Result<impl Stream + use<>> {
+    let dial = async {
+        let (address, stream) =
+            (options.seats[seat], TcpStream::connect(options.seats[seat]).await?);
+        tune(&stream)?;
+        let mut stream = options.key.connector.connect(address.ip().into(), stream).await?;
+        match greet(&mut stream, options, session).await?.seat as usize {
+            its if its == seat => Ok(stream),
+            its => Err(io::Error::other(format!("it says that it has seat {}", its + 1))),
+        }
+    };
+    timeout(PATIENCE, dial).await?
+}
+
 /// Passes on the packets of whoever proves to be a seat. Each seat's newest connection ends its last.
 pub(super) async fn listen(
     listener: TcpListener,
     options: Arc<Options>,
     packets: mpsc::Sender<Packet>,
+    guests: mpsc::Sender<Guest>,
 ) -> ! {
     let (mut greetings, mut strangers) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
     let mut readers: [JoinSet<_>; SEATS] = Default::default();
@@ -134,7 +149,12 @@ pub(super) async fn listen(
             }
             // A seat that is refused finds that out by its own connection.
             Some(greeted) = greetings.join_next() => {
-                if let Ok(Ok(Ok((seat, stream)))) = greeted {
+                let Ok(Ok(Ok((greeting, stream)))) = greeted else { continue };
+                let seat = greeting.seat as usize;
+                if let Some(run) = greeting.session {
+                    // One for which there is no room dials again.
+                    let _ = guests.try_send(Guest { seat, run, connection: Connection(Box::new(stream)) });
+                } else {
                     readers[seat] = JoinSet::new();
                     readers[seat].spawn(read_packets(stream, seat, packets.clone()));
                 }
@@ -143,13 +163,10 @@ pub(super) async fn listen(
     }
 }
 
-async fn accept(
-    stream: TcpStream,
-    options: Arc<Options>,
-) -> io::Result<(usize, impl AsyncRead + Unpin)> {
+async fn accept(stream: TcpStream, options: Arc<Options>) -> io::Result<(Greeting, impl Stream)> {
     tune(&stream)?;
     let mut stream = options.key.acceptor.accept(stream).await?;
-    Ok((greet(&mut stream, &options).await?, stream))
+    Ok((greet(&mut stream, &options, None).await?, stream))
 }
 
 async fn read_packets(
@@ -164,13 +181,14 @@ async fn read_packets(
     }
 }
 
-/// Returns the other end's seat.
+/// Returns the other end's greeting.
 async fn greet(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     options: &Options,
-) -> io::Result<usize> {
+    session: Option<u64>,
+) -> io::Result<Greeting> {
     let (mut own, terms) = (Vec::new(), &options.terms);
-    put_frame(&mut own, &Greeting { seat: options.seat as u32, terms: terms.clone() });
+    put_frame(&mut own, &Greeting { seat: options.seat as u32, terms: terms.clone(), session });
     stream.write_all(&own).await?;
     stream.flush().await?;
     let its = Greeting::decode(read_frame(stream, MAX_GREETING_BYTES).await?)?;
@@ -180,15 +198,18 @@ async fn greet(
             its.terms
         )));
     }
-    Some(its.seat as usize).filter(|&it| it < SEATS).ok_or(ErrorKind::InvalidData.into())
+    Some(its).filter(|it| (it.seat as usize) < SEATS).ok_or(ErrorKind::InvalidData.into())
 }
 
-fn put_frame(out: &mut Vec<u8>, message: &impl Message) {
+pub(super) fn put_frame(out: &mut Vec<u8>, message: &impl Message) {
     out.extend((message.encoded_len() as u32).to_be_bytes());
     message.encode(out).expect("a vector grows");
 }
 
-async fn read_frame(stream: &mut (impl AsyncRead + Unpin), most: usize) -> io::Result<Bytes> {
+pub(super) async fn read_frame(
+    stream: &mut (impl AsyncRead + Unpin),
+    most: usize,
+) -> io::Result<Bytes> {
     let len = Some(stream.read_u32().await? as usize)
         .filter(|&it| it <= most)
         .ok_or(ErrorKind::InvalidData)?;

@@ -4,6 +4,8 @@
 
 mod key;
 mod link;
+mod report;
+mod session;
 #[cfg(test)]
 mod tests;
 
@@ -14,14 +16,14 @@ use std::thread;
 use std::time::Duration;
 
 use tessa_clock::Clock;
-use tessa_ops::Snapshot;
 use tokio::runtime::Builder;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep_until, timeout};
 
 pub use self::key::Key;
 use self::link::Link;
+pub use self::session::{Connection, Guest, Session};
 use super::{Action, Done, Ended, Job, Limits, Packet, Role, Run, SEATS, Seat, Status, Store};
 use crate::log::{Disk, Log, LogError, Setup};
 
@@ -29,6 +31,8 @@ use crate::log::{Disk, Log, LogError, Setup};
 const HAND_OVER: Duration = Duration::from_millis(500);
 /// The most packets that wait for the seat. Their connections then wait.
 const MAX_PACKETS: usize = 256;
+/// The most that wait for a session. Each seat asks for one at a time.
+const MAX_GUESTS: usize = 4 * SEATS;
 
 pub struct Options {
     /// Where each seat listens.
@@ -44,9 +48,18 @@ pub struct Options {
 /// A running seat. It stops when this is dropped.
 pub struct Group {
     view: watch::Receiver<View>,
-    is_willing: watch::Sender<bool>,
+    wish: watch::Sender<Wish>,
+    heirs: mpsc::Sender<usize>,
+    guests: Mutex<mpsc::Receiver<Guest>>,
     links: Arc<[Link; SEATS]>,
     options: Arc<Options>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wish {
+    Lead,
+    Follow,
+    Stop,
 }
 
 /// A seat as it was a moment ago.
@@ -73,9 +86,18 @@ impl Group {
         let (mut store, found) = Store::open(Arc::clone(&disk), setup)?;
         let seat = Seat::new(options.seat, found, options.limits, random)?;
         store.start_writer()?;
-        let ((show, view), (is_willing, wishes)) =
-            (watch::channel(View::of(&seat)), watch::channel(true));
-        let group = Group { view, is_willing, links: Arc::default(), options: Arc::new(options) };
+        let ((show, view), (wish, wishes)) =
+            (watch::channel(View::of(&seat)), watch::channel(Wish::Lead));
+        let (guests, arrivals) = mpsc::channel(MAX_GUESTS);
+        let (heirs, named) = mpsc::channel(1);
+        let group = Group {
+            view,
+            wish,
+            heirs,
+            guests: arrivals.into(),
+            links: Arc::default(),
+            options: Arc::new(options),
+        };
         let (links, options) = (Arc::clone(&group.links), Arc::clone(&group.options));
         let start = || {
             let runtime = Builder::new_current_thread().enable_all().build()?;
@@ -90,9 +112,9 @@ impl Group {
             let saver = thread::Builder::new()
                 .name("group disk".into())
                 .spawn(move || save(store, waiting, &saved))?;
-            let driver = Driver { seat, links, show, wishes, jobs, done, ends };
+            let driver = Driver { seat, links, show, wishes, heirs: named, jobs, done, ends };
             thread::Builder::new().name("group".into()).spawn(move || {
-                let show = runtime.block_on(driver.run(listener, options));
+                let show = runtime.block_on(driver.run(listener, options, guests));
                 let _ = saver.join();
                 drop((runtime, show));
             })?;
@@ -107,79 +129,61 @@ impl Group {
         self.view.clone()
     }
 
+    /// Its own place among the seats.
+    pub fn seat(&self) -> usize {
+        self.options.seat
+    }
+
+    /// The random part of its [`Run`].
+    pub fn run(&self) -> u64 {
+        self.view.borrow().runs[self.seat()].random
+    }
+
+    /// Asks another seat for a session.
+    pub async fn dial(&self, seat: usize) -> io::Result<Connection> {
+        Ok(Connection(Box::new(link::dial(&self.options, seat, Some(self.run())).await?)))
+    }
+
+    /// The next seat that asks this one for a session. `None` once it has stopped.
+    pub async fn guest(&self) -> Option<Guest> {
+        self.guests.lock().await.recv().await
+    }
+
     /// As in [`Seat::set_willing`].
     pub fn set_willing(&self, is_willing: bool) {
-        self.is_willing.send_replace(is_willing);
+        let new = if is_willing { Wish::Lead } else { Wish::Follow };
+        self.wish.send_if_modified(|old| *old != Wish::Stop && std::mem::replace(old, new) != new);
     }
 
-    /// Hands the lead over if it can, and waits until the folder is closed.
-    pub async fn stop(self) {
-        let mut view = self.view();
+    /// As in [`Seat::hand_to`].
+    pub fn hand_to(&self, seat: usize) {
+        let _ = self.heirs.try_send(seat);
+    }
+
+    /// Becomes unwilling, and waits until another seat leads, if any can.
+    pub async fn hand_over(&self) {
         self.set_willing(false);
-        let _ = timeout(HAND_OVER, view.wait_for(|it| it.status.role != Role::Leader)).await;
-        drop(self);
-        while view.changed().await.is_ok() {}
+        let _ = timeout(HAND_OVER, self.view().wait_for(|it| it.status.role != Role::Leader)).await;
     }
 
-    /// Adds its metrics and its alarms. Seats are numbered from 1.
-    pub fn report(&self, snapshot: &mut Snapshot) {
-        let View { status, ended, .. } = self.view.borrow().clone();
-        let (own, name) = (self.options.seat, |seat: usize| {
-            format!("seat {} at {}", seat + 1, self.options.seats[seat])
-        });
-        let leader = match status.role {
-            Role::Leader => Some(own),
-            Role::Follower(leader) => leader,
-            Role::Founding | Role::Waiting(_) => None,
-        };
-        snapshot.status("seat", own + 1);
-        snapshot.status("leader", leader.map(|it| it + 1));
-        snapshot.gauge("tessa_gateway_group_leads", &[], f64::from(leader == Some(own)));
-        snapshot.counter("tessa_gateway_group_terms_total", &[], status.term);
-        for (seat, lag) in (1..).zip(status.lags.into_iter().flatten()) {
-            snapshot.gauge(
-                "tessa_gateway_group_lag_entries",
-                &[("seat", &format!("{seat}"))],
-                lag as f64,
-            );
-        }
-        match &status.role {
-            Role::Founding => snapshot.alarm(
-                "the group begins once both other seats have this log; start them on empty folders",
-            ),
-            Role::Waiting(seats) => seats.iter().for_each(|&it| {
-                snapshot.alarm(format!(
-                    "this seat takes no part until {} has answered, and one of the two has a log",
-                    name(it)
-                ));
-            }),
-            Role::Follower(None) => snapshot.alarm("the group has no leader"),
-            _ if !status.is_current => {
-                snapshot.alarm("this seat is catching up; replace or restore no other meanwhile")
-            }
-            _ => {}
-        }
-        for (seat, why) in
-            self.links.iter().enumerate().filter_map(|(seat, it)| Some((seat, it.failure()?)))
-        {
-            snapshot.alarm(format!("{} cannot be reached: {why}", name(seat)));
-        }
-        status
-            .missed
-            .iter()
-            .for_each(|&it| snapshot.alarm(format!("{} does not answer its leader", name(it))));
-        for &seat in &status.foreign {
-            snapshot.alarm(format!("{} has the log of another group", name(seat)));
-        }
-        status
-            .failure
-            .iter()
-            .for_each(|why| snapshot.alarm(format!("this seat cannot save: {why}")));
-        ended.iter().for_each(|why| snapshot.alarm(format!("this seat has stopped: {why}")));
+    /// Takes no further part, and waits until the folder is closed.
+    pub async fn stop(&self) {
+        let mut view = self.view();
+        self.wish.send_replace(Wish::Stop);
+        while view.changed().await.is_ok() {}
     }
 }
 
 impl View {
+    /// The seat that it takes for the leader.
+    pub fn leader(&self) -> Option<usize> {
+        match self.status.role {
+            Role::Leader => Some(self.status.seat),
+            Role::Follower(leader) => leader,
+            Role::Founding | Role::Waiting(_) => None,
+        }
+    }
+
     fn of(seat: &Seat) -> View {
         let (lead, log) =
             (seat.lead().map(|(log, epoch)| (log.clone(), epoch)), seat.log().cloned());
@@ -200,7 +204,8 @@ struct Driver {
     seat: Seat,
     links: Arc<[Link; SEATS]>,
     show: watch::Sender<View>,
-    wishes: watch::Receiver<bool>,
+    wishes: watch::Receiver<Wish>,
+    heirs: mpsc::Receiver<usize>,
     /// A seat has one save under way at most, and one job for each other seat and for itself.
     jobs: mpsc::UnboundedSender<Job>,
     done: mpsc::UnboundedSender<Done>,
@@ -213,6 +218,7 @@ impl Driver {
         mut self,
         listener: tokio::net::TcpListener,
         options: Arc<Options>,
+        guests: mpsc::Sender<Guest>,
     ) -> watch::Sender<View> {
         let (mut tasks, (packets, mut received)) =
             (JoinSet::<()>::new(), mpsc::channel::<Packet>(MAX_PACKETS));
@@ -220,18 +226,19 @@ impl Driver {
             let (links, options) = (Arc::clone(&self.links), Arc::clone(&options));
             tasks.spawn(async move { links[seat].run(&options, seat).await });
         }
-        tasks.spawn(async move { link::listen(listener, options, packets).await });
+        tasks.spawn(async move { link::listen(listener, options, packets, guests).await });
         let (clock, wanted, mut batch) = (Clock::system(), self.seat.wanted(), Vec::new());
         while self.act(&clock).await {
             tokio::select! {
                 biased;
                 Some(done) = self.ends.recv() => self.seat.hear(done, clock.mono()),
                 _ = received.recv_many(&mut batch, MAX_PACKETS) => batch.drain(..).for_each(|it| self.seat.receive(it)),
-                wish = self.wishes.changed() => match wish {
-                    Ok(()) => self.seat.set_willing(*self.wishes.borrow()),
-                    Err(_) => break,
+                wish = self.wishes.changed() => match wish.map(|()| *self.wishes.borrow()) {
+                    Ok(Wish::Stop) | Err(_) => break,
+                    Ok(wish) => self.seat.set_willing(wish == Wish::Lead),
                 },
-                () = wanted.notified() => {}
+                Some(seat) = self.heirs.recv() => self.seat.hand_to(seat),
+                () = wanted.notified(), if self.seat.may_propose() => {}
                 () = sleep_until(clock.instant(self.seat.wakes_at()).into()) => {}
             }
         }

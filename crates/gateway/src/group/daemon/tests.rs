@@ -127,7 +127,9 @@ async fn every_record_outlasts_the_replacing_of_all_three_folders() {
     for (seat, first) in (0..SEATS).zip((0..).step_by(1000)) {
         until(|| (0..SEATS).all(|it| rig.alarms(it).is_empty()).then_some(())).await;
         rig.commit(first..first + 500).await;
-        rig.groups[seat].take().unwrap().stop().await;
+        let group = rig.groups[seat].take().unwrap();
+        group.hand_over().await;
+        group.stop().await;
         rig.commit(first + 500..first + 1000).await;
         rig.folders[seat] = TempDir::new().unwrap();
         rig.start(seat);

@@ -1,6 +1,7 @@
 mod releases;
 mod restores;
 mod retention;
+mod runs;
 mod trials;
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};

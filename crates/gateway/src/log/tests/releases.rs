@@ -24,7 +24,8 @@ async fn upgrade(name: &str, host: &TempDir, port: u16) -> (Rig, Vec<Record>) {
     let head = Head { is_tagged: false, ..Head::read(&disk).unwrap().unwrap() };
     head.write(&disk).unwrap();
 
-    let place = Place { host: host.path(), state: None, is_new: false, is_copy: false };
+    let place =
+        Place { host: host.path(), state: None, is_new: false, is_copy: false, is_joining: false };
     let folder = place.find().await.unwrap().unwrap();
     assert_eq!(place.last_socket().unwrap().unwrap().port(), port + 1);
     let setup =

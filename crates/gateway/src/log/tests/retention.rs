@@ -6,6 +6,11 @@ fn rig(disk: &SimDisk) -> Rig {
     Rig::with(disk, Limits { keep: 10 * MINUTE, ..Limits::tiny() })
 }
 
+/// As a log whose index does not reach its disk.
+fn unspilled() -> Limits {
+    Limits { max_kept: 170, spill_records: u64::MAX, ..Limits::tiny() }
+}
+
 fn pass(rig: &mut Rig, minutes: u32) {
     for _ in 0..minutes {
         rig.now.wall += MINUTE;
@@ -42,7 +47,7 @@ fn a_time_from_a_wrong_clock_raises_no_horizon_before_it_has_come() {
 #[test]
 fn a_full_log_refuses_its_largest_member_and_forgets_no_key_before_keep() {
     let disk = SimDisk::new(1);
-    let limits = Limits { keep: 100 * MINUTE, max_kept: 170, ..Limits::tiny() };
+    let limits = Limits { keep: 100 * MINUTE, ..unspilled() };
     let mut rig = Rig::with(&disk, limits.clone());
     rig.pay(0..160);
     rig.commit(Entry { member: OTHER_BANK, ..entry(160, Stage::Ended) });
@@ -65,12 +70,12 @@ fn a_full_log_refuses_its_largest_member_and_forgets_no_key_before_keep() {
 
 #[test]
 fn a_log_raises_an_alarm_while_a_quarter_of_its_room_for_keys_is_left() {
-    let mut rig = Rig::with(&SimDisk::new(1), Limits { max_kept: 170, ..Limits::tiny() });
+    let mut rig = Rig::with(&SimDisk::new(1), unspilled());
     rig.pay(0..119);
     assert_eq!(rig.log.trouble(), None);
     rig.pay([119]);
     let alarm = rig.log.trouble().expect("there is no alarm");
-    assert!(["75%", "--keep", &BANK.to_string()].iter().all(|it| alarm.contains(it)), "{alarm}");
+    assert!(["75%", "index", &BANK.to_string()].iter().all(|it| alarm.contains(it)), "{alarm}");
     rig.pay(120..159);
     assert_eq!(rig.log.admit(BANK), Ok(()));
     rig.pay([159]);

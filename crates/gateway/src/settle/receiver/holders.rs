@@ -23,6 +23,13 @@ pub(crate) enum ToLead {
     Answer(Origin, Arc<Request>, Answer),
 }
 
+impl ToLead {
+    pub fn key(&self) -> &Key {
+        let (ToLead::Call(_, request) | ToLead::Answer(_, request, _)) = self;
+        &request.key
+    }
+}
+
 pub(crate) enum ToHolder {
     /// Its record is committed, so it may ask the application.
     Go(Origin),
@@ -59,6 +66,8 @@ pub(crate) struct Holders {
 pub(crate) enum LeadAction {
     /// In that session, unless it has ended.
     Send(u64, ToHolder),
+    /// An [`Action::Wake`].
+    Wake(usize),
     /// An [`Action::Count`].
     Count(Action<Held>),
 }
@@ -69,23 +78,25 @@ impl Holders {
         Holders { receiver, posting: HashMap::new(), replies }
     }
 
-    /// Takes a message of a session that has not ended.
-    pub fn receive(&mut self, session: u64, message: ToLead, now: Now) {
-        let receiver = &mut self.receiver;
-        match message {
-            ToLead::Call(origin, request) => receiver.take(request, Held { session, origin }, now),
-            ToLead::Answer(origin, request, answer) => match self.posting.remove(&origin) {
-                Some(job) => receiver.finish(job, answer, now),
-                None => receiver.hear_late(&request, Held { session, origin }, answer, now),
-            },
+    /// Takes the words of sessions, and with `None` their ends. A seat's last must have ended before its next begins.
+    pub fn feed(&mut self, events: impl IntoIterator<Item = (u64, Option<ToLead>)>, now: Now) {
+        let Holders { receiver, posting, .. } = self;
+        for (session, word) in events {
+            match word {
+                Some(ToLead::Call(origin, request)) => {
+                    receiver.take(request, Held { session, origin }, now)
+                }
+                Some(ToLead::Answer(origin, request, answer)) => match posting.remove(&origin) {
+                    Some(job) => receiver.finish(job, answer, now),
+                    None => receiver.hear_late(&request, Held { session, origin }, answer, now),
+                },
+                None => {
+                    receiver.lose_callers(|it| it.session == session, now);
+                    posting.retain(|_, job| receiver.jobs.contains_key(job));
+                }
+            }
         }
         receiver.fill_slots(now);
-    }
-
-    /// A session has ended. A seat's last must have, before its next begins.
-    pub fn disconnect(&mut self, session: u64, now: Now) {
-        self.receiver.lose_callers(|it| it.session == session, now);
-        self.posting.retain(|_, job| self.receiver.jobs.contains_key(job));
     }
 
     /// The operator's word, which waits for the key's holder unless that is none of the seats' latest `runs`.
@@ -129,6 +140,7 @@ impl Machine for Holders {
                     actions.push(LeadAction::Send(session, ToHolder::Go(origin)));
                 }
                 Action::Ask(..) => {}
+                Action::Wake(side) => actions.push(LeadAction::Wake(side)),
                 // The wait also commits what the holder has said, which it then repeats no more.
                 Action::Reply(Held { session, origin }, word, enclosed) => {
                     let is_verdict = matches!(word, Word::Decided(state) | Word::Settled(state) if state.is_verdict());

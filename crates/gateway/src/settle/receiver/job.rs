@@ -6,7 +6,8 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 
 use super::pace::Sample;
-use super::slots::{Slot, Slots, Turn};
+use super::pool::{Change, Turns};
+use super::slots::{Slot, Turn};
 use super::{Action, Answer, Caller, JobId, Receiver, Request, rules};
 use crate::log::{Seq, Stage};
 use crate::settle::book::Last;
@@ -62,34 +63,40 @@ impl<C> Job<C> {
 
 impl<C: Caller> Receiver<C> {
     pub(super) fn add_job(&mut self, request: Arc<Request>, caller: C, now: Now) {
-        self.last_job += 1;
-        let (id, mut expires, is_void) = (self.last_job, None, request.message.is_none());
+        let (id, mut expires, is_void) = (self.pool.next_job(), None, request.message.is_none());
         // A plain message that is declined does not come again.
         let left = request.answer_by - now.mono;
         let wait = if request.key.is_plain() { left * 3 / 4 } else { MAX_WAIT.min(left / 2) };
         self.agenda.move_time(&id, &mut expires, Some(now.mono + wait.max(LEAST_WAIT)));
-        self.slots_for(&request).join(request.holder(), id, request.answer_by);
+        self.change_slots(&request, Change::Join(id, request.answer_by));
         self.busy.insert((request.key.clone(), is_void), id);
         let (came, phase, parked) = (now.mono, Phase::Waiting, Vec::new());
         let job = Job { request, caller, came, phase, expires, is_repeat: false, parked };
         self.jobs.insert(id, job);
     }
 
-    fn slots_for(&mut self, request: &Request) -> &mut Slots {
-        &mut self.slots[request.application(&self.services)][usize::from(request.message.is_none())]
+    fn change_slots(&mut self, request: &Request, change: Change) {
+        let line =
+            (request.application(&self.services), request.message.is_none(), request.holder());
+        self.pool.note(line, change);
     }
 
+    /// It must follow each event.
     pub(super) fn fill_slots(&mut self, now: Now) {
-        while let Some(turn) =
-            self.slots.iter_mut().flatten().find_map(|slots| slots.next(now.mono))
-        {
-            match turn {
-                Turn::Go(job, slot) => self.begin(job, slot, now),
-                Turn::TooLate(job) => self.expire(job, now),
+        loop {
+            let Turns { own, woken, again_at } = self.pool.exchange(now.mono);
+            self.fills_at = again_at;
+            self.actions.extend(woken.into_iter().map(Action::Wake));
+            for turn in own {
+                match turn {
+                    Turn::Go(job, slot) => self.begin(job, slot, now),
+                    Turn::TooLate(job) => self.expire(job, now),
+                }
+            }
+            if !self.pool.has_changes() {
+                return;
             }
         }
-        self.fills_at =
-            self.slots.iter().flatten().filter_map(|slots| slots.wakes_at(now.mono)).min();
     }
 
     /// Its record is durable, or its time has come.
@@ -134,7 +141,7 @@ impl<C: Caller> Receiver<C> {
             }
             // A void has overtaken it, or a plain message with its key.
             _ => {
-                self.slots_for(&request).release(request.holder(), slot, None, now.mono);
+                self.change_slots(&request, Change::Release(slot, None));
                 let Job { caller, parked, .. } = self.remove(id);
                 if let Some((caller, _)) = self.look_up(&request, caller) {
                     self.refuse(&request, caller, Why::NoRoom, "the log could not be read".into());
@@ -148,13 +155,15 @@ impl<C: Caller> Receiver<C> {
         let job = self.jobs.get_mut(&id).expect("only a job asks");
         job.phase = Phase::Asking { since: now.mono, slot };
         self.agenda.move_time(&id, &mut job.expires, None);
-        self.actions.push(Action::Ask(id, Arc::clone(&job.request), job.caller.permit()));
+        let (request, permit) = (Arc::clone(&job.request), job.caller.permit());
+        self.change_slots(&request, Change::Ask(slot));
+        self.actions.push(Action::Ask(id, request, permit));
     }
 
     /// The job's wait for a slot is over.
     fn expire(&mut self, id: JobId, now: Now) {
         let Job { request, caller, parked, .. } = self.remove(id);
-        self.slots_for(&request).leave(request.holder(), id);
+        self.change_slots(&request, Change::Leave(id));
         let why = "the application could not have answered in time".to_owned();
         self.refuse(&request, caller, Why::NoTime, why);
         self.take_all(parked, now);
@@ -165,8 +174,8 @@ impl<C: Caller> Receiver<C> {
         let Job { request, caller, came, phase, is_repeat, parked, .. } = self.remove(id);
         let ((state, _), is_void) = (answer.meaning(), request.message.is_none());
         match answer {
-            Answer::Taken(_) => self.lacks_ledger = true,
-            Answer::Decided(..) => self.lacks_ledger = false,
+            Answer::Taken(_) => self.pool.set_lacks_ledger(true),
+            Answer::Decided(..) => self.pool.set_lacks_ledger(false),
             _ => {}
         }
         let (slot, sample) = match phase {
@@ -177,7 +186,7 @@ impl<C: Caller> Receiver<C> {
             Phase::Asking { slot, .. } | Phase::Recording { slot, .. } => (slot, None),
             Phase::Waiting => unreachable!("only a job with a slot is finished"),
         };
-        self.slots_for(&request).release(request.holder(), slot, sample, now.mono);
+        self.change_slots(&request, Change::Release(slot, sample));
         let answer = self.judged(answer);
         if !is_void {
             let (from, outcome, took) =
@@ -231,7 +240,7 @@ impl<C: Caller> Receiver<C> {
                 ),
                 Phase::Asking { slot, .. } => {
                     let Job { request, caller, parked, .. } = self.remove(id);
-                    self.slots_for(&request).release(request.holder(), slot, None, now.mono);
+                    self.change_slots(&request, Change::Release(slot, None));
                     let last = self.book.get(&request.key).ok().flatten().map(|it| it.0);
                     if let Some(record) = last.filter(|it| {
                         it.state == State::Handed && it.marks.origin == caller.origin()

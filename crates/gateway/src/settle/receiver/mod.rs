@@ -10,41 +10,45 @@
 //! A request to the application is a **job**. Calls for its key wait until it has ended, and are then taken
 //! as if they had just come. Only a void for a ledger does not wait for a POST, since the ledger orders them.
 
-#[cfg_attr(not(test), expect(dead_code, reason = "no daemon runs a group yet"))]
+mod arrival;
 mod holders;
 mod job;
 mod pace;
 mod plain;
+mod pool;
 mod queue;
 mod rules;
 mod slots;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use tessa_clock::{Mono, Now};
 use tessa_endpoint::Address;
 
-#[cfg(test)]
-pub(crate) use self::holders::{Holders, LeadAction};
-pub(crate) use self::holders::{ToHolder, ToLead};
+pub(crate) use self::arrival::{Arrival, Unhashed};
+pub(crate) use self::holders::{Holders, LeadAction, ToHolder, ToLead};
 use self::job::Job;
+use self::pool::Pool;
+pub(crate) use self::pool::Sides;
 pub(crate) use self::rules::{Answer, Offered, Request};
-use self::slots::Slots;
 use super::agenda::Agenda;
 use super::book::Last;
 use super::census::{Census, Mark};
 use super::wire::{Enclosed, Why, Word};
 use super::{
-    Arbiter, Book, EVERY_TRY, Id, Key, Machine, Marks, NoOutcome, Origin, Record, Ruling, Services,
-    State,
+    Arbiter, Book, EVERY_TRY, Id, Key, Machine, Marks, NoOutcome, Origin, Record, Ruling, Service,
+    Services, State,
 };
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
 
 /// The most POSTs to an application at once, and the most DELETEs.
 pub(crate) const MAX_REQUESTS: [usize; 2] = [1024, 256];
+/// The most messages that an application has open in batches. One member's quarter is 10 ms at 100,000 a second.
+pub(crate) const MAX_IN_BATCHES: usize = 4096;
 
 /// Later jobs have greater ones.
 pub(crate) type JobId = u64;
@@ -63,7 +67,7 @@ pub(crate) trait Caller {
 }
 
 pub(crate) enum Action<C: Caller> {
-    /// POST the offer, or DELETE for the void. The answer must come back, to [`Receiver::hear`].
+    /// POST the offer, or DELETE for the void. The answer must come back, as an [`Event::Answer`].
     Ask(JobId, Arc<Request>, C::Permit),
     Reply(C, Word, Enclosed),
     /// An offer has ended after so long, with a reason unless it was acknowledged.
@@ -73,6 +77,14 @@ pub(crate) enum Action<C: Caller> {
         took: Duration,
         why: Option<String>,
     },
+    /// Poll that other side, which has been given slots.
+    Wake(usize),
+}
+
+pub(crate) enum Event<C> {
+    Call(Arc<Request>, C),
+    /// What came of an [`Action::Ask`].
+    Answer(JobId, Answer),
 }
 
 pub(crate) struct Receiver<C: Caller> {
@@ -83,15 +95,12 @@ pub(crate) struct Receiver<C: Caller> {
     jobs: HashMap<JobId, Job<C>>,
     /// By key, and by whether it is a void.
     busy: HashMap<(Key, bool), JobId>,
-    last_job: JobId,
     /// The keys that wait for the operator.
     unanswered: Census,
     /// So do these, which it handed to a ledger that it no longer has. Their senders ask again after each start.
     orphans: HashMap<Key, Mark>,
-    lacks_ledger: bool,
     services: Services,
-    /// For each application: for POSTs, and for DELETEs.
-    slots: Vec<[Slots; 2]>,
+    pool: Pool,
     fills_at: Option<Mono>,
     agenda: Agenda<JobId>,
     /// Replies that wait for their record.
@@ -107,34 +116,65 @@ impl<C: Caller> Receiver<C> {
         has_application: bool,
         ledger: Option<Id>,
     ) -> Result<Receiver<C>, String> {
-        let mut unanswered = Census::default();
-        for (record, _) in book.open(true)? {
-            leave_unanswered(&book, record, &mut unanswered);
-        }
         let arbiter = ledger.map_or(Arbiter::Log(book.id()), Arbiter::Ledger);
-        Ok(Receiver {
+        let services = Services(vec![Service { pattern: None, slots: MAX_REQUESTS[0] }]);
+        let pool = Pool::for_each(Sides::new(1, 0), &services).remove(0);
+        let mut receiver =
+            Receiver::idle(book, address, has_application.then_some(arbiter), services, pool);
+        for (record, _) in receiver.book.open(true)? {
+            leave_unanswered(&receiver.book, record, &mut receiver.unanswered);
+        }
+        Ok(receiver)
+    }
+
+    fn idle(
+        book: Book,
+        address: Address,
+        arbiter: Option<Arbiter>,
+        services: Services,
+        pool: Pool,
+    ) -> Receiver<C> {
+        Receiver {
             book,
             address,
-            arbiter: has_application.then_some(arbiter),
-            jobs: HashMap::new(),
-            busy: HashMap::new(),
-            last_job: 0,
-            unanswered,
-            orphans: HashMap::new(),
-            lacks_ledger: false,
-            services: Services(vec![None]),
-            slots: vec![MAX_REQUESTS.map(Slots::new)],
+            arbiter,
+            jobs: HashMap::default(),
+            busy: HashMap::default(),
+            unanswered: Census::default(),
+            orphans: HashMap::default(),
+            services,
+            pool,
             fills_at: None,
             agenda: Agenda::new(),
             unsynced: BTreeMap::new(),
             actions: Vec::new(),
-        })
+        }
     }
 
-    /// Gives each of these applications slots of its own, so that a slow one holds up no other. It must have no job yet.
+    /// Gives it these applications. It must have no job yet.
     pub fn serve(&mut self, services: Services) {
-        self.slots = services.0.iter().map(|_| MAX_REQUESTS.map(Slots::new)).collect();
+        self.pool = Pool::for_each(Sides::new(1, 0), &services).remove(0);
         self.services = services;
+    }
+
+    /// Makes one for each of the `sides`, which must get only the calls for its own keys. It must have no job yet.
+    pub fn split(self, sides: &Sides) -> Result<Vec<Receiver<C>>, String> {
+        let side = |pool| {
+            Receiver::idle(
+                self.book.clone(),
+                self.address,
+                self.arbiter,
+                self.services.clone(),
+                pool,
+            )
+        };
+        let mut each =
+            Vec::from_iter(Pool::for_each(sides.clone(), &self.services).into_iter().map(side));
+        for (record, _) in self.book.open(true)? {
+            let own = &mut each[record.key.side(sides)].unanswered;
+            leave_unanswered(&self.book, record, own);
+        }
+        Ok(each)
     }
 
     /// The reply to a describe.
@@ -142,15 +182,24 @@ impl<C: Caller> Receiver<C> {
         self.arbiter.map_or(Word::Declined(Why::NoApplication), Word::Arbiter)
     }
 
-    pub fn call(&mut self, request: Request, caller: C, now: Now) {
-        self.take(Arc::new(request), caller, now);
+    pub fn feed(&mut self, events: impl IntoIterator<Item = Event<C>>, now: Now) {
+        for event in events {
+            match event {
+                Event::Call(request, caller) => self.take(request, caller, now),
+                Event::Answer(job, answer) => self.finish(job, answer, now),
+            }
+        }
         self.fill_slots(now);
     }
 
-    /// Takes what came of an [`Action::Ask`].
+    #[cfg(test)]
+    pub fn call(&mut self, request: Request, caller: C, now: Now) {
+        self.feed([Event::Call(Arc::new(request), caller)], now);
+    }
+
+    #[cfg(test)]
     pub fn hear(&mut self, job: JobId, answer: Answer, now: Now) {
-        self.finish(job, answer, now);
-        self.fill_slots(now);
+        self.feed([Event::Answer(job, answer)], now);
     }
 
     /// Ends a key with the operator's word, which holds once the record is durable.
@@ -200,7 +249,7 @@ impl<C: Caller> Receiver<C> {
 
     /// Whether the application has answered as if it had no ledger, and not as one since.
     pub fn lacks_ledger(&self) -> bool {
-        self.lacks_ledger
+        self.pool.lacks_ledger()
     }
 
     pub fn has_jobs(&self) -> bool {
@@ -396,6 +445,13 @@ impl<C: Caller> Machine for Receiver<C> {
         let (time, seq) = self.agenda.wanted();
         let time = time.into_iter().chain(self.fills_at).min();
         (time, seq.into_iter().chain(self.unsynced.keys().next().copied()).min())
+    }
+}
+
+impl Key {
+    /// That of a received key.
+    pub(crate) fn side(&self, sides: &Sides) -> usize {
+        sides.of_key(self.member.unwrap_or_default(), self.given().unwrap_or_default())
     }
 }
 

@@ -84,6 +84,10 @@ impl Pace {
         self.queue.begin(answer_by, now)
     }
 
+    pub fn note_asked(&mut self, ticket: Ticket, now: Mono) {
+        self.queue.note_asked(ticket, now);
+    }
+
     /// For how long no request has begun.
     pub fn quiet(&self, now: Mono) -> Duration {
         now - self.last_begun
@@ -96,6 +100,7 @@ impl Pace {
 
     /// There is a `sample` if the application has worked on it.
     pub fn end(&mut self, ticket: Ticket, sample: Option<Sample>, now: Mono) {
+        let ticket = self.queue.redeem(ticket);
         let earliest = sample.map(|it| {
             self.queue.earliest(ticket, it.began - it.took.mul_f64(CHANCE).min(MOST_RACE))
         });
@@ -173,12 +178,18 @@ impl Pace {
 
     /// Whether its answers have just come at a rate of `count` in `time`. Each is spread over as long as it took.
     fn has_finished(&self, count: usize, time: Duration, now: Mono) -> bool {
-        let mut shown = 0.0;
+        // For how long it surely counts, for how long at most, and for how many.
+        let worth = |span: Duration| {
+            (span.mul_f64(1.0 - CHANCE), span, time.div_duration_f64(span).min(ROUNDS.into()))
+        };
+        let (mut shown, least_span) = (0.0, time.min(DEFAULT_TIMEOUT) / ROUNDS);
+        let (if_quick, last_began) = (worth(least_span), self.begun.back().map(|it| it.began));
         self.finished.iter().rev().any(|&(at, took)| {
-            let span = took.max(time.min(DEFAULT_TIMEOUT) / ROUNDS);
-            // It must have ceased to count when its worker's next answer comes.
-            if now - at < span.mul_f64(1.0 - CHANCE) {
-                shown += time.div_duration_f64(span).min(ROUNDS.into());
+            let (surely, at_most, vouches_for) =
+                if took <= least_span { if_quick } else { worth(took) };
+            // Its worker's next answer may come early, and must not find it still counting. That request began after it.
+            if now - at < if last_began < Some(at) { at_most } else { surely } {
+                shown += vouches_for;
             }
             shown >= count as f64
         })
@@ -218,5 +229,25 @@ impl Pace {
     /// The mean time of the requests that are open at any moment, among which the slow ones are.
     fn open_time(&self) -> Duration {
         Duration::try_from_secs_f64(self.sums[2] / self.sums[1]).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise a line that has once formed, and leaves its messages no time to spare, never goes away.
+    #[test]
+    fn each_answer_makes_room_for_a_message_that_has_only_as_long() {
+        let (took, gap) = (Duration::from_secs(4), Duration::from_millis(100));
+        let (mut pace, mut open) = (Pace::default(), VecDeque::<(Ticket, Mono)>::new());
+        for step in 0..200 {
+            let now = Mono::START + gap * step;
+            if let Some((ticket, began)) = open.pop_front_if(|it| it.1 + took <= now) {
+                pace.end(ticket, Some(Sample { began, took, had: took, open: ticket.open }), now);
+            }
+            assert!(step < 80 || pace.has_time(took, now), "at step {step}");
+            open.push_back((pace.begin(now + took, now), now));
+        }
     }
 }

@@ -5,13 +5,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use tessa_clock::Mono;
 
 #[derive(Default)]
 pub(super) struct Queue {
     /// By their numbers, which count from 1.
     requests: BTreeMap<u64, Request>,
+    /// The present numbers of those that have been [moved](Self::note_asked), by their tickets'.
+    moved: HashMap<u64, u64>,
     last_begun: u64,
+    last_asked: u64,
     last_answered: u64,
     /// The last that is known to have had a worker.
     last_served: u64,
@@ -54,6 +58,24 @@ impl Queue {
         let served = self.requests.is_empty().then_some(now);
         self.requests.insert(self.last_begun, Request { began: now, answer_by, served });
         Ticket { number: self.last_begun, open: self.len() }
+    }
+
+    /// A request begins before its record is synced, and one of another side may be made first. It then goes behind that.
+    pub fn note_asked(&mut self, Ticket { mut number, .. }: Ticket, now: Mono) {
+        if number < self.last_asked {
+            let request = self.requests.remove(&number).expect("it is open");
+            self.last_begun += 1;
+            self.moved.insert(number, self.last_begun);
+            number = self.last_begun;
+            self.requests.insert(number, Request { served: None, ..request });
+            self.requests.values_mut().take(1).for_each(|it| _ = it.served.get_or_insert(now));
+        }
+        self.last_asked = number;
+    }
+
+    /// Its present place, for a request that is about to end.
+    pub fn redeem(&mut self, ticket: Ticket) -> Ticket {
+        Ticket { number: self.moved.remove(&ticket.number).unwrap_or(ticket.number), ..ticket }
     }
 
     /// The earliest place that a request can have had at the application. Those that began `since` then raced it there.

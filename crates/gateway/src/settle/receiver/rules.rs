@@ -151,6 +151,9 @@ impl Request {
         };
         let (voided, same) =
             (last.map(|it| self.voided_in(it)).unwrap_or_default(), last.filter(is_same));
+        // But a ledger that was given no fingerprint tells its verdict on whichever message it has decided.
+        let offered = same.and_then(|it| it.content);
+        let offered = offered.filter(|_| !state.is_verdict() || self.fingerprint.is_some());
         let route = |it: &Offered| it.route.clone();
         let was_first = self.message.as_ref().is_some_and(|it| !it.is_doubted)
             || same.is_some_and(|it| it.state == State::Handed && !it.marks.is_second_hand);
@@ -173,7 +176,7 @@ impl Request {
                 .clone()
                 .or(same.filter(|_| self.message.is_none()).and_then(|it| it.name.clone())),
             bound: Some((here, self.arbiter)),
-            content: self.message.as_ref().map(|it| it.content).or(same.and_then(|it| it.content)),
+            content: self.message.as_ref().map(|it| it.content).or(offered),
             reason: state.reason(),
             route: self.message.as_ref().map(route).or(same.and_then(|it| it.route.clone())),
             plan: None,

@@ -63,6 +63,13 @@ pub(super) enum Turn {
     TooLate(JobId),
 }
 
+impl Turn {
+    pub fn job(&self) -> JobId {
+        let (Turn::Go(job, _) | Turn::TooLate(job)) = self;
+        *job
+    }
+}
+
 impl Slots {
     pub fn new(most: usize) -> Slots {
         let (pace, shown, shares, turns) = Default::default();
@@ -116,6 +123,12 @@ impl Slots {
     /// When a job that waits may get its turn although nothing else has happened.
     pub fn wakes_at(&self, now: Mono) -> Option<Mono> {
         (!self.turns.is_empty()).then_some(now + GLANCE)
+    }
+
+    /// Its request has been made.
+    pub fn note_asked(&mut self, (member, _): Holder, slot: Slot, now: Mono) {
+        self.pace.note_asked(slot.of_all, now);
+        self.shown.get_mut(&member).expect("it has a slot").pace.note_asked(slot.of_member, now);
     }
 
     /// There is a `sample` if the application has worked on it.

@@ -46,9 +46,19 @@ pub(crate) enum HolderAction<C: Caller> {
 }
 
 impl<C: Caller> Holder<C> {
-    /// `run` is the random part of its seat's.
-    pub fn new(run: u64, now: Mono) -> Holder<C> {
-        Holder { link: Link::new(run, now), calls: BTreeMap::new(), actions: Vec::new() }
+    /// So many for one seat, whose calls all have different names. `run` is the random part of that seat's.
+    pub fn many(count: usize, run: u64, now: Mono) -> Vec<Holder<C>> {
+        let one = |number| {
+            let link =
+                Link { last: Origin { run, number }, step: count as u64, ..Link::new(run, now) };
+            Holder { link, calls: BTreeMap::new(), actions: Vec::new() }
+        };
+        (0..count as u64).map(one).collect()
+    }
+
+    /// Which of so many has the call with that name.
+    pub fn of(origin: Origin, count: usize) -> usize {
+        (origin.number % count as u64) as usize
     }
 
     /// Whether it declines all calls, so that payers turn to another seat.
@@ -95,7 +105,7 @@ impl<C: Caller> Holder<C> {
 
     /// A session has begun.
     pub fn connect(&mut self) {
-        self.link.lost_at = None;
+        self.link.connect();
         // First, so that a key is returned before it is asked for again.
         self.actions.extend(self.calls.iter().filter_map(|(&origin, call)| report(origin, call)));
         for (&origin, call) in self.calls.iter_mut().filter(|it| matches!(it.1.phase, Phase::New)) {
@@ -106,7 +116,7 @@ impl<C: Caller> Holder<C> {
 
     /// The session has ended. Its lead may have recorded any call that it had heard of, so each is returned, and takes a new name.
     pub fn disconnect(&mut self, now: Mono) {
-        self.link.lost_at.get_or_insert(now);
+        self.link.disconnect(now);
         let asked = self.calls.extract_if(.., |_, it| matches!(it.phase, Phase::Asked));
         for (origin, call) in Vec::from_iter(asked) {
             if call.request.message.is_some() {
@@ -123,6 +133,11 @@ impl<C: Caller> Holder<C> {
         }
     }
 
+    /// No leader is to be expected, so it gives up at once, until it has a session again.
+    pub fn strand(&mut self, now: Mono) {
+        self.link.strand(now);
+    }
+
     /// Declines what has waited for a leader in vain, and returns what its driver has to do.
     pub fn poll(&mut self, now: Mono) -> Vec<HolderAction<C>> {
         if self.is_leaderless(now) {
@@ -131,15 +146,20 @@ impl<C: Caller> Holder<C> {
                 HolderAction::Reply(caller, Word::Declined(Why::NoRoom), Enclosed::default())
             };
             self.actions.extend(new.filter_map(|(_, it)| it.caller).map(decline));
+            // Another seat may have its answer, or get it from the ledger. A plain message's sender can ask none.
+            let is_over = |it: &&mut Call<C>| {
+                matches!(it.phase, Phase::Answered(_)) && !it.request.key.is_plain()
+            };
+            let callers = self.calls.values_mut().filter(is_over).filter_map(|it| it.caller.take());
+            self.actions
+                .extend(callers.map(|it| HolderAction::Reply(it, Word::Open, Enclosed::default())));
         }
         std::mem::take(&mut self.actions)
     }
 
-    /// When to poll it next.
-    pub fn wanted(&self) -> Option<Mono> {
-        self.link
-            .gives_up_at()
-            .filter(|_| self.calls.values().any(|it| matches!(it.phase, Phase::New)))
+    /// Whether any call is yet to be replied to, or any answer to be committed.
+    pub fn has_calls(&self) -> bool {
+        !self.calls.is_empty()
     }
 }
 

@@ -22,7 +22,7 @@ use super::Origin;
 use crate::log::{Barrier, Log};
 
 /// For how long a seat keeps what it has taken while it has no session: the bound on a take-over. Past it, clients and
-/// peers are better off at another seat.
+/// peers are better off at another seat. So they are at once, if the seat is [stranded](crate::group::Seat::is_stranded).
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// A lead's replies. A former leader does not know that it is one, so **only a verdict is given on its own word.**
@@ -57,29 +57,39 @@ impl<T> Replies<T> {
 /// What a seat's two sides share: names for what it takes, and whether it has a session.
 struct Link {
     last: Origin,
-    /// Since when it has had none.
-    lost_at: Option<Mono>,
+    /// From one name to the next.
+    step: u64,
+    /// While it has none, when it gives up.
+    gives_up_at: Option<Mono>,
 }
 
 impl Link {
     fn new(run: u64, now: Mono) -> Link {
-        Link { last: Origin { run, number: 0 }, lost_at: Some(now) }
+        Link { last: Origin { run, number: 0 }, step: 1, gives_up_at: Some(now + PATIENCE) }
     }
 
     fn next(&mut self) -> Origin {
-        self.last.number += 1;
+        self.last.number += self.step;
         self.last
     }
 
-    fn is_up(&self) -> bool {
-        self.lost_at.is_none()
+    fn connect(&mut self) {
+        self.gives_up_at = None;
     }
 
-    fn gives_up_at(&self) -> Option<Mono> {
-        self.lost_at.map(|at| at + PATIENCE)
+    fn disconnect(&mut self, now: Mono) {
+        self.gives_up_at.get_or_insert(now + PATIENCE);
+    }
+
+    fn strand(&mut self, now: Mono) {
+        self.gives_up_at = self.gives_up_at.map(|at| at.min(now));
+    }
+
+    fn is_up(&self) -> bool {
+        self.gives_up_at.is_none()
     }
 
     fn has_given_up(&self, now: Mono) -> bool {
-        self.gives_up_at().is_some_and(|at| at <= now)
+        self.gives_up_at.is_some_and(|at| at <= now)
     }
 }

@@ -27,11 +27,11 @@ impl<W, Q: Clone> Requests<W, Q> {
         Requests { link: Link::new(run, now), all: BTreeMap::new() }
     }
 
-    /// Returns what to send, if it has a session.
-    pub fn add(&mut self, who: W, request: Q, now: Mono) -> Option<Relayed<Q>> {
+    /// Returns its name, and what to send if it has a session.
+    pub fn add(&mut self, who: W, request: Q, now: Mono) -> (Origin, Option<Relayed<Q>>) {
         let origin = self.link.next();
         self.all.insert(origin, (who, request.clone(), now));
-        self.link.is_up().then_some(Relayed { origin, request, waited: Duration::ZERO })
+        (origin, self.link.is_up().then_some(Relayed { origin, request, waited: Duration::ZERO }))
     }
 
     /// The client that a reply of the lead's is for.
@@ -41,7 +41,7 @@ impl<W, Q: Clone> Requests<W, Q> {
 
     /// A session has begun. Returns what to send in it first.
     pub fn connect(&mut self, now: Mono) -> Vec<Relayed<Q>> {
-        self.link.lost_at = None;
+        self.link.connect();
         let again = |(&origin, (_, request, came)): (_, &(W, Q, Mono))| Relayed {
             origin,
             request: request.clone(),
@@ -51,7 +51,12 @@ impl<W, Q: Clone> Requests<W, Q> {
     }
 
     pub fn disconnect(&mut self, now: Mono) {
-        self.link.lost_at.get_or_insert(now);
+        self.link.disconnect(now);
+    }
+
+    /// No leader is to be expected, so it gives up at once, until it has a session again.
+    pub fn strand(&mut self, now: Mono) {
+        self.link.strand(now);
     }
 
     /// The clients to tell that there is no leader. That is no outcome, since one may have had their requests.
@@ -64,8 +69,7 @@ impl<W, Q: Clone> Requests<W, Q> {
         all.into_values().map(|it| it.0).collect()
     }
 
-    /// When to [give up](Self::give_up).
-    pub fn wanted(&self) -> Option<Mono> {
-        self.link.gives_up_at().filter(|_| !self.all.is_empty())
+    pub fn has_session(&self) -> bool {
+        self.link.is_up()
     }
 }

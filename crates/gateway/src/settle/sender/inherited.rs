@@ -92,7 +92,8 @@ impl<W> Sender<W> {
         let is_meant = |it: &Record| it.kept().is_some() && shared.book.has_gap(it);
         let taken = payment.filter(|it| is_meant(&it.record)).ok_or_else(not_held).map(|payment| {
             payment.attempt.take_if(|_| payment.record.is_held());
-            (payment.sweep, payment.may_have_ended) = (None, false);
+            payment.sweep = None;
+            payment.may_have_ended &= !payment.record.is_held();
             shared.put(payment, Stage::Open, |record| {
                 if record.is_held() {
                     record.void_round();

@@ -110,8 +110,11 @@ impl<W> Shared<W> {
         ends: Mono,
         now: Mono,
     ) -> Option<Order> {
-        if self.relay_awaited(payment, now).is_none() || order.origin != payment.record.marks.origin
-        {
+        let is_awaited = self.relay_awaited(payment, now).is_some()
+            && order.origin == payment.record.marks.origin;
+        // This leader's clock may find a deadline far enough to store, where the last one's did not. Such an order
+        // has left its body in the outbox, which the try knows nothing of.
+        if !is_awaited || order.wishes.stored.is_some() {
             return Some(order);
         }
         let attempt =

@@ -167,6 +167,14 @@ fn one_that_takes_much_of_the_timeout_gets_all_once_it_has_shown_its_workers() {
 }
 
 #[test]
+fn so_does_one_that_takes_four_fifths_of_it() {
+    for seed in 1..=12 {
+        let ends = &run_seed(seed, (1000, |_, _| 4.0), &[usual(10.0)], 32.0..52.0, None)[0];
+        assert_eq!(ends, &Ends { in_time: 10 * 20, ..Ends::default() }, "seed {seed}");
+    }
+}
+
+#[test]
 fn and_all_of_a_batch_after_a_trickle() {
     let services: [fn(_, _) -> _; 4] = [|_, _| 0.1, |_, _| 0.3, |_, _| 0.45, |_, _| 1.0];
     for service in services {

@@ -6,6 +6,7 @@
 mod books;
 mod clients;
 mod edges;
+mod evidence;
 mod groups;
 mod lines;
 mod load;
@@ -16,6 +17,7 @@ mod proofs;
 mod restores;
 mod rollbacks;
 mod rollout;
+mod split;
 mod spread;
 mod voids;
 mod world;

@@ -19,8 +19,8 @@ pub struct Node<M> {
     pub is_restored: bool,
     /// How long its log keeps a final key.
     pub keep: Duration,
-    /// And how many.
-    pub max_kept: u64,
+    /// And how many, if its index stays in memory.
+    pub max_kept: Option<u64>,
     /// What its wall clock shows at the start of the trial.
     pub epoch: Wall,
     /// Until then its disk does not answer.
@@ -48,7 +48,7 @@ impl<M> Node<M> {
             backup: None,
             is_restored: false,
             keep,
-            max_kept: Limits::tiny().max_kept,
+            max_kept: None,
             epoch: EPOCH,
             hangs_until: Mono::default(),
             run: 0,
@@ -71,7 +71,10 @@ impl<M> Node<M> {
         mono: Mono,
         machine: impl FnOnce(Book, Address, Now) -> Result<M, String>,
     ) -> Result<(), String> {
-        let limits = Limits { keep: self.keep, max_kept: self.max_kept, ..Limits::tiny() };
+        let mut limits = Limits { keep: self.keep, ..Limits::tiny() };
+        if let Some(most) = self.max_kept {
+            (limits.max_kept, limits.spill_records) = (most, u64::MAX);
+        }
         let setup = Setup {
             limits,
             new_id: self.is_restored,

@@ -7,9 +7,9 @@ use tessa_clock::Mono;
 
 use super::node::Node;
 use super::world::CallId;
-use crate::settle::receiver::{Action, Answer, Offered, Receiver, Request};
+use crate::settle::receiver::{Action, Answer, Arrival, Event, Receiver};
 use crate::settle::wire::Word;
-use crate::settle::{Arbiter, Content, Key, Machine, State};
+use crate::settle::{Key, Machine, State};
 
 /// Its sender would take a decline for final.
 #[test]
@@ -30,28 +30,11 @@ fn all_are_acknowledged(workers: usize, service: Duration, timeout: Duration) {
     node.start(0, Mono::START, |book, here, _| Receiver::new(book, here, true, None)).unwrap();
     let (from, start) = (node.address, node.now(Mono::START));
     for n in 0..200 {
-        let (kind, body, route) = (String::new(), Bytes::new(), Default::default());
-        let request = Request {
-            from,
-            key: Key::plain(from.isd_as, &n.to_string(), "one key for all"),
-            arbiter: Arbiter::Nobody,
-            opened: start.wall,
-            deadline: start.wall,
-            answer_by: start.mono + timeout,
-            fingerprint: None,
-            name: None,
-            until: start.wall,
-            message: Some(Offered {
-                stray: None,
-                is_doubted: false,
-                kind,
-                body,
-                content: Content::of("", b""),
-                route,
-                is_bulk: false,
-            }),
-        };
-        node.process.as_mut().unwrap().machine.call(request, CallId(n), start);
+        let arrival =
+            Arrival { from, answer_by: start.mono + timeout, networks: &[], body: Bytes::new() };
+        let key = Key::plain(from.isd_as, &n.to_string(), "one key for all");
+        let request = arrival.plain(key, String::new(), start.wall, start.wall).hashed();
+        node.process.as_mut().unwrap().machine.feed([Event::Call(request, CallId(n))], start);
     }
     let mut free_at = vec![Mono::START; workers];
     let (mut asked, mut words) = (Vec::new(), Vec::new());
@@ -71,7 +54,7 @@ fn all_are_acknowledged(workers: usize, service: Duration, timeout: Duration) {
                     asked.push((job, *first));
                 }
                 Action::Reply(_, word, _) => words.push(word),
-                Action::Count { .. } => {}
+                Action::Count { .. } | Action::Wake(_) => {}
             }
         }
     }

@@ -267,3 +267,20 @@ fn no_outcome_is_false_after_a_rollback_and_all_settle() {
     assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
     assert!(ends.iter().flatten().sum::<usize>() > ends.len() * KEYS / 4, "few keys were booked");
 }
+
+#[test]
+fn no_round_of_a_message_that_is_forced_after_a_rollback_passes_the_void_of_a_lost_early_end() {
+    for seed in 0..30 {
+        let mut world = World::calm_with_ledger(true);
+        world.rng.seed(seed);
+        world.books.leads.insert((0, 0), (1, 0));
+        world.store(0..1, DAY, false);
+        world.run_for(SECOND);
+        let snapshot = world.senders[0].disk.snapshot();
+        lose_an_early_end(&mut world, &snapshot);
+        world.force((0, 0));
+        world.faults = 30;
+        world.run_for(200 * SECOND);
+        world.books.judge().unwrap();
+    }
+}

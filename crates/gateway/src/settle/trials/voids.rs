@@ -83,7 +83,7 @@ fn a_void_of_a_paid_key_is_told_so_and_adds_no_record() {
                         receiver.hear(job, Answer::Decided(State::Acknowledged, None), now);
                     }
                     Action::Reply(_, word, _) => words.push(word),
-                    Action::Count { .. } => {}
+                    Action::Count { .. } | Action::Wake(_) => {}
                 }
             }
         }
@@ -109,7 +109,7 @@ fn ask(node: &mut Node<Receiver<CallId>>, request: &Request, answer: Answer) -> 
                     receiver.hear(job, answer.clone(), now);
                 }
                 Action::Reply(_, word, _) => return (word, was_asked),
-                Action::Count { .. } => {}
+                Action::Count { .. } | Action::Wake(_) => {}
             }
         }
     }
@@ -314,7 +314,7 @@ fn a_log_that_refuses_a_members_offers_takes_its_voids_until_half_of_the_rest_is
     for ledger in [None, Some(ledger_id("books"))] {
         let (mut node, [offer, _]) =
             if ledger.is_some() { set_up() } else { set_up_without_ledger() };
-        (node.process, node.max_kept) = (None, 17 * 33);
+        (node.process, node.max_kept) = (None, Some(17 * 33));
         node.start(0, Mono::START, |book, here, _| Receiver::new(book, here, true, ledger))
             .unwrap();
         let void = Request { message: None, ..offer.clone() };

@@ -15,12 +15,13 @@ use super::books::{Asked, Books, Payment};
 use super::clients::{Client, payment_of};
 use super::load::Workers;
 use super::node::{Node, Process};
+use super::split::Split;
 use crate::bodies;
 use crate::log::sim::SimDisk;
-use crate::settle::receiver::{self, Answer, Caller, JobId, Offered, Receiver, Request};
+use crate::settle::receiver::{self, Answer, Arrival, Caller, JobId, Receiver, Request};
 use crate::settle::sender::{self, Call, Heard, Outbox, Sender, Sent, Unread};
 use crate::settle::wire::{Question, Why, Word};
-use crate::settle::{Arbiter, Book, Content, Key, Machine, Record, Route, State, Told};
+use crate::settle::{Arbiter, Book, Machine, Record, State, Told};
 
 /// Nodes 0 and 1 send, and 2 and 3 receive.
 pub const NODES: usize = 4;
@@ -57,7 +58,7 @@ pub struct World {
     pub senders: [Node<Sender<(Payment, Asked)>>; 2],
     /// Those of their last processes.
     pub outboxes: [Option<Outbox>; 2],
-    pub receivers: [Node<Receiver<CallId>>; 2],
+    pub receivers: [Node<Split>; 2],
     pub books: Books,
     /// Without these, the application works on any number of requests at once.
     pub workers: Option<Workers>,
@@ -197,8 +198,9 @@ impl World {
                     crate::settle::sender::Claims::for_sides(1).remove(0),
                 )
             })?,
-            _ => self.receivers[at - 2]
-                .start(seed, now, |book, here, _| Receiver::new(book, here, true, ledger))?,
+            _ => self.receivers[at - 2].start(seed, now, |book, here, _| {
+                Split::new(Receiver::new(book, here, true, ledger)?, seed)
+            })?,
         }
         match at {
             ..2 if self.confirms_clocks => self.send(at, Sender::trust_clock),
@@ -215,7 +217,7 @@ impl World {
         self.act(at);
     }
 
-    pub fn receive(&mut self, at: usize, event: impl FnOnce(&mut Receiver<CallId>, Now)) {
+    pub fn receive(&mut self, at: usize, event: impl FnOnce(&mut Split, Now)) {
         let now = self.receivers[at].now(self.now);
         if let Some(process) = &mut self.receivers[at].process {
             event(&mut process.machine, now);
@@ -234,7 +236,7 @@ impl World {
     }
 
     fn poll(&mut self, at: usize) {
-        if at < 2 { self.send(at, Sender::poll) } else { self.receive(at - 2, Receiver::poll) }
+        if at < 2 { self.send(at, Sender::poll) } else { self.receive(at - 2, Split::poll) }
     }
 
     /// Carries out a machine's actions, and arranges for what it waits for.
@@ -266,7 +268,7 @@ impl World {
                 match action {
                     receiver::Action::Ask(job, request, ()) => self.ask(at - 2, job, request),
                     receiver::Action::Reply(id, word, _) => self.reply(id, word),
-                    receiver::Action::Count { .. } => {}
+                    receiver::Action::Count { .. } | receiver::Action::Wake(_) => {}
                 }
             }
         }
@@ -496,38 +498,10 @@ pub fn request_of(
     question: Question,
     body: bytes::Bytes,
 ) -> Request {
-    let (about, fingerprint, message) = match Question::parse(&question.to_bytes()).unwrap() {
-        Question::Describe => panic!("a describe is no request"),
-        Question::Void { about, fingerprint } => (about, fingerprint, None),
-        Question::Offer { about, kind, is_bulk, is_doubted, .. } => {
-            let content = Content::of(&kind, &body);
-            let message = Offered {
-                kind,
-                body,
-                content,
-                route: Route::default(),
-                is_bulk,
-                is_doubted,
-                stray: None,
-            };
-            (about, Some(content.fingerprint), Some(message))
-        }
-    };
-    let (key, arbiter) = (Key::received(from.isd_as, &about.key), about.arbiter);
-    let (opened, deadline) = (about.opened, about.deadline);
-    let until = about.until;
-    Request {
-        from,
-        key,
-        arbiter,
-        opened,
-        deadline,
-        until,
-        answer_by,
-        fingerprint,
-        name: about.name,
-        message,
-    }
+    let (arrival, question) =
+        (Arrival { from, answer_by, networks: &[], body }, Question::parse(&question.to_bytes()));
+    let request = arrival.call(question.unwrap(), |_, _| Ok(()));
+    Arc::unwrap_or_clone(request.expect("a describe is no request").hashed())
 }
 
 /// How long it is until a poll and a sync that are not arranged yet.

@@ -59,7 +59,7 @@ impl Lateness {
         }
         let mut text = [0; 64];
         let len = self.figures.as_ref()?.read_at(&mut text, 0).ok()?;
-        str::from_utf8(&text[..len]).ok()?.split(' ').nth(1)?.parse().ok()
+        crate::measure::nanos_waited(str::from_utf8(&text[..len]).ok()?)
     }
 }
 

@@ -13,7 +13,7 @@ use tessa_path::{Path, Segment};
 use super::lateness::Lateness;
 use crate::LabDir;
 use crate::layout::Node;
-use crate::load::note::Note;
+use crate::load::note::{Note, Packed};
 use crate::load::ring::Ring;
 use crate::load::tap::ring_path;
 
@@ -27,7 +27,7 @@ pub struct Pen {
     pub events_taken: Nanos,
     pub lateness: Lateness,
     ring: Ring,
-    words: Vec<u64>,
+    packed: Packed,
     /// By a hash of their hops.
     paths: HashMap<u64, u32>,
     /// Hashes of the segments that were shown lately.
@@ -47,6 +47,8 @@ pub enum Source {
 
 /// How many samples a second the hosts of one machine show from each source.
 const SAMPLES_PER_S: u64 = 20;
+/// So many words enter the queue at a time, unless they are flushed sooner.
+const TOGETHER: usize = 64;
 const MAX_SHOWN: usize = 4096;
 
 impl Pen {
@@ -59,7 +61,7 @@ impl Pen {
             events_taken: 0,
             lateness: Lateness::default(),
             ring: Ring::open(&ring_path(dir, node))?,
-            words: Vec::new(),
+            packed: Packed::default(),
             paths: HashMap::default(),
             shown: HashSet::default(),
             sample_every,
@@ -69,16 +71,20 @@ impl Pen {
 
     #[inline(always)]
     pub fn note(&mut self, t: Nanos, note: &Note) {
-        self.words.clear();
-        note.pack(t, &mut self.words);
-        self.push();
+        self.packed.add(t, note);
+        if self.packed.words().len() >= TOGETHER {
+            self.flush();
+        }
     }
 
-    fn push(&mut self) {
-        while !self.ring.push(&self.words) && self.words.len() <= self.ring.capacity() {
+    /// Puts the notes in the queue, where they outlast the host. That must precede whatever others could see of them.
+    pub fn flush(&mut self) {
+        let words = self.packed.words();
+        while !words.is_empty() && !self.ring.push(words) && words.len() <= self.ring.capacity() {
             self.waits += 1;
             std::thread::sleep(Duration::from_millis(1));
         }
+        self.packed.clear();
     }
 
     #[inline(always)]
@@ -88,7 +94,7 @@ impl Pen {
 
     /// Touches the memory for the notes of so many `messages`, each way.
     pub fn make_room(&self, messages: usize) {
-        const WORDS: usize = 12;
+        const WORDS: usize = 8;
         self.ring.touch(WORDS * messages);
     }
 

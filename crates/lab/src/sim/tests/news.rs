@@ -105,13 +105,18 @@ fn a_links_return_reaches(member: &str, core: &str) {
 
 /// Cores in a row with so many children each, named by the core and 1, 2 and so on.
 fn families(cores: &[&str], children: IfId) -> Script {
+    let mut script = cold_families(cores, children);
+    script.run_ms(20_000);
+    script
+}
+
+/// The moment at which those start.
+fn cold_families(cores: &[&str], children: IfId) -> Script {
     let names = cores.iter().flat_map(|core| (1..=children).map(move |n| (core, n)));
     let names = Vec::from_iter(names.map(|(&core, n)| (core, n, format!("{core}{n}"))));
     let row = cores.windows(2).map(|pair| (pair[0], 100, pair[1], 101, "CORE"));
     let down = names.iter().map(|(core, n, child)| (*core, *n, child.as_str(), 1, "CHILD"));
-    let mut script = Script::small(cores, &Vec::from_iter(row.chain(down)));
-    script.run_ms(15_000);
-    script
+    Script::small_and_cold(cores, &Vec::from_iter(row.chain(down)))
 }
 
 /// Kills every replica of the `dead`. Returns the members that run, and lack 5 s later a revocation
@@ -285,6 +290,20 @@ fn a_member_of_a_large_network_keeps_ways_to_a_part_of_it_and_still_reaches_all(
     let leaves = Vec::from_iter(leaves);
     let dead = Vec::from_iter(leaves.iter().map(String::as_str).chain(cores));
     assert_eq!(left_out(script, &dead, 0, "1-140"), [].into());
+}
+
+#[test]
+fn a_new_network_collects_its_ways_as_it_starts_and_not_under_its_first_load() {
+    let mut script = cold_families(&["1-1", "2-1", "3-1"], 50);
+    script.world.run_for(Duration::from_secs(10));
+    let ways = |script: &Script| {
+        let replicas = ["1-1", "1-140"].into_iter().flat_map(|it| script.world.replicas_of(ia(it)));
+        let store = |node| script.world.replica(node).unwrap().store();
+        Vec::from_iter(replicas.map(|node| store(node).segments(Shelf::Beacon).count()))
+    };
+    let at_first = ways(&script);
+    script.world.run_for(Duration::from_secs(30));
+    assert_eq!(at_first, ways(&script));
 }
 
 /// TR-29 is open: a way has one spare.

@@ -104,6 +104,41 @@ fn a_restarted_member_dials_its_many_peers_one_by_one() {
     assert!(dialled[0] <= 5 && dialled[1] == 10, "{dialled:?}");
 }
 
+/// The children that a restarted parent has dialled after 4 s and 8 s, if it waits so long for each turn.
+fn children_dialled(wait_ms: u64, meanwhile: fn(&mut Script)) -> [usize; 2] {
+    let children = Vec::from_iter((3..11).map(|number| (number, format!("1-{number}"))));
+    let mut links = vec![("1-1", 2, "1-2", 1, "CHILD")];
+    links.extend(children.iter().map(|(number, it)| ("1-2", *number, &**it, 1, "CHILD")));
+    let mut script = Script::small(&["1-1"], &links);
+    let kills = script.each_replica("1-2", |node| Fault::Kill(node, DiskAfter::Kept));
+    kills.into_iter().for_each(|kill| script.world.end(kill));
+    let started = script.world.elapsed();
+    let dialled_by = |script: &mut Script, seconds| {
+        while script.world.elapsed() < started + Duration::from_secs(seconds) {
+            let pauses = script.each_replica("1-2", Fault::Pause);
+            script.run_ms(wait_ms);
+            pauses.into_iter().for_each(|pause| script.world.end(pause));
+            script.run_ms(1);
+        }
+        let connections = &script.world.nodes[script.replica("1-2", 0)].connections;
+        connections.keys().filter(|it| matches!(it, tessa_rpc::Peer::Neighbour(3..))).count()
+    };
+    dialled_by(&mut script, 1);
+    meanwhile(&mut script);
+    [4, 8].map(|seconds| dialled_by(&mut script, seconds))
+}
+
+#[test]
+fn a_restart_on_a_starved_machine_dials_children_late_unless_there_is_urgent_news() {
+    assert_eq!(children_dialled(1, |_| ()), [8, 8]);
+    assert!(matches!(children_dialled(60, |_| ()), [..=4, 8]));
+    let new_root = |script: &mut Script| {
+        script.checker.rolled_over = true;
+        script.world.roll_over(1, false);
+    };
+    assert_eq!(children_dialled(60, new_root), [8, 8]);
+}
+
 /// Cuts a link, and restarts these members' replicas before they have written that down.
 fn forget_a_cut(script: &mut Script, (signer, link): (&str, IfId), members: &[&str], host: &str) {
     script.run_ms(15_000);

@@ -5,21 +5,16 @@
 //! may find too many. If it finds any, the second takes every walk, also one that comes to a place twice, and
 //! so may find too few. Where they differ, which is rare, the search decides.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+use std::hash::Hash;
 
-use foldhash::HashMap;
 use tessa_wire::{IfId, IsdAs};
 
-use super::{Edge, Lists, MAX_TRIED, Search, Searcher, Stage, State, entered, places_of};
+use super::sweep::{Graph, Shared};
+use super::{Lists, MAX_TRIED, Search, Searcher};
+use crate::Policy;
 use crate::map::ListedLink;
-use crate::policy::Progress;
-use crate::{PathHop, Policy};
-
-/// The most links that one sweep tries.
-const MAX_SWEPT: usize = 20 * MAX_TRIED;
-/// Each domain that states remember doubles their number.
-const MAX_WATCHED_DOMAINS: usize = 8;
 
 /// The links of every member of a network that need not exist. Nobody has signed them, so no path comes of them.
 #[derive(Clone, Debug, Default)]
@@ -52,51 +47,49 @@ impl Lists for LinkPlan {
     }
 }
 
-/// A walk, by its last step.
-struct Label<P> {
-    state: State,
-    before: Option<usize>,
-    parts: Vec<P>,
+/// Surveys a plan for one sender after another. It is quickest if those with the same policy and domain come together.
+pub struct Surveyor<'a, P> {
+    plan: &'a LinkPlan,
+    parts_of: PartsOf<'a, P>,
+    graph: Option<Graph<'a, P>>,
 }
 
-/// The parts of the first walk to somewhere, and those that all have.
-type Shared<P> = (Vec<P>, Vec<P>);
+impl<'a, P: Copy + Eq + Hash> Surveyor<'a, P> {
+    /// It has done no work yet.
+    pub fn new(plan: &'a LinkPlan, parts_of: PartsOf<'a, P>) -> Surveyor<'a, P> {
+        Surveyor { plan, parts_of, graph: None }
+    }
 
-impl LinkPlan {
     /// The other members that `policy` lets `src` reach.
-    pub fn survey<P: Copy + Eq>(
-        &self,
-        (src, policy): (IsdAs, &Policy),
-        parts_of: PartsOf<'_, P>,
-    ) -> BTreeMap<IsdAs, Prospect<P>> {
-        let is_out = &|_, _| false;
+    pub fn survey(&mut self, src: IsdAs, policy: &'a Policy) -> BTreeMap<IsdAs, Prospect<P>> {
+        let (plan, parts_of, is_out) = (self.plan, self.parts_of, &|_, _| false);
         let search = Search { src, dst: src, policy, is_out, shunned: &[], limit: 1 };
-        let mut searcher = Searcher::new(self, &search);
-        searcher.watched.extend(places_of(src));
-        // Only a sequence makes it worth a walk's while to come back to a domain.
-        let domains = BTreeSet::from_iter(self.0.keys().map(|it| places_of(*it)[0]));
-        if policy.start() != Progress::default() && domains.len() <= MAX_WATCHED_DOMAINS {
-            searcher.watched.extend(domains.into_iter().filter(|it| it.isd() != src.isd()));
-        }
-        let mut paths = searcher.sweep(parts_of, true).unwrap_or_default();
+        self.graph.take_if(|graph| !graph.serves(&search));
+        let graph = self.graph.get_or_insert_with(|| Graph::new(plan, search, parts_of));
+        let mut paths = graph.sweep(src, true).unwrap_or_default();
         let mut walks = None;
         let prospect = |&dst: &IsdAs| {
             let known = paths.remove(&dst);
-            let is_of_an_end = |part| [src, dst].iter().any(|it| self.needs(*it, part, parts_of));
+            let is_of_an_end = |part| [src, dst].iter().any(|it| plan.needs(*it, part, parts_of));
             if known.as_ref().is_some_and(|(_, shared)| shared.iter().all(is_of_an_end)) {
                 let (preferred, needs) = known?;
                 return Some((dst, Prospect::Paths { preferred, needs }));
             }
-            let Some(walks) = walks.get_or_insert_with(|| searcher.sweep(parts_of, false)) else {
+            let Some(walks) = walks.get_or_insert_with(|| graph.sweep(src, false)) else {
                 return Some((dst, Prospect::Undecided));
             };
-            let decided =
-                self.decide(Search { dst, ..search }, parts_of, &walks.get(&dst)?.1, known);
+            let certain = &walks.get(&dst)?.1;
+            // To show that there is no path, a search must go everywhere that it is let.
+            let useful = LazyCell::new(|| graph.leading_to(dst));
+            let is_out = &|member, _| !useful.contains(&member);
+            let decided = plan.decide(Search { dst, is_out, ..search }, parts_of, certain, known);
             Some((dst, decided.unwrap_or(Some(Prospect::Undecided))?))
         };
-        self.0.keys().filter(|it| **it != src).filter_map(prospect).collect()
+        plan.0.keys().filter(|it| **it != src).filter_map(prospect).collect()
     }
+}
 
+impl LinkPlan {
     /// Whether all of a member's links go with `part`.
     fn needs<P: Eq>(&self, member: IsdAs, part: &P, parts_of: PartsOf<'_, P>) -> bool {
         self.of(member).into_iter().flatten().all(|link| parts_of(member, link.id).contains(part))
@@ -136,7 +129,9 @@ impl LinkPlan {
         search: Search<'_>,
         parts_of: PartsOf<'_, P>,
     ) -> Result<Option<Vec<P>>, GaveUp> {
-        let is_out = &|member, id| part.is_some_and(|it| parts_of(member, id).contains(&it));
+        let is_out = &|member, id| {
+            (search.is_out)(member, id) || part.is_some_and(|it| parts_of(member, id).contains(&it))
+        };
         let search = Search { is_out, ..search };
         let mut searcher = Searcher::new(self, &search);
         let Some(path) = searcher.cheapest_path(false) else {
@@ -144,88 +139,10 @@ impl LinkPlan {
         };
         let ends = path.iter().flat_map(|hop| [hop.ingress, hop.egress].map(|id| (hop.isd_as, id)));
         let parts = ends.filter(|end| end.1 != 0).flat_map(|(member, id)| parts_of(member, id));
-        Ok(Some(joined(&[], parts)))
+        let mut all = Vec::new();
+        parts.for_each(|part| all.extend((!all.contains(&part)).then_some(part)));
+        Ok(Some(all))
     }
 }
 
 struct GaveUp;
-
-impl Searcher<'_> {
-    /// What the walks to each destination share. A walk goes on only if it lacks a part that all earlier
-    /// ones to its state have, so each state has few. `None` if there are too many states.
-    fn sweep<P: Copy + Eq>(
-        &mut self,
-        parts_of: PartsOf<'_, P>,
-        only_paths: bool,
-    ) -> Option<HashMap<IsdAs, Shared<P>>> {
-        let Search { src, policy, .. } = *self.search;
-        let (progress, been) = (policy.start(), self.bits(places_of(src)));
-        let state = State { at: Some(src), ingress: 0, stage: Stage::Up, progress, been };
-        let mut labels = vec![Label { state, before: None, parts: Vec::new() }];
-        let (mut shared, mut ended) = (HashMap::<State, Vec<P>>::default(), HashMap::default());
-        // The same for those that wait in the heap too, with their least cost. It keeps the heap small.
-        let mut queued = HashMap::<State, (Vec<P>, u64)>::default();
-        let (mut open, mut tried) = (BinaryHeap::from([Reverse((0, 0))]), 0);
-        while let Some(Reverse((cost, index))) = open.pop() {
-            let (here, parts) = (labels[index].state, std::mem::take(&mut labels[index].parts));
-            let is_first = !shared.contains_key(&here);
-            if !narrow(shared.entry(here).or_insert_with(|| parts.clone()), &parts) && !is_first {
-                continue;
-            }
-            let at = here.at.expect("no walk enters the blank");
-            let last = PathHop { isd_as: at, ingress: here.ingress, egress: 0 };
-            if at != src && policy.step(here.progress, &last).1 {
-                narrow(
-                    &mut ended.entry(at).or_insert_with(|| (parts.clone(), parts.clone())).1,
-                    &parts,
-                );
-            }
-            let edges = self.edges_from(here.at);
-            tried += edges.len();
-            if tried > MAX_SWEPT {
-                return None;
-            }
-            for edge @ Edge { link, .. } in edges.iter().filter(|edge| !edge.is_into_blank) {
-                let Some(mut state) = self.cross(here, edge) else { continue };
-                // On the way down it enters no further domain, so those behind it tell no states apart.
-                state.been = if state.stage == Stage::Down { been } else { state.been };
-                let more = [parts_of(at, link.id), parts_of(link.neighbour, link.remote)];
-                let has = |part| more.as_flattened().contains(part) || parts.contains(part);
-                let cost = cost + self.cost(here.at, link);
-                if queued.get(&state).is_some_and(|it| it.1 <= cost && it.0.iter().all(has))
-                    || only_paths && comes_back(&labels, index, state)
-                {
-                    continue;
-                }
-                let parts = joined(&parts, more.into_iter().flatten());
-                let (common, least) = queued.entry(state).or_insert_with(|| (parts.clone(), cost));
-                narrow(common, &parts);
-                *least = cost.min(*least);
-                open.push(Reverse((cost, labels.len())));
-                labels.push(Label { state, before: Some(index), parts });
-            }
-        }
-        Some(ended)
-    }
-}
-
-/// Whether the walk with this label has been to a place that `next` enters.
-fn comes_back<P>(labels: &[Label<P>], index: usize, next: State) -> bool {
-    let walk = std::iter::successors(Some(index), |it| labels[*it].before);
-    let been = walk.filter_map(|it| labels[it].state.at).flat_map(places_of);
-    entered(labels[index].state.at, next.at).any(|place| been.clone().any(|it| it == place))
-}
-
-/// Keeps what is also among `parts`, and returns whether anything was not.
-fn narrow<P: Eq>(shared: &mut Vec<P>, parts: &[P]) -> bool {
-    shared.extract_if(.., |it| !parts.contains(it)).count() > 0
-}
-
-fn joined<P: Copy + Eq>(parts: &[P], more: impl Iterator<Item = P>) -> Vec<P> {
-    let mut all = Vec::with_capacity(parts.len() + 6);
-    all.extend(parts);
-    for part in more {
-        all.extend((!all.contains(&part)).then_some(part));
-    }
-    all
-}

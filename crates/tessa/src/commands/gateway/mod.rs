@@ -1,7 +1,9 @@
 //! `tessa gateway`: messages over HTTP.
 
+mod group;
 mod operator;
 mod tls;
+mod verify;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -12,8 +14,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
 use tessa_endpoint::{EndpointOptions, Host, HostOptions, IsdAs};
-use tessa_gateway::log::{Limits, Log, LogError, LogId, Place, Setup};
-use tessa_gateway::{Application, ClientFile, Gateway, NamePattern, Options, Site, Station};
+use tessa_gateway::group::Store;
+use tessa_gateway::log::{Disk, Limits, Log, LogError, LogId, Place, Setup};
+use tessa_gateway::{Application, ClientFile, Daemon, NamePattern, Options, Site, Station};
 
 use super::host::block_on;
 use super::service::{ServiceArgs, Signals};
@@ -56,15 +59,19 @@ impl FromArgMatches for Args {
 }
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("delivery").multiple(true))]
 pub struct Serve {
     /// Where local programs POST. Port 0 picks a free one. Loopback only, unless clients show a token or a certificate.
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
     /// POST each message that arrives there [default: decline them]. With SERVICE@BIC=, in which either may be *, only those for that name; give it once for each.
-    #[arg(long, value_name = "[SERVICE@BIC=]URL")]
+    #[arg(long, value_name = "[SERVICE@BIC=]URL", group = "delivery")]
     deliver_to: Vec<String>,
+    /// The same for an application that takes many messages in one request, as JSON.
+    #[arg(long, value_name = "[SERVICE@BIC=]URL", group = "delivery")]
+    deliver_batches_to: Vec<String>,
     /// That application keeps a ledger of keys. This member's gateways with one NAME share it.
-    #[arg(long, value_name = "NAME", requires = "deliver_to", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "NAME", requires = "delivery", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     ledger: Option<String>,
     /// All the URLs decide their keys in one and the same table. --ledger needs that.
     #[arg(long, requires = "ledger")]
@@ -78,7 +85,7 @@ pub struct Serve {
     /// Begin an empty log, for a further gateway of NETDIR or in place of one that is lost. Give it for one start only.
     #[arg(long, conflicts_with = "new_id")]
     new_log: bool,
-    /// Take a log that was copied or restored, under a new id. Give it for one start only; to give it for the next too, name the id to replace.
+    /// Take a log that was copied or restored, or whose group is lost, under a new id. Give it for one start only; to give it for the next too, name the id to replace.
     #[arg(long, value_name = "OLD", require_equals = true)]
     #[expect(clippy::option_option, reason = "clap's way to say that the value may be left out")]
     new_id: Option<Option<LogId>>,
@@ -100,6 +107,8 @@ pub struct Serve {
     service: ServiceArgs,
     #[command(flatten)]
     tls: tls::TlsArgs,
+    #[command(flatten)]
+    group: group::GroupArgs,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -130,12 +139,13 @@ impl Serve {
         block_on(async {
             let mut signals = Signals::catch()?;
             let applications = self.applications().context("--deliver-to")?;
-            let tls = self.tls.server()?;
+            let (tls, key) = (self.tls.server()?, self.group.key(self.new_log)?);
             let place = Place {
                 host: &service.host.net,
                 state: self.state.as_deref(),
                 is_new: self.new_log,
                 is_copy: self.new_id.is_some(),
+                is_joining: self.group.is_joining(),
             };
             // First, since the last gateway has the sockets for as long as it has the log.
             let found = tokio::select! {
@@ -143,29 +153,40 @@ impl Serve {
                 () = signals.stop() => return Ok(ExitCode::SUCCESS),
             };
             let last = if found.is_some() { place.last_socket()? } else { None };
-            let listener = once_free(|| Gateway::listen(listen)).await;
+            let listener = once_free(|| Daemon::listen(listen)).await;
             let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
             let station = self.station(last).await?;
-            let listen = listener.local_addr()?;
+            let (listen, member) = (listener.local_addr()?, station.address().isd_as);
+            let joining = self.group.listen(key, self.terms(member, limits.keep)).await?;
             // Last, so that a start which fails for another cause leaves the files as they are.
             let folder = found.map_or_else(|| place.begin(), Ok);
-            let folder = folder.map_err(|error| self.advise(error))?;
-            let (old_id, member) = (self.new_id.flatten(), Some(station.address().isd_as));
-            let setup = Setup {
+            let disk: Arc<dyn Disk> = Arc::new(folder.map_err(|error| self.advise(error))?);
+            let setup = || Setup {
                 replaces_lost: self.new_log,
-                old_id,
-                member,
-                ..Setup::new(limits, self.new_id.is_some())
+                old_id: self.new_id.flatten(),
+                member: Some(member),
+                ..Setup::new(limits.clone(), self.new_id.is_some())
             };
-            let (log, writer) = Log::open(folder, setup)?;
-            place.claim(station.address().host).map_err(|error| self.advise(error))?;
-            writer.start()?;
-            tracing::info!(log = %log.id(), folder = %place.folder().display(), "opened the log");
             let (ledger, lost_logs) = (self.ledger.clone(), self.lost_log.clone());
-            let options = Options { applications, clients, tls, ledger, log, lost_logs };
-            let gateway = Gateway::new(station, options).await?;
+            let options = Options { applications, clients, tls, ledger, lost_logs };
+            let claim = || place.claim(station.address().host).map_err(|error| self.advise(error));
+            let gateway = if let Some(joining) = joining {
+                let seat = joining.start(disk, setup)?;
+                claim()?;
+                tracing::info!(folder = %place.folder().display(), "opened the seat's folder");
+                Daemon::seated(station, options, seat).await?
+            } else {
+                if self.new_id.is_some() {
+                    Store::leave(&disk, setup())?;
+                }
+                let (log, writer) = Log::open_shared(disk, setup())?;
+                claim()?;
+                writer.start()?;
+                tracing::info!(log = %log.id(), folder = %place.folder().display(), "opened the log");
+                Daemon::alone(station, options, log).await?
+            };
             let addresses = [gateway.station().address().to_string(), listen.to_string()];
-            let snapshot = |it: Arc<Gateway>| async move { it.snapshot().await };
+            let snapshot = |it: Arc<Daemon>| async move { it.snapshot().await };
             if let Err(error) = service.announce(&addresses, &gateway, snapshot) {
                 gateway.close().await?;
                 return Err(error);
@@ -180,6 +201,18 @@ impl Serve {
         })
     }
 
+    /// What the seats of a group must have alike.
+    fn terms(&self, member: IsdAs, keep: Duration) -> String {
+        let receives = match &self.ledger {
+            Some(name) => format!("--ledger {name}"),
+            None if self.deliver_to.is_empty() && self.deliver_batches_to.is_empty() => {
+                "no --deliver-to".to_owned()
+            }
+            None => "no --ledger".to_owned(),
+        };
+        format!("the member {member}, {receives} and --keep {}s", keep.as_secs())
+    }
+
     fn clients(&self) -> Option<Result<ClientFile, String>> {
         let named = |file| ClientFile::of_clients(file, self.tls.checks_clients());
         self.token_file
@@ -189,7 +222,7 @@ impl Serve {
     }
 
     fn applications(&self) -> Result<Vec<(Option<NamePattern>, Application)>> {
-        let count = self.deliver_to.len();
+        let count = self.deliver_to.len() + self.deliver_batches_to.len();
         ensure!(
             count <= MAX_SERVICES,
             "it is given {count} times, and the limit is {MAX_SERVICES}"
@@ -200,7 +233,9 @@ impl Serve {
              If they do, give --one-ledger. If not, run a gateway for each"
         );
         let is_secure = |it: &str| it.to_ascii_lowercase().starts_with("https://");
-        let each = self.deliver_to.iter().map(|given| match given.split_once('=') {
+        let each = self.deliver_to.iter().chain(&self.deliver_batches_to).map(|given| match given
+            .split_once('=')
+        {
             Some((name, url)) if !name.contains('/') => (Some(name), url),
             _ => (None, &**given),
         });
@@ -213,7 +248,11 @@ impl Serve {
                 true => Site::new(url, None, None).map(Application::from),
                 false => self.tls.application(url),
             };
-            all.push((pattern, application?));
+            let takes_batches = all.len() >= self.deliver_to.len();
+            all.push((
+                pattern,
+                if takes_batches { application?.with_batches() } else { application? },
+            ));
         }
         Ok(all)
     }

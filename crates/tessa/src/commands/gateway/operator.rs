@@ -1,4 +1,4 @@
-//! `tessa gateway audit`, `settle` and `resend`.
+//! `tessa gateway audit`, `settle`, `resend` and `status`.
 
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use tessa_endpoint::IsdAs;
 use tessa_gateway::audit::{AuditError, Follower, print_file, print_refusals, print_tries};
 use tessa_gateway::log::{Folder, History, LogError, Position, known_folders};
-use tessa_gateway::{Site, resend_held, settle_key};
+use tessa_gateway::{Site, group_status, resend_held, settle_key};
 
 use super::tls::identity;
 use crate::commands::host::block_on;
@@ -28,6 +28,10 @@ pub enum Command {
     /// First stop the original log for good. Name no key that a client has since been told is not_sent, and none that
     /// may have gone to a site which the copy does not know. `tessa gateway audit` lists the held ones last.
     Resend(Resend),
+    /// Show a group's leader and each seat's lag. Exit with 0 only if all three are fit, so that one may be stopped.
+    Status(Access),
+    /// Check a receipt, with no network, and print what it proves. Exit with 0 if it is good, and 1 if not.
+    Verify(super::verify::Verify),
 }
 
 #[derive(clap::Args)]
@@ -114,6 +118,11 @@ pub fn run(command: Command) -> Result<ExitCode> {
             access.ask(async |site, token| {
                 settle_key(site, token, from, &key, &outcome, deadline.as_deref()).await
             })?
+        }
+        Command::Verify(args) => return super::verify::run(args),
+        Command::Status(access) => {
+            let reply = access.request(async |site, token| group_status(site, token).await)?;
+            return super::group::print_status(&reply);
         }
         Command::Resend(Resend { access, force, keys }) => {
             let mut left = 0;
@@ -204,13 +213,18 @@ impl Access {
         &self,
         request: impl AsyncFnOnce(&Site, Option<&str>) -> io::Result<serde_json::Value>,
     ) -> Result<()> {
+        Ok(writeln!(tessa_ops::stdout(), "{}", self.request(request)?)?)
+    }
+
+    fn request(
+        &self,
+        request: impl AsyncFnOnce(&Site, Option<&str>) -> io::Result<serde_json::Value>,
+    ) -> Result<serde_json::Value> {
         let Access { at, tls_ca, tls_cert, tls_key, token_file } = self;
         let url = if at.contains("://") { at.clone() } else { format!("http://{at}") };
         let site = Site::new(&url, tls_ca.clone(), identity(tls_cert, tls_key)).context("--at")?;
         let token = token_file.as_deref().map(tessa_config::read_text).transpose()?;
         let asking = request(&site, token.as_deref().and_then(|it| it.split_whitespace().next()));
-        let reply =
-            block_on(async { asking.await.with_context(|| format!("the gateway at {at}")) })?;
-        Ok(writeln!(tessa_ops::stdout(), "{reply}")?)
+        block_on(async { asking.await.with_context(|| format!("the gateway at {at}")) })
     }
 }

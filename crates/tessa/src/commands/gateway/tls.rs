@@ -17,10 +17,10 @@ pub struct TlsArgs {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_client_ca: Option<PathBuf>,
     /// The authorities of an https:// application's certificate [default: those that this machine trusts].
-    #[arg(long, value_name = "FILE", requires = "deliver_to")]
+    #[arg(long, value_name = "FILE", requires = "delivery")]
     deliver_ca: Option<PathBuf>,
     /// Show this certificate to the application.
-    #[arg(long, value_name = "FILE", requires = "deliver_to")]
+    #[arg(long, value_name = "FILE", requires = "delivery")]
     deliver_cert: Option<PathBuf>,
     /// That certificate's key [default: in the same file].
     #[arg(long, value_name = "FILE", requires = "deliver_cert")]

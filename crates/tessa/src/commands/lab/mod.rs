@@ -14,6 +14,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use tessa_lab::LabDir;
 use tessa_lab::layout::Underlay;
+use tessa_lab::live::Door;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -99,6 +100,19 @@ struct Dir {
     /// The lab's folder.
     #[arg(long = "dir", value_name = "DIR")]
     path: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct Ui {
+    /// Serve a live map on loopback, at that port or a free one, and print its address.
+    #[arg(long, value_name = "PORT", num_args = 0..=1, require_equals = true, default_missing_value = "0")]
+    ui: Option<u16>,
+}
+
+impl Ui {
+    fn open(&self) -> Result<Option<Door>> {
+        self.ui.map(Door::open).transpose()
+    }
 }
 
 #[derive(clap::Args)]

@@ -10,7 +10,7 @@ use tessa_lab::layout::Role;
 use tessa_lab::scenario::Event;
 use tessa_lab::{LabDir, events};
 
-use super::{Dir, UnderlayArgs, workloads};
+use super::{Dir, Ui, UnderlayArgs, workloads};
 use crate::commands::print;
 
 #[derive(clap::Args)]
@@ -22,6 +22,8 @@ pub struct UpArgs {
     dir: Dir,
     #[command(flatten)]
     underlay: UnderlayArgs,
+    #[command(flatten)]
+    ui: Ui,
     /// Do not return: stop the lab on Ctrl-C, or when standard input closes.
     #[arg(long)]
     hold: bool,
@@ -36,13 +38,14 @@ pub fn up(args: UpArgs) -> Result<()> {
     if !args.ignore_memory {
         launch::ensure_room(&scenario, &[Role::Router, Role::Control])?;
     }
+    let door = args.ui.open()?;
     let mut lab = launch::up(
         &scenario,
         &args.dir.path,
         args.underlay.underlay().unwrap_or_default(),
         &progress,
     )?;
-    if !args.hold {
+    if !args.hold && door.is_none() {
         lab.release()?;
     }
     writeln!(
@@ -50,8 +53,14 @@ pub fn up(args: UpArgs) -> Result<()> {
         "The lab is up. {} lists what runs.",
         lab.dir.manifest().display()
     )?;
+    let live = door.map(|door| door.serve(lab.dir.path())).transpose()?;
+    if let Some(live) = &live {
+        writeln!(tessa_ops::stdout(), "Its map is at {} until Ctrl-C stops the lab.", live.url())?;
+    }
     if args.hold {
         io::copy(&mut io::stdin(), &mut io::sink())?;
+    } else if let Some(live) = live {
+        live.await_end();
     }
     Ok(())
 }

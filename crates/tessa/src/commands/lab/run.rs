@@ -14,7 +14,7 @@ use tessa_lab::remote::{self, Machines};
 use tessa_lab::report::{self, Part, Report};
 use tessa_lab::run::Options;
 
-use super::{Dir, UnderlayArgs, workloads};
+use super::{Dir, Ui, UnderlayArgs, workloads};
 
 #[derive(clap::Args)]
 pub struct RunArgs {
@@ -32,6 +32,8 @@ pub struct RunArgs {
     changes: Changes,
     #[command(flatten)]
     underlay: UnderlayArgs,
+    #[command(flatten)]
+    ui: Ui,
     /// Start even if the lab is not expected to fit this machine's memory.
     #[arg(long)]
     ignore_memory: bool,
@@ -39,13 +41,13 @@ pub struct RunArgs {
     #[arg(long, conflicts_with = "machine")]
     control: bool,
     /// Play it on the machines that FILE lists, one a line. They are reached by ssh.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["machine", "dir", "history", "control", "ignore_memory"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["machine", "dir", "history", "control", "ignore_memory", "ui"])]
     machines: Option<PathBuf>,
     /// Replaces ~/.ssh/config for those.
     #[arg(long, value_name = "FILE", requires = "machines")]
     ssh_config: Option<PathBuf>,
     /// Play this machine's share of the plan in DIR, and write its part to the --report file.
-    #[arg(long, value_name = "NAME", requires_all = ["dir", "report"], conflicts_with_all = ["seed", "html", "time"])]
+    #[arg(long, value_name = "NAME", requires_all = ["dir", "report"], conflicts_with_all = ["seed", "html", "time", "ui"])]
     machine: Option<String>,
     /// Time 0 on every machine, whether or not all are there and ready [default: when they are].
     #[arg(long, value_name = "UNIX_TIME", requires = "machine", value_parser = at_least_0)]
@@ -135,6 +137,7 @@ pub fn run(args: RunArgs) -> Result<ExitCode> {
         ignore_memory: args.ignore_memory,
         control: args.control,
         history: args.history,
+        ui: args.ui.open()?,
         share,
     };
     let part = tessa_lab::run::run(options, &progress)?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tessa_clock::Wall;
 use tessa_config::{Member, NetDir};
+use tessa_trust::alias::{alias_of, is_alias, may_claim};
 use tessa_trust::folder::{Folder, read_public_key, to_pem};
 use tessa_trust::{Acts, Credentials, Decision, PublicKey, Subject, TrustStore, Validity};
 
@@ -55,8 +56,11 @@ pub struct GrantArgs {
     /// The public key from `tessa pki host key`.
     key: PathBuf,
     /// The address that the host binds.
-    #[arg(long)]
-    ip: IpAddr,
+    #[arg(long, required_unless_present = "behind_nat")]
+    ip: Option<IpAddr>,
+    /// The host is behind a NAT or a firewall that lets only replies in. Its address is then an alias, made from its key.
+    #[arg(long, conflicts_with = "ip")]
+    behind_nat: bool,
     #[command(flatten)]
     net: Net,
     /// The host's folder, or one to be copied over it. Nothing secret is written.
@@ -73,11 +77,16 @@ pub struct GrantArgs {
     successor: bool,
 }
 
-fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
+fn grant(args: GrantArgs, now: Wall) -> Result<()> {
     let key = read_public_key(&args.key)?;
     check_digest(&key.digest(), args.digest.as_deref())?;
-    args.ip = args.ip.to_canonical();
-    ensure!(!args.ip.is_unspecified(), "{} is no host's address", args.ip);
+    let alias = IpAddr::V6(alias_of(&key));
+    let ip = args.ip.map_or(alias, |ip| ip.to_canonical());
+    ensure!(!ip.is_unspecified(), "{ip} is no host's address");
+    if is_alias(ip) {
+        ensure!(ip == alias, "{ip} is the alias of another key; use --behind-nat in place of --ip");
+        ensure!(may_claim(&key), "a host behind NAT needs a key on P-256");
+    }
     ensure!(!args.lifetime.is_zero(), "a grant needs a --lifetime; see `tessa pki host revoke`");
     let folder = host_folder(&args.out)?;
     ensure!(
@@ -106,14 +115,14 @@ fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
             file.display()
         );
     }
-    (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(args.ip));
+    (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(ip));
     check_undoes_nothing(&args.net, &acts, &member)?;
     let time = Validity { from: now, until: now + args.lifetime };
-    let ended = last_revocation_of(args.ip, &args.net, &own, &trust)?;
-    let grants = own.grant_successor(&key, args.ip, time, succeeds(&args, &key, ended, now)?)?;
+    let ended = last_revocation_of(ip, &args.net, &own, &trust)?;
+    let grants = own.grant_successor(&key, ip, time, succeeds(&args, (&key, ip), ended, now)?)?;
 
     args.net.folder().check_resets(&folder, &trust)?;
-    args.net.folder().save_granted(&key, args.ip)?;
+    args.net.folder().save_granted(&key, ip)?;
     trust.domains().try_for_each(|isd| folder.keep_trcs(trust.trcs(isd), true))?;
     let signer = own.signer(&trust, now);
     own.sign_revocations_again(&mut trust, false, now);
@@ -123,27 +132,26 @@ fn grant(mut args: GrantArgs, now: Wall) -> Result<()> {
     member.save()?;
     folder.save_grants(&grants)?;
     args.net.folder().keep_grants(&grants)?;
-    say!(
-        "{} may run a host of {} at {}, {time}",
-        args.out.display(),
-        member.topology.isd_as,
-        args.ip
-    );
+    say!("{} may run a host of {} at {}, {time}", args.out.display(), member.topology.isd_as, ip);
     Ok(())
 }
 
 /// The last revocation of the address that this key is from after. Refuses if it may be one that has `ended`.
-fn succeeds(args: &GrantArgs, key: &PublicKey, ended: Option<Wall>, now: Wall) -> Result<Wall> {
+fn succeeds(
+    args: &GrantArgs,
+    (key, ip): (&PublicKey, IpAddr),
+    ended: Option<Wall>,
+    now: Wall,
+) -> Result<Wall> {
     let folders = [args.net.folder(), Folder::new(&args.out)];
-    let known =
-        folders.iter().filter_map(|it| Some(it.best_grants(key, args.ip).first()?.succeeds));
+    let known = folders.iter().filter_map(|it| Some(it.best_grants(key, ip).first()?.succeeds));
     let succeeds =
         known.chain(args.successor.then(|| ended.unwrap_or(now))).max().unwrap_or_default();
     match ended.filter(|&ended| succeeds < ended) {
         None => Ok(succeeds),
         Some(ended) => bail!(
             "every key of {} was revoked at {ended}; if {} is none of those, add --successor this once",
-            args.ip,
+            ip,
             args.key.display()
         ),
     }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod audit;
+mod batches;
 mod examples;
 mod handover;
 mod input;

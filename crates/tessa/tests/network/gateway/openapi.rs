@@ -11,11 +11,11 @@ use crate::names::{BIC, BOBS_ROOT, NAME, name};
 
 const DESCRIPTION: &str = include_str!("../../../../../docs/reference/openapi.yaml");
 
-struct Described(Value);
+pub(super) struct Described(Value);
 
 impl Described {
     /// Clients must allow for new fields. Here, one that is not described is an error.
-    fn strictly() -> Described {
+    pub fn strictly() -> Described {
         fn close(value: &mut Value) {
             let Some(object) = value.as_object_mut() else { return };
             object.values_mut().for_each(close);
@@ -50,14 +50,20 @@ impl Described {
             .iter()
             .find_map(|status| self.follow(format!("{operation}/responses/{status}")))
             .unwrap_or_else(|| panic!("{request}: {status} is not described"));
+        self.check_json(&response, &serde_json::from_str(&text).unwrap());
+    }
+
+    /// Checks the body of the request or the response at `pointer`.
+    #[track_caller]
+    pub fn check_json(&self, pointer: &str, body: &Value) {
         let (mut compiler, mut schemas) = (boon::Compiler::new(), boon::Schemas::new());
         compiler.enable_format_assertions();
         compiler.add_resource("tessa:openapi", self.0.clone()).unwrap();
-        let place = format!("tessa:openapi#{response}/content/application~1json/schema");
+        let place = format!("tessa:openapi#{pointer}/content/application~1json/schema");
         let place = place.replace('{', "%7B").replace('}', "%7D");
         let schema = compiler.compile(&place, &mut schemas).unwrap();
-        if let Err(error) = schemas.validate(&serde_json::from_str(&text).unwrap(), schema) {
-            panic!("{request}: {text}{error:#}");
+        if let Err(error) = schemas.validate(body, schema) {
+            panic!("{pointer}: {body}{error:#}");
         }
     }
 }
@@ -141,6 +147,9 @@ fn replies_are_as_described() {
         ("/v1/messages/{key}", "DELETE /v1/messages/new", 200),
         ("/v1/messages/{key}", "PUT /v1/messages/open?outcome=rejected", 200),
         ("/v1/messages/{key}", "PUT /v1/messages/good?outcome=rejected", 409),
+        ("/v1/receipts/{key}", "GET /v1/receipts/named?timeout=30", 200),
+        ("/v1/receipts/{key}", "GET /v1/receipts/long?timeout=30", 200),
+        ("/v1/receipts/{key}", "GET /v1/receipts/late", 409),
         ("/v1/outcomes", "GET /v1/outcomes", 200),
         ("/v1/outcomes", "GET /v1/outcomes?after=99999", 400),
         ("/v1/names/{name}", &resolve, 200),

@@ -1,6 +1,7 @@
 //! A lab that is up for the length of a test.
 
 use std::fs;
+use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -34,17 +35,22 @@ pub struct Receiver {
 impl Lab {
     /// Starts the network in the text of a `.topo` file.
     pub fn up(topology: &str) -> Lab {
-        Lab::launch(topology, None)
+        Lab::launch(topology, None, tempfile::tempdir())
+    }
+
+    /// The same with all files in memory, for a test that times the network. A receiver acknowledges
+    /// only what is on its disk, and other programs can stall a real one for seconds.
+    pub fn up_in_memory(topology: &str) -> Lab {
+        Lab::launch(topology, None, tempfile::tempdir_in("/dev/shm"))
     }
 
     /// As [`Lab::up`], with the settings in a scenario (less its `topology` key).
     pub fn up_with(topology: &str, scenario: &str) -> Lab {
-        Lab::launch(topology, Some(scenario))
+        Lab::launch(topology, Some(scenario), tempfile::tempdir())
     }
 
-    fn launch(topology: &str, scenario: Option<&str>) -> Lab {
-        let _turn = turn();
-        let folder = tempfile::tempdir().unwrap();
+    fn launch(topology: &str, scenario: Option<&str>, folder: io::Result<TempDir>) -> Lab {
+        let (_turn, folder) = (turn(), folder.unwrap());
         fs::write(folder.path().join("lab.topo"), topology).unwrap();
         let input = scenario
             .map_or(folder.path().join("lab.topo"), |text| write_scenario(folder.path(), text));

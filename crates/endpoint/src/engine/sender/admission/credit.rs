@@ -11,7 +11,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use crate::engine::sender::tuning::{
-    AIMED_LAG, BESIDE_OTHER_WORK, NOISE, PROMISE, REPORT_LASTS, ROUND, SAMPLE,
+    AIMED_LAG, BESIDE_OTHER_WORK, NOISE, PROMISE, REPORT_LASTS, ROUND, SAMPLE, SHEDDING_LAG,
 };
 
 #[derive(Default)]
@@ -64,9 +64,14 @@ impl Credit {
     /// A payment has arrived. Of its `round_trip`, so much was spent in the host's `own` socket and in the
     /// `receivers`. Once the host keeps to its aim, a slow receiver takes no more than a prompt one makes up for.
     #[inline]
-    pub fn on_arrival(&mut self, round_trip: Duration, [own, receivers]: [Duration; 2]) {
-        let excess = (own + receivers.min(2 * AIMED_LAG.max(self.lag))).as_secs_f32()
-            - AIMED_LAG.as_secs_f32();
+    pub fn on_arrival(
+        &mut self,
+        round_trip: Duration,
+        [own, receivers]: [Duration; 2],
+        is_shedding: bool,
+    ) {
+        let aim = if is_shedding { SHEDDING_LAG } else { AIMED_LAG };
+        let excess = (own + receivers.min(2 * aim.max(self.lag))).as_secs_f32() - aim.as_secs_f32();
         self.earned += (1.0 - excess / round_trip.max(REPORT_LASTS).as_secs_f32()).max(0.0);
     }
 

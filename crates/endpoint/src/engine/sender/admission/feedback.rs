@@ -10,9 +10,11 @@ use super::congestion::{Places, Sample, Symptoms};
 use super::{Admission, HostAdmission};
 use crate::engine::sender::health::HostHealth;
 use crate::engine::sender::paths::{PathKey, PathState, Paths, PathsMut};
-use crate::engine::sender::recovery::{Ack, Cargo, HostRecovery, Sent};
+use crate::engine::sender::recovery::{Ack, Cargo, HostRecovery, HostRtt, Sent};
 use crate::engine::sender::sessions::Messages;
-use crate::engine::sender::tuning::{MOST_FOR_ROUTERS, RETRY, ROUND, SIGNS, STRAINED, TOLERATED};
+use crate::engine::sender::tuning::{
+    MOST_FOR_ROUTERS, OVERLOAD_LASTS, PROMISE, RETRY, ROUND, SIGNS, SLOW, STRAINED, TOLERATED,
+};
 
 /// One path's losses that do not count as a queue's yet. A path that delivers nothing has failed and is not
 /// full, so a loss counts only once a later packet is acked.
@@ -38,6 +40,7 @@ impl Admission {
     #[inline]
     pub fn on_socket_wait(&mut self, load: Option<Load>, now: Mono) {
         let is_stall = load.is_some_and(|it| it.wait > STRAINED && it.share > Share::DRAINS);
+        load.into_iter().for_each(|it| self.stall.observe(it.wait, now));
         if !is_stall {
             self.lag.observe(load.map_or(Duration::ZERO, |it| it.wait), now);
         }
@@ -53,6 +56,33 @@ impl Admission {
         if !self.pressure(host).is_calm() {
             let queues = self.pressure(host).queues(sent.path, paths);
             host.congestion.on_sent(queues, sent.size.into(), sent.at);
+        }
+    }
+
+    /// Takes what any ack shows of queues, and of the host's false alarms.
+    #[inline]
+    pub fn on_arrival(&mut self, ack: &Ack, host: &mut HostAdmission, rtt: &HostRtt, paths: Paths) {
+        let (sent, now, state) = (&ack.sent, paths.now, &paths[ack.sent.path]);
+        let queued = ack.on_the_way.saturating_sub(state.timing.rtt().most_unqueued(rtt));
+        if ack.is_queue_sample {
+            host.delays.on_ack(&state.parts, sent.at, queued, now);
+        }
+        if !sent.is_message(paths.own.is_protected) {
+            return;
+        }
+        host.waste.on_ack(ack.is_late, now);
+        if ack.is_late && ack.held > STRAINED {
+            // A receiver's next stall is likely to follow.
+            self.slow_until = now + OVERLOAD_LASTS;
+        } else if queued > SLOW {
+            self.slow_until = self.slow_until.max(now + PROMISE);
+        }
+    }
+
+    /// An ack is missing on `path`. Other peers' acks may have shown a queue there.
+    pub fn on_silence(&mut self, path: PathKey, host: &HostAdmission, paths: Paths) {
+        if paths.get(path).is_some_and(|it| !host.delays.on(&it.parts, paths.now).is_zero()) {
+            self.queued_until = paths.now + PROMISE;
         }
     }
 
@@ -97,8 +127,7 @@ impl Admission {
         let unqueued = paths[sent.path].timing.rtt().unqueued(recovery.rtt());
         let queued = (now - sent.at).saturating_sub(unqueued + ack.held);
         let is_calm = queued <= TOLERATED && self.pressure(host).is_calm();
-        if recovery.extra.is_among_queues(now) && !self.symptoms.are_shown() && queued <= TOLERATED
-        {
+        if host.delays.has_any(now) && !self.symptoms.are_shown() && queued <= TOLERATED {
             host.congestion.on_bystander(&paths[sent.path].links, queued);
         }
         (!is_calm).then(|| self.on_delay(ack, queued, host, recovery, health, paths))
@@ -134,7 +163,6 @@ impl Admission {
             lengthened: rtt.lengthened(),
             usual: recovery.rtt().usual(rtt.nodes),
             is_late: ack.is_late,
-            is_capped: self.is_capped && matches!(sent.cargo, Cargo::Lead(it) if it.is_large),
             has_bulk: now < host.congestion.bulk_until,
         };
         let state = &mut paths[sent.path];

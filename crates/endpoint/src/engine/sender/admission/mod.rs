@@ -15,12 +15,15 @@
 mod backlog;
 mod congestion;
 mod credit;
+mod delays;
 mod feedback;
 mod lag;
 mod pace;
 mod pressure;
 mod queue;
+mod stall;
 mod turns;
+mod waste;
 
 use std::time::Duration;
 
@@ -31,14 +34,17 @@ pub use self::backlog::{Piece, SMALL};
 use self::congestion::{Congestion, Symptoms, seconds};
 pub use self::congestion::{Place, QueueReport};
 use self::credit::Credit;
+use self::delays::Delays;
 pub use self::feedback::{PendingLosses, Queueing};
 use self::lag::Lag;
 use self::pace::Pace;
 pub use self::pressure::Pressure;
 use self::queue::AdmissionQueue;
 pub use self::queue::{Dequeued, Serving};
+use self::stall::Stall;
 pub use self::turns::{Turn, Turns};
-use super::paths::{PathKey, Paths};
+use self::waste::Waste;
+use super::paths::{PartId, PathKey, Paths};
 use super::recovery::{Ack, HostRtt};
 use super::sessions::{Message, MessageKey, Messages};
 use super::tuning::{BULK, HOLD, PACKET, PROMISE, RETRY, ROUND, TIMER_GRAIN};
@@ -48,10 +54,13 @@ use crate::NotSent;
 #[derive(Default)]
 pub struct HostAdmission {
     congestion: Congestion,
+    delays: Delays,
+    waste: Waste,
     queue: AdmissionQueue,
     credit: Credit,
     /// How far the host itself is behind.
     lag: Lag,
+    stall: Stall,
     /// For how long the packets at hand have lain in its socket, and the longest since its lag was last observed.
     unread: Duration,
     longest_unread: Duration,
@@ -60,18 +69,21 @@ pub struct HostAdmission {
 }
 
 /// What waits for one peer, and what holds that back.
+#[derive(Default)]
 pub struct Admission {
     backlog: Backlog,
     pace: Pace,
     /// How far the peer is behind.
     lag: Lag,
+    stall: Stall,
     symptoms: Symptoms,
+    /// Until when its own acks tell of a queue, and until when other peers' acks do, where it misses one.
+    slow_until: Mono,
+    queued_until: Mono,
     /// When the pace lets the backlog go on.
     resume_at: Mono,
     /// Since when the peer has waited for its [`Turns`].
     waiting_since: Option<Mono>,
-    /// A large message waits for room in flight.
-    is_capped: bool,
     /// A limit has refused one of its messages, and goes on refusing until then.
     refusing_until: Mono,
 }
@@ -98,9 +110,16 @@ impl HostAdmission {
         self.congestion.batching = extra;
     }
 
+    /// Starts loading what an ack over these `parts` will need.
+    #[inline]
+    pub fn prefetch(&self, parts: &[PartId], now: Mono) {
+        self.delays.prefetch(parts, now);
+    }
+
     /// The packets at hand have lain for so long in the host's own socket.
     #[inline]
-    pub fn set_unread(&mut self, wait: Duration) {
+    pub fn set_unread(&mut self, wait: Duration, now: Mono) {
+        self.stall.observe(wait, now);
         (self.unread, self.longest_unread) = (wait, self.longest_unread.max(wait));
     }
 
@@ -133,7 +152,11 @@ impl HostAdmission {
         if len > BULK {
             self.credit.on_other_work(1);
         } else if piece.offset == 0 {
-            self.credit.on_arrival(now - ack.sent.at, [self.unread, ack.held]);
+            self.credit.on_arrival(
+                now - ack.sent.at,
+                [self.unread, ack.held],
+                self.queue.is_shedding(now),
+            );
         }
     }
 
@@ -156,18 +179,7 @@ impl HostAdmission {
 
 impl Admission {
     pub fn new() -> Admission {
-        let (backlog, lag, symptoms, waiting_since, is_capped, refusing_until) = Default::default();
-        let (pace, resume_at) = (Pace::new(), Mono::NEVER);
-        Admission {
-            backlog,
-            pace,
-            lag,
-            symptoms,
-            resume_at,
-            waiting_since,
-            is_capped,
-            refusing_until,
-        }
+        Admission { resume_at: Mono::NEVER, ..Admission::default() }
     }
 
     #[inline]
@@ -231,7 +243,7 @@ impl Admission {
 
     /// Begins a pass over the backlog, for a peer that may have no messages left.
     pub fn begin_pass(&mut self, has_turn: bool, has_messages: bool) -> Pass {
-        (self.resume_at, self.is_capped) = (Mono::NEVER, false);
+        self.resume_at = Mono::NEVER;
         if !has_messages && self.has_backlog() {
             // What is left of settled messages must not ask for a path.
             self.backlog = Backlog::default();
@@ -264,7 +276,6 @@ impl Admission {
         if pass.has_turn && hold.until <= now {
             pass.turn_ends.get_or_insert(in_flight + hold.turn());
         }
-        self.is_capped = !large;
         let is_its_turn = pass.turn_ends.is_some_and(|it| in_flight < it);
         if small && (is_its_turn || !hold.is_limited()) {
             return self.backlog.pop(large);

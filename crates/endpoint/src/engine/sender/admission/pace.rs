@@ -28,13 +28,15 @@ pub struct Pace {
     bucket: Bucket,
 }
 
-impl Pace {
-    pub fn new() -> Pace {
+impl Default for Pace {
+    fn default() -> Pace {
         let way = SMALL_SLACK.as_secs_f32();
         let (path, acked, acked_at, proven, bucket) = Default::default();
         Pace { path, way, acked, acked_at, proven, rate: 2.0 * FIRST_RATE, bucket }
     }
+}
 
+impl Pace {
     /// Messages now take this `path`, whose round trip is `way`.
     #[inline]
     pub fn set_way(&mut self, path: PathKey, way: Duration) {
@@ -127,7 +129,7 @@ mod tests {
 
     #[test]
     fn a_peers_room_follows_its_acks_and_shrinks_under_strain() {
-        let (mut pace, mut now) = (Pace::new(), Mono::START);
+        let (mut pace, mut now) = (Pace::default(), Mono::START);
         pace.set_way(Default::default(), 10 * MS);
         assert!(
             pace.has_room(100_000, true, None, now)

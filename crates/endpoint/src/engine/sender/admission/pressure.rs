@@ -5,10 +5,10 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::congestion::{Hold, Places, Queues};
-use super::{Admission, HostAdmission};
+use super::{Admission, HostAdmission, Lag, Stall};
 use crate::engine::sender::paths::{PathKey, Paths};
 use crate::engine::sender::recovery::Sent;
-use crate::engine::sender::tuning::{NOISE, RETRY, STRAINED};
+use crate::engine::sender::tuning::{MOST_FOR_ALL, RETRY, STRAINED};
 
 /// A peer's admission and its host's, lent to be read.
 #[derive(Clone, Copy)]
@@ -75,16 +75,10 @@ impl Pressure<'_> {
         };
         let reported = Places { parts: route.queues(place), path };
         let hold = congestion.hold(Queues { reported, guessed });
-        if !hold.is_limited() {
+        if hold.lets_go(paths.now < congestion.bulk_until, paths.now) {
             return Duration::ZERO;
         }
-        // A guess falls on every link of a path, and only another path can tell them apart.
-        let avoidable = guessed.parts.chunks(1).filter(|it| !route.unavoidable.contains(&it[0]));
-        let queues =
-            avoidable.filter_map(|parts| congestion.guessed_wait(Places { parts, path: None }));
-        let wait = Some(hold.until - paths.now).filter(|it| !it.is_zero());
-        queues.max().map_or(Duration::ZERO, |it| it + 2 * NOISE)
-            + wait.map_or(Duration::ZERO, |it| it + RETRY)
+        hold.until - paths.now + RETRY
     }
 
     /// Whether a packet met a queue that was reported to be too long.
@@ -93,17 +87,20 @@ impl Pressure<'_> {
     }
 
     /// What a queue that nobody reports may add on a path. Until that has a limit it may be a link that
-    /// delays, so only what no other path escapes counts.
+    /// delays, so only what no other path escapes counts. Nor does it ever add more than reports can, while one does.
     pub fn guessed_wait(self, path: PathKey, paths: Paths) -> Duration {
         let (route, congestion) = (paths.route(), &self.host.congestion);
         let wait = congestion.expected(self.queues(path, paths).guessed);
-        if wait.is_zero() || self.hold(path, paths).is_limited() {
+        let is_limited = || self.hold(path, paths).is_limited();
+        let least = if wait.is_zero() || !is_limited() { Duration::ZERO } else { MOST_FOR_ALL };
+        if wait <= least {
             return wait;
         }
         let all = (0..route.candidates.len()).map(|place| route.links(place));
         let open = all.filter(|links| !paths.links().is_any_reported(links));
         open.map(|links| congestion.expected(Places::guessed(links, Some(path))))
             .fold(wait, Duration::min)
+            .max(least)
     }
 
     /// For how long the packets at hand have lain in the host's own socket.
@@ -114,9 +111,8 @@ impl Pressure<'_> {
     /// How long packets lie in the peer's socket and the host's own, if that is too long.
     #[inline]
     pub(super) fn strain(self, paths: Paths) -> Option<Duration> {
-        let wait = self.own.lag.latest(paths.now)
-            + self.host.lag.latest(paths.now)
-            + self.deep_queue(paths);
+        let of = |lag: &Lag, stall: Stall| lag.latest(paths.now).max(stall.strain(paths.now));
+        let wait = of(&self.own.lag, self.own.stall) + of(&self.host.lag, self.host.stall);
         (wait > STRAINED).then_some(wait)
     }
 
@@ -126,7 +122,6 @@ impl Pressure<'_> {
         // The receivers of a crowded host may share its machine, and a sparse one says so late.
         let least = if self.host.queue.is_crowded(paths.now) { RETRY } else { Duration::ZERO };
         (2 * self.lasting_lag(paths.now).saturating_sub(STRAINED)).max(least)
-            + self.deep_queue(paths)
     }
 
     #[inline]
@@ -140,20 +135,62 @@ impl Pressure<'_> {
         self.lasting_lag(now) > STRAINED || self.host.credit.binds(now)
     }
 
-    /// A queue of over a second that no path avoids is as bad as a receiver that is so far behind.
-    #[inline]
-    fn deep_queue(self, paths: Paths) -> Duration {
-        if !self.own.symptoms.are_shown() || !self.has_limits() {
-            return Duration::ZERO;
-        }
-        let unavoidable = Places { parts: &paths.route().unavoidable, path: None };
-        self.host.congestion.deep_wait(unavoidable, paths.now)
+    /// Whether any peer has had a slow ack in the last second.
+    pub fn sees_queues(self, now: Mono) -> bool {
+        self.host.delays.has_any(now)
     }
 
-    /// Whether a queue holds the peer back. Copies and probes would only take room from messages.
+    /// The queue that acks have lately shown on a candidate.
+    pub fn delay(self, place: usize, paths: Paths) -> Duration {
+        self.host.delays.on(paths.route().parts(place), paths.now)
+    }
+
+    /// Whether the peer's own acks have lately been slow, or have lain in its socket.
+    pub fn has_slow_acks(self, now: Mono) -> bool {
+        now < self.own.slow_until
+    }
+
+    /// Whether its packets have lately met a queue: on their way, or in either host's socket.
+    pub fn has_met_queue(self, now: Mono) -> bool {
+        self.has_slow_acks(now) || now < self.own.queued_until || self.is_host_behind(now)
+    }
+
+    /// Whether the host has just stalled, or stays behind with its own work.
+    pub fn is_host_behind(self, now: Mono) -> bool {
+        self.host.stall.counts(now) || self.host.credit.binds(now)
+    }
+
+    /// Whether too many of the host's alarms have lately proved false.
+    pub fn is_wasteful(self) -> bool {
+        self.host.waste.is_excessive()
+    }
+
+    /// Whether they have, and the peer's acks are slow. Its next silence is then likely to
+    /// be a queue too.
+    pub fn is_swamped(self, now: Mono) -> bool {
+        self.has_slow_acks(now) && self.is_wasteful()
+    }
+
+    /// Whether a router's word that a link of `path` is down should have all that is under way there go again. A
+    /// stall or a queue brings such notices too.
+    pub fn heeds_notice(self, path: PathKey, paths: Paths) -> bool {
+        !self.is_wasteful() && self.host.delays.on(&paths[path].parts, paths.now) < STRAINED
+    }
+
+    /// Whether copies and probes would only take room from messages.
     pub fn is_overloaded(self, paths: Paths) -> bool {
+        self.is_held_back(paths) || self.is_swamped(paths.now)
+    }
+
+    /// Whether a queue holds the peer back.
+    pub fn is_held_back(self, paths: Paths) -> bool {
         self.strain(paths).is_some()
             || self.host.queue.is_crowded(paths.now)
-            || paths.current().is_some_and(|path| self.hold(path, paths).is_limited())
+            || self.is_limited(paths)
+    }
+
+    /// Whether its current path has a limit.
+    pub fn is_limited(self, paths: Paths) -> bool {
+        paths.current().is_some_and(|path| self.hold(path, paths).is_limited())
     }
 }

@@ -1,6 +1,7 @@
 //! The admission queue, where new payments wait for the host's [`credit`](super::credit).
 //!
 //! They have no session or timer yet, so neither waiting nor refusing takes time from the messages under way.
+//! Waiting is for a burst. Once the host refuses, a wait saves no message, and only makes it late and cold.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,7 +10,9 @@ use tessa_clock::Mono;
 
 use super::HostAdmission;
 use crate::engine::sender::sessions::{GRAIN, charge};
-use crate::engine::sender::tuning::{BULK, GATHERED, HOLD, MAX_HOST_BYTES, PROMISE};
+use crate::engine::sender::tuning::{
+    BULK, GATHERED, HOLD, MAX_HOST_BYTES, PROMISE, SHEDDING_LAG, STRAINED,
+};
 use crate::{Address, EndpointId, Submission};
 
 /// What waits here counts against [`MAX_HOST_BYTES`].
@@ -66,8 +69,8 @@ impl Line {
 
     /// As under any limit, a batch is not cut short unless more keeps coming.
     fn refuses(&mut self, now: Mono) -> bool {
-        let refuses =
-            self.waited(now) > if now < self.refusing_until { HOLD.0 / 2 } else { 2 * HOLD.0 };
+        let longest = if now < self.refusing_until { SHEDDING_LAG } else { 2 * HOLD.0 };
+        let refuses = self.waited(now) > longest;
         if refuses {
             self.refusing_until = now + PROMISE;
         }
@@ -81,10 +84,16 @@ impl AdmissionQueue {
         self.held == 0
     }
 
+    /// Whether it refuses payments.
+    #[inline]
+    pub fn is_shedding(&self, now: Mono) -> bool {
+        now < self.lines[0].refusing_until
+    }
+
     /// Whether more is offered than the host can start.
     #[inline]
     pub fn is_crowded(&self, now: Mono) -> bool {
-        now < self.lines[0].refusing_until || self.lines[0].waited(now) > HOLD.0 / 2
+        self.is_shedding(now) || self.lines[0].waited(now) > HOLD.0 / 2
     }
 
     /// Takes out the first that is `wanted` from near the front of a line.
@@ -194,7 +203,7 @@ impl HostAdmission {
             }
             let line = self.queue.lines.get(serving.line)?;
             match line.waiting.front() {
-                Some(_) if now < line.refusing_until && line.waited(now) > 2 * HOLD.0 => {
+                Some(_) if now < line.refusing_until && line.waited(now) > STRAINED => {
                     return self.queue.take(serving.line, |_| true).map(Dequeued::Refuse);
                 }
                 Some(Waiting { submission: first, .. }) if self.credit.covers(about_to, now) => {

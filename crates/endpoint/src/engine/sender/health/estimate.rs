@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 use tessa_clock::{Budget, Mono};
 
 use super::loss_score::LossScore;
-use crate::engine::sender::paths::{PartId, PathKey};
+use crate::engine::sender::paths::{PartId, PathKey, entry};
+use crate::engine::sender::recovery::slot;
 use crate::engine::sender::tuning::{
     AFTERMATH, CLEARED, FORGOTTEN, HEAVY, HEAVY_SCORE, ONSET, PROOF, STRAY, TOGETHER, WEIGHED,
     WEIGHINGS,
@@ -30,10 +31,6 @@ pub(super) fn speaks_for(size: u16, lost: u16) -> bool {
 /// How many acks bring down these odds.
 fn owed(odds: f32) -> u32 {
     if odds > CLEARED { ((CLEARED / odds).log(1.0 - HEAVY).ceil() as u32).min(PROOF) } else { 0 }
-}
-
-fn slot(sent: Mono) -> u64 {
-    sent.0 / TOGETHER.as_nanos() as u64
 }
 
 /// The acked packets that have crossed a part. Those that left together count once.
@@ -196,11 +193,8 @@ impl Estimate {
     }
 
     fn watch(&mut self, part: PartId) -> &mut Account {
-        let len = self.accounts.len().max(part as usize + 1);
-        self.accounts.resize(len, Account::default());
-        self.is_watched.resize(len, false);
-        self.is_watched[part as usize] = true;
-        &mut self.accounts[part as usize]
+        *entry(&mut self.is_watched, part) = true;
+        entry(&mut self.accounts, part)
     }
 
     fn remove(&mut self, place: usize) -> Loss {
@@ -259,6 +253,12 @@ impl Estimate {
                 self.accounts[part as usize].loss_score.pass(sent);
             }
         }
+    }
+
+    /// Starts loading the account of a part, if it has one.
+    #[inline]
+    pub fn prefetch(&self, part: PartId) {
+        self.account(part).into_iter().for_each(tessa_underlay::prefetch);
     }
 
     /// Forgets what is old.

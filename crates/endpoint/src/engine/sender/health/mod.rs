@@ -22,21 +22,24 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use tessa_clock::Mono;
 
+use self::cost::Charges;
 pub use self::cost::{Rating, Ratings, in_turn, order};
 use self::estimate::{Estimate, speaks_for};
 pub use self::record::Record;
 use self::suspects::Suspects;
 pub use self::trial::Activity;
 use self::trial::Trials;
-use super::paths::{LinkEnd, Name, PartId, PathKey, PathState, Paths, PathsMut, PeerPaths, Route};
+use super::paths::{
+    LinkEnd, Name, PartId, PathKey, PathState, Paths, PathsMut, PeerPaths, Route, Sketch,
+};
 use super::recovery::{Ack, Cargo, Search, Sent};
 use super::tuning::{AFTERMATH, FORGOTTEN, PROMISE, UNCONFIRMED};
 
 /// What all of a host's peers have learned of the parts that their paths cross.
+#[derive(Default)]
 pub struct HostHealth {
     estimate: Estimate,
-    /// When a peer last had the estimate brought up to date.
-    weighed_at: Mono,
+    charges: Charges,
     /// Trials also find out which link the operator should be told of.
     diagnoses: bool,
 }
@@ -67,6 +70,8 @@ pub struct AckFinding {
     pub news: News,
     /// The current path is slower than it has been.
     pub is_slower: bool,
+    /// Its path is on a trial that can wait.
+    pub is_for_return: bool,
 }
 
 /// An overdue packet.
@@ -86,17 +91,18 @@ pub struct LossFinding {
 }
 
 impl HostHealth {
-    pub fn new() -> HostHealth {
-        let (estimate, weighed_at, diagnoses) = Default::default();
-        HostHealth { estimate, weighed_at, diagnoses }
-    }
-
     pub fn diagnoses(&self) -> bool {
         self.diagnoses
     }
 
     pub fn set_diagnoses(&mut self, on: bool) {
         self.diagnoses = on;
+    }
+
+    /// Starts loading what an ack over these `parts` will need.
+    #[inline]
+    pub fn prefetch(&self, parts: &[PartId]) {
+        parts.iter().for_each(|&id| self.estimate.prefetch(id));
     }
 
     /// Forgets what is old.
@@ -194,14 +200,15 @@ impl PathHealth {
             record.pass(sent.at, size, *is_late && now - sent.at < PROMISE);
         }
         let is_found = search.stage > 0 && record.passed >= search.since && !record.is_failing();
+        let is_for_return = self.trials.has(sent.path) && self.trials.is_leisurely;
         let news = match was_failing == record.is_failing() {
-            _ if is_found || self.trials.has(sent.path) => News::Urgent,
+            _ if is_found || self.trials.has(sent.path) && !is_for_return => News::Urgent,
             true => News::None,
             false => News::Minor,
         };
         // A handshake's round trip includes its cryptography, and a straggler's is not the path's.
         if is_hello || sent.at <= record.sampled {
-            return AckFinding { news, is_slower: false };
+            return AckFinding { news, is_slower: false, is_for_return };
         }
         record.sample(sent.at, ack.on_the_way, *is_late);
         let is_current = own.current == Some(sent.path);
@@ -210,13 +217,13 @@ impl PathHealth {
             let record = &mut paths[current].record;
             record.least_rtt = record.rtt;
         }
-        AckFinding { news, is_slower }
+        AckFinding { news, is_slower, is_for_return }
     }
 
     /// Takes a packet that was lost at a reported queue. No part is blamed, but its path costs more.
     pub fn on_overflow(
         &mut self,
-        path: PathKey,
+        &Sent { path, at, .. }: &Sent,
         is_overloaded: bool,
         paths: &mut PathsMut,
     ) -> News {
@@ -224,7 +231,7 @@ impl PathHealth {
         if !is_overloaded {
             self.trials.fail(path, paths.now);
         }
-        if paths[path].record.count_overflow() { News::Urgent } else { News::None }
+        if paths[path].record.count_overflow(at) { News::Urgent } else { News::None }
     }
 
     /// Counts a loss against its path, and blames the path's parts for it.
@@ -294,14 +301,14 @@ impl PathHealth {
         record.miss(sent, 0, false);
     }
 
-    /// Some link has been reported down. Returns the paths over such links that are in use, or have packets
+    /// The links in `news` have been reported down. Returns the paths over them that are in use, or have packets
     /// under way.
-    pub fn on_link(&mut self, paths: &mut PathsMut) -> Vec<PathKey> {
+    pub fn on_link(&mut self, news: Sketch, paths: &mut PathsMut) -> Vec<PathKey> {
         let (now, own, mut failed) = (paths.now, paths.own, Vec::new());
         for &key in &own.known {
             let (state, route, links) = paths.split(key);
             let is_reported = |id: PartId| links[id].is_reported();
-            if !state.links.iter().copied().any(is_reported) {
+            if !state.links.iter().any(|&id| news.may_have(id) && is_reported(id)) {
                 continue;
             }
             let explains = |id| route.is_explained_by(id, links);

@@ -7,7 +7,9 @@ use tessa_clock::Mono;
 use super::estimate::speaks_for;
 use super::loss_score::LossScore;
 use crate::engine::sender::recovery::LEAST_MARGIN;
-use crate::engine::sender::tuning::{FORGOTTEN, LOSSY_RATE, PROMISE, PROOF, RETRY};
+use crate::engine::sender::tuning::{
+    AFTERMATH, FORGOTTEN, GRACE, LOSSY_RATE, PROMISE, PROOF, RETRY,
+};
 
 /// Path health's facts about one path. All times are when a packet left.
 #[derive(Clone, Copy, Default)]
@@ -28,6 +30,8 @@ pub struct Record {
     loss_score: LossScore,
     /// The acks in a row that it owes for a loss at a reported queue, for which no part is blamed.
     pub(super) overflow: u8,
+    /// When the first of those losses left, unless it was only late.
+    overflowed_at: Option<Mono>,
     /// From and until when it carries bulk, which fills any line.
     filled_from: Mono,
     pub(super) filled_until: Mono,
@@ -74,6 +78,11 @@ impl Record {
         self.failing.is_some()
     }
 
+    /// Whether it has had an ack in the last few seconds.
+    pub(super) fn has_passed_lately(&self, now: Mono) -> bool {
+        self.passed > Mono(0) && now - self.passed < AFTERMATH
+    }
+
     /// Since when it has lost too much for chance.
     pub fn lossy_since(&self) -> Option<Mono> {
         self.loss_score.heavy_since()
@@ -86,8 +95,14 @@ impl Record {
     }
 
     /// Counts a loss at a reported queue. Returns whether that is news.
-    pub(super) fn count_overflow(&mut self) -> bool {
+    pub(super) fn count_overflow(&mut self, sent: Mono) -> bool {
+        self.overflowed_at.get_or_insert(sent);
         std::mem::replace(&mut self.overflow, PROOF as u8 / 2) == 0
+    }
+
+    /// Whether such a loss is too old for a late ack to take it back.
+    pub(super) fn has_lost_at_a_queue(&self, now: Mono) -> bool {
+        self.overflowed_at.is_some_and(|at| now - at >= GRACE)
     }
 
     /// Takes a packet of bulk, whose queue may last for as long as a thin line needs for it.
@@ -114,6 +129,7 @@ impl Record {
     /// The packet that left at `sent` was only late.
     pub(super) fn take_back(&mut self, sent: Mono) {
         self.lost_reply_at.take_if(|at| *at == sent);
+        self.overflowed_at.take_if(|at| *at == sent);
         self.lost = self.lost.saturating_sub(1);
         self.loss_score.remit();
     }
@@ -138,6 +154,7 @@ impl Record {
         if sent > self.passed {
             self.loss_score.pass(sent);
             self.overflow = self.overflow.saturating_sub(1);
+            self.overflowed_at.take_if(|_| self.overflow == 0);
         }
         self.passed_size = if sent > self.passed { size } else { size.max(self.passed_size) };
         self.passed = sent;

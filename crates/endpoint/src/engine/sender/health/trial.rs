@@ -23,7 +23,7 @@ pub(super) struct Trials {
     /// The paths on trial, and the acks that each owes.
     paths: OnTrial<PathKey>,
     /// They are only for a return, so they can wait.
-    is_leisurely: bool,
+    pub is_leisurely: bool,
     /// When the next probes may leave. None do before an ack if `is_blocked`.
     next_at: Mono,
     is_blocked: bool,
@@ -42,6 +42,8 @@ pub type OnTrial<Path> = SmallVec<[(Path, u32); 1]>;
 /// One pass over the paths on trial.
 pub struct TrialRound {
     next: usize,
+    /// The host's timers are tight. Until then its stages are slow, and a rival's probe may find a path sooner.
+    is_settled: bool,
     /// When the next pass may begin, and when some path wants it.
     soonest: Mono,
     next_at: Mono,
@@ -173,7 +175,8 @@ impl Wanted {
             let is_telling =
                 host.diagnoses && it.lost == 0 && it.owed_by_suspects > 0 && it.guilt > ONSET;
             let is_telling = is_telling || !it.is_noticed && is_accused(it);
-            let is_better = it.delay < present || it.is_shared && has_left;
+            let is_faster = it.delay < present && pressure.delay(it.place, paths).is_zero();
+            let is_better = is_faster || it.is_shared && has_left;
             it.place != own.place && (is_better || is_detour(it) || is_spare(it) || is_telling)
         };
         let all = Ratings::from_iter(ratings.iter().filter(is_wanted).copied());
@@ -215,7 +218,9 @@ impl PathHealth {
             return (OnTrial::new(), if wanted.is_content { Mono::NEVER } else { now });
         }
         let is_noisy = host.estimate.is_noisy();
-        let has_rivals = !pressure.is_overloaded(view) && (!is_noisy || own.is_convicted());
+        let has_rivals = !pressure.has_met_queue(now)
+            && !pressure.is_overloaded(view)
+            && (!is_noisy || own.is_convicted());
         let mut picked = urgent(own, ratings, has_rivals);
         let is_leisurely = picked.is_empty();
         // Where losses are common, messages supply most of the acks before their grace ends.
@@ -266,7 +271,12 @@ impl PathHealth {
     }
 
     pub fn begin_trial_round(&self, rtt: &HostRtt, now: Mono) -> TrialRound {
-        TrialRound { next: 0, soonest: now + gap(rtt), next_at: Mono::NEVER }
+        TrialRound {
+            next: 0,
+            is_settled: rtt.is_settled(),
+            soonest: now + gap(rtt),
+            next_at: Mono::NEVER,
+        }
     }
 
     /// The next path to probe in this `round`, and the probe's size. It has been paid for. The more acks a
@@ -304,8 +314,11 @@ impl PathHealth {
                 false => Need::urgent_if(!pressure.is_overloaded(paths)),
             };
             // A peer that answers on no path can tell nothing of links.
-            let is_paid = !(search.stage > 1 && search.is_unanswered())
-                && extra.may_try(need, search.evidence, now);
+            let is_futile = search.is_unanswered()
+                && (search.stage > 1 || round.is_settled && paths.current() != Some(path));
+            let among_queues =
+                pressure.has_met_queue(now) || trials.is_leisurely && pressure.sees_queues(now);
+            let is_paid = !is_futile && extra.may_try(need, among_queues, now);
             if !is_paid || state.links.iter().any(|&id| paths.links()[id].down) {
                 trials.paths.clear();
                 return None;

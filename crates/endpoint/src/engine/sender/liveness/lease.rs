@@ -2,17 +2,18 @@
 //! liveness probe.
 //!
 //! That triples a message's delay. A probe ahead of time proves the same, and delays nothing. Messages
-//! pay for these probes, so an idle host sends none.
+//! pay for these probes, so an idle host sends none. A renewal that no message follows is wasted, so they get
+//! more than a small share only where the [`Census`] shows that messages will come.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use tessa_clock::Mono;
 
-use crate::engine::SENDER_IDLE;
 use crate::engine::sender::tuning::{
-    DEAR_ROUND_TRIP, MESSAGES_PER_RENEWAL, RENEW_AT, RENEW_EVERY, RENEW_TRIES,
+    DEAR_ROUND_TRIP, MESSAGES_PER_RENEWAL, RENEW_AT, RENEW_EVERY, RENEW_TRIES, SAMPLE,
 };
+use crate::engine::{LEASE, SENDER_IDLE};
 
 /// What a host may spend on renewals.
 #[derive(Default)]
@@ -37,9 +38,25 @@ impl Renewals {
     }
 }
 
-/// The probes that so many `paying` messages afford, if so many of the peers that are due are `far`.
+/// The probes that so many `paying` messages afford, if so many of the peers that are due are `far`, and likely
+/// to need them.
 fn afforded(paying: usize, far: usize) -> usize {
     far.clamp(paying / MESSAGES_PER_RENEWAL, paying)
+}
+
+/// How likely a peer is to be given a message within a lease. One peer has too few messages to tell, so all
+/// that the host expects some for are counted together.
+#[derive(Default)]
+pub struct Census {
+    recent: usize,
+    quiet: usize,
+}
+
+impl Census {
+    /// A few quiet peers show nothing, and cost little.
+    fn is_likely(&self) -> bool {
+        self.recent > 2 * self.quiet || self.quiet < SAMPLE as usize
+    }
 }
 
 /// The upkeep of one peer's lease.
@@ -58,6 +75,13 @@ impl Upkeep {
         self.wanted_until = now + SENDER_IDLE;
     }
 
+    pub fn add_to(&self, census: &mut Census, now: Mono) {
+        match self.wanted_until - now {
+            left if left > SENDER_IDLE - LEASE => census.recent += 1,
+            left => census.quiet += usize::from(!left.is_zero()),
+        }
+    }
+
     fn tries(&self, acked: Mono) -> u8 {
         if acked >= self.tried.0 { 0 } else { self.tried.1 }
     }
@@ -74,10 +98,10 @@ impl Upkeep {
 
 /// Those of the renewals that are `due` which so many `paying` messages afford. Each comes with its peer's round
 /// trip, and the farthest go first, since their liveness probes would take longest.
-pub fn pick_renewals<T: Ord>(due: impl Iterator<Item = (Duration, T)>, paying: usize) -> Vec<T> {
-    let mut due = Vec::from_iter(due.map(|(rtt, it)| (Reverse(rtt), it)));
+pub fn pick_renewals<T: Ord>(due: Vec<(Duration, T)>, paying: usize, census: &Census) -> Vec<T> {
+    let mut due = Vec::from_iter(due.into_iter().map(|(rtt, it)| (Reverse(rtt), it)));
     due.sort_unstable();
-    let far = due.partition_point(|it| it.0.0 > DEAR_ROUND_TRIP.1);
+    let far = due.partition_point(|it| census.is_likely() && it.0.0 > DEAR_ROUND_TRIP.1);
     due.into_iter().take(afforded(paying, far)).map(|it| it.1).collect()
 }
 

@@ -5,7 +5,8 @@
 //! place. The session's unsent messages wait for its ack. A busy host spares them that by renewing a [`lease`].
 //!
 //! The probe takes a round trip, which promise 4 does not have on a long or busy path. There a message trusts
-//! that a goodbye would have come, unless its way has been reported down.
+//! that a goodbye would have come, unless its way has been reported down. So does one whose way grows that slow
+//! while it waits. Only other acks can show that, so a peer that has gone does not end the wait by its silence.
 
 mod lease;
 
@@ -13,11 +14,12 @@ use std::time::Duration;
 
 use tessa_clock::{Budget, Mono};
 
-pub use self::lease::pick_renewals;
+pub use self::lease::{Census, pick_renewals};
 use self::lease::{Renewals, Upkeep};
 use super::admission::Piece;
+use super::paths::PathKey;
 use super::recovery::{HostRtt, PathRtt};
-use super::sessions::{Acked, Messages, Session};
+use super::sessions::{Acked, GRAIN, MessageKey, Messages, Session, SessionKey};
 use super::tuning::{DEAR_ROUND_TRIP, FULL_LIVENESS_PROBES, PROMISE};
 use crate::engine::channel::{Channel, Run};
 
@@ -25,6 +27,18 @@ use crate::engine::channel::{Channel, Run};
 pub struct HostLiveness {
     full_probes: Budget,
     renewals: Renewals,
+    /// The latest probes on far paths, and when they were last reviewed.
+    awaited: Vec<Awaited>,
+    reviewed_at: Mono,
+}
+
+/// A liveness probe that messages may be waiting for.
+#[derive(Clone, Copy)]
+pub struct Awaited {
+    pub session: SessionKey,
+    pub message: MessageKey,
+    pub path: PathKey,
+    pub at: Mono,
 }
 
 /// What shows that one peer is there.
@@ -70,7 +84,24 @@ pub fn is_worth_renewing([rtt, rto]: [Duration; 2]) -> bool {
 
 impl HostLiveness {
     pub fn new() -> HostLiveness {
-        HostLiveness { full_probes: FULL_LIVENESS_PROBES, renewals: Renewals::default() }
+        let (renewals, awaited, reviewed_at) = Default::default();
+        HostLiveness { full_probes: FULL_LIVENESS_PROBES, renewals, awaited, reviewed_at }
+    }
+
+    /// Notes a probe that leaves on a path with this round trip.
+    pub fn on_probe(&mut self, probe: Awaited, rtt: Duration) {
+        self.awaited.extend((rtt > DEAR_ROUND_TRIP.0).then_some(probe));
+    }
+
+    /// The probes whose waits should be reviewed now. After half of promise 4's second it is too late to gain by that.
+    #[inline]
+    pub fn due_for_review(&mut self, now: Mono) -> Vec<Awaited> {
+        if self.awaited.is_empty() || now < self.reviewed_at + GRAIN / 2 {
+            return Vec::new();
+        }
+        self.reviewed_at = now;
+        self.awaited.retain(|it| now - it.at < PROMISE / 2);
+        self.awaited.clone()
     }
 
     /// Takes so many new `messages`. Returns how many may pay for renewals now.
@@ -112,6 +143,10 @@ impl Liveness {
     #[inline]
     pub fn on_wanted(&mut self, now: Mono) {
         self.upkeep.want(now);
+    }
+
+    pub fn add_to(&self, census: &mut Census, now: Mono) {
+        self.upkeep.add_to(census, now);
     }
 
     /// Whether its lease is about to end, and should be renewed.
@@ -166,7 +201,8 @@ impl Liveness {
         Gate::Send(Piece { is_liveness_probe: true, len, ..piece })
     }
 
-    fn affords_probe(&self, times @ [_, rto]: [Duration; 2], now: Mono) -> bool {
+    /// Whether a message with no reserve has time for a probe on a path with these times.
+    pub fn affords_probe(&self, times @ [_, rto]: [Duration; 2], now: Mono) -> bool {
         // If its way has failed, a goodbye is more likely lost than the new way is to fail twice over.
         // And on any path, a peer that has missed a probe has more likely gone.
         leaves_a_failover(times)

@@ -19,6 +19,15 @@ pub type LinkEnd = (IsdAs, IfId);
 /// A place in [`Links`].
 pub type PartId = u32;
 
+/// The entry at `place` of a table by part, which grows to have one.
+#[inline]
+pub fn entry<T: Clone + Default>(table: &mut Vec<T>, place: PartId) -> &mut T {
+    if table.len() <= place as usize {
+        table.resize(place as usize + 1, T::default());
+    }
+    &mut table[place as usize]
+}
+
 /// Some parts in a few bits, which rule most others out with no look at memory.
 #[derive(Clone, Copy, Default)]
 pub struct Sketch(u128);
@@ -29,8 +38,12 @@ impl Sketch {
     }
 
     #[inline]
-    fn may_have(self, id: PartId) -> bool {
+    pub fn may_have(self, id: PartId) -> bool {
         self.0 >> (id % u128::BITS) & 1 == 1
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
     }
 
     pub fn may_meet(self, other: Sketch) -> bool {
@@ -104,7 +117,7 @@ pub struct Links {
     down: BTreeSet<LinkEnd>,
     noticed: Vec<PartId>,
     /// All that have been reported since none was.
-    pub reported: Sketch,
+    reported: Sketch,
 }
 
 impl Links {

@@ -16,7 +16,7 @@ use tessa_clock::{Mono, Now, Wall};
 use tessa_wire::IsdAs;
 
 use self::links::Links;
-pub use self::links::{LinkEnd, Name, PartId, Sketch};
+pub use self::links::{LinkEnd, Name, Part, PartId, Sketch, entry};
 use self::route::Routes;
 pub use self::route::{Request, Route, RouteKey};
 use super::admission::PendingLosses;

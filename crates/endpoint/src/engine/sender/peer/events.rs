@@ -8,13 +8,13 @@ use tessa_wire::notice::Load;
 use super::Peer;
 use crate::engine::sender::admission::Piece;
 use crate::engine::sender::health::{News, Overdue};
-use crate::engine::sender::paths::{PathKey, PathTable};
+use crate::engine::sender::paths::{Part, PathKey, PathTable, Sketch};
 use crate::engine::sender::recovery::{Ack, Cargo, Need, Sent, Step};
 use crate::engine::sender::sessions::{GRAIN, Messages, SessionKey, Sessions};
 use crate::engine::sender::shared::Shared;
 use crate::engine::sender::steering::Outlook;
 use crate::engine::sender::timers::Timers;
-use crate::engine::sender::tuning::RETRY;
+use crate::engine::sender::tuning::{ACKS_PER_REVIEW, RETRY};
 use crate::packet::{Note, Verdict};
 
 impl Peer {
@@ -89,7 +89,7 @@ impl Peer {
         held: Duration,
         shared: &mut Shared,
     ) -> Option<Ack> {
-        let Shared { now, paths: table, recovery, health, admission, .. } = shared;
+        let Shared { now, paths: table, recovery, health, admission, reviews, .. } = shared;
         let paths = &mut table.of_mut(self.steering.paths(), *now);
         let ack = self.recovery.on_ack(
             packet,
@@ -99,6 +99,7 @@ impl Peer {
             self.admission.pressure(admission),
         )?;
         self.prober = packet.0;
+        self.admission.on_arrival(&ack, admission, recovery.rtt(), paths.read());
         if ack.is_queue_sample
             && let Some(delay) = self.admission.on_ack(&ack, admission, recovery, health, paths)
         {
@@ -107,11 +108,12 @@ impl Peer {
         if ack.sent.is_message(paths.own.is_protected) {
             let is_noisy = health.is_noisy() && !self.steering.was_overloaded();
             recovery.extra.on_ack(is_noisy);
+            reviews.earn_one_in(ACKS_PER_REVIEW);
         }
         let search = self.recovery.search();
         let finding = self.health.on_ack(&ack, search, health, paths);
         table.on_ack(ack.sent.path, ack.sent.at);
-        self.steering.on_ack(&ack.sent, finding, search, table);
+        self.steering.on_ack(&ack.sent, finding, search, (reviews, table), now.mono);
         Some(ack)
     }
 
@@ -156,8 +158,8 @@ impl Peer {
         }
         let (host, pressure) = (&shared.recovery, self.admission.pressure(&shared.admission));
         let outlook = Outlook { recovery: &self.recovery, host, pressure };
-        self.steering.allow_last_tries(&resent, messages, outlook, &shared.paths, shared.now);
         let paths = shared.paths.of(self.steering.paths(), shared.now);
+        self.preference.allow_last_tries(&resent, messages, outlook, paths);
         match self.recovery.on_resends(&resent, messages, host, paths, pressure) {
             Some(Step::Cover) => self.try_cover(shared, sessions),
             Some(Step::Widen) => self.widen(shared, sessions),
@@ -168,11 +170,11 @@ impl Peer {
     /// Takes an overdue packet. Returns whether it is a reason to look for another path.
     fn on_timeout(&mut self, sent: &Sent, messages: &Messages, shared: &mut Shared) -> bool {
         let paths = &mut shared.paths.of_mut(self.steering.paths(), shared.now);
+        self.admission.on_silence(sent.path, &shared.admission, paths.read());
         let pressure = self.admission.pressure(&shared.admission);
         let is_excused = pressure.met_a_queue(sent, paths.read());
         if is_excused {
-            let news =
-                self.health.on_overflow(sent.path, pressure.is_overloaded(paths.read()), paths);
+            let news = self.health.on_overflow(sent, pressure.is_overloaded(paths.read()), paths);
             self.steering.on_news(news);
             if shared.paths[sent.path].timing.acked() > sent.at {
                 // Its path is full and goes on delivering, so its limit decides how much goes elsewhere.
@@ -206,18 +208,20 @@ impl Peer {
         self.steering.on_news(finding.news);
     }
 
-    /// Some link has been reported down. What is in flight over it goes again at once, if there is a better path.
-    pub fn on_link_down(&mut self, shared: &mut Shared, sessions: &mut Sessions) {
-        if !self.paths().links.may_meet(shared.paths.links.reported) {
-            return;
-        }
+    /// The links in `news` have been reported down. What is in flight over them goes again at once, if there is a
+    /// better path.
+    pub fn on_link_down(&mut self, news: Sketch, shared: &mut Shared, sessions: &mut Sessions) {
         let paths = &mut shared.paths.of_mut(self.steering.paths(), shared.now);
-        let (now, mut failed) = (paths.now, self.health.on_link(paths));
+        let (now, mut failed) = (paths.now, self.health.on_link(news, paths));
         if failed.is_empty() {
             return;
         }
-        self.steering.on_link_down(now);
+        let is_signed =
+            |&key: &PathKey| shared.paths[key].links.iter().any(|&id| shared.paths.links[id].down);
+        let is_wasteful = self.admission.pressure(&shared.admission).is_wasteful();
+        self.steering.on_link_down(!is_wasteful || failed.iter().any(is_signed), now);
         self.liveness.on_cut_off();
+        self.recovery.review_timer(now);
         if self.held == 0 {
             self.probe_early(shared, sessions);
         }
@@ -230,7 +234,10 @@ impl Peer {
         if (0..route.candidates.len()).all(is_cut) {
             return self.ask_for_paths(shared);
         }
-        failed.retain(|&key| paths[key].links.iter().any(|&id| links[id].has_failed()));
+        let pressure = self.admission.pressure(&shared.admission);
+        let is_lost =
+            |key, link: &Part| link.down || link.has_failed() && pressure.heeds_notice(key, paths);
+        failed.retain(|&key| paths[key].links.iter().any(|&id| is_lost(key, &links[id])));
         let resends = self.recovery.recall(|sent| failed.contains(&sent.path), &sessions.messages);
         let rescued = resends.len();
         self.queue(resends);
@@ -250,9 +257,10 @@ impl Peer {
         let rtt = shared.paths[path].timing.rtt();
         let wanted = self.liveness.wants_early_probe(rtt, shared.recovery.rtt(), now);
         let Some(overdue) = wanted.filter(|_| !self.is_overloaded(shared)) else { return };
+        let has_met_queue = self.admission.pressure(&shared.admission).has_met_queue(now);
         for key in self.sessions.clone() {
             if sessions.all[key].is_open()
-                && shared.recovery.extra.may_try(Need::Spare, self.recovery.search().evidence, now)
+                && shared.recovery.extra.may_try(Need::Spare, has_met_queue, now)
             {
                 self.probe_in(key, shared, sessions);
                 self.liveness.on_early_probe(overdue);

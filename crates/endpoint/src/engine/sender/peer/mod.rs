@@ -19,7 +19,7 @@ use super::paths::{PathKey, PathTable, Paths, PeerPaths, RouteKey};
 use super::recovery::{Recovery, Timing};
 use super::sessions::{Messages, Session, SessionKey};
 use super::shared::Shared;
-use super::steering::Steering;
+use super::steering::{Preference, Steering};
 use super::timers::{TimerKey, Timers};
 use super::tuning::{HELLOS, PROMISE};
 use crate::Stats;
@@ -45,6 +45,7 @@ pub struct Peer {
     recovery: Recovery,
     health: PathHealth,
     steering: Steering,
+    preference: Preference,
     admission: Admission,
     liveness: Liveness,
 }
@@ -63,9 +64,10 @@ impl Peer {
             turned_away_at: Mono(0),
             timer: None,
             is_listed: false,
-            recovery: Recovery::new(),
+            recovery: Recovery::default(),
             health: PathHealth::new(salt),
             steering: Steering::new(route),
+            preference: Preference::default(),
             admission: Admission::new(),
             liveness: Liveness::default(),
         }
@@ -209,7 +211,7 @@ impl Peer {
     #[inline]
     fn arm(&mut self, timers: &mut Timers, stats: &mut Stats) {
         stats.scanned += self.recovery.take_scanned();
-        let steer_at = self.health.trials_due().min(self.steering.preference_due());
+        let steer_at = self.health.trials_due().min(self.preference.due());
         let due = self.recovery.due().min(steer_at).min(self.admission.due());
         timers.set(&mut self.timer, self.key, due);
     }

@@ -8,10 +8,12 @@ use tessa_clock::Mono;
 use super::Peer;
 use crate::engine::sender::admission::{Pass, Piece, Turn};
 use crate::engine::sender::health::in_turn;
-use crate::engine::sender::liveness::{Gate, is_worth_renewing};
+use crate::engine::sender::liveness::{Awaited, Census, Gate, is_worth_renewing};
 use crate::engine::sender::paths::PathKey;
 use crate::engine::sender::recovery::{Cargo, Need, Reach, Sent};
-use crate::engine::sender::sessions::{End, GRAIN, MessageKey, SessionKey, Sessions, Signpost};
+use crate::engine::sender::sessions::{
+    End, GRAIN, MessageKey, Session, SessionKey, Sessions, Signpost,
+};
 use crate::engine::sender::shared::Shared;
 use crate::engine::sender::steering::cover_for;
 use crate::engine::sender::timers::Timers;
@@ -199,6 +201,10 @@ impl Peer {
             Gate::Send(it)
                 if it.is_liveness_probe || session.channel()?.takes(&message.content) =>
             {
+                if it.is_liveness_probe && it.losses == 0 && !message.has_reserve() {
+                    let (session, message) = (message.session, it.message);
+                    liveness.on_probe(Awaited { session, message, path, at: now }, times[0]);
+                }
                 return Some(it);
             }
             Gate::Send(_) => self.give_up(piece.message, NotSent::NoCalls, sessions, now),
@@ -206,6 +212,19 @@ impl Peer {
             Gate::Wait => {}
         }
         None
+    }
+
+    /// Ends the wait for a liveness `probe`, if its path has grown too slow to afford one. Returns whether it has.
+    pub fn review_wait(&mut self, probe: Awaited, shared: &Shared, session: &mut Session) -> bool {
+        let paths = self.view(shared);
+        let is_too_slow = paths.own.known.contains(&probe.path)
+            && !self
+                .liveness
+                .affords_probe(shared.recovery.rtt_and_rto(probe.path, paths), paths.now);
+        if is_too_slow {
+            self.queue(session.end_liveness_probe());
+        }
+        is_too_slow
     }
 
     /// Sends a probe of up to `size` bytes, if some session can.
@@ -254,9 +273,16 @@ impl Peer {
         }
     }
 
-    /// The round trip of an idle peer whose lease should be renewed, and the session to do that in.
-    pub fn renewal(&self, shared: &Shared, sessions: &Sessions) -> Option<(Duration, SessionKey)> {
+    /// Joins the `census`. Returns the round trip of an idle peer whose lease should be renewed, and the session
+    /// to do that in.
+    pub fn renewal(
+        &self,
+        census: &mut Census,
+        shared: &Shared,
+        sessions: &Sessions,
+    ) -> Option<(Duration, SessionKey)> {
         let (now, paths) = (shared.now.mono, self.view(shared));
+        self.liveness.add_to(census, now);
         if !self.liveness.is_renewal_due(now) || self.held > 0 || self.recovery.is_searching() {
             return None;
         }
@@ -343,7 +369,9 @@ impl Peer {
             let reach = if stage == 2 { Reach::EachLink } else { Reach::Any };
             others = shared.recovery.afford(&others, stage < 3, reach, paths, pressure);
         } else {
-            others.retain(|_| shared.recovery.extra.may_search(Need::Spare, now));
+            others.retain(|_| {
+                shared.recovery.extra.may_search(Need::Spare, pressure.has_met_queue(now), now)
+            });
         }
         for other in &others {
             let path = self.steering.open(other.place, &mut shared.paths, shared.now);

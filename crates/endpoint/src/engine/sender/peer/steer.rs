@@ -12,7 +12,7 @@ use crate::engine::sender::paths::{PathKey, PathState, Paths};
 use crate::engine::sender::recovery::{Found, Widening};
 use crate::engine::sender::sessions::{Messages, Sessions};
 use crate::engine::sender::shared::Shared;
-use crate::engine::sender::steering::{Outlook, current_surcharge, shunned_cover};
+use crate::engine::sender::steering::{Outlook, current_surcharge, level_delays, shunned_cover};
 use crate::engine::sender::tuning::AFTERMATH;
 use crate::packet::SAFE_MTU;
 
@@ -23,7 +23,8 @@ impl Peer {
         if self.held > 0 {
             self.recovery.wake(shared.now.mono);
         }
-        if self.steering.needs_plan(&shared.health, &shared.paths, shared.now) {
+        if self.steering.needs_plan(&shared.health, &mut shared.reviews, &shared.paths, shared.now)
+        {
             self.plan(shared, sessions);
         }
         match self.admission.pressure(&shared.admission).has_limits() {
@@ -43,9 +44,13 @@ impl Peer {
             current_surcharge(lost, peer.view(shared), peer.admission.pressure(&shared.admission))
         };
         let mut own = surcharge(self, shared).filter(|&it| it > 0.0)?;
-        if self.steering.lacks_detours(shared.now.mono) {
+        if self.steering.lacks_detours(&mut shared.reviews, shared.now.mono) {
             let ratings = self.plan(shared, sessions);
-            self.steering.rank_detours(ratings, &shared.paths)?;
+            let (paths, pressure) = (self.view(shared), self.admission.pressure(&shared.admission));
+            let is_guessed = pressure.has_limited_queue(paths.current()?, paths)
+                && pressure.has_slow_acks(paths.now);
+            let among_queues = is_guessed || pressure.is_swamped(paths.now);
+            self.steering.rank_detours(ratings, among_queues, &shared.paths)?;
             own = surcharge(self, shared)?;
         }
         let pressure = self.admission.pressure(&shared.admission);
@@ -87,15 +92,18 @@ impl Peer {
     /// Rates each path that the peer may use.
     pub(super) fn rate(&mut self, shared: &mut Shared) -> Ratings {
         let Shared { now, paths: table, recovery: host, health, admission, .. } = shared;
-        let (search, was_overloaded) = (self.recovery.search(), self.steering.was_overloaded());
         let paths = table.of(self.steering.paths(), *now);
-        let mut ratings = self.health.costs(search, was_overloaded, health, host.rtt(), paths);
-        let outlook = Outlook {
-            recovery: &self.recovery,
-            host,
-            pressure: self.admission.pressure(admission),
-        };
-        self.steering.keep_preferred(&mut ratings, outlook, table, *now);
+        let mut ratings = self.health.costs(self.recovery.search(), health, host.rtt(), paths);
+        let pressure = self.admission.pressure(admission);
+        if pressure.is_limited(paths) {
+            // Such a peer needs even a full line's room.
+            ratings.iter_mut().for_each(|it| it.is_last_resort = false);
+        }
+        let outlook = Outlook { recovery: &self.recovery, host, pressure };
+        self.preference.keep_shared(&mut ratings, outlook, paths);
+        if pressure.sees_queues(now.mono) {
+            level_delays(&mut ratings);
+        }
         ratings
     }
 
@@ -104,7 +112,9 @@ impl Peer {
         let (now, pressure) = (shared.now, self.admission.pressure(&shared.admission));
         self.steering.begin_plan(&self.health, pressure, &mut shared.paths, now);
         let (ratings, stage) = (self.rate(shared), self.recovery.search().stage);
-        let Some(chosen) = self.steering.choose(&ratings, stage, &mut shared.paths, now) else {
+        let pressure = self.admission.pressure(&shared.admission);
+        let Some(chosen) = self.steering.choose(&ratings, stage, pressure, &mut shared.paths, now)
+        else {
             return ratings;
         };
         let (best, path) = (&chosen.rating, chosen.path);
@@ -129,6 +139,7 @@ impl Peer {
         self.recovery.on_choice(best, &ratings, rto, self.admission.has_backlog(), now.mono);
         self.steering.choose_spares(
             (best, &ratings),
+            self.preference.kept_out(),
             self.recovery.search(),
             &mut shared.paths,
             now,
@@ -141,7 +152,7 @@ impl Peer {
         {
             self.probe(path, size, shared, sessions);
         }
-        self.steering.end_plan(costs_hold.min(trials_hold));
+        self.steering.end_plan(costs_hold, trials_hold);
         ratings
     }
 
@@ -173,13 +184,17 @@ impl Peer {
     /// Acts on news, and sends the stage and the probes that are due.
     pub(super) fn steer(&mut self, shared: &mut Shared, sessions: &mut Sessions) {
         let now = shared.now.mono;
+        if self.recovery.is_searching() {
+            let paths = shared.paths.of(self.steering.paths(), shared.now);
+            self.admission.on_silence(self.recovery.search().lost_on, &shared.admission, paths);
+        }
         if self.steering.has_news() {
             self.plan(shared, sessions);
         }
         if self.recovery.stage_due() <= now {
             self.widen(shared, sessions);
         }
-        if self.steering.preference_due() <= now {
+        if self.preference.due() <= now {
             self.review_preference(shared, sessions);
         }
         if self.health.trials_due() <= now {
@@ -233,9 +248,9 @@ impl Peer {
         sessions: &mut Sessions,
     ) {
         let search = self.recovery.search();
-        let (size, reach) = (search.size, search.reach(&shared.recovery.extra, shared.now.mono));
         let paths = shared.paths.of(self.steering.paths(), shared.now);
         let pressure = self.admission.pressure(&shared.admission);
+        let (size, reach) = (search.size, search.reach(pressure.has_met_queue(paths.now)));
         for rating in shared.recovery.afford(wanted, is_urgent, reach, paths, pressure) {
             let path = self.steering.open(rating.place, &mut shared.paths, shared.now);
             let size = size.max(shared.paths[path].record.failing_size());
@@ -263,7 +278,7 @@ impl Peer {
     /// waits on the preferred ones goes again at once.
     fn review_preference(&mut self, shared: &mut Shared, sessions: &mut Sessions) {
         let mut others = self.plan(shared, sessions);
-        if !self.steering.take_in_others() {
+        if !self.preference.take_in_others() {
             return;
         }
         self.log("the shared paths are left", self.steering.current(), shared);

@@ -11,9 +11,16 @@ use tessa_clock::Mono;
 use crate::engine::sender::admission::Piece;
 use crate::engine::sender::paths::PathKey;
 use crate::engine::sender::sessions::SessionKey;
+use crate::engine::sender::tuning::TOGETHER;
 
 /// How long an overdue packet is remembered, so that a very slow path can still be measured.
 pub(super) const REMEMBER: Duration = Duration::from_secs(4);
+
+/// A number that packets share if they have left [`TOGETHER`].
+#[inline]
+pub fn slot(sent: Mono) -> u64 {
+    sent.0 / TOGETHER.as_nanos() as u64
+}
 
 #[derive(Clone, Copy)]
 pub struct Sent {
@@ -96,12 +103,14 @@ pub struct Flight {
     pub scanned: u64,
 }
 
-impl Flight {
-    pub fn new() -> Flight {
+impl Default for Flight {
+    fn default() -> Flight {
         let (awaited, overdue, floors) = Default::default();
         Flight { awaited, floor: 0, overdue, bytes: 0, due: Mono::NEVER, floors, scanned: 0 }
     }
+}
 
+impl Flight {
     pub fn next_number(&self) -> u64 {
         self.floor + self.awaited.len() as u64
     }
@@ -132,6 +141,11 @@ impl Flight {
     pub fn get(&self, number: u64) -> Option<&Sent> {
         let awaited = number.checked_sub(self.floor).and_then(|at| self.awaited.get(at as usize));
         awaited.and_then(Option::as_ref).or_else(|| self.overdue.get(&number))
+    }
+
+    /// When the oldest packet left that is awaited.
+    pub fn oldest(&self) -> Mono {
+        self.awaited.front().and_then(Option::as_ref).map_or(Mono::NEVER, |it| it.at)
     }
 
     /// Whether a packet that took the same path before `sent` is still awaited.
@@ -228,7 +242,7 @@ mod tests {
         fn an_ack_finds_earlier_packets_of_its_path_and_no_path_scans_an_entry_twice(
             steps in prop::collection::vec((0..3u64, 0..3u64, any::<Option<u8>>()), 0..400),
         ) {
-            let (mut flight, mut now) = (Flight::new(), Mono::START);
+            let (mut flight, mut now) = (Flight::default(), Mono::START);
             let (session, size, cargo) = (SessionKey::default(), 100, Cargo::Probe);
             for (path, gap, acked) in steps {
                 now = Mono(now.0 + gap);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use tessa_clock::Mono;
 
 use super::flight::{Cargo, Sent};
-use super::{Evidence, Extra, HostRecovery, LEAST_MARGIN, Need, Recovery};
+use super::{HostRecovery, LEAST_MARGIN, Need, Recovery};
 use crate::engine::sender::admission::{Piece, Pressure};
 use crate::engine::sender::health::{Rating, Ratings, in_turn};
 use crate::engine::sender::paths::{PathKey, PathState, Paths};
@@ -53,8 +53,6 @@ pub struct Search {
     pub(super) acked: Mono,
     /// The host could not afford to send a resend on its whole cover.
     lacks_copies: bool,
-    /// What decides which budget pays for trials. It outlasts the search.
-    pub evidence: Evidence,
 }
 
 /// What a peer must do about the pieces that it has just queued again.
@@ -113,11 +111,11 @@ impl Search {
         self.stage > 0 && self.acked + PROMISE < self.due_by
     }
 
-    /// What this stage's probes must reach. Among queues, trying each link waits for one stage.
-    pub fn reach(&self, extra: &Extra, now: Mono) -> Reach {
+    /// What this stage's probes must reach. For a peer that has met a queue, trying each link waits for one stage.
+    pub fn reach(&self, has_met_queue: bool) -> Reach {
         match self.stage {
             _ if self.acked >= self.since => Reach::Any,
-            2 if extra.is_among_queues(now) => Reach::Cover,
+            2 if has_met_queue => Reach::Cover,
             2 | 3 => Reach::EachLink,
             _ => Reach::Any,
         }
@@ -138,17 +136,8 @@ impl Search {
 
     fn begin(&mut self, search: Search, now: Mono) {
         let (widened, due_by, copies) = (self.widened, now + PROMISE, COPIED.0 + search.copies);
-        let Search { acked, evidence, .. } = *self;
-        *self = Search {
-            stage: 1,
-            changed_at: now,
-            due_by,
-            copies,
-            widened,
-            acked,
-            evidence,
-            ..search
-        };
+        let acked = self.acked;
+        *self = Search { stage: 1, changed_at: now, due_by, copies, widened, acked, ..search };
     }
 }
 
@@ -171,10 +160,15 @@ impl HostRecovery {
         pressure: Pressure,
     ) -> Ratings {
         let (mut paid, mut tried, route) = (Ratings::new(), Vec::new(), paths.route());
-        let is_free = !pressure.is_overloaded(paths);
+        let (is_free, has_met_queue) =
+            (!pressure.is_overloaded(paths), pressure.has_met_queue(paths.now));
         let mut common = wanted.first().map_or(Vec::new(), |it| route.parts(it.place).into());
         for rating in wanted {
-            let is_paid = self.extra.may_search(Need::urgent_if(is_urgent && is_free), paths.now);
+            let is_paid = self.extra.may_search(
+                Need::urgent_if(is_urgent && is_free),
+                has_met_queue,
+                paths.now,
+            );
             let (links, parts) = (route.links(rating.place), route.parts(rating.place));
             let is_needed = || match reach {
                 Reach::Any => false,
@@ -262,7 +256,9 @@ impl Recovery {
         let begins = search.stage == 0;
         if begins {
             let (lost_on, since) = (first.path, first.at);
-            search.begin(Search { lost_on, since, size, width: 2, ..Search::default() }, now);
+            // Copies beyond the cover only save time if several links have failed.
+            let width = if pressure.is_wasteful() || pressure.has_met_queue(now) { 0 } else { 2 };
+            search.begin(Search { lost_on, since, size, width, ..Search::default() }, now);
         }
         // On long paths there is no time for one stage after the other.
         let needs = search.needs(is_repeat, host.stage_rto(paths, pressure));
@@ -334,8 +330,8 @@ impl Recovery {
             (search.copies, search.parked_from) = (search.copies.max(COPIED.0), now);
             search.width = search.width.max(2);
         }
-        // Among queues any sign of life will do, though a link may pass small probes and then drop the message.
-        let is_small = search.is_unanswered() && host.extra.is_among_queues(now);
+        // Behind a queue any sign of life will do, though a link may pass small probes and then drop the message.
+        let is_small = search.is_unanswered() && pressure.has_met_queue(now);
         search.size = if is_small { 0 } else { search.largest };
         Widening::Goes(NewStage { has_slept, is_rationed })
     }
@@ -386,7 +382,10 @@ impl Recovery {
         }
         search.copies = search.copies.saturating_sub(1);
         let most = if pressure.is_overloaded(paths) { 0 } else { paths.own.spares.len() };
-        let is_paid = |&it: &usize| host.extra.may_search(Need::urgent_if(it < FEW), paths.now);
+        let has_met_queue = pressure.has_met_queue(paths.now);
+        let is_paid = |&it: &usize| {
+            host.extra.may_search(Need::urgent_if(it < FEW), has_met_queue, paths.now)
+        };
         let count = (0..most).take_while(is_paid).count();
         search.lacks_copies |= count < most;
         count
@@ -409,11 +408,6 @@ impl Recovery {
             best.owed_by_suspects == 0 && ratings.iter().any(|it| it.is_noticed && is_left(it));
         let waits = search.stage > 0 && best.is_barred() && !is_forced;
         self.wait_until = if waits { search.due_by - rto } else { Mono(0) };
-        if let Some(it) = ratings.iter().find(|it| search.stage == 2 && it.is_acked) {
-            // The hope of a better path lasts only while this one can still deliver in time.
-            search.next_at =
-                search.next_at.min(search.due_by - Duration::from_secs_f32(it.delay + it.surplus));
-        }
         if search.stage == 0 && !has_backlog && now > search.due_by {
             (search.copies, search.is_late, search.lost_on) = Default::default();
         }

@@ -14,31 +14,32 @@ mod waits;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tessa_clock::{Budget, Mono, Now};
-use tessa_wire::notice::{Load, Report};
+use tessa_clock::{Budget, Mono};
+use tessa_wire::notice::Load;
 
-pub use self::extra::{Evidence, Extra, Need};
+pub use self::extra::{Extra, Need};
 use self::flight::Flight;
-pub use self::flight::{Cargo, Sent};
+pub use self::flight::{Cargo, Sent, slot};
 pub use self::ladder::{Found, Reach, Search, Step, Widening};
 pub use self::rtt::{HostRtt, LEAST_MARGIN, PathRtt};
 pub use self::timing::Timing;
 use self::waits::{Longest, Waits, allowance};
 use super::admission::{Piece, Pressure, Queueing, SMALL};
-use super::paths::{PartId, PathKey, PathState, Paths, PathsMut};
+use super::paths::{PathKey, PathState, Paths, PathsMut};
 use super::sessions::{Messages, SessionKey};
-use super::tuning::{GRACE, PROMISE, RETRY, SILENT_RETRIES, TIMER_GRAIN, TOLERATED};
+use super::tuning::{GRACE, PROMISE, RETRY, SILENT_RETRIES, TIMER_GRAIN};
 
 /// What all of a host's peers share to time their packets, and to pay for their searches.
 pub struct HostRecovery {
     rtt: HostRtt,
-    waits: Waits,
+    pub waits: Waits,
     pub extra: Extra,
     /// For the stages of peers that have fallen silent.
     silent_retries: Budget,
 }
 
 /// One peer's packets in flight, and its search for a path.
+#[derive(Default)]
 pub struct Recovery {
     flight: Flight,
     search: Search,
@@ -47,6 +48,8 @@ pub struct Recovery {
     inbox_wait: Longest,
     /// The stage that its sessions' hellos have reached since its last ack, and when the next is due.
     hello_stage: (u8, Mono),
+    /// Some packet has been given longer because a host is behind.
+    waits_for_hosts: bool,
     /// The path of the latest piece that went overdue.
     overdue_on: PathKey,
     /// The current path is barred, so messages wait for its ack until then.
@@ -118,28 +121,9 @@ impl HostRecovery {
         let queues = state.place.map(|it| paths.route().queues(it));
         self.waits.on(queues.unwrap_or_default(), paths.now) + state.timing.wait.at(paths.now)
     }
-
-    /// Takes a router's report on `part`. See [`Waits::hear`].
-    pub fn on_queue_report(
-        &mut self,
-        part: PartId,
-        report: &Report,
-        is_wanted: bool,
-        is_signed: impl FnOnce() -> bool,
-        now: Now,
-    ) -> Option<bool> {
-        self.waits.hear(part, report, is_wanted, is_signed, now)
-    }
 }
 
 impl Recovery {
-    pub fn new() -> Recovery {
-        let (search, socket_wait, inbox_wait, hello_stage, overdue_on, wait_until) =
-            Default::default();
-        let flight = Flight::new();
-        Recovery { flight, search, socket_wait, inbox_wait, hello_stage, overdue_on, wait_until }
-    }
-
     #[inline]
     pub fn flight(&self) -> &Flight {
         &self.flight
@@ -214,18 +198,8 @@ impl Recovery {
         let now = paths.now;
         let was_paused = now - self.flight.due > 2 * PROMISE;
         let (sent, is_late) = self.flight.ack(number, session)?;
-        let &Timing { acked: previous, heard, ref rtt, .. } = &paths.read().get(sent.path)?.timing;
+        let &Timing { acked: previous, heard, .. } = &paths.read().get(sent.path)?.timing;
         let on_the_way = (now - sent.at).saturating_sub(held + pressure.unread());
-        let evidence = &mut self.search.evidence;
-        evidence.on_ack(&sent, now);
-        if sent.is_message(paths.own.is_protected) {
-            if on_the_way > rtt.most_unqueued(&host.rtt) + TOLERATED {
-                host.extra.on_queue(evidence, now);
-            }
-            if is_late {
-                host.extra.on_unread(held, Some(evidence), now);
-            }
-        }
         let is_timely = !is_late || on_the_way < GRACE;
         let mut ack = Ack {
             sent,
@@ -253,7 +227,17 @@ impl Recovery {
         }
         self.search.acked = self.search.acked.max(sent.at);
         self.hello_stage = Default::default();
+        if self.waits_for_hosts && self.flight.oldest() < sent.at {
+            self.review_timer(now);
+        }
         Some(ack)
+    }
+
+    /// Something has shown that a host's lag may not explain a packet's silence.
+    pub fn review_timer(&mut self, now: Mono) {
+        if self.waits_for_hosts {
+            self.flight.due = self.flight.due.min(now + LEAST_MARGIN);
+        }
     }
 
     /// Samples a round trip. Returns whether it can also tell of a queue.
@@ -300,29 +284,32 @@ impl Recovery {
         pressure: Pressure,
     ) -> Vec<Sent> {
         let (now, view) = (paths.now, paths.read());
-        let (is_overloaded, socket_wait) = (pressure.is_overloaded(view), self.socket_wait.at(now));
-        let mut last = (PathKey::default(), [Duration::ZERO; 3]);
+        let (is_held_back, socket_wait) = (pressure.is_held_back(view), self.socket_wait.at(now));
+        let mut last = (PathKey::default(), [Duration::ZERO; 4]);
+        self.waits_for_hosts = false;
         let overdue = self.flight.expire(now, |sent| {
             let Timing { rtt, acked, .. } = &view[sent.path].timing;
             if last.0 != sent.path {
                 last = (sent.path, allowances(sent.path, socket_wait, host, view, pressure));
             }
-            let [rto, reported, guessed] = last.1;
-            let due = if is_overloaded { sent.at + rto } else { rtt.due(sent.at, rto, &host.rtt) };
+            let [rto, on_the_way, with_hosts, guessed] = last.1;
+            let due = if is_held_back { sent.at + rto } else { rtt.due(sent.at, rto, &host.rtt) };
             if self.search.parks(sent, messages) {
                 Mono::NEVER
             } else if *acked > sent.at {
                 // Neither a queue nor variance explains a packet that a later one has overtaken.
                 due.min(sent.at + rtt.smoothed(&host.rtt) + LEAST_MARGIN)
+            } else if self.search.acked > sent.at + rtt.unqueued(&host.rtt) {
+                // By whichever path that one came, both hosts have read their sockets past this one.
+                due.max(sent.at + guessed) + on_the_way
             } else {
-                due.max(sent.at + guessed) + reported
+                self.waits_for_hosts |= with_hosts > on_the_way;
+                due.max(sent.at + guessed) + with_hosts
             }
         });
         self.flight.due = self.flight.due.max(now + TIMER_GRAIN);
         for sent in &overdue {
-            let timing = &mut paths[sent.path].timing;
-            timing.awaited -= 1;
-            self.search.evidence.on_overdue(sent, timing.acked > sent.at, now);
+            paths[sent.path].timing.awaited -= 1;
             if sent.charge() > 0 {
                 self.overdue_on = sent.path;
             }
@@ -363,23 +350,26 @@ impl Recovery {
     }
 }
 
-/// What a packet on `path` is given: its RTO, more for reported queues, and the least for a guessed queue.
+/// What a packet on `path` is given: its RTO, more for routers' queues or for those of hosts too, and the least for a guessed queue.
 fn allowances(
     path: PathKey,
     socket_wait: Duration,
     host: &HostRecovery,
     paths: Paths,
     pressure: Pressure,
-) -> [Duration; 3] {
+) -> [Duration; 4] {
     let rtt = &paths[path].timing.rtt;
     // A receipt that lies unread is never taken for lost.
-    let reported = allowance(host.routers_wait(path, paths), socket_wait) + pressure.unread();
-    let reported = reported.max(pressure.lasting_strain(paths).min(2 * PROMISE));
+    let reported = |socket| allowance(host.routers_wait(path, paths), socket) + pressure.unread();
+    // A stall brings false notices too, so what the receiver has just reported still counts.
+    let is_cut = paths[path].links.iter().any(|&id| paths.links()[id].has_failed());
+    let lag = if is_cut { Duration::ZERO } else { pressure.lasting_strain(paths).min(2 * PROMISE) };
+    let (on_the_way, with_hosts) = (reported(Duration::ZERO), reported(socket_wait).max(lag));
     let mut guessed = pressure.guessed_wait(path, paths);
     if !guessed.is_zero() {
         // The round trip with no queue allows for the most that batching may add.
         let way = rtt.unqueued(&host.rtt).min(rtt.smoothed(&host.rtt) + LEAST_MARGIN);
         guessed += way + LEAST_MARGIN;
     }
-    [rtt.rto(&host.rtt, paths.now), reported, guessed]
+    [rtt.rto(&host.rtt, paths.now), on_the_way, with_hosts, guessed]
 }

@@ -16,6 +16,8 @@ pub const LEAST_MARGIN: Duration = Duration::from_millis(30);
 const MARGIN_MS: (f32, f32) = (LEAST_MARGIN.as_millis() as f32, 200.0);
 /// What a node is taken to add to a round trip before anything is measured, and at most.
 const NODE_DELAY_MS: (f32, f32) = (10.0, 60.0);
+/// What the batching of a network's two routers adds to a round trip, if each waits for 8 ms.
+const MOST_BATCHING_MS: f32 = 16.0;
 /// A path's samples are believed for this long, or for two round trips. After that only a delay that
 /// has lasted counts, so that one stall does not slow down the next failover of a quiet flow.
 const FRESH: Duration = Duration::from_millis(500);
@@ -29,6 +31,7 @@ fn from_ms(ms: f32) -> Duration {
 }
 
 /// What a host has measured over all its paths, in milliseconds.
+#[derive(Default)]
 pub struct HostRtt {
     /// What each node adds to a round trip, which no path announces.
     node_delay: f32,
@@ -46,14 +49,7 @@ pub struct HostRtt {
 impl HostRtt {
     pub fn new() -> HostRtt {
         let node_delay = NODE_DELAY_MS.0;
-        HostRtt {
-            node_delay,
-            usual_delay: 0.0,
-            deviation: node_delay,
-            extra_wait: 0.0,
-            extra_seen: 0.0,
-            samples: 0,
-        }
+        HostRtt { node_delay, deviation: node_delay, ..HostRtt::default() }
     }
 
     pub fn set_extra_wait(&mut self, extra: Duration) {
@@ -63,6 +59,11 @@ impl HostRtt {
     /// What so many nodes add to a round trip when nothing is congested.
     pub fn batching(&self, nodes: u8) -> Duration {
         from_ms(self.node_delay.max(self.extra_wait) * f32::from(nodes))
+    }
+
+    /// Whether its first guess has given way to samples.
+    pub fn is_settled(&self) -> bool {
+        self.samples >= 32
     }
 
     /// What they have added for long.
@@ -89,7 +90,7 @@ impl HostRtt {
         let rise = if self.samples < 32 {
             f32::MAX
         } else {
-            (self.node_delay - self.usual_delay) / 8192.0
+            (self.node_delay - self.usual_delay) / 65_536.0
         };
         self.usual_delay = self.node_delay.min(self.usual_delay + rise);
         // A queue that has a limit swings with that, which says nothing of other paths.
@@ -99,6 +100,7 @@ impl HostRtt {
 }
 
 /// What is known of one path, in milliseconds.
+#[derive(Default)]
 pub struct PathRtt {
     announced: f32,
     pub nodes: u8,
@@ -118,18 +120,8 @@ pub struct PathRtt {
 
 impl PathRtt {
     pub fn new(announced: Duration, nodes: u8) -> PathRtt {
-        let (announced, sampled_at) = (ms(announced), Mono(0));
-        PathRtt {
-            announced,
-            nodes,
-            offset: 0.0,
-            deviation: 0.0,
-            least: f32::MAX,
-            lengthened: 0.0,
-            steady: 0,
-            sampled_at,
-            lasting: ([f32::MAX; 2], sampled_at),
-        }
+        let (least, lasting) = (f32::MAX, ([f32::MAX; 2], Mono(0)));
+        PathRtt { announced: ms(announced), nodes, least, lasting, ..PathRtt::default() }
     }
 
     /// Takes a sample. One that came after the RTO `is_late`, and replaces the estimate.
@@ -182,10 +174,11 @@ impl PathRtt {
         )
     }
 
-    /// The same where other nodes batch for longer than this host, which adds at most twice what it usually does.
+    /// The same where other nodes batch for longer than this host, as far as batching can explain.
     #[inline]
     pub fn most_unqueued(&self, host: &HostRtt) -> Duration {
-        self.unqueued(host).max(from_ms(self.announced) + 2 * host.usual(self.nodes))
+        let batching = host.node_delay.min(MOST_BATCHING_MS).max(2.0 * host.usual_delay);
+        self.unqueued(host).max(from_ms(self.announced + batching * f32::from(self.nodes)))
     }
 
     /// Before its first sample, takes what `other`, to the same peer, says of the round trip with no queue.

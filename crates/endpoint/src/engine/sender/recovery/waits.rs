@@ -63,7 +63,7 @@ impl Longest {
 }
 
 /// The signed reports. There is one at most for each part of the host's paths.
-pub(super) struct Waits {
+pub struct Waits {
     /// Each with the time that its router gave it.
     by_part: HashMap<PartId, (Wait, Wall)>,
     /// None holds from then on.

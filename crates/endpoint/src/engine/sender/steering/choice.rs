@@ -9,9 +9,15 @@ use crate::engine::sender::tuning::SETBACK;
 /// The path for messages, on this `stage` of a search.
 ///
 /// From the second stage only an ack counts, or the hope of one, so no wrong estimate can keep a message
-/// from a path that works. With no search on, a path is taken for its speed only once it is acked and clear.
-/// Before the second stage, mere doubts about its own path send no peer back to a part that it has left.
-pub(super) fn best(paths: &[Rating], stage: u8) -> Option<Rating> {
+/// from a path that works. With no search on, a path is taken for its speed only once it is acked and clear,
+/// or was left for a false alarm.
+/// Before the second stage, mere doubts about its own path send no peer back to a part that it has left. Nor does
+/// one whose path `is_bound` take a longer one then, unless that has proved prompt, or a timeout has borne out a notice.
+pub(super) fn best(
+    paths: &[Rating],
+    stage: u8,
+    is_bound: impl Fn(&Rating) -> bool,
+) -> Option<Rating> {
     let own = paths.iter().find(|it| it.is_current);
     let present = own.map_or(0.0, |it| it.delay + it.surplus);
     // What a search has found is not left for a path that still owes it an ack.
@@ -19,9 +25,12 @@ pub(super) fn best(paths: &[Rating], stage: u8) -> Option<Rating> {
         |it: &Rating| it.is_awaited && !it.is_acked && own.is_some_and(|own| own.is_acked);
     let is_hope = |it: &Rating| it.is_awaited && !(it.is_untried && it.is_failing);
     let may_stay = own.is_some_and(|it| !it.is_noticed && !it.is_lossy);
+    let is_home = |it: &Rating| it.is_blameless && own.is_some_and(|own| it.delay < own.delay);
     let key = |it: &Rating| match stage {
         0 | 1 if may_stay && it.is_untried => (true, order(it.cost())),
-        0 if it.is_current || it.is_acked && it.owed_by_suspects == 0 => (false, order(it.cost())),
+        0 if it.is_current || (it.is_acked || is_home(it)) && it.owed_by_suspects == 0 => {
+            (false, order(it.cost()))
+        }
         0 => (
             it.is_failing || is_owing(it),
             order(it.cost().max(present + it.risk()) + it.delay / 16.0),
@@ -29,7 +38,24 @@ pub(super) fn best(paths: &[Rating], stage: u8) -> Option<Rating> {
         _ if it.is_acked => (false, order(it.cost())),
         _ => (stage > 2 || stage == 2 && !is_hope(it), order(it.cost() + SETBACK)),
     };
-    paths.iter().min_by_key(|it| key(it)).copied()
+    let bound = own.filter(|it| stage < 2 && !(it.is_noticed && it.is_failing) && is_bound(it));
+    let is_open = |it: &&Rating| bound.is_none_or(|own| it.adds_no_load_to(own));
+    paths.iter().filter(is_open).min_by_key(|it| key(it)).copied()
+}
+
+/// Where there are queues, takes each path to be as slow as the slowest, unless it has just shown that it is far
+/// less so. Such paths then compare by their usual delay, which takes a peer home.
+///
+/// A longer path loads more links. Flows that fled from each queue would keep all of them full, like calls that
+/// overflow in a telephone network without trunk reservation.
+pub fn level_delays(paths: &mut [Rating]) {
+    let most = paths.iter().filter(|it| it.is_measured).map(|it| it.surplus).fold(0.0, f32::max);
+    // A delay that takes much of promise 4's second is worth fleeing from.
+    let level = most.min(SETBACK);
+    for it in paths {
+        it.surplus =
+            if it.is_measured { level.min(4.0 * it.surplus).max(it.surplus) } else { level };
+    }
 }
 
 /// At least `width` paths that have little in common with `base` and each other. They go on until
@@ -97,7 +123,7 @@ mod tests {
     }
 
     fn pick(paths: &[Rating], stage: u8) -> usize {
-        best(paths, stage).unwrap().place
+        best(paths, stage, |_| false).unwrap().place
     }
 
     #[test]

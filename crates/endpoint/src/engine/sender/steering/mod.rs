@@ -1,21 +1,22 @@
 //! Where a packet goes: the [`choice`] of a path and its spares by their costs, within a [`preference`].
 //!
 //! A peer keeps its last plan until something that it rests on has changed, so a calm host compares no paths.
+//! A plan that only seeks a better path is a **review**. Those come from a budget, or delay would cost processor time
+//! just where that is short.
 
 mod choice;
 mod preference;
 
 use smallvec::SmallVec;
-use tessa_clock::{Mono, Now};
+use tessa_clock::{Budget, Mono, Now};
 
-pub use self::preference::Outlook;
-use self::preference::Preference;
+pub use self::choice::level_delays;
+pub use self::preference::{Outlook, Preference};
 use super::admission::Pressure;
 use super::health::{AckFinding, HostHealth, News, PathHealth, Rating, Ratings, order};
 use super::paths::{PathKey, PathState, PathTable, Paths, PeerPaths, RouteKey, Sketch};
 use super::recovery::{Search, Sent};
-use super::sessions::Messages;
-use super::tuning::{HEAVY, RETRY, SETBACK, UNCONFIRMED};
+use super::tuning::{HEAVY, PROMISE, RETRY, SETBACK, UNCONFIRMED};
 use crate::packet::SAFE_MTU;
 
 /// One peer's choice of paths.
@@ -27,12 +28,13 @@ pub struct Steering {
     /// The paths are compared again by the next flush, or else for the first message from this time on.
     has_news: bool,
     plan_at: Mono,
+    /// Likewise, if the host can afford a review.
+    review_at: Mono,
     /// When they were compared last, and whether the peer was overloaded then.
     planned: Mono,
     was_overloaded: bool,
     /// The host's count of convictions, when it last looked for one on its paths.
     convictions: u32,
-    preference: Preference,
 }
 
 /// The path that a plan has chosen for messages.
@@ -75,7 +77,10 @@ impl Steering {
     pub fn on_news(&mut self, news: News) {
         match news {
             News::None => {}
-            News::Minor if self.was_overloaded => self.plan_by(self.planned + RETRY),
+            News::Minor if self.was_overloaded => {
+                self.review_by(self.planned + RETRY);
+                self.plan_by(self.planned + PROMISE);
+            }
             News::Minor | News::Urgent => self.has_news = true,
         }
     }
@@ -86,27 +91,42 @@ impl Steering {
         self.plan_at = self.plan_at.min(at);
     }
 
+    fn review_by(&mut self, at: Mono) {
+        self.review_at = self.review_at.min(at);
+    }
+
     /// Takes what an ack has shown. Shrunk packets grow again once one of the lost size passes.
     #[inline]
-    pub fn on_ack(&mut self, sent: &Sent, finding: AckFinding, search: &Search, table: &PathTable) {
+    pub fn on_ack(
+        &mut self,
+        sent: &Sent,
+        finding: AckFinding,
+        search: &Search,
+        (reviews, table): (&mut Budget, &PathTable),
+        now: Mono,
+    ) {
         let has_grown = self.paths.current == Some(sent.path) && sent.at > search.widened;
         let proven = || sent.proven_size(table[sent.path].mtu);
         self.paths.shrunk.take_if(|(lost, _)| has_grown && proven() >= *lost);
         self.on_news(finding.news);
+        if finding.is_for_return && !self.has_news {
+            self.has_news = reviews.take(now);
+            self.review_by(now);
+        }
         if finding.is_slower {
-            self.plan_by(self.planned + RETRY);
+            self.review_by(self.planned + RETRY);
         }
     }
 
-    /// A link of a path in use is reported down.
-    pub fn on_link_down(&mut self, now: Mono) {
-        self.plan_at = now;
+    /// A link of a path in use is reported down. If that is not `believed`, a timeout may have to show it.
+    pub fn on_link_down(&mut self, is_believed: bool, now: Mono) {
+        if is_believed { self.plan_by(now) } else { self.review_by(now) }
     }
 
     /// The route has been given new paths. A calm peer that misses none starts afresh, since they may be faster.
     pub fn on_new_paths(&mut self, is_calm: bool, table: &mut PathTable, now: Mono) {
         table.renew(&self.paths, now);
-        let starts_afresh = is_calm && self.plan_at == Mono::NEVER;
+        let starts_afresh = is_calm && self.plan_at.min(self.review_at) == Mono::NEVER;
         self.paths.current.take_if(|&mut it| starts_afresh || table[it].place.is_none());
         (self.plan_at, self.detours) = (now, None);
     }
@@ -134,7 +154,13 @@ impl Steering {
 
     /// Drops a current path that has expired. Returns whether a packet that leaves now needs a new plan.
     #[inline]
-    pub fn needs_plan(&mut self, health: &HostHealth, table: &PathTable, now: Now) -> bool {
+    pub fn needs_plan(
+        &mut self,
+        health: &HostHealth,
+        reviews: &mut Budget,
+        table: &PathTable,
+        now: Now,
+    ) -> bool {
         let paths = &mut self.paths;
         paths.current.take_if(|&mut key| now.wall >= table[key].expiry);
         if std::mem::replace(&mut self.convictions, health.convictions()) != health.convictions() {
@@ -142,7 +168,10 @@ impl Steering {
             let mut parts = used.flat_map(|&key| &table[key].parts);
             self.has_news |= parts.any(|&id| health.convicted_at(id).is_some());
         }
-        paths.current.is_none() || self.has_news || self.plan_at <= now.mono
+        paths.current.is_none()
+            || self.has_news
+            || self.plan_at <= now.mono
+            || self.review_at <= now.mono && reviews.take(now.mono)
     }
 
     /// The state of the candidate at `place`, which is made on first use.
@@ -181,7 +210,8 @@ impl Steering {
             is_needed
         });
         self.paths.known = known;
-        self.was_overloaded = pressure.is_overloaded(table.of(&self.paths, now));
+        self.was_overloaded =
+            pressure.is_overloaded(table.of(&self.paths, now)) || pressure.is_host_behind(now.mono);
     }
 
     /// Chooses the path for messages at this `stage` of a search, and drops the spares. Nothing else moves a peer.
@@ -189,6 +219,7 @@ impl Steering {
         &mut self,
         ratings: &[Rating],
         stage: u8,
+        pressure: Pressure,
         table: &mut PathTable,
         now: Now,
     ) -> Option<Chosen> {
@@ -196,16 +227,22 @@ impl Steering {
         self.paths.spares.clear();
         self.paths.outside_spare = None;
         let before = self.paths.current.take();
-        let rating = choice::best(ratings, stage)?;
+        // While the host's alarms prove false, only a peer's own losses count, and none that a queue may explain.
+        let is_bound = |own: &Rating| {
+            own.is_acked && own.owed_by_suspects == 0
+                || pressure.has_slow_acks(now.mono) && !own.is_barred() && !own.is_lossy
+        };
+        let rating = choice::best(ratings, stage, |own| pressure.is_wasteful() && is_bound(own))?;
         let path = self.open(rating.place, table, now);
         self.paths.current = Some(path);
         Some(Chosen { rating, path, left: before.filter(|&it| it != path) })
     }
 
-    /// Chooses the paths for copies, to go with the `own` path of messages.
+    /// Chooses the paths for copies, to go with the `own` path of messages. A protected one's may be `kept_out`.
     pub fn choose_spares(
         &mut self,
         (own, ratings): (&Rating, &[Rating]),
+        kept_out: &[Rating],
         search: &Search,
         table: &mut PathTable,
         now: Now,
@@ -229,15 +266,16 @@ impl Steering {
             spares.retain(|it| it.place != twin.place);
             spares.insert(0, *twin);
         } else {
-            let fit = self.preference.kept_out().iter().filter(|it| it.is_fit());
+            let fit = kept_out.iter().filter(|it| it.is_fit());
             let outside = fit.min_by_key(apart).map(|it| it.place);
             self.paths.outside_spare = outside.map(|it| self.open(it, table, now));
         }
         self.paths.spares = spares.iter().map(|it| self.open(it.place, table, now)).collect();
     }
 
-    /// The plan holds until then, or until shrunk packets may grow.
-    pub fn end_plan(&mut self, holds_until: Mono) {
+    /// The plan holds until then, or until shrunk packets may grow. Its trials are due for a review at the second time.
+    pub fn end_plan(&mut self, holds_until: Mono, review_at: Mono) {
+        self.review_at = review_at;
         self.plan_at = holds_until.min(self.paths.shrunk.map_or(Mono::NEVER, |it| it.1));
     }
 
@@ -249,6 +287,9 @@ impl Steering {
         copies: usize,
         is_protected: bool,
     ) -> SmallVec<[PathKey; 4]> {
+        if copies == 0 && !is_protected {
+            return SmallVec::from_buf_and_len([path; 4], 1);
+        }
         // Spares are picked to go with the current path.
         let lead = self.paths.current.filter(|_| copies > 0).unwrap_or(path);
         let spares = self.paths.spares.iter().copied().take(copies);
@@ -257,17 +298,26 @@ impl Steering {
     }
 
     /// Whether the detours must be ranked afresh, by a new plan.
-    pub fn lacks_detours(&self, now: Mono) -> bool {
-        self.detours.is_none() || now - self.planned > RETRY
+    pub fn lacks_detours(&self, reviews: &mut Budget, now: Mono) -> bool {
+        (self.detours.is_none() || now - self.planned > RETRY)
+            && (!self.was_overloaded || reviews.take(now))
     }
 
     /// Ranks the other paths by what they cost beyond the current one. Returns nothing if there is none.
-    pub fn rank_detours(&mut self, mut ratings: Ratings, table: &PathTable) -> Option<()> {
+    /// `among_queues`, a longer one has room only if it has shown that.
+    pub fn rank_detours(
+        &mut self,
+        mut ratings: Ratings,
+        among_queues: bool,
+        table: &PathTable,
+    ) -> Option<()> {
         let place = table[self.paths.current?].place?;
-        let own = ratings.iter().find(|it| it.place == place)?.cost_as_detour();
-        ratings.retain(|it| it.place != place && it.is_fit());
+        let own = *ratings.iter().find(|it| it.place == place)?;
+        ratings.retain(|it| {
+            it.place != place && it.is_fit() && (!among_queues || it.adds_no_load_to(&own))
+        });
         ratings.sort_by_key(|it| order(it.cost_as_detour()));
-        let extra = |it: &Rating| (it.place, (it.cost_as_detour() - own).max(0.0));
+        let extra = |it: &Rating| (it.place, (it.cost_as_detour() - own.cost_as_detour()).max(0.0));
         self.detours = Some(ratings.iter().map(extra).collect());
         Some(())
     }
@@ -296,40 +346,6 @@ impl Steering {
             }
         }
         best
-    }
-
-    /// When a doubt about the preferred paths ends.
-    #[inline]
-    pub fn preference_due(&self) -> Mono {
-        self.preference.due()
-    }
-
-    /// Leaves only the `ratings` of the paths that the peer prefers, unless none of those works.
-    pub fn keep_preferred(
-        &mut self,
-        ratings: &mut Ratings,
-        outlook: Outlook,
-        table: &PathTable,
-        now: Now,
-    ) {
-        self.preference.keep_shared(ratings, outlook, table.of(&self.paths, now));
-    }
-
-    /// Gives all paths to the last try of a message that has been `resent` in vain.
-    pub fn allow_last_tries(
-        &mut self,
-        resent: &[Sent],
-        messages: &Messages,
-        outlook: Outlook,
-        table: &PathTable,
-        now: Now,
-    ) {
-        self.preference.allow_last_tries(resent, messages, outlook, table.of(&self.paths, now));
-    }
-
-    /// Whether the preferred paths have been left, so that a search must now take in the others.
-    pub fn take_in_others(&mut self) -> bool {
-        self.preference.take_in_others()
     }
 }
 

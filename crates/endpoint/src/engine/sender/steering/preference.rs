@@ -21,7 +21,7 @@ const PATIENCE: Duration = Duration::from_millis(PROMISE.as_millis() as u64 / 3)
 const MOST_WAIT: f32 = PROMISE.as_secs_f32() / 5.0;
 
 #[derive(Default)]
-pub(super) struct Preference {
+pub struct Preference {
     kept_out: Vec<Rating>,
     adherence: Adherence,
     /// The peer has returned to the shared paths, and they are on probation until then.

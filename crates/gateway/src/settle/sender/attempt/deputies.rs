@@ -56,14 +56,22 @@ impl Attempt {
         }
         // A deputy that has answered a later probe than this one's is better off, whatever the round trip.
         let overtaken_at = health.probed_at().map_or(Mono::NEVER, |at| at + PROBE_AFTER);
-        let takes_over = |(deputy, is_known): (Address, bool)| {
+        let has_overtaken = |(deputy, is_known): (Address, bool)| {
             let its = roll.health_of(deputy);
-            is_out && (is_known || is_ledger) && its.standing(now) != Standing::Out
-                || has_left
-                    && is_known
-                    && overtaken_at <= its.heard_at
-                    && its.standing(now) == Standing::In
+            is_known && overtaken_at <= its.heard_at && its.standing(now) == Standing::In
         };
+        let takes_over = |it @ (deputy, is_known): (Address, bool)| {
+            is_out
+                && (is_known || is_ledger)
+                && roll.health_of(deputy).standing(now) != Standing::Out
+                || has_left && has_overtaken(it)
+        };
+        // The host holds messages for a silent peer back. One that it gives back proves that nothing has left.
+        if !has_left
+            && self.instances.deputies((offer.to, bound.1), now, self.ends).any(has_overtaken)
+        {
+            trail.withdraw();
+        }
         if !self.instances.deputies((offer.to, bound.1), now, self.ends).any(takes_over) {
             let is_close = overtaken_at <= now && health.standing(now) != Standing::Out;
             let turns =

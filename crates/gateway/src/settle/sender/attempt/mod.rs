@@ -442,6 +442,8 @@ impl Attempt {
                     Body::Here(body) if may_leave => (message.kind.clone(), body.clone()),
                     _ => return Some(Step::Wait(Some(self.ends))),
                 };
+                let is_whole = record.content.is_some_and(|it| it.bytes as usize == body.len());
+                assert!(is_whole, "an offer has the body that its record names");
                 message.offers -= 1;
                 let about = record.about(arbiter);
                 let (listed_as, is_doubted) = (name.is_some().then_some(to), self.is_in_doubt);

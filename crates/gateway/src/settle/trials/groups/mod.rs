@@ -1,20 +1,26 @@
 //! A group of three pays another, with the real sender and receiver on whichever seats lead.
 //!
 //! Both groups meet the faults of [`crate::group::trials`]. Clients ask any seat, and the same books judge what they are told.
+//! Some pay by name, some after another key, and some exchange plain messages.
 
+mod names;
 mod payee;
 mod payer;
+mod plain;
 mod site;
 mod take_overs;
 
 use std::any::TypeId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use fastrand::Rng;
 use tessa_clock::{Mono, Wall};
 use tessa_endpoint::Address;
 
+use self::names::Listing;
 use self::payee::Payee;
 use self::payer::Payer;
 use self::site::Site;
@@ -25,6 +31,7 @@ use crate::group::trials::faults::Losses;
 use crate::group::trials::run_all;
 use crate::log::outbox;
 use crate::settle::sender::Call;
+use crate::settle::wire::Word;
 use crate::settle::{Book, NoOutcome, Ruling, State, Told};
 
 const KEYS: usize = 80;
@@ -52,6 +59,10 @@ pub(crate) struct Trial {
     clients: BTreeMap<usize, Client>,
     /// With the machine and the lead that has made each.
     calls: BTreeMap<u64, (usize, u64, Call)>,
+    /// By call, the number of each plain message that has come, and its reply.
+    plain: BTreeMap<u64, (usize, Option<Word>)>,
+    /// As each of the payer's machines has it.
+    listings: [Listing; SEATS],
     seen: BTreeSet<&'static str>,
     fault: Option<String>,
     events: BTreeMap<(Mono, u64), Event>,
@@ -63,6 +74,7 @@ pub(crate) struct Trial {
 #[derive(Default)]
 struct Client {
     to: Vec<Address>,
+    is_by_name: bool,
     /// That of the id which it names.
     run: Option<u64>,
     deadline: Option<Wall>,
@@ -87,6 +99,10 @@ pub(crate) struct Wish {
     sent_at: Mono,
 }
 
+fn body_of(key: usize) -> Bytes {
+    vec![key as u8; 1 + key * 7 % 300].into()
+}
+
 impl Trial {
     /// With two sound groups.
     fn new(seed: u64, has_ledger: bool, losses: Losses) -> Trial {
@@ -104,7 +120,10 @@ impl Trial {
         let (faults, is_unreachable, books, clients, calls, seen, fault, events, inboxes, count) =
             Default::default();
         let (now, slowness, first_choice) = (Mono::START, 1, 0);
+        let listing = |()| Listing { seats: payees.addresses, has_lapsed: Default::default() };
         let mut trial = Trial {
+            listings: [(); SEATS].map(listing),
+            plain: BTreeMap::new(),
             rng,
             now,
             payers,
@@ -174,6 +193,19 @@ impl Trial {
         self.clients.insert(key, Client { to, ..Client::default() });
     }
 
+    /// Has some clients pay otherwise than by the receiver's addresses.
+    fn vary_client(&mut self, key: usize, has_plain: bool) {
+        let client = self.clients.get_mut(&key).unwrap();
+        match self.rng.u8(..6) {
+            0 | 1 => client.is_by_name = true,
+            2 if has_plain => client.to = vec![plain::peer()],
+            _ => {}
+        }
+        if key >= 4 && self.rng.u8(..5) == 0 {
+            self.books.leads.insert((key, 0), (key - 4, 0));
+        }
+    }
+
     fn wish(
         &mut self,
         key: usize,
@@ -215,9 +247,13 @@ impl Trial {
             Ok(record) => {
                 self.books.note((wish.key, 0), wish.asked, record);
                 client.known_at.get_or_insert(self.now);
-                client.is_promised |= record.kept().is_some();
+                client.is_promised |=
+                    record.kept().is_some() && record.deadline - record.time > WEEK / 2;
                 if record.state.is_verdict() {
                     client.verdict_at.get_or_insert(self.now);
+                    self.seen.extend(record.name.as_ref().map(|_| "a verdict by name"));
+                    let first = self.books.leads.get(&(wish.key, 0));
+                    self.seen.extend(first.map(|_| "a verdict after another"));
                 } else if was(client.verdict_at) {
                     self.fault = Some(format!("a verdict was taken back: {record:?}"));
                 }
@@ -238,7 +274,7 @@ impl Trial {
             let seat = trial.payees.cluster.seat(at).unwrap();
             let (Some((log, _)), runs) = (seat.lead(), seat.runs()) else { return };
             for (record, _) in Book(log.clone()).open(true).unwrap() {
-                let payment = (record.key.name.parse().unwrap(), 0);
+                let payment = (record.key.given().unwrap().parse().unwrap(), 0);
                 if trial.books.busy_until.get(&payment).is_none_or(|&it| it < trial.now) {
                     let state = trial.books.look_up(payment);
                     let settled = trial.payees.lead(at).unwrap().settle(
@@ -246,8 +282,9 @@ impl Trial {
                         Ruling { state, deadline: Some(record.deadline) },
                         &runs,
                     );
-                    trial.clients.get_mut(&payment.0).unwrap().is_voided |=
-                        settled.is_ok() && state == State::Void;
+                    if let Some(client) = trial.clients.get_mut(&payment.0) {
+                        client.is_voided |= settled.is_ok() && state == State::Void;
+                    }
                     match settled {
                         Err(NoOutcome::NotOpen(why)) if why.starts_with("seat") => {
                             trial.seen.insert("an operator who must wait")
@@ -261,6 +298,7 @@ impl Trial {
 
     fn mend(&mut self) -> Result<(), String> {
         self.faults = 0;
+        self.listings.iter().for_each(|it| it.has_lapsed.store(false, Relaxed));
         self.payers.cluster.mend().and(self.payees.cluster.mend())
     }
 
@@ -282,6 +320,7 @@ impl Trial {
 
     fn judge(&mut self) -> Result<(), String> {
         self.books.judge()?;
+        self.judge_plain()?;
         let failures =
             [&mut self.fault, &mut self.payers.cluster.failure, &mut self.payees.cluster.failure];
         failures.into_iter().find_map(Option::take).map_or(Ok(()), Err)
@@ -298,9 +337,15 @@ fn trial(seed: u64) -> Result<BTreeSet<&'static str>, String> {
         ([0, 5, 15][trial.rng.usize(..3)], [1, 30][trial.rng.usize(..2)]);
     (trial.payers.cluster.faults, trial.payees.cluster.faults) =
         (trial.rng.u8(..3), trial.rng.u8(..3));
+    // Keys that a take-over finds open with such a peer wait a minute for the operator.
+    let has_plain = seed.is_multiple_of(5);
     for key in 0..KEYS {
         trial.add_client(key);
+        trial.vary_client(key, has_plain);
         let mut time = SPAN.mul_f64(trial.rng.f64());
+        if key % 4 == 0 {
+            trial.after(time, move |trial| trial.send_plain(KEYS + key));
+        }
         for _ in 0..trial.rng.usize(1..8) {
             trial.after(time, move |trial| trial.choose(key));
             time += trial.payers.cluster.delay(300) * 10;
@@ -326,13 +371,26 @@ fn trial(seed: u64) -> Result<BTreeSet<&'static str>, String> {
         }
         if trial.rng.u8(..10) == 0 {
             trial.operate();
+            trial.operate_payer();
+        }
+        if trial.is_faulty() {
+            let listing = &trial.listings[trial.rng.usize(..SEATS)];
+            listing.has_lapsed.store(trial.rng.u8(..3) == 0, Relaxed);
         }
     }
     // A round of a stored message that a hung instance has swallowed takes a minute.
-    for second in 0..100 {
+    for second in 0..200 {
         trial.mend()?;
         trial.run_for(SECOND);
         trial.operate();
+        trial.operate_payer();
+        // A key that never comes would be waited for.
+        for (key, _) in Vec::from_iter(trial.books.leads.values().copied()) {
+            if second >= 15 && trial.clients[&key].known_at.is_none() {
+                let wish = trial.wish(key, Asked::Delete, None, SECOND);
+                trial.request(key % SEATS, wish);
+            }
+        }
         let leader = trial.payers.cluster.leader().and_then(|at| trial.payers.cluster.lead(at));
         if second > 20 && leader.is_some_and(|(log, _)| log.open_entries().is_empty()) {
             break;
@@ -341,14 +399,18 @@ fn trial(seed: u64) -> Result<BTreeSet<&'static str>, String> {
     let open = trial.ask_for_all(Asked::Get);
     trial.judge()?;
     open.first().map_or(Ok(()), |it| Err(format!("never settled: {it:?}")))?;
-    if let Some((key, it)) = trial
-        .clients
-        .iter()
-        .find(|(_, it)| it.is_promised && !it.is_voided && it.verdict_at.is_none())
-    {
+    let may_end = |key: usize, it: &Client| {
+        it.is_voided || it.to == [plain::peer()] || trial.books.leads.contains_key(&(key, 0))
+    };
+    let is_lost = |&(&key, it): &(&usize, &Client)| {
+        it.is_promised && !may_end(key, it) && it.verdict_at.is_none()
+    };
+    if let Some((key, it)) = trial.clients.iter().find(is_lost) {
         return Err(format!("a stored message was not delivered: {key} {:?}", it.last));
     }
-    let open = trial.ask_for_all(Asked::Delete);
+    let mut open = trial.ask_for_all(Asked::Delete);
+    // After a new run, only its operator can say that a peer without calls lacks a key.
+    open.retain(|(key, _)| trial.clients[key].to != [plain::peer()]);
     trial.judge()?;
     open.first().map_or(Ok(()), |it| Err(format!("never voided: {it:?}")))?;
     for at in 0..SEATS {
@@ -367,6 +429,10 @@ fn between_two_groups_no_outcome_is_false_and_every_key_settles() {
         "not_sent",
         "unknown",
         "a request that is relayed again",
+        "a verdict by name",
+        "a verdict after another",
+        "a plain message that has left",
+        "a plain message that has come",
         "an operator",
         "an operator who must wait",
     ];

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessa_clock::{Mono, Now};
+use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::{Path, Witness};
 
 use super::Trial;
@@ -28,7 +28,7 @@ impl Side for Payee {
     }
 
     fn new(run: u64, now: Mono) -> Payee {
-        Payee(Holder::new(run, now))
+        Payee(Holder::many(1, run, now).remove(0))
     }
 
     fn lead(trial: &mut Trial, at: usize, log: Log) -> Holders {
@@ -44,26 +44,29 @@ impl Side for Payee {
         self.0.disconnect(now);
     }
 
+    fn strand(&mut self, now: Mono) {
+        self.0.strand(now);
+    }
+
     fn lose_guest(lead: &mut Holders, session: u64, now: Now) {
-        lead.disconnect(session, now);
+        lead.feed([(session, None)], now);
     }
 
     fn act(trial: &mut Trial, at: usize) {
         let now = trial.payees.cluster.clock(at);
         let holder = &mut trial.payees.host(at).seat.0;
         let actions = holder.poll(now.mono);
-        assert!(holder.wanted().is_none_or(|it| now.mono < it));
         for action in actions {
             match action {
                 HolderAction::Send(message) => {
                     let bytes = message.to_bytes(now.mono);
                     trial.send_to_lead::<Payee>(at, move |trial, leader, session| {
                         let now = trial.payees.cluster.clock(leader);
-                        trial.payees.lead(leader).unwrap().receive(
-                            session,
-                            ToLead::parse(&bytes, now.mono).unwrap(),
-                            now,
-                        );
+                        trial
+                            .payees
+                            .lead(leader)
+                            .unwrap()
+                            .feed([(session, Some(ToLead::parse(&bytes, now.mono).unwrap()))], now);
                     })
                 }
                 HolderAction::Ask(origin, request, ()) => {
@@ -88,6 +91,7 @@ impl Side for Payee {
                             .receive(ToHolder::parse(&message.to_bytes()).unwrap())
                     });
                 }
+                LeadAction::Wake(_) => unreachable!("it has one side"),
                 LeadAction::Count(count) => drop(count),
             }
         }
@@ -98,20 +102,16 @@ impl Trial {
     /// The transport. Each call ends once, by its deadline, and may arrive long after that.
     pub fn place(&mut self, from: usize, call: Call) {
         self.count += 1;
-        let (id, at) = (
-            CallId(self.count),
-            self.payees.addresses.iter().position(|&it| it == call.to).unwrap(),
-        );
-        let Sent::Call(question, body) = call.sent.clone() else {
-            unreachable!("every seat takes calls")
-        };
+        let (id, sent) = (CallId(self.count), call.sent.clone());
         let (sender, deadline) = (self.payers.addresses[from], call.deadline);
+        let (at, mut round) = (self.payees.addresses.iter().position(|&it| it == call.to), Wall(0));
         if let Some(trail) = &call.trail {
             trail.before(&Path::local(sender.isd_as, 1500).into());
             let (record, _) =
                 Book(self.payers.lead(from).unwrap().log.clone()).get(&call.key).unwrap().unwrap();
             let payment = (call.key.name.parse().unwrap(), 0);
-            self.books.rounds.entry((payment, record.round())).or_insert(record.deadline);
+            round = record.round();
+            self.books.rounds.entry((payment, round)).or_insert(record.deadline);
         }
         let epoch = self.payers.host(from).lead.as_ref().unwrap().1;
         self.calls.insert(id.0, (from, epoch, call));
@@ -123,6 +123,9 @@ impl Trial {
         if self.is_faulty() && self.rng.bool() || self.is_unreachable {
             return;
         }
+        let (Some(at), Sent::Call(question, body)) = (at, sent.clone()) else {
+            return self.place_plain(id, sent, round, deadline);
+        };
         self.at::<Payee>(time, at, move |trial| {
             let (now, seat) = (trial.now, trial.payees.cluster.seat(at).unwrap());
             let own = seat.log().map(|it| {
@@ -141,14 +144,15 @@ impl Trial {
         });
     }
 
-    fn reply(&mut self, id: CallId, word: Word, enclosed: Enclosed) {
+    pub fn reply(&mut self, id: CallId, word: Word, enclosed: Enclosed) {
+        self.plain.entry(id.0).and_modify(|it| it.1 = Some(word));
         if !self.is_faulty() {
             let time = self.transit();
             self.after(time, move |trial| trial.end(id, Heard::Word(word), enclosed));
         }
     }
 
-    fn end(&mut self, id: CallId, heard: Heard, enclosed: Enclosed) {
+    pub fn end(&mut self, id: CallId, heard: Heard, enclosed: Enclosed) {
         let Some((at, epoch, call)) = self.calls.remove(&id.0) else { return };
         if self.payers.hosts[at]
             .as_ref()
@@ -179,12 +183,12 @@ impl Trial {
             None => {}
         }
         let (payment, time) = (
-            (request.key.name.parse().unwrap(), 0),
+            (request.key.given().unwrap().parse().unwrap(), 0),
             (self.transit() * self.slowness).min(super::SPAN),
         );
         assert!(
-            request.message.as_ref().is_none_or(|it| !it.body.is_empty()),
-            "its holder has the body"
+            request.message.as_ref().is_none_or(|it| it.body == super::body_of(payment.0)),
+            "the application gets the payment's body"
         );
         let busy_until = self.books.busy_until.entry(payment).or_default();
         *busy_until = (self.now + time).max(*busy_until);

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use tessa_clock::{Mono, Now};
 use tessa_endpoint::Address;
 
@@ -11,7 +10,7 @@ use super::{Trial, Wish};
 use crate::bodies;
 use crate::log::Log;
 use crate::settle::relay::{Relayed, Replies, Requests};
-use crate::settle::sender::{Action, Claims, Outbox, Sender};
+use crate::settle::sender::{Action, Claims, Outbox, Roll, Sender};
 use crate::settle::trials::books::Asked;
 use crate::settle::trials::clients::order;
 use crate::settle::{Book, Deletion, Key, Machine, NoOutcome, Order, Origin, Told};
@@ -47,6 +46,7 @@ impl Side for Payer {
             (Outbox::open(&book, limits).unwrap(), Claims::for_sides(1).remove(0));
         let mut sender =
             Sender::new(book, trial.payers.addresses[at], outbox.clone(), now, claims).unwrap();
+        sender.learn_with(&Roll::new(Some(Box::new(trial.listings[at].clone())), 0));
         sender.trust_clock(now);
         Lead { sender, log: log.clone(), outbox, replies: Replies::new(log) }
     }
@@ -62,14 +62,16 @@ impl Side for Payer {
         self.0.disconnect(now);
     }
 
+    fn strand(&mut self, now: Mono) {
+        self.0.strand(now);
+    }
+
     fn lose_guest(_: &mut Lead, _: u64, _: Now) {}
 
     fn act(trial: &mut Trial, at: usize) {
         let (now, requests) = (trial.payers.cluster.clock(at), &mut trial.payers.host(at).seat.0);
-        if requests.wanted().is_some_and(|it| it <= now.mono) {
-            for wish in requests.give_up(now.mono) {
-                trial.tell(&wish, Err(NoOutcome::NoRoom("the group has no leader".to_owned())));
-            }
+        for wish in requests.give_up(now.mono) {
+            trial.tell(&wish, Err(NoOutcome::NoRoom("the group has no leader".to_owned())));
         }
         let Some(lead) = trial.payers.lead(at) else { return };
         lead.sender.poll(now);
@@ -120,7 +122,7 @@ impl Trial {
     /// A client's request reaches a seat.
     pub fn request(&mut self, at: usize, wish: Wish) {
         self.at::<Payer>(Duration::ZERO, at, move |trial| {
-            let relayed = trial.payers.host(at).seat.0.add(wish.clone(), wish, trial.now);
+            let (_, relayed) = trial.payers.host(at).seat.0.add(wish.clone(), wish, trial.now);
             relayed.into_iter().for_each(|it| trial.relay(at, it));
         });
     }
@@ -138,10 +140,18 @@ impl Trial {
             let (to, until): (Vec<Address>, _) = (client.to.clone(), now.mono + wish.wait - waited);
             match wish.asked {
                 Asked::Post(deadline) => {
-                    let body = Bytes::from(vec![wish.key as u8; 1 + wish.key * 7 % 300]);
+                    let body = super::body_of(wish.key);
                     let mut order =
                         Order { deadline, is_of_earlier_run, origin, ..order(key, to, body) };
-                    if wish.timeout.is_none() {
+                    order.name = client.is_by_name.then(super::names::name);
+                    let first = trial.books.leads.get(&(wish.key, 0));
+                    order.wishes.after = first.map(|it| Some(Key::sent(&it.0.to_string())));
+                    // Each leader judges by its own clock whether a deadline is far enough for the outbox.
+                    // One that is an hour behind would keep the message for that hour, which no trial waits for.
+                    let is_near_the_limit =
+                        wish.key % 3 == 0 && deadline.is_some_and(|it| it - now.wall < super::SPAN);
+                    if wish.timeout.is_none() || is_near_the_limit && leader % 2 == 0 {
+                        deadline.inspect(|&it| trial.books.store((wish.key, 0), it));
                         match lead
                             .outbox
                             .bodies

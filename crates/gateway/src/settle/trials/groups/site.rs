@@ -48,6 +48,7 @@ pub(crate) trait Side: Sized + 'static {
     fn lead(trial: &mut Trial, at: usize, log: Log) -> Self::Lead;
     fn connect(trial: &mut Trial, at: usize);
     fn disconnect(&mut self, now: Mono);
+    fn strand(&mut self, now: Mono);
     fn lose_guest(lead: &mut Self::Lead, session: u64, now: tessa_clock::Now);
     /// Polls its machines, and carries out their actions.
     fn act(trial: &mut Trial, at: usize);
@@ -131,7 +132,8 @@ impl Trial {
         let (run, lead) =
             (seat.runs()[at].random, seat.lead().map(|(log, epoch)| (log.clone(), epoch)));
         let missed = [0, 1, 2].map(|it| seat.misses(it));
-        let leader = seat.leader().map(|it| (it, seat.term()));
+        let is_stranded = seat.is_stranded();
+        let leader = seat.leader().filter(|_| !is_stranded).map(|it| (it, seat.term()));
         if site.hosts[at].as_ref().is_none_or(|it| it.start != start) {
             self.end_process::<S>(at);
             let (lead, session, guests, sent_until, dials_at) = Default::default();
@@ -154,6 +156,7 @@ impl Trial {
             self.end_session::<S>(at);
         }
         let host = S::site(self).host(at);
+        is_stranded.then(|| host.seat.strand(now));
         if let Some((peer, term)) =
             leader.filter(|_| host.session.is_none() && host.dials_at <= now)
         {

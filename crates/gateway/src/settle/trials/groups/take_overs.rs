@@ -81,6 +81,46 @@ fn a_receivers_dead_seat_leaves_only_its_own_open_posts_unknown_and_none_before_
 }
 
 #[test]
+fn offers_leave_a_seat_that_is_split_from_the_others_or_whose_disk_hangs_within_a_second() {
+    run_all(12, |seed| {
+        let (mut trial, seat) = (Trial::new(seed, true, Losses::None), seed as usize % SEATS);
+        trial.first_choice = seat;
+        let mut paid = trial.pay(0, SECOND);
+        let cluster = &mut trial.payees.cluster;
+        for other in (0..SEATS).filter(|_| seed.is_multiple_of(2)) {
+            (cluster.cuts[seat][other], cluster.cuts[other][seat]) = (true, true);
+        }
+        if !seed.is_multiple_of(2) {
+            cluster.machines[seat].hangs_until = trial.now + 100 * SECOND;
+        }
+        paid.extend(trial.pay(0, 2 * SECOND));
+        let (longest, unknown) = trial.cost(&paid)?;
+        println!("stranded {seed} {longest:?} {unknown}");
+        assert!(longest < SECOND && unknown == 0, "{longest:?}, and {unknown} are unknown");
+        Ok(BTreeSet::<()>::new())
+    });
+}
+
+#[test]
+fn a_new_leader_sends_no_plain_message_that_the_last_may_have_sent() {
+    let mut trial = Trial::new(1, false, Losses::None);
+    let leader = trial.payers.cluster.leader().unwrap();
+    for key in 0..100 {
+        trial
+            .clients
+            .insert(key, super::Client { to: vec![super::plain::peer()], ..Default::default() });
+        let wish = trial.wish(key, Asked::Post(None), Some(5 * SECOND), 7 * SECOND);
+        trial.request((leader + 1) % SEATS, wish);
+        trial.run_for(GAP / 4);
+    }
+    trial.payers.cluster.crash(leader, None, true);
+    trial.run_for(8 * SECOND);
+    trial.judge().unwrap();
+    let is_booked = |key| trial.books.look_up((key, 0)) == State::Acknowledged;
+    assert!(trial.clients.iter().any(|(&key, it)| is_booked(key) && it.verdict_at.is_none()));
+}
+
+#[test]
 fn a_new_leader_answers_for_a_stored_message_before_it_has_taken_all_up() {
     let mut trial = Trial::new(1, false, Losses::None);
     let (leader, keys) = (trial.payers.cluster.leader().unwrap(), 2000);

@@ -5,7 +5,8 @@
 
 use tessa_clock::Mono;
 
-use crate::engine::sender::tuning::{SIGNS, TOGETHER};
+use crate::engine::sender::recovery::slot;
+use crate::engine::sender::tuning::SIGNS;
 
 /// When the packets left that have lately crossed a link.
 #[derive(Default)]
@@ -15,10 +16,6 @@ pub struct Gaps {
     newest: u64,
     /// The slot that ends the latest gap with a loss, and how many of its losses have counted.
     counted: (u64, u8),
-}
-
-fn slot(sent: Mono) -> u64 {
-    sent.0 / TOGETHER.as_nanos() as u64
 }
 
 impl Gaps {

@@ -36,8 +36,6 @@ pub struct Sample {
     pub usual: Duration,
     /// It had been taken for lost.
     pub is_late: bool,
-    /// Its sender keeps as much in flight as it may, so that a queue of its making would not grow.
-    pub is_capped: bool,
     /// Its host sends bulk, which can give way first.
     pub has_bulk: bool,
 }
@@ -50,6 +48,7 @@ pub struct Seen {
     loss: f32,
 }
 
+#[derive(Default)]
 pub struct Guess {
     pub limit: Option<Limit>,
     /// That holds payments too. Else it rests on loss that they can bear, and holds only bulk.
@@ -81,27 +80,8 @@ pub struct Guess {
 
 impl Guess {
     pub fn new(now: Mono) -> Guess {
-        let (limit, has_lost, lost_at, delay, signs, quiet) = Default::default();
         let (arrived, least, tolerated) = (Meter::new(now), Duration::MAX, TOLERATED);
-        Guess {
-            limit,
-            is_severe: false,
-            first: Seen::default(),
-            stray: 0.0,
-            longest: Duration::ZERO,
-            has_drained: false,
-            arrived,
-            gaps: Gaps::default(),
-            last_loss: Mono(0),
-            began: now,
-            least,
-            has_lost,
-            lost_at,
-            delay,
-            tolerated,
-            signs,
-            quiet,
-        }
+        Guess { arrived, began: now, least, tolerated, ..Guess::default() }
     }
 
     pub fn on_lost(&mut self, count: u8, sent: Mono) {
@@ -151,7 +131,7 @@ impl Guess {
         if is_full {
             // Loss is news only once in a round trip, so it counts twice.
             (self.signs, self.quiet, self.lost_at) = (self.signs.saturating_add(2), 0, now);
-        } else if is_queued && (grows || last.is_capped) {
+        } else if is_queued && grows {
             (self.signs, self.quiet) = (self.signs.saturating_add(1), 0);
         } else if self.quiet < SIGNS {
             self.quiet += u8::from(last.sent > self.lost_at);
@@ -218,7 +198,7 @@ impl Guess {
         let kept = (1.0 - wait.div_duration_f32(PROMISE)).min(KEPT.1) * bias;
         // Until a packet comes back that left under the limit, a gentle rise may be a way that grows longer.
         // Draining that would only add a wait here to the one there, so the limit just stops its growth.
-        let is_gentle = loss == 0.0 && !last.is_capped && self.delay.change < ROUND.as_secs_f32();
+        let is_gentle = loss == 0.0 && self.delay.change < ROUND.as_secs_f32();
         let is_unproven = is_gentle && self.limit.is_none_or(|it| !it.applied_to(last.sent));
         rate *= match () {
             _ if wait > 3 * RETRY => 0.5,
@@ -274,11 +254,6 @@ impl Guess {
     /// The least delay of the last round.
     pub fn wait(&self) -> Duration {
         self.delay.last
-    }
-
-    /// Whether that was measured so long ago that its queue has had time to drain.
-    pub fn is_stale(&self, now: Mono) -> bool {
-        now - self.began > self.wait()
     }
 
     /// The delay that a packet may meet now. Acks tell of a queue as it was, and at twice its capacity it

@@ -90,7 +90,7 @@ impl Bucket {
 }
 
 /// The rate of the last round or two, or of as long as it takes to have a sample.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Meter {
     bytes: f32,
     packets: f32,
@@ -100,7 +100,7 @@ pub struct Meter {
 
 impl Meter {
     pub fn new(since: Mono) -> Meter {
-        Meter { bytes: 0.0, packets: 0.0, lost: 0.0, since }
+        Meter { since, ..Meter::default() }
     }
 
     pub fn add(&mut self, bytes: f32, now: Mono) {

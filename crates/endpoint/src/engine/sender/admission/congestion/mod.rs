@@ -161,9 +161,7 @@ impl Congestion {
 
     /// Whether a report could change anything.
     pub fn is_news(&self, place: Place, report: QueueReport, now: Mono) -> bool {
-        let is_bearable = now >= self.bulk_until && report.is_mild();
-        !is_bearable
-            && self.reported.get(&place).map_or(report.is_overload(), |it| it.is_news(report, now))
+        self.reported.get(&place).map_or(report.is_full(), |it| it.is_news(report, now))
     }
 
     /// Takes a report that has been checked.
@@ -203,14 +201,6 @@ impl Congestion {
     pub fn guessed_wait(&self, places: Places) -> Option<Duration> {
         let guesses = places.iter().filter_map(|it| self.guesses.get(&it));
         guesses.filter(|it| it.limit.is_some()).map(Guess::wait).max()
-    }
-
-    /// The same, if it is over a second and has not had time to drain. Such a queue may have all messages refused,
-    /// and then no ack would tell of its end.
-    pub fn deep_wait(&self, places: Places, now: Mono) -> Duration {
-        let guesses = places.iter().filter_map(|it| self.guesses.get(&it));
-        let waits = guesses.filter(|it| it.limit.is_some() && !it.is_stale(now)).map(Guess::wait);
-        waits.filter(|&it| it > PROMISE).max().unwrap_or_default()
     }
 
     /// The longest delay that a packet is guessed to meet at one of `places`.

@@ -19,15 +19,13 @@ pub struct QueueReport {
 
 impl QueueReport {
     /// Whether its queue does not drain by itself.
-    pub fn is_overload(self) -> bool {
+    fn is_overload(self) -> bool {
         self.load.share <= Share::DRAINS
     }
 
-    /// Whether payments ignore it. Senders of bulk do not, so they keep a line below this and leave payments their room.
-    pub fn is_mild(self) -> bool {
-        self.is_line
-            && self.load.wait < Load::TARGET.mul_f32(2.5)
-            && self.load.share.ratio() as f32 > 0.5
+    /// Whether its queue may drop packets before the next report. A line's is short, so one burst fills it.
+    pub fn is_full(self) -> bool {
+        self.is_overload() || self.is_line
     }
 
     /// What is left of a rate that keeps to the queue's share, and drains it while the report lasts.
@@ -42,6 +40,7 @@ impl QueueReport {
 /// gets its limit only once a later packet meets the queue too, so one stall limits nothing.
 pub struct ReportedQueue {
     pub limit: Option<Limit>,
+    is_line: bool,
     sent: Meter,
     arrived: Meter,
     heard_at: Mono,
@@ -55,19 +54,20 @@ impl ReportedQueue {
     pub fn new(report: QueueReport, now: Mono) -> ReportedQueue {
         let first = Some(report).filter(|it| it.is_line && it.factor() < KEPT.1);
         let [sent, arrived] = [Meter::new(now); 2];
-        ReportedQueue { limit: None, sent, arrived, heard_at: now, passed: now, first }
+        let is_line = report.is_line;
+        ReportedQueue { limit: None, is_line, sent, arrived, heard_at: now, passed: now, first }
     }
 
     /// Whether a report can show what has come of the last.
     pub fn is_news(&self, report: QueueReport, now: Mono) -> bool {
         report.sent > self.heard_at
             && now - self.heard_at >= ROUND / 2
-            && (report.is_overload() || self.limit.is_some())
+            && (report.is_full() || self.limit.is_some())
     }
 
     pub fn hear(&mut self, report: QueueReport, now: Mono) {
-        if self.limit.is_none() && !self.was_full(self.passed) {
-            // The queue has been gone in between.
+        if self.limit.is_none() && (!self.was_full(self.passed) || !report.is_overload()) {
+            // The queue has been gone in between, or needs no limit yet.
             *self = ReportedQueue::new(report, now);
         } else if self.is_news(report, now) {
             self.set(report, now);
@@ -112,9 +112,10 @@ impl ReportedQueue {
         self.limit.iter_mut().for_each(|it| it.prove(sent));
     }
 
-    /// Whether the queue was said to be too long at about the time that a packet was `sent`.
+    /// Whether the queue was said to be too long at about the time that a packet was `sent`. A line's limit grows
+    /// until it overflows again.
     pub fn was_full(&self, sent: Mono) -> bool {
-        sent < self.heard_at + 2 * ROUND
+        sent < self.heard_at + 2 * ROUND || self.is_line && self.limit.is_some()
     }
 
     pub fn has_ended(&self, now: Mono) -> bool {

@@ -1,0 +1,1 @@
+"""Three gateways share one log, and a lost machine loses no payment."""
