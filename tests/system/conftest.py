@@ -12,6 +12,7 @@ from harness.verdict import Fault, Unsure
 FLAGS = {
     "--control": "leave out each test's trigger, so that all must pass, also those of known issues",
     "--full": "play the tests that have a full size at that size, which takes minutes",
+    "--strain": "make each of the product's syncs 50 ms slower, to show that a timed test has a margin",
 }
 
 

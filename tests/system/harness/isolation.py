@@ -15,6 +15,7 @@ from .verdict import EXIT_CODES
 
 # The longest test stalls a reader for 400 s on older kernels. At full size, one waits 25 minutes for keys to expire.
 LIMIT_SECONDS, FULL_LIMIT_SECONDS = 420, 1800
+STRAINED_SYNC_MS = 50
 NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 # The shell stays as process 1, and reaps orphans. faketime names a file in /dev/shm by its pid, which other tests have too.
 # In the caller's session, the kernel would wake every paused process once the shell that started pytest has exited.
@@ -76,6 +77,7 @@ def play(module: str, function: str, flags: list[str], has_large_buffers: bool =
             "PYTHONUNBUFFERED": "1",
         }
         env |= {"TESSA_TEST_LARGE_BUFFERS": "1"} if has_large_buffers else {}
+        env |= {"TESSA_TEST_SYNC_MS": str(STRAINED_SYNC_MS)} if "--strain" in flags else {}
         try:
             code = subprocess.run(
                 command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=env, cwd=folder, timeout=limit

@@ -2,6 +2,7 @@
 //
 // Built as a program, it runs the one of its own name in BIN. In a user namespace root's files are that user's, so tests
 // need no chown. Built as a library, it is preloaded there, since net.core.rmem_max is the whole machine's.
+// Under --strain the library also makes the disk slow.
 #define _GNU_SOURCE
 #include <err.h>
 #include <fcntl.h>
@@ -16,10 +17,19 @@
 
 #ifndef BIN
 int setsockopt(int fd, int level, int name, const void *value, socklen_t len) {
-    int most = 212992;
-    if (level == SOL_SOCKET && (name == SO_RCVBUF || name == SO_SNDBUF) && *(const int *)value > most) value = &most;
+    int most = 212992, is_buffer = level == SOL_SOCKET && (name == SO_RCVBUF || name == SO_SNDBUF);
+    if (is_buffer && !getenv("TESSA_TEST_LARGE_BUFFERS") && *(const int *)value > most) value = &most;
     return syscall(SYS_setsockopt, fd, level, name, value, len);
 }
+
+static int slowly(long call, int fd) {
+    char *ms = getenv("TESSA_TEST_SYNC_MS");
+    if (ms) usleep(atoi(ms) * 1000);
+    return syscall(call, fd);
+}
+
+int fsync(int fd) { return slowly(SYS_fsync, fd); }
+int fdatasync(int fd) { return slowly(SYS_fdatasync, fd); }
 #else
 static void put(const char *path, const char *text) {
     int file = open(path, O_WRONLY);
@@ -42,7 +52,7 @@ int main(int count, char **words) {
     }
     if (asprintf(&program, BIN "/%s", basename(words[0])) < 0) return 125;
     if (asprintf(&libraries, "%s " LIBRARY, others ? others : "") < 0) return 125;
-    if (!getenv("TESSA_TEST_LARGE_BUFFERS")) setenv("LD_PRELOAD", libraries, 1);
+    setenv("LD_PRELOAD", libraries, 1);
     execv(words[0] = program, words);
     err(125, "%s", program);
 }
