@@ -20,7 +20,7 @@ The probe is `OPTIONS`, which frameworks answer without running the handler, and
 After a recovery one more probe shows what a healthy one gets, so an application that fails every probe is held up once in a run. At first that was learnt only if the probe had changed, and a model tester had it learn a 502 for good.
 
 **A risk that was taken:** 301 counts as "not taken", since nginx gives it for a missing slash. The same tester's application booked and then answered 301. It was POSTed 11 times, and its payer was told `not_sent`.
-The manual forbids that, as for 429. To take a 301 so only if it adds a slash or `https` would narrow the risk.
+The manual forbids that, as for 429. To take a 301 so only if it adds a slash or `https` would narrow the risk. [That risk is no longer taken](bugs/px-1-a-proxys-error-page-was-proof.md).
 
 ## Measured
 

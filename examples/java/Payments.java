@@ -66,9 +66,9 @@ public final class Payments {
   private static final Pattern SENT = Pattern.compile("([0-9a-f]{32}) (\\S{24}) (.+)");
   // The longest that a gateway offers a message.
   private static final int PATIENCE_S = 60;
-  // The statuses give a gateway without --ledger the same outcomes. 408 is "not taken".
+  // The statuses give a gateway without --ledger the same outcomes. 429 is "not taken".
   private static final Map<String, Integer> STATUS =
-      Map.of("acknowledged", 200, "rejected", 422, "conflict", 409, "not_sent", 408, "", 408);
+      Map.of("acknowledged", 200, "rejected", 422, "conflict", 409, "not_sent", 429, "", 429);
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 

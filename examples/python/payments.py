@@ -46,8 +46,8 @@ SENT = re.compile(r"([0-9a-f]{32}) (\S{24}) (.+)")
 PATIENCE_S = 60
 # A batch may have 500 payments and 16 MiB.
 PER_BATCH = 100
-# The statuses give a gateway without --ledger the same outcomes. 408 is "not taken".
-STATUS = {"acknowledged": 200, "rejected": 422, "conflict": 409, "not_sent": 408, "": 408}
+# The statuses give a gateway without --ledger the same outcomes. 429 is "not taken".
+STATUS = {"acknowledged": 200, "rejected": 422, "conflict": 409, "not_sent": 429, "": 429}
 
 
 class NoLog(OSError):

@@ -21,7 +21,7 @@ pub mod tunnel;
 pub use http::testing::parse_as_each_input;
 pub use http::{
     Application, BadSite, ClientFile, Daemon, Identity, Options, RunError, ServerTls, Site,
-    TlsError, group_status, resend_held, settle_key,
+    TlsError, group_status, resend_held, settle_key, token_lines,
 };
 pub use settle::NamePattern;
 pub use station::Station;

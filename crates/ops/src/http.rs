@@ -186,7 +186,7 @@ fn answer(target: &str, snapshot: &impl Fn() -> Snapshot) -> String {
     };
     let head =
         format!("Content-Type: {kind}\r\nContent-Length: {}\r\nConnection: close", body.len());
-    format!("HTTP/1.1 {code}\r\n{head}\r\n\r\n{body}")
+    format!("HTTP/1.1 {code}\r\nCache-Control: no-store\r\n{head}\r\n\r\n{body}")
 }
 
 /// Fetches `path` from a daemon and returns the body, whatever the status code.

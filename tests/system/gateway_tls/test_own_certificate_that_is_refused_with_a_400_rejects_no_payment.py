@@ -1,7 +1,7 @@
 """The application's server has revoked the gateway's certificate, and answers each request with a 4xx, as nginx does.
 
 Whatever its page, no payment is rejected (DR-3c). It is `unknown`, with an alarm, and once the operator has said `not_sent`
-a new try passes. A status that refuses every message needs no operator. Control: the server answers 429.
+a new try passes. A 421 needs no operator. Control: the server answers 429.
 """
 
 import time
@@ -11,7 +11,7 @@ from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL
 from harness.tls import Certificate, TlsApplication, saved
-from harness.verdict import judge_faults, need
+from harness.verdict import judge, judge_faults, need
 
 PAGE = (
     b"<html>\r\n<head><title>400 The SSL certificate error</title></head>\r\n<body>\r\n"
@@ -48,6 +48,8 @@ def test_own_certificate_that_is_refused_with_a_400_rejects_no_payment() -> None
         "other": (403, b'{"request": "ID"}'),
         "path": (404, b"Cannot POST /"),
         "bare": (400, b""),
+        "proxy": (407, b""),
+        "upgrade": (426, b""),
     }
     faults = []
     for key, refusal in refusals.items():
@@ -64,14 +66,11 @@ def test_own_certificate_that_is_refused_with_a_400_rejects_no_payment() -> None
     judge_faults(faults, "none was rejected")
 
 
-def test_status_that_refuses_every_message_is_not_sent() -> None:
+def test_misdirected_request_is_not_sent() -> None:
     alice, bob, server = start()
-    faults = []
-    for status in 405, 407, 421, 426:
-        server.answer, key = refusing(status, b""), str(status)
-        alice.post(bob, key, timeout=2)
-        outcome = alice.outcome(key, 20)
-        server.answer = lambda _: 204
-        again = alice.post(bob, key, deadline=time.time() + 20).outcome
-        faults += [f"{key} is {outcome}, and then {again}"] * ((outcome, again) != ("not_sent", "acknowledged"))
-    judge_faults(faults, "none was rejected")
+    server.answer = refusing(421, b"")
+    alice.post(bob, "payment", timeout=2)
+    outcome = alice.outcome("payment", 20)
+    server.answer = lambda _: 204
+    again = alice.post(bob, "payment", deadline=time.time() + 20).outcome
+    judge((outcome, again) != ("not_sent", "acknowledged"), f"it is {outcome}, and then {again}")

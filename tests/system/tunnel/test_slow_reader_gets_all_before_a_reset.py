@@ -61,7 +61,8 @@ def test_slow_reader_gets_all_before_a_reset() -> None:
         run("ip", *command.split())
     network, written, read = Network(), {}, {}
     serve = network.serve(server(answer))
-    tunnel = Program("tunnel", "connect", serve.address, "--listen", "10.9.0.1:0", "--net", network.net(ALICE))
+    listen = "--listen", "10.9.0.1:0", "--behind-firewall"
+    tunnel = Program("tunnel", "connect", serve.address, *listen, "--net", network.net(ALICE))
     port = int(tunnel.first_line().rsplit(":", 1)[1])
     cases = [(socket.socket(), 500_000), (socket.socket(), 50_000_000)]
     cases += [(socket_elsewhere(), 500_001), (socket_elsewhere(), 50_000_001)]

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, SendRequest};
-use hyper::header::{CONTENT_LENGTH, HOST};
+use hyper::header::CONTENT_LENGTH;
 use hyper::http::response::Parts;
 use hyper::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
@@ -137,8 +137,8 @@ impl Application {
         Times { permits, begin_by, late }: &Times,
     ) -> Result<Answer, Failure> {
         cutoff::prepare().map_err(|error| Failure::Unseen(error.to_string()))?;
-        headers
-            .extend([(HOST, self.site.host_header.clone()), (CONTENT_LENGTH, body.len().into())]);
+        headers.extend(self.site.headers());
+        headers.insert(CONTENT_LENGTH, body.len().into());
         let head = head(&method, &self.site.path, &headers);
         let limit = Instant::from_std(permits.hand_over_by().instant());
         let is_batch = self.takes_batches && method == Method::POST;

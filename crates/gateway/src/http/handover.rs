@@ -22,7 +22,7 @@ use super::gate::Permits;
 use super::gather::{BATCH_BYTES, Gathering, MOST_WAIT};
 use super::holds::{Came, Holds};
 use super::label::KEY;
-use super::meaning::{REFUSES_ALL, meaning, meaning_of_batch};
+use super::meaning::{meaning, meaning_of_batch};
 use super::outage::Pass;
 use super::threads::Threads;
 use super::{Application, Front, Options};
@@ -341,15 +341,22 @@ impl Admitted {
     ) -> Answer {
         let came = match &meant {
             Answer::Decided(..) => Came::Decided,
-            Answer::NotTaken(_, why) if REFUSES_ALL.contains(&status) => Came::Refused(why),
-            Answer::NotTaken(..) => {
-                holds.put_off(&self.request.key, self.request.message.is_none(), headers);
-                Came::NotTaken
+            Answer::NotTaken(_, why) if status == StatusCode::MISDIRECTED_REQUEST => {
+                Came::Refused(why)
             }
+            Answer::NotTaken(..) => Came::NotTaken,
             // That has an alarm of its own.
             Answer::Taken(_) => Came::NotTaken,
             Answer::Unanswered(why) => Came::Undecided(Some(status), why),
         };
+        let is_asked_again = match meant {
+            Answer::NotTaken(..) => true,
+            Answer::Unanswered(_) => self.has_ledger,
+            Answer::Decided(..) | Answer::Taken(_) => false,
+        };
+        if is_asked_again {
+            holds.put_off(&self.request.key, self.request.message.is_none(), headers);
+        }
         holds.note(self.pass, came);
         match meant {
             Answer::Decided(State::Conflict, _) if self.request.fingerprint.is_none() => {

@@ -113,7 +113,7 @@ impl Holds {
         }
     }
 
-    /// Obeys the `Retry-After` among the `headers` of a reply that has put a request off.
+    /// Obeys the `Retry-After` among the `headers` of a reply to a request that will be made again.
     pub fn put_off(&self, key: &Key, is_void: bool, headers: &HeaderMap) {
         let Some(wait) = retry_after(headers, SystemTime::now()) else { return };
         let put_off = &mut self.state().put_off;

@@ -49,8 +49,8 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
     call.seat.set(Doing::Busy(query.to.first().map(|to| to.isd_as)), call.began);
     let told = match call.check_log() {
         Ok(()) => {
-            check_quotes(call, &key).await?;
-            check_no_quoted_twin(call, &key).await?;
+            check_form(call, &key).await?;
+            check_no_twin(call, &key).await?;
             let (deadline, is_of_earlier_run) = (query.deadline, call.names_earlier_run());
             let to = match query.name.filter(|_| is_of_earlier_run) {
                 Some(name) => super::names::instances(call, &name, &key).await?,
@@ -105,28 +105,54 @@ pub(super) async fn record_of(call: &Call<'_>, key: &Key) -> Result<Option<Arc<R
     }
 }
 
-/// Refuses a new key in quotes. The IETF's draft of `Idempotency-Key` makes the value a string of RFC 8941, whose
-/// quotes are no part of it. So its client may go on to name the key without them, which here is another.
-pub(super) async fn check_quotes(call: &Call<'_>, key: &Key) -> Result<(), Refusal> {
-    let rest = key.name.strip_prefix('"').unwrap_or_default();
-    let is_quoted = rest.ends_with('"') || rest.contains("\";");
-    match is_quoted && Box::pin(record_of(call, key)).await?.is_none() {
-        true => Err(Refusal::bad("the key is in quotes; give it without them")),
-        false => Ok(()),
+/// Refuses a new key that a later path may give as another. One that an earlier release took stays good.
+pub(super) async fn check_form(call: &Call<'_>, key: &Key) -> Result<(), Refusal> {
+    match ambiguity(&key.name) {
+        Some(why) if Box::pin(record_of(call, key)).await?.is_none() => Err(Refusal::bad(why)),
+        _ => Ok(()),
+    }
+}
+
+/// Why a path that is meant for this key could name another, if so.
+///
+/// The IETF's draft of `Idempotency-Key` makes the value a string of RFC 8941, whose quotes are no part of it. And a proxy
+/// may decode a path, merge or trim its slashes, and remove its dot segments. [`key_in`] notices that while a slash is left.
+fn ambiguity(key: &str) -> Option<&'static str> {
+    let rest = key.strip_prefix('"').unwrap_or_default();
+    let segments = || key.split(['/', '\\']);
+    if rest.ends_with('"') || rest.contains("\";") {
+        Some("the key is in quotes; give it without them")
+    } else if segments().any(|it| it == "." || it == "..") {
+        Some("the key has the segment . or .., which a proxy may remove from a path")
+    } else if segments().count() > 1 && segments().filter(|it| !it.is_empty()).count() < 2 {
+        Some("the key has slashes only at its ends, which a proxy may remove from a path")
+    } else {
+        None
     }
 }
 
 /// An earlier release took such keys.
-async fn check_no_quoted_twin(call: &Call<'_>, key: &Key) -> Result<(), Refusal> {
-    let twin = Key::sent(&format!("\"{}\"", key.name));
-    match record_of(call, &twin).await?.is_some() && record_of(call, key).await?.is_none() {
-        true => Err(Refusal::bad("the log has this key in quotes; give it so, with %22 for each")),
-        false => Ok(()),
+async fn check_no_twin(call: &Call<'_>, key: &Key) -> Result<(), Refusal> {
+    for (before, after, form) in [
+        ("\"", "\"", "in quotes; give it so, with %22 for each"),
+        ("/", "", "after a slash; give it so, with %2F for that"),
+    ] {
+        let twin = Key::sent(&[before, &key.name, after].concat());
+        if record_of(call, &twin).await?.is_some() && record_of(call, key).await?.is_none() {
+            return Err(Refusal::bad(format!("the log has this key {form}")));
+        }
     }
+    Ok(())
 }
 
 /// The key in a path, which must be one that a header could have given.
 pub(super) fn key_in(escaped: &str) -> Result<Key, Refusal> {
+    if escaped.contains('/') {
+        return Err(Refusal::bad(
+            "the key has a bare slash, so a proxy may have made it another; give %2F for each, \
+             and have proxies pass the path on as it is",
+        ));
+    }
     let value = HeaderValue::from_bytes(&percent_decode_str(escaped).collect::<Vec<_>>());
     let name = HeaderName::from_static("idempotency-key");
     let headers: HeaderMap = value.map(|value| (name, value)).into_iter().collect();
@@ -137,4 +163,42 @@ pub(super) fn key_in(escaped: &str) -> Result<Key, Refusal> {
 
 pub(super) fn tell(call: &Call, record: &Record) -> Reply {
     call.tell(StatusCode::OK, record)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// What a proxy leaves of a key's path, with each of its three ways of tidying on or off.
+    fn tidied(key: &str, [merges, resolves, trims]: [bool; 3]) -> String {
+        let (path, mut kept) = (format!("v1/messages/{key}"), Vec::new());
+        for segment in path.split('/') {
+            match segment {
+                "" if merges => {}
+                "." if resolves => {}
+                ".." if resolves => drop(kept.pop()),
+                _ => kept.push(segment),
+            }
+        }
+        let path = kept.join("/");
+        if trims { path.trim_end_matches('/').to_owned() } else { path }
+    }
+
+    #[test]
+    fn keys_with_slashes_or_dots_inside_them_are_taken() {
+        for key in ["INV/2031/17", "3q2+7w//AAEC==", "/payments/17", "a.b", "..a", "a\\b"] {
+            assert_eq!(ambiguity(key), None, "{key}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn no_tidied_path_names_another_key(key in "[ab./]{1,8}", ways in any::<[bool; 3]>()) {
+            let path = tidied(&key, ways);
+            let named = path.strip_prefix("v1/messages/").and_then(|it| key_in(it).ok());
+            prop_assert!(ambiguity(&key).is_some() || named.is_none_or(|it| *it.name == key));
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! What an application's reply says of a message.
 
-use hyper::header::{HeaderName, HeaderValue, LOCATION, RETRY_AFTER};
+use hyper::header::{HeaderName, HeaderValue, LOCATION};
 use hyper::{HeaderMap, StatusCode};
 
 use crate::settle::State;
@@ -11,23 +11,12 @@ const OUTCOME: HeaderName = HeaderName::from_static("tessa-outcome");
 
 /// Only these speak of a request's content (RFC 9110, sections 15.5.10 and 15.5.21). Any other 4xx may be a proxy's.
 const REJECTS: [StatusCode; 2] = [StatusCode::CONFLICT, StatusCode::UNPROCESSABLE_ENTITY];
-/// These ask for the request again later.
-const PUTS_OFF: [StatusCode; 2] = [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS];
-/// These refuse the URL, the method or the connection, whatever the message. Other redirects can follow an action.
-pub(super) const REFUSES_ALL: [StatusCode; 7] = [
-    StatusCode::MOVED_PERMANENTLY,
-    StatusCode::TEMPORARY_REDIRECT,
-    StatusCode::PERMANENT_REDIRECT,
-    StatusCode::METHOD_NOT_ALLOWED,
-    StatusCode::PROXY_AUTHENTICATION_REQUIRED,
-    StatusCode::MISDIRECTED_REQUEST,
-    StatusCode::UPGRADE_REQUIRED,
-];
+/// Only these say that the request was not acted on (RFC 9110, section 15.5.20; RFC 6585, section 4). A proxy may give
+/// any other in place of an application that has booked and died, and a redirect can follow an action.
+const NOT_TAKEN: [StatusCode; 2] = [StatusCode::MISDIRECTED_REQUEST, StatusCode::TOO_MANY_REQUESTS];
 
 /// A proxy may stand before a ledger and answer anything, so only the ledger's header is final there.
 pub(super) fn meaning(status: StatusCode, headers: &HeaderMap, has_ledger: bool) -> Answer {
-    let is_not_taken = PUTS_OFF.contains(&status)
-        || status == StatusCode::SERVICE_UNAVAILABLE && headers.contains_key(RETRY_AFTER);
     let refusal = status.is_client_error().then_some(status.as_u16());
     let word = headers.get(OUTCOME).filter(|_| has_ledger).map(HeaderValue::as_bytes);
     let decided = |state| Answer::Decided(state, None);
@@ -44,14 +33,13 @@ pub(super) fn meaning(status: StatusCode, headers: &HeaderMap, has_ledger: bool)
         Some(b"not_sent") => decided(State::Void),
         Some(b"conflict") => decided(State::Conflict),
         Some(_) => Answer::Unanswered(answered() + ", with a Tessa-Outcome that is no outcome"),
-        None if is_not_taken => Answer::NotTaken(Why::NotTaken, answered()),
+        None if NOT_TAKEN.contains(&status) => Answer::NotTaken(Why::NotTaken, answered()),
         None if has_ledger && status.is_success() => {
             Answer::Taken(answered() + ", with no Tessa-Outcome")
         }
         None if has_ledger => Answer::Unanswered(answered() + ", with no Tessa-Outcome"),
         None if status.is_success() => decided(State::Acknowledged),
         None if REJECTS.contains(&status) => decided(State::Rejected(status.as_u16())),
-        None if REFUSES_ALL.contains(&status) => Answer::NotTaken(Why::NotTaken, answered()),
         None if status.is_client_error() => {
             Answer::Unanswered(answered() + ", and only 409 and 422 reject a payment")
         }
@@ -79,6 +67,8 @@ pub(super) fn meaning_of_batch(
 
 #[cfg(test)]
 mod tests {
+    use hyper::header::RETRY_AFTER;
+
     use super::*;
 
     #[test]
@@ -97,13 +87,14 @@ mod tests {
             (409, None, State::Rejected(409), State::Handed),
             (400, None, State::Handed, State::Handed),
             (403, None, State::Handed, State::Handed),
-            (405, None, State::Returned, State::Handed),
-            (408, None, State::Returned, State::Returned),
+            (405, None, State::Handed, State::Handed),
+            (408, None, State::Handed, State::Handed),
+            (421, None, State::Returned, State::Returned),
             (429, None, State::Returned, State::Returned),
-            (503, Some((RETRY_AFTER, "1")), State::Returned, State::Returned),
+            (503, Some((RETRY_AFTER, "1")), State::Handed, State::Handed),
             (503, None, State::Handed, State::Handed),
-            (301, None, State::Returned, State::Handed),
-            (307, None, State::Returned, State::Handed),
+            (301, None, State::Handed, State::Handed),
+            (307, None, State::Handed, State::Handed),
             (303, None, State::Handed, State::Handed),
             (302, None, State::Handed, State::Handed),
             (500, Some((OUTCOME, "acknowledged")), State::Handed, State::Acknowledged),
@@ -123,6 +114,18 @@ mod tests {
                 let of_batch =
                     meaning_of_batch(status, &header.clone().into_iter().collect(), has_ledger, "");
                 assert!(!matches!(of_batch, Answer::Decided(..)), "{status} {header:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn only_421_and_429_say_that_nothing_was_done() {
+        let headers = HeaderMap::from_iter([(RETRY_AFTER, 5.into()), (LOCATION, 1.into())]);
+        for code in 100..1000 {
+            let status = StatusCode::from_u16(code).unwrap();
+            let alone = meaning(status, &headers, false);
+            for meant in [alone, meaning_of_batch(status, &headers, false, "")] {
+                assert_eq!(matches!(meant, Answer::NotTaken(..)), [421, 429].contains(&code));
             }
         }
     }

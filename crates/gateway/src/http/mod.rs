@@ -69,7 +69,7 @@ use self::daemon::Role;
 use self::front::Front;
 use self::gateway::Gateway;
 pub use self::operator::{group_status, resend_held, settle_key};
-pub use self::roster::ClientFile;
+pub use self::roster::{ClientFile, token_lines};
 pub use self::site::{BadSite, Site};
 pub use self::tls::{Identity, ServerTls, TlsError};
 use crate::group::Ended;

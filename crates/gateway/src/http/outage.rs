@@ -79,8 +79,11 @@ impl Outage {
         let Some((_, probed)) = doubt.probe.filter(|it| it.0 >= doubt.all.last.min(came)) else {
             return Turn::AwaitProbe;
         };
+        // A proxy may fail every probe. So until a healthy one is known, messages must bear a probe out.
+        let has_had_chances = doubt.by_member.get(&member).is_some_and(|it| it.rounds >= CHANCES);
+        let is_borne_out = is_of_server(probed) && (probed == doubt.status || has_had_chances);
         let (losses, free, (least, most)) = match doubt.by_member.get_mut(&member) {
-            _ if is_down && (self.healthy.is_some() || is_of_server(probed)) => {
+            _ if is_down && (self.healthy.is_some() || is_borne_out) => {
                 (&mut doubt.all, 0, LONG_PAUSES)
             }
             _ if is_down => (&mut doubt.all, 0, SHORT_PAUSES),
@@ -259,6 +262,21 @@ mod tests {
             play.offer("1-1", 60, status, status);
             assert_eq!(play.offer("1-2", 1, 200, status), 10);
         }
+    }
+
+    #[test]
+    fn a_bad_message_behind_a_proxy_that_fails_every_probe_holds_up_nobody_for_long() {
+        for (bad_seconds, member) in [(1, "1-1"), (1, "1-2"), (60, "1-2")] {
+            let mut play = Play::new();
+            play.offer("1-1", bad_seconds, 500, 503);
+            assert!(play.offer(member, 2, 200, 503) > 0);
+            assert_eq!(play.offer(member, 1, 200, 503), 10);
+        }
+    }
+
+    #[test]
+    fn an_application_that_fails_messages_and_says_so_to_probes_costs_a_few_an_hour() {
+        assert_eq!(Play::new().offer("1-1", 3600, 500, 503), 7);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hyper::StatusCode;
 use tessa_endpoint::MAX_MESSAGE;
 
-use super::keys::{check_quotes, record_of, with_answer};
+use super::keys::{check_form, record_of, with_answer};
 use super::label::{Label, travelling};
 use super::query::{OF_POST, Query};
 use super::reply::{Refusal, Reply};
@@ -118,7 +118,7 @@ async fn read_head(call: &Call<'_>) -> Result<(Query, String, Key, Wishes), Refu
         Refusal::bad("the header Idempotency-Key is missing; give each payment a key of its own")
     })?;
     let kind = label.kind().to_owned() + &travelling(&call.head.headers).map_err(Refusal::bad)?;
-    check_quotes(call, &key).await?;
+    check_form(call, &key).await?;
     let after = query.after_key(&key).map_err(Refusal::bad)?;
     call.client.check_pays(query.name.as_ref(), &query.to)?;
     if let Some(name) = &query.name {

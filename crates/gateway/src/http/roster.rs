@@ -27,8 +27,8 @@ pub(super) struct Roster(Vec<Entry>);
 
 struct Entry {
     client: Arc<Client>,
-    /// It must show one of these, if there are any. Only their digests are kept.
-    tokens: Vec<Digest>,
+    /// It must show one of these, if it has a file of them. Only their digests are kept.
+    tokens: Option<Vec<Digest>>,
     /// A DNS name that its certificate must have.
     certificate: Option<String>,
 }
@@ -100,7 +100,7 @@ impl ClientFile {
 impl Roster {
     pub fn of_tokens(text: &str) -> Result<Roster, String> {
         let client = Arc::new(Client::with_all_rights());
-        Roster::checked(vec![Entry { client, tokens: tokens_in(text)?, certificate: None }])
+        Roster::checked(vec![Entry { client, tokens: Some(tokens_in(text)?), certificate: None }])
     }
 
     pub fn of_clients(
@@ -127,7 +127,7 @@ impl Roster {
             let Written { token_file, certificate, pays, voids, operates, inherits } = it;
             let pays = pays.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
             let client = Client { name: Some(name.into()), pays, voids, operates, inherits };
-            let tokens = token_file.as_deref().map(&tokens).transpose()?.unwrap_or_default();
+            let tokens = token_file.as_deref().map(&tokens).transpose()?;
             let certificate = certificate.map(|it| it.to_ascii_lowercase());
             Ok(Entry { client: Arc::new(client), tokens, certificate })
         };
@@ -139,13 +139,13 @@ impl Roster {
     fn checked(entries: Vec<Entry>) -> Result<Roster, String> {
         if entries.is_empty() {
             return Err("it has no client".to_owned());
-        } else if entries.iter().map(|it| it.tokens.len().max(1)).sum::<usize>() > MAX_TOKENS {
+        } else if entries.iter().map(|it| it.tokens().len().max(1)).sum::<usize>() > MAX_TOKENS {
             return Err(format!("it has over {MAX_TOKENS} tokens and certificates"));
         }
         for (at, one) in entries.iter().enumerate() {
-            let is_alike = |other: &&Entry| match one.tokens.is_empty() || other.tokens.is_empty() {
+            let is_alike = |other: &&Entry| match one.tokens.is_none() || other.tokens.is_none() {
                 true => one.certificate.is_some() && one.certificate == other.certificate,
-                false => one.tokens.iter().any(|it| other.has_token(it)),
+                false => one.tokens().iter().any(|it| other.has_token(it)),
             };
             if let Some(other) = entries[..at].iter().find(is_alike) {
                 let [one, other] =
@@ -164,7 +164,7 @@ impl Roster {
     ) -> impl Iterator<Item = &'a Arc<Client>> + use<'a> {
         let shown = token.map(|it| digest(&SHA256, it.as_bytes()));
         let fits = move |it: &&Entry| {
-            (it.tokens.is_empty() || shown.is_some_and(|shown| it.has_token(&shown)))
+            (it.tokens.is_none() || shown.is_some_and(|shown| it.has_token(&shown)))
                 && it.certificate.as_ref().is_none_or(|name| names.contains(name))
         };
         self.0.iter().filter(fits).map(|it| &it.client)
@@ -172,8 +172,12 @@ impl Roster {
 }
 
 impl Entry {
+    fn tokens(&self) -> &[Digest] {
+        self.tokens.as_deref().unwrap_or_default()
+    }
+
     fn has_token(&self, shown: &Digest) -> bool {
-        self.tokens.iter().any(|it| verify_slices_are_equal(shown.as_ref(), it.as_ref()).is_ok())
+        self.tokens().iter().any(|it| verify_slices_are_equal(shown.as_ref(), it.as_ref()).is_ok())
     }
 }
 
@@ -182,12 +186,17 @@ fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, String>) -> Result
     parse(&text).map_err(|why| format!("{}: {why}", path.display()))
 }
 
-/// Takes one from each line. Blanks around it do not count.
+/// The tokens in a file: one on each line, but for comments, which begin with `#`. Blanks around it do not count.
+pub fn token_lines(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'))
+}
+
+/// A file of comments alone admits nobody. To refuse it would leave in force the token that it has commented out.
 pub(super) fn tokens_in(text: &str) -> Result<Vec<Digest>, String> {
-    let lines = || text.lines().map(str::trim).filter(|it| !it.is_empty());
+    let lines = || token_lines(text);
     let is_token =
         |it: &str| it.len() >= MIN_TOKEN_CHARS && it.bytes().all(|byte| byte.is_ascii_graphic());
-    if lines().next().is_none() || !lines().all(is_token) {
+    if text.trim().is_empty() || !lines().all(is_token) {
         return Err(format!(
             "a token is a line of {MIN_TOKEN_CHARS} or more ASCII characters with no blank; \
              make one with `head -c 24 /dev/urandom | base64`"
@@ -220,6 +229,17 @@ mod tests {
             let names = [name.to_owned()];
             let found = roster.fitting(Some(&format!("{token:-<16}")), &names);
             assert_eq!(String::from_iter(found.filter_map(|it| it.name.as_deref())), fitting);
+        }
+    }
+
+    #[test]
+    fn a_comment_is_no_token_and_comments_alone_admit_nobody() {
+        let (old, new) = ("old-0123456789abcdef", "new-0123456789abcdef");
+        for (rest, admitted) in [(new, 1), ("", 0)] {
+            let roster = Roster::of_tokens(&format!("# a note\n #{old}\n{rest}")).unwrap();
+            let comment = format!("#{old}");
+            let shown = [None, Some(old), Some(&*comment), Some(new)];
+            assert_eq!(shown.map(|it| roster.fitting(it, &[]).count()), [0, 0, 0, admitted]);
         }
     }
 

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
-use hyper::header::{CONTENT_LENGTH, EXPECT, HeaderName, TRANSFER_ENCODING};
+use hyper::header::{
+    CACHE_CONTROL, CONTENT_LENGTH, EXPECT, HeaderName, HeaderValue, TRANSFER_ENCODING,
+};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode};
 use tessa_clock::Deadline;
@@ -110,6 +112,8 @@ pub(super) async fn answer(
         daemon.count_refusal(refusal.status.as_u16());
         refusal.reply(daemon.run_id().filter(|_| is_admitted))
     });
+    // A cache may keep a reply that does not forbid it (RFC 9111, section 4.2.2), and none stays true.
+    reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     // Closing on unread bytes would reset the connection, and lose the reply.
     if !body.is_end_stream() && !head.headers.contains_key(EXPECT) {
         let discard = async move { while let Some(Ok(_)) = body.frame().await {} };

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use http_body_util::Empty;
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
-use hyper::header::{HOST, HeaderValue};
+use hyper::header::{ACCEPT_ENCODING, HOST, HeaderName, HeaderValue};
 use hyper::http::request::Builder;
 use hyper::{Response, Uri};
 use hyper_util::rt::TokioIo;
@@ -25,7 +25,7 @@ pub(super) type AnyError = Box<dyn std::error::Error + Send + Sync>;
 pub struct Site {
     /// As `HOST:PORT`.
     pub(super) server: String,
-    pub(super) host_header: HeaderValue,
+    host_header: HeaderValue,
     pub(super) path: Uri,
     pub(super) tls: Option<ClientTls>,
 }
@@ -77,6 +77,11 @@ impl Site {
         })
     }
 
+    /// Those of every request to it. One that names no coding would accept any (RFC 9110, section 12.5.3).
+    pub(super) fn headers(&self) -> [(HeaderName, HeaderValue); 2] {
+        [(HOST, self.host_header.clone()), (ACCEPT_ENCODING, HeaderValue::from_static("identity"))]
+    }
+
     /// Makes a `request` with no body, on a connection of its own.
     pub(super) async fn send(&self, request: Builder) -> Result<Response<Incoming>, AnyError> {
         let socket = reach(&self.server, DEFAULT_TIMEOUT).await?;
@@ -88,7 +93,8 @@ impl Site {
         };
         let (mut sender, connection) = client().handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
-        let request = request.header(HOST, &self.host_header).body(Empty::<Bytes>::new())?;
+        let mut request = request.body(Empty::<Bytes>::new())?;
+        request.headers_mut().extend(self.headers());
         Ok(sender.send_request(request).await?)
     }
 }

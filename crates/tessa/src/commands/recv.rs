@@ -1,10 +1,13 @@
 //! `tessa recv`: messages as lines, and as files.
 
+use std::fs::File;
 use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use tessa_endpoint::{Endpoint, EndpointOptions, IsdAs, Message, Pending};
 use tessa_gateway::cutoff;
 use tessa_ops::{Output, note};
@@ -13,7 +16,7 @@ use super::host::{HostArgs, block_on};
 use super::inbox::{Inbox, Unsaved};
 use super::interrupt::Interrupt;
 
-/// How much of a message its line shows.
+/// How much of a message its line shows, if the rest is discarded.
 const PREVIEW_BYTES: usize = 60;
 
 #[derive(clap::Args)]
@@ -23,19 +26,32 @@ pub struct Args {
     /// Exit after this many messages.
     #[arg(long, value_name = "N")]
     count: Option<u64>,
-    /// Save each message there in a file named by the time, on disk before it is acknowledged.
+    /// Save each message there in a file named by the time, on disk before it is acknowledged [default: print
+    /// all of it in its line].
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
+    /// Acknowledge each message, but print only its first 60 bytes, and keep nothing else.
+    #[arg(long, conflicts_with = "out")]
+    discard: bool,
     /// Admit only these members; 0 is a wildcard [default: all].
     #[arg(long, value_name = "ISD-AS", num_args = 1..)]
     allow: Vec<IsdAs>,
+}
+
+enum Keeping {
+    Files(Inbox),
+    /// With what a line has of a message's body.
+    Lines(fn(&[u8]) -> String),
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let open = |folder: PathBuf| {
         Inbox::open(&folder).with_context(|| format!("cannot save files in {}", folder.display()))
     };
-    let inbox = args.out.map(open).transpose()?;
+    let keeping = match args.out {
+        Some(folder) => Keeping::Files(open(folder)?),
+        None => Keeping::Lines(if args.discard { preview } else { whole }),
+    };
     tessa_ops::init_logs();
     let output = Output::start();
     let waiting = output.clone();
@@ -44,7 +60,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let options = EndpointOptions { allow: args.allow, ..Default::default() };
         let endpoint = args.host.endpoint(options).await?;
         writeln!(tessa_ops::stdout(), "{}", endpoint.address())?;
-        let result = receive(&endpoint, inbox, &output, args.count, interrupt).await;
+        let result = receive(&endpoint, keeping, &output, args.count, interrupt).await;
         endpoint.close().await;
         result
     });
@@ -54,7 +70,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 async fn receive(
     endpoint: &Endpoint,
-    mut inbox: Option<Inbox>,
+    mut keeping: Keeping,
     output: &Output,
     count: Option<u64>,
     mut interrupt: Interrupt,
@@ -65,9 +81,9 @@ async fn receive(
             Ok(pending) => pending?,
             Err(code) => return Ok(code.into()),
         };
-        received += u64::from(match &mut inbox {
-            Some(inbox) => save(inbox, output, pending),
-            None => show(pending)?,
+        received += u64::from(match &mut keeping {
+            Keeping::Files(inbox) => save(inbox, output, pending),
+            Keeping::Lines(shown) => show(pending, *shown)?,
         });
     }
     Ok(ExitCode::SUCCESS)
@@ -91,14 +107,15 @@ fn save(inbox: &mut Inbox, output: &Output, pending: Pending) -> bool {
 }
 
 /// Returns whether the message is acknowledged. Its line is what hands it over.
-fn show(pending: Pending) -> io::Result<bool> {
-    let line = line(&pending.message, &preview(&pending.message.body)) + "\n";
+fn show(pending: Pending, shown: fn(&[u8]) -> String) -> io::Result<bool> {
+    let line = line(&pending.message, &shown(&pending.message.body)) + "\n";
     let begun = cutoff::before(pending.permit().hand_over_by, io::stdout(), |out| {
         tessa_ops::write_blocking(out, line.as_bytes())
     });
     match begun {
         Ok(written) => {
             tessa_ops::stdout().write_all(&line.as_bytes()[written..])?;
+            sync_output()?;
             pending.acknowledge();
             Ok(true)
         }
@@ -109,12 +126,39 @@ fn show(pending: Pending) -> io::Result<bool> {
     }
 }
 
+/// Puts the lines on disk, if they go to a file.
+fn sync_output() -> io::Result<()> {
+    let out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if out.metadata()?.is_file() { out.sync_data() } else { Ok(()) }
+}
+
 fn line(message: &Message, shown: &str) -> String {
     format!("{} {} bytes {shown}", message.from, message.body.len())
+}
+
+/// All of a message: printable text as a JSON string, and anything else in base64. Neither can break the line or the terminal.
+fn whole(body: &[u8]) -> String {
+    let quoted = str::from_utf8(body).ok().map(|text| format!("{text:?}"));
+    // Rust escapes what is not printable in a form that JSON lacks.
+    (quoted.filter(|it| serde_json::from_str::<String>(it).is_ok()))
+        .unwrap_or_else(|| format!("base64:{}", BASE64_STANDARD.encode(body)))
 }
 
 /// The start of a message, quoted and escaped, so that it cannot break the line or the terminal.
 fn preview(body: &[u8]) -> String {
     let (shown, rest) = body.split_at(body.len().min(PREVIEW_BYTES));
     format!("{:?}{}", String::from_utf8_lossy(shown), if rest.is_empty() { "" } else { "…" })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_has_all_of_a_message_and_no_control_character() {
+        assert_eq!(whole("<a b=\"é\">it's\\\r\n".as_bytes()), r#""<a b=\"é\">it's\\\r\n""#);
+        assert_eq!(whole(b"\xff"), "base64:/w==");
+        assert_eq!(whole(b"\x1b[2J"), "base64:G1sySg==");
+        assert_eq!(whole(b"\0"), "base64:AA==");
+    }
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tessa_endpoint::{EndpointOptions, Host, IsdAs, Policy};
 use tessa_ops::Snapshot;
 use tokio::runtime::Handle;
@@ -60,6 +60,16 @@ impl ServiceArgs {
         let file = self.policy.clone();
         move || read_policy(file.as_deref()).map_err(|it| format!("{it:#}"))
     }
+}
+
+/// Whoever reaches such a listener acts as the member. So other machines may reach it only if it `is_guarded`, and the
+/// `remedy` says how it would be.
+pub fn check_reach(listen: SocketAddr, is_guarded: bool, remedy: &str) -> Result<()> {
+    ensure!(
+        is_guarded || listen.ip().to_canonical().is_loopback(),
+        "{listen} is not loopback, and whoever reaches it could act as this member; {remedy}"
+    );
+    Ok(())
 }
 
 /// Has the runtime take the snapshot. Another thread that polled it would panic if the runtime ended meanwhile.

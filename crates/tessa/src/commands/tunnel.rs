@@ -9,7 +9,7 @@ use tessa_gateway::tunnel::{Listener, Tunnel};
 use tokio::net::lookup_host;
 
 use super::host::block_on;
-use super::service::{ServiceArgs, Signals};
+use super::service::{ServiceArgs, Signals, check_reach};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,9 +34,12 @@ enum Side {
     Connect {
         /// What `tessa tunnel serve` printed.
         address: Address,
-        /// Where local programs connect. Port 0 picks a free one.
+        /// Where local programs connect, on loopback. Port 0 picks a free one.
         #[arg(long, value_name = "HOST:PORT")]
         listen: String,
+        /// Listen beyond loopback. Whoever reaches it acts as this member, so a firewall must keep others out.
+        #[arg(long)]
+        behind_firewall: bool,
         #[command(flatten)]
         common: ServiceArgs,
     },
@@ -64,9 +67,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 common.announce(&[tunnel.station().address().to_string()], &tunnel, snapshot)?;
                 tunnel.serve(to.clone(), stop).await?;
             }
-            Side::Connect { address, listen, .. } => {
+            Side::Connect { address, listen, behind_firewall, .. } => {
                 let listener = Listener::bind(listen).await;
                 let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
+                let remedy = "give --behind-firewall if only its own programs can";
+                check_reach(listener.local_addr()?, *behind_firewall, remedy)?;
                 common.announce(&[listener.local_addr()?.to_string()], &tunnel, snapshot)?;
                 tunnel.connect(*address, listener, stop).await?;
             }

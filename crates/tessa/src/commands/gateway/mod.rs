@@ -19,7 +19,7 @@ use tessa_gateway::log::{Disk, Limits, Log, LogError, LogId, Place, Setup};
 use tessa_gateway::{Application, ClientFile, Daemon, NamePattern, Options, Site, Station};
 
 use super::host::block_on;
-use super::service::{ServiceArgs, Signals};
+use super::service::{ServiceArgs, Signals, check_reach};
 
 /// How long the last gateway may hold its socket after it has let go of its log.
 const LAST_BREATH: Duration = Duration::from_secs(1);
@@ -122,10 +122,8 @@ impl Serve {
     fn run(&self) -> Result<ExitCode> {
         let (listen, service) = (self.listen, &self.service);
         let clients = self.clients().transpose().map_err(anyhow::Error::msg)?;
-        ensure!(
-            listen.ip().is_loopback() || clients.is_some() || self.tls.checks_clients(),
-            "{listen} is not loopback, and whoever reaches it could pay; give a token with --token-file, or --tls-client-ca"
-        );
+        let is_guarded = clients.is_some() || self.tls.checks_clients();
+        check_reach(listen, is_guarded, "give a token with --token-file, or --tls-client-ca")?;
         ensure!(
             self.audit.is_none(),
             "--audit is gone, since the log is the audit record; run `tessa gateway audit --state DIR --follow` beside the gateway"

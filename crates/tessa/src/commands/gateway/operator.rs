@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use tessa_endpoint::IsdAs;
 use tessa_gateway::audit::{AuditError, Follower, print_file, print_refusals, print_tries};
 use tessa_gateway::log::{Folder, History, LogError, Position, known_folders};
-use tessa_gateway::{Site, group_status, resend_held, settle_key};
+use tessa_gateway::{Site, group_status, resend_held, settle_key, token_lines};
 
 use super::tls::identity;
 use crate::commands::host::block_on;
@@ -224,7 +224,7 @@ impl Access {
         let url = if at.contains("://") { at.clone() } else { format!("http://{at}") };
         let site = Site::new(&url, tls_ca.clone(), identity(tls_cert, tls_key)).context("--at")?;
         let token = token_file.as_deref().map(tessa_config::read_text).transpose()?;
-        let asking = request(&site, token.as_deref().and_then(|it| it.split_whitespace().next()));
+        let asking = request(&site, token.as_deref().and_then(|it| token_lines(it).next()));
         block_on(async { asking.await.with_context(|| format!("the gateway at {at}")) })
     }
 }

@@ -142,7 +142,7 @@ fn each_message_of_a_batch_is_decided_by_its_own_response() {
                 "failed" => json!({ "status": 500 }),
                 "left-out" => return None,
                 "later" if !std::mem::replace(&mut *was_put_off.lock().unwrap(), true) => {
-                    json!({ "status": 503, "headers": { "Retry-After": "1" } })
+                    json!({ "status": 429, "headers": { "Retry-After": "1" } })
                 }
                 key => {
                     json!({ "status": 200, "headers": { "content-type": "text/plain" }, "body": key })

@@ -326,9 +326,9 @@ fn keeps_a_ledger(language: &Language, ip: &str) {
     let (_, report) = deliver(&receiving, &from, "bulk", &first, Some(bulk.as_bytes()));
     assert!(report.len() < 16 << 10 && report.contains("<GrpSts>ACSC<"), "{report}");
 
-    assert_eq!(offer("key", &past, &payment), "408 -");
-    assert_eq!([&second, &first].map(|by| ask("key", by, None)), ["408 not_sent"; 2]);
-    assert_eq!([&first, &second].map(|by| offer("key", by, &payment)), ["408 not_sent"; 2]);
+    assert_eq!(offer("key", &past, &payment), "429 -");
+    assert_eq!([&second, &first].map(|by| ask("key", by, None)), ["429 not_sent"; 2]);
+    assert_eq!([&first, &second].map(|by| offer("key", by, &payment)), ["429 not_sent"; 2]);
     assert_eq!([&third, &first].map(|by| offer("key", by, &payment)), ["200 acknowledged"; 2]);
     assert_eq!(ask("key", EVERY_TRY, None), "200 acknowledged");
     let other = payment.replace(">100.00<", ">900.00<");

@@ -152,7 +152,7 @@ fn only_a_later_explicit_deadline_opens_a_new_try() {
 fn an_applications_status_decides_the_outcome_or_leaves_it_to_the_operator() {
     let lab = Lab::up(SMALL);
     let application = Application::with_heads("127.0.0.1:0", |request| match &*request.body {
-        b"retry" => "503 X\r\nRetry-After: 1".to_owned(),
+        b"503" => "503 X\r\nRetry-After: 1".to_owned(),
         status => format!("{} X", String::from_utf8_lossy(status)),
     });
     let ((bob, to), alice) = (bob(&lab, &application, &[]), Gateway::start(&lab, ALICE, &[]));
@@ -160,9 +160,8 @@ fn an_applications_status_decides_the_outcome_or_leaves_it_to_the_operator() {
     let cases = [
         ("409", 424, "rejected"),
         ("422", 424, "rejected"),
-        ("408", 503, "not_sent"),
+        ("421", 503, "not_sent"),
         ("429", 503, "not_sent"),
-        ("retry", 503, "not_sent"),
         ("302", 504, "unknown"),
         ("500", 504, "unknown"),
         ("503", 504, "unknown"),
