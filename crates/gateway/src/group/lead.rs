@@ -6,6 +6,7 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now};
 use tokio::sync::Notify;
 
+use super::Pace;
 use super::state::{Command, State};
 use crate::log::Log;
 use crate::settle::system_time;
@@ -25,10 +26,12 @@ pub(super) struct Lead {
 
 impl Lead {
     /// The `state` must be that of the leader's last entry, and of its own term.
-    pub fn new(log: &Log, state: &State, wanted: Arc<Notify>, now: Mono) -> Lead {
+    pub fn new(log: &Log, state: &State, wanted: Arc<Notify>, pace: Pace, now: Mono) -> Lead {
         let (term, epoch) = (state.end.term, state.end.index);
-        let (log, began) =
-            (log.lead(epoch, state.renewal.run, wanted), (Duration::from_millis(state.age), now));
+        let (log, began) = (
+            log.lead(epoch, state.renewal.run, wanted, pace),
+            (Duration::from_millis(state.age), now),
+        );
         Lead { log, term, epoch, began, beat_at: now + BEAT }
     }
 

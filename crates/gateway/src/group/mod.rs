@@ -16,6 +16,7 @@ mod entries;
 mod fill;
 mod lead;
 mod outgoing;
+mod pace;
 mod replica;
 mod seat;
 mod start;
@@ -29,14 +30,15 @@ mod wire;
 use std::time::Duration;
 
 pub use self::daemon::{Connection, Group, Guest, Key, Options, Session, View};
+pub use self::pace::Pace;
 pub use self::seat::{Action, Ended, Seat};
-pub use self::status::{Role, Status};
+pub use self::status::{Outlook, Role, Status};
 pub use self::store::{Done, Found, Job, Store};
 pub use self::wire::{Packet, Run};
 
 pub const SEATS: usize = 3;
 
-/// Raft counts its times in these.
+/// Raft counts its times in these, at the usual [`Pace`].
 const TICK: Duration = Duration::from_millis(20);
 
 /// How much of Raft's entries a seat holds.

@@ -84,8 +84,9 @@ impl Outgoing {
         Some(unsaved)
     }
 
-    pub fn end_save(&mut self, result: Result<(), String>, now: Mono) {
-        let Saving::UnderWay { changes, .. } = self.saving else {
+    /// Returns how long it took, unless the disk has failed or stalled.
+    pub fn end_save(&mut self, result: Result<(), String>, now: Mono) -> Option<Duration> {
+        let Saving::UnderWay { changes, since } = self.saving else {
             unreachable!("only a save that began ends")
         };
         self.failure = result.err();
@@ -96,6 +97,7 @@ impl Outgoing {
                 (self.unsaved, self.saving) = (Some(Unsaved::All), Saving::NotBefore(now + RETRY))
             }
         }
+        Some(now - since).filter(|took| *took < STALL && self.failure.is_none())
     }
 
     pub fn is_saving(&self) -> bool {

@@ -1,6 +1,6 @@
 //! What a seat tells its operator.
 
-use super::SEATS;
+use super::{Pace, SEATS};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
@@ -10,8 +10,7 @@ pub struct Status {
     pub term: u64,
     /// Whether it has caught up since its start. Until all have, no other disk may go back.
     pub is_current: bool,
-    /// As in [`Seat::is_stranded`](super::Seat::is_stranded).
-    pub is_stranded: bool,
+    pub outlook: Outlook,
     /// For a leader, how many of its entries each seat has yet to acknowledge.
     pub lags: Option<[u64; SEATS]>,
     /// For a leader, which seats answer, have caught up, can save and are not stopping.
@@ -22,6 +21,16 @@ pub struct Status {
     pub foreign: Vec<usize>,
     /// Why its file cannot be written.
     pub failure: Option<String>,
+}
+
+/// Whether a seat that has no leader can expect one, and how soon.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Outlook {
+    /// Whether it takes part in elections yet.
+    pub has_joined: bool,
+    /// No election can give it a leader: it cannot save, or nobody has answered since it stood.
+    pub is_stranded: bool,
+    pub pace: Pace,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

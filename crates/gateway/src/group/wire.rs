@@ -63,7 +63,7 @@ pub struct Packet {
     /// Its sender could lead.
     #[prost(bool, tag = "6")]
     pub(super) is_fit: bool,
-    #[prost(oneof = "Body", tags = "7, 8, 9, 10, 11")]
+    #[prost(oneof = "Body", tags = "7, 8, 9, 10, 11, 12, 13")]
     pub(super) body: Option<Body>,
 }
 
@@ -80,6 +80,23 @@ pub(super) enum Body {
     Fetch(Fetch),
     #[prost(message, tag = "11")]
     Chunk(Chunk),
+    /// Asks for an [`Echo`] with this stamp. Neither waits for a disk.
+    #[prost(uint64, tag = "12")]
+    Ping(u64),
+    #[prost(message, tag = "13")]
+    Echo(Echo),
+}
+
+/// With what its sender has measured, in microseconds.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(super) struct Echo {
+    #[prost(uint64, tag = "1")]
+    pub stamp: u64,
+    #[prost(uint64, tag = "2")]
+    pub sync: u64,
+    /// Its slowest round trip to another seat, with the slower of their syncs.
+    #[prost(uint64, tag = "3")]
+    pub exchange: u64,
 }
 
 /// How far a seat has come.

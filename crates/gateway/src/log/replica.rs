@@ -17,6 +17,7 @@ use super::index::KeyId;
 use super::table::{Replaced, Table};
 use super::waiters::Waiters;
 use super::{Log, LogError, Seq};
+use crate::group::Pace;
 
 /// The most bytes of bodies that wait for the group: all that requests can hold.
 const MAX_BODY_BYTES: usize = 256 << 20;
@@ -59,6 +60,7 @@ pub(super) struct Lead {
     pub committed: Waiters,
     barriers: Waiters,
     pub wanted: Arc<Notify>,
+    pace: Pace,
 }
 
 /// How far a seat's disk must have come to hold all that was applied at some moment.
@@ -136,10 +138,11 @@ impl Log {
 
     /// Begins a lead. All that the group has committed must be applied, and no other lead may have had this `epoch`.
     /// `wanted` is told of each put.
-    pub(crate) fn lead(&self, epoch: u64, run: u64, wanted: Arc<Notify>) -> Log {
+    pub(crate) fn lead(&self, epoch: u64, run: u64, wanted: Arc<Notify>, pace: Pace) -> Log {
         let mut table = self.0.table();
         let (last, barriers) = (table.last, Waiters::new(0));
-        let lead = Arc::new(Lead { epoch, run, committed: Waiters::new(last), barriers, wanted });
+        let lead =
+            Arc::new(Lead { epoch, run, committed: Waiters::new(last), barriers, wanted, pace });
         let (replaced, outbox, body_bytes, barriers) = Default::default();
         // It may have forgotten more than any batch has said.
         let (proposed, has_forgotten) = (last, true);
@@ -175,6 +178,11 @@ impl Log {
 
     pub fn is_lead(&self) -> bool {
         self.1.is_some()
+    }
+
+    /// That of the group as this lead began.
+    pub(crate) fn pace(&self) -> Pace {
+        self.1.as_ref().map(|it| it.pace).unwrap_or_default()
     }
 
     /// Whether this is a seat's log, and no lead that lasts.

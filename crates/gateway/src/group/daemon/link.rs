@@ -23,6 +23,8 @@ use crate::group::{Packet, SEATS};
 
 /// A connection that is not made, or takes no byte, within this is made anew. TCP's own pauses would outlast a cut by minutes.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// For TLS and the greeting, which take a round trip each.
+const GREETING_PATIENCE: Duration = PATIENCE.saturating_mul(2);
 /// From a failed connection to the next.
 const PAUSE: Duration = Duration::from_millis(50);
 /// Raft's longest message has 1 MiB of entries, or one that lists every file of the outbox.
@@ -112,17 +114,17 @@ pub(super) async fn dial(
     seat: usize,
     session: Option<u64>,
 ) -> io::Result<impl Stream + use<>> {
+    let address = options.seats[seat];
+    let stream = timeout(PATIENCE, TcpStream::connect(address)).await??;
+    tune(&stream)?;
     let dial = async {
-        let (address, stream) =
-            (options.seats[seat], TcpStream::connect(options.seats[seat]).await?);
-        tune(&stream)?;
         let mut stream = options.key.connector.connect(address.ip().into(), stream).await?;
         match greet(&mut stream, options, session).await?.seat as usize {
             its if its == seat => Ok(stream),
             its => Err(io::Error::other(format!("it says that it has seat {}", its + 1))),
         }
     };
-    timeout(PATIENCE, dial).await?
+    timeout(GREETING_PATIENCE, dial).await?
 }
 
 /// Passes on the packets of whoever proves to be a seat. Each seat's newest connection ends its last.
@@ -145,7 +147,7 @@ pub(super) async fn listen(
                 if strangers.len() == MAX_STRANGERS {
                     strangers.pop_front().inspect(|it| it.abort());
                 }
-                strangers.push_back(greetings.spawn(timeout(PATIENCE, accept(stream, Arc::clone(&options)))));
+                strangers.push_back(greetings.spawn(timeout(GREETING_PATIENCE, accept(stream, Arc::clone(&options)))));
             }
             // A seat that is refused finds that out by its own connection.
             Some(greeted) = greetings.join_next() => {

@@ -27,7 +27,7 @@ pub use self::session::{Connection, Guest, Session};
 use super::{Action, Done, Ended, Job, Limits, Packet, Role, Run, SEATS, Seat, Status, Store};
 use crate::log::{Disk, Log, LogError, Setup};
 
-/// How long a stop tries to hand the lead over. After that an election is as quick.
+/// How long a stop tries to hand the lead over, at the usual pace. After that an election is as quick.
 const HAND_OVER: Duration = Duration::from_millis(500);
 /// The most packets that wait for the seat. Their connections then wait.
 const MAX_PACKETS: usize = 256;
@@ -163,7 +163,8 @@ impl Group {
     /// Becomes unwilling, and waits until another seat leads, if any can.
     pub async fn hand_over(&self) {
         self.set_willing(false);
-        let _ = timeout(HAND_OVER, self.view().wait_for(|it| it.status.role != Role::Leader)).await;
+        let patience = self.view.borrow().status.outlook.pace.stretch(HAND_OVER);
+        let _ = timeout(patience, self.view().wait_for(|it| it.status.role != Role::Leader)).await;
     }
 
     /// Takes no further part, and waits until the folder is closed.
@@ -231,13 +232,13 @@ impl Driver {
         while self.act(&clock).await {
             tokio::select! {
                 biased;
-                Some(done) = self.ends.recv() => self.seat.hear(done, clock.mono()),
-                _ = received.recv_many(&mut batch, MAX_PACKETS) => batch.drain(..).for_each(|it| self.seat.receive(it)),
                 wish = self.wishes.changed() => match wish.map(|()| *self.wishes.borrow()) {
                     Ok(Wish::Stop) | Err(_) => break,
                     Ok(wish) => self.seat.set_willing(wish == Wish::Lead),
                 },
                 Some(seat) = self.heirs.recv() => self.seat.hand_to(seat),
+                Some(done) = self.ends.recv() => self.seat.hear(done, clock.mono()),
+                _ = received.recv_many(&mut batch, MAX_PACKETS) => batch.drain(..).for_each(|it| self.seat.receive(it)),
                 () = wanted.notified(), if self.seat.may_propose() => {}
                 () = sleep_until(clock.instant(self.seat.wakes_at()).into()) => {}
             }

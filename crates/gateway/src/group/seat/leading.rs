@@ -5,6 +5,7 @@ use raft::StateRole;
 use tessa_clock::{Mono, Now};
 
 use super::{ELECTION, HEARTBEAT, Seat};
+use crate::group::TICK;
 use crate::group::lead::Lead;
 use crate::group::state::{Command, Renewal};
 use crate::group::wire::id;
@@ -26,8 +27,7 @@ impl Seat {
         seat != self.start.seat && self.peers[seat].silence > ELECTION + HEARTBEAT
     }
 
-    /// Whether no election can give it a leader: it cannot save, or nobody has answered since it stood.
-    pub fn is_stranded(&self) -> bool {
+    pub(super) fn is_stranded(&self) -> bool {
         self.is_stalled || self.unheard > self.election_timeout() + 2 * HEARTBEAT
     }
 
@@ -47,10 +47,15 @@ impl Seat {
             return;
         }
         let (is_fit, raft) = (self.is_fit(), &mut self.node.raft);
+        // A stall and a hand-over wait for no other seat, so only Raft's times are stretched.
+        self.unticked += TICK;
+        let left = self.unticked.checked_sub(self.gauge.pace().stretch(TICK));
+        self.unticked = left.map_or(self.unticked, |it| it.min(TICK));
+        let ticks = usize::from(left.is_some());
         self.peers.iter_mut().for_each(|it| {
-            it.silence = if raft.state == StateRole::Leader { it.silence + 1 } else { 0 }
+            it.silence = if raft.state == StateRole::Leader { it.silence + ticks } else { 0 }
         });
-        self.unheard += 1;
+        self.unheard += ticks;
         self.is_stalled = self.outgoing.is_stalled(now);
         let is_successor = |&seat: &usize| {
             let progress = raft.prs().get(id(seat)).filter(|it| it.recent_active);
@@ -68,7 +73,7 @@ impl Seat {
             }
             None => {}
         }
-        if self.is_stalled {
+        if self.is_stalled || ticks == 0 {
             return;
         }
         let timeout = self.election_timeout();
@@ -103,7 +108,8 @@ impl Seat {
                 return self.propose(Command { renewal: Some(renewal), ..Command::default() });
             }
             let log = self.log().filter(|it| it.has_written_bodies());
-            self.lead = log.map(|log| Lead::new(log, &self.replica.state, self.wanted(), now.mono));
+            let (state, pace) = (&self.replica.state, self.gauge.pace());
+            self.lead = log.map(|log| Lead::new(log, state, self.wanted(), pace, now.mono));
         }
         while self.may_propose()
             && let Some(command) = self.lead.as_mut().and_then(|it| it.next(now))

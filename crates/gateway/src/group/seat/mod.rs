@@ -16,18 +16,21 @@ use super::entries::Entries;
 use super::fill::Fills;
 use super::lead::Lead;
 use super::outgoing::{Outgoing, Unsaved};
+use super::pace::{Gauge, USUAL_EXCHANGE};
 use super::replica::Replica;
 use super::start::Start;
 use super::store::{Done, Found, Job, Outcome, Work};
 use super::wire::{Body, Packet, Run, id};
-use super::{Limits, Role, SEATS, Status, TICK};
+use super::{Limits, Outlook, Role, SEATS, Status, TICK};
 use crate::log::{Log, LogError, LogId};
 
-/// In ticks: 60 ms.
-const HEARTBEAT: usize = 3;
-/// The silence after which a seat votes for another leader: 240 ms. The first seat stands a heartbeat later, when
+/// In ticks: the time of one exchange between seats, which is 60 ms at the usual [`Pace`](super::Pace).
+const HEARTBEAT: usize = (USUAL_EXCHANGE.as_millis() / TICK.as_millis()) as usize;
+/// The silence after which a seat votes for another leader. The first seat stands a heartbeat later, when
 /// the others are sure to listen, and each next one a heartbeat after that. Random times would split votes.
-const ELECTION: usize = 12;
+const ELECTION: usize = 4 * HEARTBEAT;
+// raft-rs panics at a timeout of twice the least.
+const _: () = assert!(SEATS * HEARTBEAT < ELECTION);
 /// How often a seat asks for the others' reports until it is current, and then.
 const HELLO_PERIODS: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 
@@ -53,7 +56,10 @@ pub struct Seat {
     unheard: usize,
     /// Whether its disk had failed or hung at the last tick.
     is_stalled: bool,
+    gauge: Gauge,
     tick_at: Mono,
+    /// The time that has yet to make a tick of Raft's, which are longer at a slow pace.
+    unticked: Duration,
     hello_at: Mono,
     wanted: Arc<Notify>,
     actions: Vec<Action>,
@@ -112,7 +118,9 @@ impl Seat {
             heir: None,
             unheard: 0,
             is_stalled: false,
+            gauge: Gauge::default(),
             tick_at: Mono::default(),
+            unticked: Duration::ZERO,
             hello_at: Mono::default(),
             wanted: Arc::default(),
             actions: Vec::new(),
@@ -145,6 +153,14 @@ impl Seat {
         self.start.runs
     }
 
+    pub fn outlook(&self) -> Outlook {
+        Outlook {
+            has_joined: self.start.has_joined,
+            is_stranded: self.is_stranded(),
+            pace: self.gauge.pace(),
+        }
+    }
+
     /// When to [poll](Self::poll) it at the latest.
     pub fn wakes_at(&self) -> Mono {
         self.tick_at
@@ -174,7 +190,7 @@ impl Seat {
             term: self.term,
             is_current: self.current_from.is_some_and(|it| self.outgoing.has_saved(it)),
             lags: is_leader.then(|| std::array::from_fn(lag)),
-            is_stranded: self.is_stranded(),
+            outlook: self.outlook(),
             fit: std::array::from_fn(is_fit),
             missed: self.start.others().filter(|&it| self.misses(it)).collect(),
             foreign: self.start.others().filter(|&it| self.peers[it].is_foreign).collect(),
@@ -185,7 +201,9 @@ impl Seat {
     /// Takes the end of a job.
     pub fn hear(&mut self, done: Done, now: Mono) {
         match done.0 {
-            Outcome::Saved(result) => self.outgoing.end_save(result, now),
+            Outcome::Saved(result) => {
+                self.outgoing.end_save(result, now).inspect(|took| self.gauge.add_sync(*took));
+            }
             Outcome::Read(chunk, to) => {
                 self.fills.end_serving(to.0);
                 match chunk {
@@ -223,6 +241,9 @@ impl Seat {
             for to in self.start.others() {
                 self.outgoing.hold(to, self.packet(None, Body::Hello(())));
             }
+        }
+        if let Some(stamp) = self.gauge.poll(now.mono) {
+            self.start.others().for_each(|to| self.say_at_once(to, Body::Ping(stamp)));
         }
         self.advance_fill(now.mono)?;
         if self.tick_at <= now.mono {

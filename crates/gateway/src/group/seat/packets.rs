@@ -37,10 +37,16 @@ impl Seat {
         {
             return;
         }
-        self.unheard = 0;
-        self.peers[from] = Peer { doubts: packet.doubts, is_fit: packet.is_fit, ..Peer::default() };
+        // A seat whose disk hangs still sends these.
+        if !matches!(body, Body::Ping(_) | Body::Echo(_)) {
+            self.unheard = 0;
+            self.peers[from] =
+                Peer { doubts: packet.doubts, is_fit: packet.is_fit, ..Peer::default() };
+        }
         match body {
             Body::Hello(()) => {}
+            Body::Ping(stamp) => self.say_at_once(from, Body::Echo(self.gauge.echo(stamp))),
+            Body::Echo(echo) => self.gauge.hear(from, echo),
             Body::Report(report) => self.take_report(from, report),
             Body::Raft(raft) => {
                 raft.message(from, self.start.seat).into_iter().for_each(|it| self.step(from, it))
@@ -114,6 +120,13 @@ impl Seat {
 
     pub(super) fn say(&mut self, (to, run): (usize, Run), body: Body) {
         self.outgoing.hold(to, self.packet(Some(run), body));
+    }
+
+    /// For what rests on nothing but its run, which is saved once it has joined.
+    pub(super) fn say_at_once(&mut self, to: usize, body: Body) {
+        if self.start.has_joined {
+            self.actions.push(Action::Send(to, self.packet(Some(self.start.runs[to]), body)));
+        }
     }
 
     pub(super) fn packet_for(&self, message: &Message) -> Option<(usize, Packet)> {

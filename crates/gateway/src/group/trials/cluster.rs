@@ -29,6 +29,9 @@ pub struct Cluster {
     pub holds: [[Mono; MACHINES]; MACHINES],
     /// Of every 100 packets and syncs, how many meet a fault.
     pub faults: u8,
+    /// What is added to each round trip between machines, and to each job of a disk.
+    pub round_trip: Duration,
+    pub sync: Duration,
     pub keep: Duration,
     pub limits: group::Limits,
     /// Why a seat has ended that had no cause to.
@@ -101,6 +104,8 @@ impl Cluster {
             cuts,
             holds,
             faults,
+            round_trip: Duration::ZERO,
+            sync: Duration::ZERO,
             keep,
             limits,
             failure,
@@ -280,7 +285,7 @@ impl Cluster {
                 Action::Send(seat, packet) => self.send(at, seat, packet.to_bytes().into()),
                 Action::Work(job) => {
                     let time = if self.is_faulty() { self.delay(100) } else { self.delay(2) };
-                    self.later(time, at, Own::Work(job));
+                    self.later(time + self.sync, at, Own::Work(job));
                 }
                 Action::End(why) => {
                     if !matches!(why, Ended::Outrun | Ended::Log(LogError::Io { .. })) {
@@ -304,7 +309,7 @@ impl Cluster {
             };
             for _ in 0..copies {
                 let time = if fault.is_some() { self.delay(2000) } else { self.delay(2) };
-                self.add(time, to, Event::Packet(from, bytes.clone()));
+                self.add(time + self.round_trip / 2, to, Event::Packet(from, bytes.clone()));
             }
         }
     }

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use super::AT_ONCE;
 use super::wire::{Out, send_words};
-use crate::group::View;
+use crate::group::{Outlook, View};
 use crate::http::handover::{Asker, Batches};
 use crate::http::{Front, STOP_POLL, calls, handover, receipts};
 use crate::settle::receiver::{Answer, Request, Sides, ToHolder, Unhashed};
@@ -41,9 +41,7 @@ enum Event {
     Answer(Origin, Answer),
     /// A session has begun, or has ended.
     Session(Option<Out>),
-    Tick {
-        is_stranded: bool,
-    },
+    Tick(Outlook),
     HasCalls(oneshot::Sender<bool>),
 }
 
@@ -101,8 +99,8 @@ impl Holding {
     }
 
     /// Declines what has waited for a leader in vain.
-    pub fn poll(&self, is_stranded: bool) {
-        self.tell_all(|| Event::Tick { is_stranded });
+    pub fn poll(&self, outlook: Outlook) {
+        self.tell_all(|| Event::Tick(outlook));
     }
 
     async fn has_calls(&self) -> bool {
@@ -157,8 +155,8 @@ impl Holding {
                         }
                         out = next;
                     }
-                    Event::Tick { is_stranded } => {
-                        is_stranded.then(|| holder.strand(now));
+                    Event::Tick(outlook) => {
+                        holder.expect(outlook);
                         self.is_leaderless.store(holder.is_leaderless(now), Relaxed);
                     }
                     Event::HasCalls(tell) => _ = tell.send(holder.has_calls()),

@@ -90,9 +90,9 @@ impl Seated {
         let polling = async move {
             loop {
                 sleep(PAUSE).await;
-                let is_stranded = it.view.borrow().status.is_stranded;
-                it.relay.poll(is_stranded, it.front.clock.mono());
-                it.holding.poll(is_stranded);
+                let outlook = it.view.borrow().status.outlook;
+                it.relay.poll(outlook, it.front.clock.mono());
+                it.holding.poll(outlook);
             }
         };
         tasks.spawn_on(polling, first);
@@ -153,7 +153,8 @@ impl Seated {
     async fn follow(self: Arc<Self>, seat: usize) {
         let mut view = self.group.view();
         let term = |view: &View| {
-            (view.leader() == Some(seat) && !view.status.is_stranded).then_some(view.status.term)
+            (view.leader() == Some(seat) && !view.status.outlook.is_stranded)
+                .then_some(view.status.term)
         };
         loop {
             let Some(session) = self.welcomed_by(seat).await else {

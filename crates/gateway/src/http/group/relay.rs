@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::Method;
@@ -14,6 +15,7 @@ use tokio::sync::oneshot;
 
 use super::Seated;
 use super::wire::{Body, Frame, Out, Request, Response};
+use crate::group::Outlook;
 use crate::http::Front;
 use crate::http::post::UnderWay;
 use crate::http::query::Query;
@@ -75,13 +77,13 @@ impl Seated {
         let request = Request::new(client, head, body).after(Deadline::now() - began);
         let (asked, (who, mut told)) =
             (Arc::new(Asked { request, is_hurried: false.into() }), oneshot::channel());
-        let waiting = Waiting(relay, relay.add(who, &asked, front.clock.mono()));
+        let waiting = Waiting(relay, relay.add(who, &asked, wait(head, began), front.clock.mono()));
         let told = tokio::select! {
             biased;
             told = &mut told => told,
             _ = seat.left() => {
                 asked.is_hurried.store(true, SeqCst);
-                relay.state().send(waiting.1, Body::Hurry(()));
+                relay.hurry(waiting.1);
                 told.await
             }
         };
@@ -96,6 +98,12 @@ fn receiver(front: &Front, head: &Parts) -> Option<IsdAs> {
     to.first()
         .map(|it| it.isd_as)
         .or_else(|| Some(front.resolver.resolve_now(&name?).ok()?.member()))
+}
+
+/// How long a client will wait for its reply: its `wait`, or else its `timeout`. The lead refuses one that is wrong.
+fn wait(head: &Parts, began: Deadline) -> Duration {
+    let only = |name| Query::only(head.uri.query().unwrap_or_default(), name).unwrap_or_default();
+    only("wait").wait.unwrap_or_else(|| only("timeout").ends(began, 0) - began)
 }
 
 impl Relay {
@@ -126,17 +134,29 @@ impl Relay {
     }
 
     /// Refuses what has waited for a leader in vain.
-    pub fn poll(&self, is_stranded: bool, now: Mono) {
+    pub fn poll(&self, outlook: Outlook, now: Mono) {
         let requests = &mut self.state().requests;
-        is_stranded.then(|| requests.strand(now));
+        requests.expect(outlook);
         requests.give_up(now);
     }
 
-    fn add(&self, who: oneshot::Sender<Response>, asked: &Arc<Asked>, now: Mono) -> Origin {
+    fn add(
+        &self,
+        who: oneshot::Sender<Response>,
+        asked: &Arc<Asked>,
+        wait: Duration,
+        now: Mono,
+    ) -> Origin {
         let mut state = self.state();
-        let (origin, relayed) = state.requests.add(who, Arc::clone(asked), now);
+        let (origin, relayed) = state.requests.add(who, Arc::clone(asked), wait, now);
         relayed.into_iter().for_each(|it| state.relay(it));
         origin
+    }
+
+    fn hurry(&self, origin: Origin) {
+        let mut state = self.state();
+        state.requests.hurry(origin);
+        state.send(origin, Body::Hurry(()));
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -11,12 +11,15 @@ use bytes::Bytes;
 use tessa_clock::Mono;
 
 use super::Link;
+use crate::group::Outlook;
 use crate::settle::Origin;
 use crate::settle::receiver::{Answer, Caller, Offered, Request, ToHolder, ToLead};
 use crate::settle::wire::{Enclosed, Why, Word};
 
 pub(crate) struct Holder<C: Caller> {
     link: Link,
+    /// Whether its seat has been stranded since its last session ended.
+    was_stranded: bool,
     /// The endpoint's inbox bounds those that have a caller, and each session adds as many at most.
     calls: BTreeMap<Origin, Call<C>>,
     actions: Vec<HolderAction<C>>,
@@ -51,7 +54,7 @@ impl<C: Caller> Holder<C> {
         let one = |number| {
             let link =
                 Link { last: Origin { run, number }, step: count as u64, ..Link::new(run, now) };
-            Holder { link, calls: BTreeMap::new(), actions: Vec::new() }
+            Holder { link, was_stranded: false, calls: BTreeMap::new(), actions: Vec::new() }
         };
         (0..count as u64).map(one).collect()
     }
@@ -61,9 +64,9 @@ impl<C: Caller> Holder<C> {
         (origin.number % count as u64) as usize
     }
 
-    /// Whether it declines all calls, so that payers turn to another seat.
+    /// Whether it declines all calls, so that payers turn to another seat. Unlike clients they do that by themselves.
     pub fn is_leaderless(&self, now: Mono) -> bool {
-        self.link.has_given_up(now)
+        self.was_stranded || self.link.is_overdue(now)
     }
 
     pub fn call(&mut self, request: Arc<Request>, caller: C) {
@@ -106,6 +109,7 @@ impl<C: Caller> Holder<C> {
     /// A session has begun.
     pub fn connect(&mut self) {
         self.link.connect();
+        self.was_stranded = false;
         // First, so that a key is returned before it is asked for again.
         self.actions.extend(self.calls.iter().filter_map(|(&origin, call)| report(origin, call)));
         for (&origin, call) in self.calls.iter_mut().filter(|it| matches!(it.1.phase, Phase::New)) {
@@ -133,9 +137,9 @@ impl<C: Caller> Holder<C> {
         }
     }
 
-    /// No leader is to be expected, so it gives up at once, until it has a session again.
-    pub fn strand(&mut self, now: Mono) {
-        self.link.strand(now);
+    pub fn expect(&mut self, outlook: Outlook) {
+        self.link.outlook = outlook;
+        self.was_stranded |= outlook.is_stranded && !self.link.is_up();
     }
 
     /// Declines what has waited for a leader in vain, and returns what its driver has to do.

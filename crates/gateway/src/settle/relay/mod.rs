@@ -19,11 +19,11 @@ use tessa_clock::Mono;
 pub(crate) use self::holder::{Holder, HolderAction};
 pub(crate) use self::requests::{Relayed, Requests};
 use super::Origin;
+use crate::group::Outlook;
 use crate::log::{Barrier, Log};
 
-/// For how long a seat keeps what it has taken while it has no session: the bound on a take-over. Past it, clients and
-/// peers are better off at another seat. So they are at once, if the seat is [stranded](crate::group::Seat::is_stranded).
-const PATIENCE: Duration = Duration::from_secs(1);
+/// The time within which a take-over should give each seat a session, at the usual pace.
+const TAKE_OVER: Duration = Duration::from_secs(1);
 
 /// A lead's replies. A former leader does not know that it is one, so **only a verdict is given on its own word.**
 /// Any other reply waits for a commit that begins after it, and is lost with the lead.
@@ -59,13 +59,19 @@ struct Link {
     last: Origin,
     /// From one name to the next.
     step: u64,
-    /// While it has none, when it gives up.
-    gives_up_at: Option<Mono>,
+    /// Since when it has had none.
+    lost_at: Option<Mono>,
+    outlook: Outlook,
 }
 
 impl Link {
     fn new(run: u64, now: Mono) -> Link {
-        Link { last: Origin { run, number: 0 }, step: 1, gives_up_at: Some(now + PATIENCE) }
+        Link {
+            last: Origin { run, number: 0 },
+            step: 1,
+            lost_at: Some(now),
+            outlook: Outlook::default(),
+        }
     }
 
     fn next(&mut self) -> Origin {
@@ -74,22 +80,19 @@ impl Link {
     }
 
     fn connect(&mut self) {
-        self.gives_up_at = None;
+        self.lost_at = None;
     }
 
     fn disconnect(&mut self, now: Mono) {
-        self.gives_up_at.get_or_insert(now + PATIENCE);
-    }
-
-    fn strand(&mut self, now: Mono) {
-        self.gives_up_at = self.gives_up_at.map(|at| at.min(now));
+        self.lost_at.get_or_insert(now);
     }
 
     fn is_up(&self) -> bool {
-        self.gives_up_at.is_none()
+        self.lost_at.is_none()
     }
 
-    fn has_given_up(&self, now: Mono) -> bool {
-        self.gives_up_at.is_some_and(|at| at <= now)
+    /// Whether a take-over should have ended by now.
+    fn is_overdue(&self, now: Mono) -> bool {
+        self.lost_at.is_some_and(|at| at + self.outlook.pace.stretch(TAKE_OVER) <= now)
     }
 }

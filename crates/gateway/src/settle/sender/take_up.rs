@@ -19,7 +19,7 @@ use super::{Claim, Sender};
 use crate::settle::book::Last;
 use crate::settle::{Arbiter, EVERY_TRY, Key, NoOutcome, Order, Ruling, State};
 
-/// How long a try waits for its request. A seat relays that as soon as it hears of the new leader.
+/// How long a try waits for its request, at the usual pace. A seat relays that as soon as it hears of the new leader.
 ///
 /// A later one is only a repeat. It may have been held up for any time, and the receiver may have forgotten the first offer.
 const RELAY_PATIENCE: Duration = Duration::from_millis(250);
@@ -94,7 +94,8 @@ impl<W> Sender<W> {
 impl<W> Shared<W> {
     /// Until when the try waits for the request that has opened it, if it does.
     pub fn relay_awaited(&self, payment: &mut Payment<W>, now: Mono) -> Option<Mono> {
-        let (until, record) = (self.began + RELAY_PATIENCE, &payment.record);
+        let (until, record) =
+            (self.began + self.book.0.pace().stretch(RELAY_PATIENCE), &payment.record);
         payment.awaits_relay &= now < until
             && payment.is_open()
             && record.voided != EVERY_TRY

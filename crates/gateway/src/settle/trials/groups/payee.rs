@@ -8,6 +8,7 @@ use tessa_endpoint::{Path, Witness};
 
 use super::Trial;
 use super::site::{Side, Site};
+use crate::group::Outlook;
 use crate::log::Log;
 use crate::settle::receiver::{Answer, Holders, LeadAction, Receiver, Request, ToHolder, ToLead};
 use crate::settle::relay::{Holder, HolderAction};
@@ -44,8 +45,8 @@ impl Side for Payee {
         self.0.disconnect(now);
     }
 
-    fn strand(&mut self, now: Mono) {
-        self.0.strand(now);
+    fn expect(&mut self, outlook: Outlook) {
+        self.0.expect(outlook);
     }
 
     fn lose_guest(lead: &mut Holders, session: u64, now: Now) {

@@ -8,6 +8,7 @@ use tessa_endpoint::Address;
 use super::site::{Side, Site};
 use super::{Trial, Wish};
 use crate::bodies;
+use crate::group::Outlook;
 use crate::log::Log;
 use crate::settle::relay::{Relayed, Replies, Requests};
 use crate::settle::sender::{Action, Claims, Outbox, Roll, Sender};
@@ -62,8 +63,8 @@ impl Side for Payer {
         self.0.disconnect(now);
     }
 
-    fn strand(&mut self, now: Mono) {
-        self.0.strand(now);
+    fn expect(&mut self, outlook: Outlook) {
+        self.0.expect(outlook);
     }
 
     fn lose_guest(_: &mut Lead, _: u64, _: Now) {}
@@ -122,7 +123,9 @@ impl Trial {
     /// A client's request reaches a seat.
     pub fn request(&mut self, at: usize, wish: Wish) {
         self.at::<Payer>(Duration::ZERO, at, move |trial| {
-            let (_, relayed) = trial.payers.host(at).seat.0.add(wish.clone(), wish, trial.now);
+            let wait = wish.wait;
+            let (_, relayed) =
+                trial.payers.host(at).seat.0.add(wish.clone(), wish, wait, trial.now);
             relayed.into_iter().for_each(|it| trial.relay(at, it));
         });
     }

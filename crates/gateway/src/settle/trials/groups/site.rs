@@ -6,9 +6,9 @@ use tessa_clock::Mono;
 use tessa_endpoint::Address;
 
 use super::Trial;
-use crate::group::SEATS;
 use crate::group::trials::cluster::Cluster;
 use crate::group::trials::faults::{Faults, Losses};
+use crate::group::{Outlook, SEATS};
 use crate::log::Log;
 
 pub(crate) struct Site<S: Side> {
@@ -48,7 +48,7 @@ pub(crate) trait Side: Sized + 'static {
     fn lead(trial: &mut Trial, at: usize, log: Log) -> Self::Lead;
     fn connect(trial: &mut Trial, at: usize);
     fn disconnect(&mut self, now: Mono);
-    fn strand(&mut self, now: Mono);
+    fn expect(&mut self, outlook: Outlook);
     fn lose_guest(lead: &mut Self::Lead, session: u64, now: tessa_clock::Now);
     /// Polls its machines, and carries out their actions.
     fn act(trial: &mut Trial, at: usize);
@@ -127,13 +127,13 @@ impl Trial {
     /// Gives a machine the state that goes with its process, its lead and its leader.
     fn mind<S: Side>(&mut self, at: usize) {
         let (now, site) = (self.now, S::site(self));
-        let start = site.cluster.machines[at].starts;
+        let (start, round_trip) = (site.cluster.machines[at].starts, site.cluster.round_trip);
         let Some(seat) = site.cluster.seat(at) else { return self.end_process::<S>(at) };
         let (run, lead) =
             (seat.runs()[at].random, seat.lead().map(|(log, epoch)| (log.clone(), epoch)));
         let missed = [0, 1, 2].map(|it| seat.misses(it));
-        let is_stranded = seat.is_stranded();
-        let leader = seat.leader().filter(|_| !is_stranded).map(|it| (it, seat.term()));
+        let outlook = seat.outlook();
+        let leader = seat.leader().filter(|_| !outlook.is_stranded).map(|it| (it, seat.term()));
         if site.hosts[at].as_ref().is_none_or(|it| it.start != start) {
             self.end_process::<S>(at);
             let (lead, session, guests, sent_until, dials_at) = Default::default();
@@ -156,11 +156,11 @@ impl Trial {
             self.end_session::<S>(at);
         }
         let host = S::site(self).host(at);
-        is_stranded.then(|| host.seat.strand(now));
+        host.seat.expect(outlook);
         if let Some((peer, term)) =
             leader.filter(|_| host.session.is_none() && host.dials_at <= now)
         {
-            host.dials_at = now + Duration::from_millis(20);
+            host.dials_at = now + Duration::from_millis(20) + round_trip;
             self.dial::<S>(at, peer, term);
         }
     }
@@ -204,6 +204,7 @@ impl Trial {
         } else {
             site.cluster.delay(2)
         };
+        let time = time + site.cluster.round_trip / 2 * u32::from(from != to);
         let paused_until = site.cluster.machines[to].paused_until + Duration::from_nanos(1);
         let mut arrives = (now + time).max(site.cluster.holds[from][to]).max(paused_until);
         if let Some(host) = &mut site.hosts[from] {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{SECOND, Trial};
 use crate::group::SEATS;
+use crate::group::trials::cluster::Cluster;
 use crate::group::trials::faults::Losses;
 use crate::group::trials::run_all;
 use crate::settle::trials::WEEK;
@@ -16,6 +17,19 @@ const GAP: Duration = Duration::from_millis(10);
 impl Trial {
     /// Makes a payment for each 10 ms of `time`, in bursts, through one seat, with the receiver's seats in one order. Returns when each was sent.
     fn pay(&mut self, at: usize, time: Duration) -> Vec<(usize, tessa_clock::Mono)> {
+        self.pay_within(at, time, 5 * SECOND)
+    }
+
+    fn cluster(&mut self, is_payer: bool) -> &mut Cluster {
+        if is_payer { &mut self.payers.cluster } else { &mut self.payees.cluster }
+    }
+
+    fn pay_within(
+        &mut self,
+        at: usize,
+        time: Duration,
+        timeout: Duration,
+    ) -> Vec<(usize, tessa_clock::Mono)> {
         let one = |_| {
             let key = self.clients.len();
             self.clients.insert(
@@ -23,7 +37,7 @@ impl Trial {
                 super::Client { to: self.payees.addresses.to_vec(), ..Default::default() },
             );
             self.clients.get_mut(&key).unwrap().to.rotate_left(self.first_choice);
-            let wish = self.wish(key, Asked::Post(None), Some(5 * SECOND), 7 * SECOND);
+            let wish = self.wish(key, Asked::Post(None), Some(timeout), timeout + 2 * SECOND);
             self.request(at, wish);
             let (sent, gap) = (self.now, GAP.mul_f64(2.0 * self.rng.f64().powi(2)));
             self.run_for(gap);
@@ -59,6 +73,36 @@ fn a_payers_dead_leader_delays_payments_at_other_seats_by_under_a_second() {
         let (longest, unknown) = trial.cost(&paid)?;
         println!("payer {longest:?} {unknown}");
         assert!(longest < SECOND && unknown == 0);
+        Ok(BTreeSet::<()>::new())
+    });
+}
+
+/// Round trips between seats and times of their syncs, in milliseconds.
+const SLOW_GROUPS: [(u64, u64); 8] =
+    [(50, 0), (80, 50), (130, 0), (200, 0), (300, 0), (0, 120), (0, 250), (100, 200)];
+
+#[test]
+fn far_seats_and_slow_disks_delay_a_take_over_but_cost_no_payment() {
+    run_all(96, |seed| {
+        let (round_trip, sync) = SLOW_GROUPS[seed as usize % SLOW_GROUPS.len()];
+        let (mut trial, case) =
+            (Trial::new(seed, true, Losses::None), seed as usize / SLOW_GROUPS.len());
+        let (leader, is_payer) = (case % SEATS, case / SEATS % 4 < 2);
+        let at = (leader + 1 + case / SEATS % 2) % SEATS;
+        (trial.cluster(is_payer).round_trip, trial.cluster(is_payer).sync) =
+            (Duration::from_millis(round_trip), Duration::from_millis(sync));
+        trial.run_for(6 * SECOND);
+        let first = trial.cluster(is_payer).leader().ok_or("nobody leads")?;
+        trial.cluster(is_payer).machines[first].process.as_mut().unwrap().seat.hand_to(leader);
+        trial.run_for(4 * SECOND);
+        assert_eq!(trial.cluster(is_payer).leader(), Some(leader));
+        let mut paid = trial.pay_within(at, SECOND, 15 * SECOND);
+        trial.cluster(is_payer).crash(leader, None, true);
+        paid.extend(trial.pay_within(at, 2 * SECOND, 15 * SECOND));
+        trial.run_for(10 * SECOND);
+        let (longest, unknown) = trial.cost(&paid)?;
+        println!("slow {round_trip} {sync} {is_payer} {longest:?} {unknown}");
+        assert!(unknown == 0, "{unknown} have no verdict at {round_trip} and {sync} ms");
         Ok(BTreeSet::<()>::new())
     });
 }
