@@ -1,13 +1,11 @@
 """Has pytest play each test in namespaces of its own, and report its verdict."""
 
-from pathlib import Path
-
 import pytest
 
 from harness.isolation import may_make_namespaces, play
 from harness.proxies import find
-from harness.setting import BIN, LAST_RELEASE
-from harness.verdict import Fault, Unsure
+from harness.setting import BIN, RELEASES
+from harness.verdict import Fault, Unsure, Worse
 
 FLAGS = {
     "--control": "leave out each test's trigger, so that all must pass, also those of known issues",
@@ -28,6 +26,16 @@ def pytest_configure(config: pytest.Config) -> None:
         config.option.runxfail = True
 
 
+def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
+    if mark := metafunc.definition.get_closest_marker("upgrade"):
+        metafunc.fixturenames.append("release")
+        metafunc.parametrize("release", mark.args or RELEASES)
+
+
+def release_of(item: pytest.Item) -> str:
+    return str(item.callspec.params.get("release", "")) if hasattr(item, "callspec") else ""
+
+
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     items.sort(key=lambda it: not it.get_closest_marker("long"))
 
@@ -39,8 +47,8 @@ def pytest_runtest_setup(item: pytest.Item) -> None:
         pytest.skip("it runs only with --full")
     if item.get_closest_marker("proxies") and not (find("nginx") and find("haproxy")):
         pytest.skip("it needs nginx and HAProxy, which tests/system/prepare unpacks")
-    if item.get_closest_marker("upgrade") and not Path(LAST_RELEASE).exists():
-        pytest.skip(f"NO UPGRADE IS TESTED, since {LAST_RELEASE} is missing: see what tests/system/prepare says")
+    if (release := release_of(item)) and not (BIN / f"tessa-{release}").exists():
+        pytest.skip(f"NO UPGRADE IS TESTED, since {BIN} lacks {release}: see what tests/system/prepare says")
 
 
 def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
@@ -48,12 +56,14 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
         return None
     flags = [it for it in FLAGS if pyfuncitem.config.getoption(it)]
     has_large_buffers = bool(pyfuncitem.get_closest_marker("large_buffers"))
-    ending = play(pyfuncitem.function.__module__, pyfuncitem.name, flags, has_large_buffers)
+    ending = play(
+        pyfuncitem.function.__module__, pyfuncitem.originalname, flags, has_large_buffers, release_of(pyfuncitem)
+    )
     print(ending.output)
     pyfuncitem.user_properties.append(("verdict", f"{ending.verdict}: {ending.words}"))
     pyfuncitem.user_properties.append(("cpu_seconds", ending.cpu_seconds))
     if ending.verdict != "HELD":
-        raise (Fault if ending.verdict == "FAULT" else Unsure)(ending.words)
+        raise {"FAULT": Fault, "WORSE": Worse}.get(ending.verdict, Unsure)(ending.words)
     return True
 
 

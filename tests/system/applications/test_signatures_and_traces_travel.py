@@ -69,7 +69,7 @@ def test_signatures_and_traces_travel() -> None:
     judge_faults(faults, "all arrived, both ways")
 
 
-@pytest.mark.upgrade
+@pytest.mark.upgrade("7ac72b3e")
 def test_last_release_drops_no_signature_of_a_payment() -> None:
     start_network()
     old_books, books = Signing(), Signing()

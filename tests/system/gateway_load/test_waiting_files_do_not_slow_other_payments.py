@@ -5,7 +5,6 @@ through the same gateway. Control: the files are small.
 """
 
 import time
-from pathlib import Path
 from statistics import median
 
 from harness.applications import Application
@@ -25,9 +24,7 @@ def send_file(alice, carol, n):
 
 
 def host_seconds(gateway):
-    thread = next(
-        it for it in Path(f"/proc/{gateway.process.pid}/task").iterdir() if "host" in (it / "comm").read_text()
-    )
+    thread = next(it.folder for it in gateway.threads() if "host" in it.name)
     return int((thread / "schedstat").read_text().split()[0]) / 1e9
 
 

@@ -10,7 +10,7 @@ from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
-from .setting import BIN
+from .setting import BIN, RELEASES
 from .verdict import EXIT_CODES
 
 # The longest test stalls a reader for 400 s on older kernels. At full size, one waits 25 minutes for keys to expire.
@@ -47,7 +47,7 @@ def plain_programs() -> Path:
     # It is static, so that a library which a test preloads acts only on the product.
     names = f'-DBIN="{BIN}"', f'-DLIBRARY="{library}"'
     subprocess.run(["cc", "-static", *names, "-o", folder / "tessa", source], check=True)
-    for name in "tessa-last-release", "line_client":
+    for name in "line_client", *(f"tessa-{it}" for it in RELEASES):
         os.link(folder / "tessa", folder / name)
     folder.chmod(0o755)
     return folder
@@ -59,7 +59,7 @@ def cpu_seconds(stats: str) -> float:
     return sum(ticks) / os.sysconf("SC_CLK_TCK")
 
 
-def play(module: str, function: str, flags: list[str], has_large_buffers: bool = False) -> Ending:
+def play(module: str, function: str, flags: list[str], has_large_buffers: bool = False, release: str = "") -> Ending:
     test = [sys.executable, "-m", "harness", module, function, *flags]
     limit = FULL_LIMIT_SECONDS if "--full" in flags else LIMIT_SECONDS
     with (
@@ -78,6 +78,7 @@ def play(module: str, function: str, flags: list[str], has_large_buffers: bool =
         }
         env |= {"TESSA_TEST_LARGE_BUFFERS": "1"} if has_large_buffers else {}
         env |= {"TESSA_TEST_SYNC_MS": str(STRAINED_SYNC_MS)} if "--strain" in flags else {}
+        env |= {"TESSA_RELEASE": release} if release else {}
         try:
             code = subprocess.run(
                 command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=env, cwd=folder, timeout=limit

@@ -10,7 +10,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
 from itertools import count
 from pathlib import Path
-from typing import IO, Any, TypedDict
+from typing import IO, Any, NamedTuple, TypedDict
 
 from .setting import TESSA, WORK
 from .timing import wait_for
@@ -18,6 +18,13 @@ from .verdict import need
 
 # A file to add to, or whatever `Popen` takes.
 Sink = Path | int | IO[Any] | None
+
+
+class Thread(NamedTuple):
+    name: str
+    # The letter that `ps` shows.
+    state: str
+    folder: Path
 
 
 class Process:
@@ -45,12 +52,18 @@ class Process:
         if number == signal.SIGSTOP:
             wait_for(lambda: not self.is_running() or self.is_paused(), 2, gap=0.001)
 
+    def threads(self) -> list[Thread]:
+        """Without those that end while they are read."""
+        found = []
+        with suppress(FileNotFoundError, ProcessLookupError):
+            for folder in list(Path(f"/proc/{self.process.pid}/task").iterdir()):
+                with suppress(FileNotFoundError, ProcessLookupError):
+                    name, _, rest = (folder / "stat").read_text().partition("(")[2].rpartition(")")
+                    found.append(Thread(name, rest.split()[0], folder))
+        return found
+
     def is_paused(self) -> bool:
-        # A thread may end meanwhile.
-        with suppress(OSError):
-            stats = Path(f"/proc/{self.process.pid}/task").glob("*/stat")
-            return {it.read_text().rpartition(")")[2].split()[0] for it in stats} == {"T"}
-        return False
+        return {it.state for it in self.threads()} == {"T"}
 
     def is_running(self) -> bool:
         return self.process.poll() is None

@@ -8,7 +8,11 @@ from pathlib import Path
 BIN = Path(os.environ.get("TESSA_BIN") or Path(__file__).parents[3] / "target" / "system").absolute()
 # Its programs start those of BIN as a plain user, with Debian's default socket buffers.
 PLAIN = Path(os.environ.get("TESSA_PLAIN") or BIN)
-TESSA, LAST_RELEASE, LINE_CLIENT = (str(PLAIN / it) for it in ("tessa", "tessa-last-release", "line_client"))
+# The commits of the releases that this one upgrades from. The first is 0.4.
+RELEASES = "7ac72b3e", "b8d33ca1"
+TESSA, LINE_CLIENT = str(PLAIN / "tessa"), str(PLAIN / "line_client")
+# The one that a test which is marked `upgrade` is played with.
+LAST_RELEASE = str(PLAIN / f"tessa-{os.environ.get('TESSA_RELEASE', RELEASES[0])}")
 TESSA_AS_ROOT = str(BIN / "tessa")
 WORK = Path.cwd()
 CONTROL = "--control" in sys.argv

@@ -1,4 +1,4 @@
-"""How a test ends: HELD, FAULT, or UNSURE if it could not tell. An exception that nobody catches is UNSURE."""
+"""How a test ends: HELD, FAULT, WORSE than its known issue, or UNSURE if it could not tell. An exception that nobody catches is UNSURE."""
 
 import os
 import threading
@@ -9,13 +9,17 @@ from types import TracebackType
 from typing import NoReturn
 
 BEGAN = time.monotonic()
-EXIT_CODES = {"HELD": 0, "FAULT": 1, "UNSURE": 2}
+EXIT_CODES = {"HELD": 0, "FAULT": 1, "UNSURE": 2, "WORSE": 3}
 # What must be undone however the test ends, since the end of its namespaces does not undo it.
 AT_END: list[Callable[[], object]] = []
 
 
 class Fault(AssertionError):
     """A promise was broken. This is how pytest hears of it; a test calls `fault`."""
+
+
+class Worse(AssertionError):
+    """More went wrong than a known issue accounts for, so no `xfail` excuses it."""
 
 
 class Unsure(Exception):
@@ -61,6 +65,12 @@ def judge_faults(faults: object, if_held: str) -> NoReturn:
     each = faults if isinstance(faults, Iterable) and not isinstance(faults, str) else [faults]
     named = [str(it) for it in each if it]
     judge(named, "; ".join(named), if_held)
+
+
+def rule_out(*faults: object) -> None:
+    """WORSE if any is a text. The test of a known issue calls this for what must hold all the same."""
+    if named := [str(it) for it in faults if it]:
+        _end("WORSE", "; ".join(named))
 
 
 def on_exception(kind: type[BaseException], error: BaseException, trace: TracebackType | None) -> NoReturn:

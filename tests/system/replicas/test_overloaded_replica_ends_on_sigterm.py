@@ -11,7 +11,6 @@ import socket
 import struct
 import time
 from contextlib import suppress
-from pathlib import Path
 
 from harness.disks import slow_down
 from harness.segments import isd_as_number, varint
@@ -45,7 +44,7 @@ def test_overloaded_replica_ends_on_sigterm() -> None:
 
     def is_syncing():
         """strace holds the thread in the call."""
-        return any("(disk) t " in it.read_text() for it in Path(f"/proc/{replica.process.pid}/task").glob("*/stat"))
+        return any((it.name, it.state) == ("disk", "t") for it in replica.threads())
 
     resource.setrlimit(resource.RLIMIT_NOFILE, (20000, 20000))
     net = Network()

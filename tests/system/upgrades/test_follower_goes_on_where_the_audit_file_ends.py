@@ -12,7 +12,7 @@ from harness.timing import wait
 from harness.verdict import judge
 
 
-@pytest.mark.upgrade
+@pytest.mark.upgrade("7ac72b3e")
 def test_follower_goes_on_where_the_audit_file_ends() -> None:
     start_network()
     state, file, keys = WORK / "log", WORK / "audit", [f"payment-{n}" for n in range(30)]

@@ -19,7 +19,7 @@ def starts(gateway, *options):
     return gateway.process.stdout.readline().strip() == gateway.address
 
 
-@pytest.mark.upgrade
+@pytest.mark.upgrade("7ac72b3e")
 def test_numbered_logs_of_the_last_release_are_not_passed_over() -> None:
     start_network()
     bob, faults = Gateway("bob", Application()), []
