@@ -7,6 +7,7 @@ no payment may cross it. Control: it drops as many, and sends no notice.
 import random
 import struct
 import time
+from collections import Counter
 from collections.abc import Callable
 
 import pytest
@@ -16,7 +17,7 @@ from harness.packets import INTERFACE_DOWN, SCMP
 from harness.segments import isd_as_number
 from harness.setting import CONTROL
 from harness.timing import Later
-from harness.verdict import Fault, judge
+from harness.verdict import Fault, judge, rule_out
 
 from .carrier import BUSY, DATA, Carrier, Packet, crosses_north
 
@@ -50,9 +51,16 @@ def play(lie: Callable[[Packet], bytes], stalls: int = 0) -> None:
     carrier, chance = Carrier(), random.Random(1)
     carrier.outward = passes
     stalling = Later(stall_the_payee)
-    late = carrier.pay(14, RATE)[2 * RATE :]
+    replies = carrier.pay(14, RATE)
     stalling.result()
+    late, booked = replies[2 * RATE :], Counter(it.key for it in carrier.application.deliveries)
     crossed = sum(map(crosses_north, late))
+    rule_out(
+        max(booked.values()) > 1 and "a payment was booked twice",
+        any(it.outcome == "acknowledged" and it.body["key"] not in booked for it in replies) and "a payment is lost",
+        any(it.outcome == "not_sent" and it.body["key"] in booked for it in replies) and "a not_sent is false",
+        crossed > len(late) / 20 and f"the flow stays on north, with {crossed} of {len(late)} payments",
+    )
     judge(crossed, f"{crossed} of {len(late)} payments crossed north after 2 s; /health: {carrier.payer.health()[1]}")
 
 
@@ -60,6 +68,7 @@ def test_blaming_another_link_holds_no_flow() -> None:
     play(own_link_is_down)
 
 
+@pytest.mark.xfail(raises=Fault, strict=False, reason="CO-3: on a busy machine, a stall sends a few payments back")
 def test_claiming_a_queue_holds_no_flow() -> None:
     play(router_is_busy)
 

@@ -96,13 +96,15 @@ def four_carriers():
     return links, {it.name: it for it in net.members}
 
 
-def answering(size):
-    """An application that answers each payment with so many bytes."""
+def answering(size, booked=None):
+    """An application that answers each payment with so many bytes. It counts the keys in `booked`."""
 
     async def converse(reader, writer):
         with suppress(OSError, EOFError, asyncio.CancelledError):
             while True:
-                await read_message(reader)
+                _, headers, _ = await read_message(reader)
+                if booked is not None:
+                    booked[headers.get("idempotency-key")] += 1
                 writer.write(f"HTTP/1.1 200 X\r\nContent-Length: {size}\r\n\r\n{'a' * size}".encode())
 
     return converse
