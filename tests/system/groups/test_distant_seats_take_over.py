@@ -1,11 +1,13 @@
-"""The payer's seats are 80 ms from each other, and its leader is killed three times. The clients at a follower repeat
-nothing, and all their payments are acknowledged. Control: no kill.
+"""The payer's seats are 80 or 200 ms from each other, and its leader is killed three times. The clients at a follower
+repeat nothing, and all their payments are acknowledged. Control: no kill.
 """
 
 import asyncio
 import time
 from collections import Counter
 from itertools import count, takewhile
+
+import pytest
 
 from harness.bank import Bank
 from harness.gateways import Gateway, start_network
@@ -15,11 +17,11 @@ from harness.setting import CONTROL
 from harness.timing import Later
 from harness.verdict import judge_faults
 
-RATE, ROUND_TRIP = 50, 0.08
+RATE = 50
 
 
-async def take_overs():
-    bank, alice = Bank(), Group("alice", round_trip=ROUND_TRIP).found()
+async def take_overs(round_trip):
+    bank, alice = Bank(), Group("alice", round_trip=round_trip).found()
     bob, results, times, faults = Gateway("bob", bank.port), Counter(), [], []
     for number in range(3):
         # The first follower stands first, and would need no session with another.
@@ -45,4 +47,10 @@ async def take_overs():
 
 def test_distant_seats_take_over() -> None:
     start_network()
-    judge_faults(*asyncio.run(take_overs()))
+    judge_faults(*asyncio.run(take_overs(0.08)))
+
+
+@pytest.mark.long
+def test_seats_on_other_continents_take_over() -> None:
+    start_network()
+    judge_faults(*asyncio.run(take_overs(0.2)))

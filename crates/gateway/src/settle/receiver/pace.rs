@@ -2,7 +2,7 @@
 //!
 //! **It has no more requests open than it has just finished in as much time as the next one has left,** but for
 //! a first window. That is a count of answers, and however quick one is, it vouches for [`ROUNDS`] at most. Signs
-//! of a queue only lower it. `journal/handing-over-in-time.md` has the figures.
+//! of a queue lower it, and nothing else does. `journal/handing-over-in-time.md` has the figures.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,7 +18,8 @@ const SAMPLES: usize = 9;
 /// What an application that has shown nothing may have open: TCP's initial window (RFC 6928).
 pub(super) const FIRST_WINDOW: u32 = 10;
 /// With no queue it may have so many more than it has shown, or one that needs all of the time could never show more.
-const GROWTH: usize = 2;
+/// Two rounds pass before too many show as a queue, so no more than a first window is ever at risk.
+const GROWTH: usize = FIRST_WINDOW as usize / 2;
 /// One answer vouches for so many requests at most.
 const ROUNDS: u32 = 4;
 /// A queue within the application is not shared out by member, so it stays short enough for a message with
@@ -44,11 +45,18 @@ pub(super) struct Sample {
     pub open: usize,
 }
 
+struct Finished {
+    at: Mono,
+    took: Duration,
+    /// As in [`Queue::cleared`].
+    cleared: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Pace {
     queue: Queue,
-    /// When the latest answers came and how long they took, but for those that skipped a queue.
-    finished: VecDeque<(Mono, Duration)>,
+    /// The latest answers, but for those that skipped a queue.
+    finished: VecDeque<Finished>,
     /// The answers whose requests began last. Under load they are the quick ones.
     begun: VecDeque<Sample>,
     /// The quickest answer since a request was alone. A queue holds up even the quickest.
@@ -132,7 +140,11 @@ impl Pace {
             }
         }
         if !self.shows_queue(now) || took >= self.open_time() / TRIFLE {
-            self.finished.push_back((now, took));
+            self.finished.push_back(Finished {
+                at: now,
+                took,
+                cleared: self.queue.cleared(ticket),
+            });
             if self.finished.len() > MAX_REQUESTS[0] {
                 self.finished.pop_front();
             }
@@ -183,15 +195,18 @@ impl Pace {
             (span.mul_f64(1.0 - CHANCE), span, time.div_duration_f64(span).min(ROUNDS.into()))
         };
         let (mut shown, least_span) = (0.0, time.min(DEFAULT_TIMEOUT) / ROUNDS);
-        let (if_quick, last_began) = (worth(least_span), self.begun.back().map(|it| it.began));
-        self.finished.iter().rev().any(|&(at, took)| {
+        let if_quick = worth(least_span);
+        self.finished.iter().rev().any(|&Finished { at, took, cleared }| {
             let (surely, at_most, vouches_for) =
                 if took <= least_span { if_quick } else { worth(took) };
-            // Its worker's next answer may come early, and must not find it still counting. That request began after it.
-            if now - at < if last_began < Some(at) { at_most } else { surely } {
+            // Its worker's next answer may come early, and must not find it still counting.
+            if now - at < surely {
                 shown += vouches_for;
             }
-            shown >= count as f64
+            // That sum errs low. What has just been cleared within one answer's time can be cleared again.
+            let again =
+                if now - at < at_most { cleared as f64 * vouches_for.min(1.0) } else { 0.0 };
+            shown.max(again) >= count as f64
         })
     }
 

@@ -19,6 +19,7 @@ pub(super) struct Queue {
     last_answered: u64,
     /// The last that is known to have had a worker.
     last_served: u64,
+    answers: usize,
 }
 
 struct Request {
@@ -34,6 +35,8 @@ pub(super) struct Ticket {
     number: u64,
     /// How many were open at its start, itself included.
     pub open: usize,
+    /// How many had been answered by then.
+    answers: usize,
 }
 
 impl Queue {
@@ -57,7 +60,7 @@ impl Queue {
         self.last_begun += 1;
         let served = self.requests.is_empty().then_some(now);
         self.requests.insert(self.last_begun, Request { began: now, answer_by, served });
-        Ticket { number: self.last_begun, open: self.len() }
+        Ticket { number: self.last_begun, open: self.len(), answers: self.answers }
     }
 
     /// A request begins before its record is synced, and one of another side may be made first. It then goes behind that.
@@ -97,8 +100,14 @@ impl Queue {
         let oldest = self.requests.values_mut().next().map(|it| *it.served.get_or_insert(now));
         if let Some(Ticket { number, .. }) = answered {
             self.last_answered = self.last_answered.max(number);
+            self.answers += 1;
         }
         now - own.into_iter().chain(oldest).min().unwrap_or(now)
+    }
+
+    /// How many answers have come since it began, but no more than requests were open then.
+    pub fn cleared(&self, ticket: Ticket) -> usize {
+        ticket.open.min(self.answers - ticket.answers)
     }
 
     /// It has had a worker `since` then, and so have all before it.

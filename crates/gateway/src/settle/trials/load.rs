@@ -1,6 +1,6 @@
 //! Both state machines before an application with few workers, which is offered more than it can book.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use tessa_clock::Mono;
 use super::books::Asked;
 use super::clients::{Client, order};
 use super::world::{NODES, World};
+use crate::group::trials::run_all;
 use crate::settle::{Key, Order, State};
 
 /// They take requests in the order of arrival, and finish each even if nobody waits for it.
@@ -172,6 +173,21 @@ fn so_does_one_that_takes_four_fifths_of_it() {
         let ends = &run_seed(seed, (1000, |_, _| 4.0), &[usual(10.0)], 32.0..52.0, None)[0];
         assert_eq!(ends, &Ends { in_time: 10 * 20, ..Ends::default() }, "seed {seed}");
     }
+}
+
+#[test]
+fn idle_workers_get_a_steady_load_however_much_of_the_timeout_they_take() {
+    let services: [fn(_, _) -> _; 4] =
+        [|_, _| 4.2, |_, _| 4.5, |_, _| 4.7, |random, _| 4.3 + 0.3 * random];
+    run_all(4, |seed| {
+        let service = services[seed as usize % services.len()];
+        for (rate, shown_by) in [(10, 50.0), (25, 140.0)] {
+            let (flow, judged) = (usual(rate as f64), shown_by..shown_by + 20.0);
+            let ends = &run_seed(seed, (1000, service), &[flow], judged, None)[0];
+            assert_eq!(ends.in_time + ends.late, rate * 20, "{ends:?}");
+        }
+        Ok(BTreeSet::<()>::new())
+    });
 }
 
 #[test]
