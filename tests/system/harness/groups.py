@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from .applications import Application
-from .commands import run
+from .commands import run, shell
 from .gateways import Gateway
 from .pages import get
 from .setting import PORTS, WORK
@@ -94,3 +94,18 @@ class Group:
             return bool((status := seat.status()).get("is_ready") and status.get("has_caught_up"))
 
         wait("a whole group", lambda: all(map(is_whole, self.seats)), 60)
+
+    def hand_to_first(self) -> None:
+        """Restarts the leader until seat 1 leads, which is the first choice of either other."""
+        while (leader := self.leader()) is not self.seats[0]:
+            leader.stop()
+            leader.start()
+            self.wait_until_whole()
+
+    def limit_lines(self, mbit: int) -> None:
+        """What each seat gets from the other two passes a line of that rate."""
+        shell("ip link set lo mtu 1500 gso_max_size 16000; tc qdisc add dev lo root handle 1: htb")
+        for number, seat in enumerate(self.seats, 1):
+            shell(f"tc class add dev lo parent 1: classid 1:{number} htb rate {mbit}mbit quantum 16000")
+            shell(f"tc qdisc add dev lo parent 1:{number} bfifo limit {mbit * 2500}")
+            shell(f"tc filter add dev lo parent 1: u32 match ip dport {seat.group_port} 0xffff flowid 1:{number}")
