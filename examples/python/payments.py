@@ -175,7 +175,10 @@ def send_batch(gateway: str, to: str, bodies: dict[Path, bytes]) -> dict[Path, d
     """Returns the verdicts that came whole. `send` asks for the rest."""
     requests = []
     for note, body in bodies.items():
-        begin(gateway, terms_of(to, body), note)
+        try:
+            begin(gateway, terms_of(to, body), note)
+        except OSError:  # `send` tells of it for each key, beside the earlier batches' verdicts.
+            return {}
         query, text = urlencode({"to": to, "deadline": noted(note)[0][1]}), b64encode(body).decode()
         requests.append({"query": query, "headers": headers_of(note), "base64": text})
     batch = json.dumps({"requests": requests}).encode()

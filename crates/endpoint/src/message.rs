@@ -284,7 +284,8 @@ pub enum NotSent {
     /// The peer declined the handshake or the message.
     #[error("the peer declined: {0}")]
     Declined(Refusal),
-    /// It is a call, and the peer has stated that it answers none.
+    /// It is a call, and the peer has stated that it answers none. [`Named`](crate::Named) also learns so of a peer that
+    /// reads no names.
     #[error("the peer answers no calls")]
     NoCalls,
     /// The peer's key does not check out.

@@ -16,6 +16,7 @@ use tessa_trust::TrustStore;
 use super::SENDER_IDLE;
 use super::outbox::{Outbox, Way};
 use crate::message::GRACE;
+use crate::named::label::has_name;
 use crate::packet::{Chunk, Frame, Kind, Prefix, Receipt, Verdict};
 use crate::session::{
     Authorities, Authority, HandshakeError, Identity, Keys, Opening, TAG_LEN, millis,
@@ -135,6 +136,7 @@ impl Greeting {
             incarnation: welcome.incarnation,
             machine: welcome.machine,
             answers_calls: welcome.answers_calls,
+            reads_names: welcome.reads_names,
             authority: welcome.authority,
             opened: now.mono,
             unbroken_for: welcome.memory.unbroken_for,
@@ -157,6 +159,7 @@ pub(super) struct Channel {
     /// Differs between machines, if the peer tells it.
     pub machine: Option<u32>,
     answers_calls: bool,
+    reads_names: bool,
     authority: Arc<Authority>,
     pub opened: Mono,
     /// For how long the peer had forgotten nothing, when its session clock showed 0.
@@ -197,9 +200,10 @@ impl Channel {
         self.keys.opening.prefetch();
     }
 
-    /// Whether its peer takes such a message. A call is for an endpoint that has said it answers them.
+    /// Whether its peer takes such a message. A call is for an endpoint that has said it answers them, and a name for one
+    /// that reads those.
     pub fn takes(&self, content: &Content) -> bool {
-        self.answers_calls || !content.is_call
+        (self.answers_calls || !content.is_call) && (self.reads_names || !has_name(&content.label))
     }
 
     /// The bytes of a message that fit a packet of `size` on `path`.
@@ -218,7 +222,7 @@ impl Channel {
         number: u32,
         Part { message, floor, content, range, deadline }: Part<'_>,
     ) -> u16 {
-        assert!(self.takes(content), "a call leaves only for a peer that answers calls");
+        assert!(self.takes(content), "a message leaves only for a peer that takes it");
         let mut networks = SmallVec::<[_; 16]>::new();
         if !self.told.knows(way, number) {
             let hops = path.hops().iter().take(Chunk::MAX_NETWORKS);

@@ -11,8 +11,9 @@ use super::crew::Crew;
 use super::worker::Command;
 use crate::driver::lanes::LaneId;
 use crate::engine::Recalled;
+use crate::named::label::take_name;
 use crate::ticket::Ticket;
-use crate::{Address, Delivery, Engine, Networks, Reply, Token};
+use crate::{Address, Delivery, Engine, Name, Networks, Reply, Token};
 
 /// A received message.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +39,7 @@ pub struct Pending {
     pub message: Message,
     permit: Permit,
     is_call: bool,
+    name: Option<Name>,
     pub(crate) ticket: Option<Ticket>,
     /// Set once its caller has named another policy than its ticket does.
     pub(crate) is_outdated: Option<Arc<AtomicBool>>,
@@ -81,7 +83,8 @@ impl Pending {
     pub(super) fn new(delivery: Delivery, lane: LaneId, crew: &Arc<Crew>) -> Option<Pending> {
         let [hand_over_by, answer_by] =
             [delivery.limit, delivery.answer_by()].map(|at| crew.clock.deadline(at));
-        let Delivery { from, body, label, networks, is_call, token, .. } = delivery;
+        let Delivery { from, body, mut label, networks, is_call, token, .. } = delivery;
+        let name = take_name(&mut label);
         let message = Message { from, body, label, limit: hand_over_by.instant(), networks };
         let permit =
             Permit { hand_over_by, answer_by, token, recalled: crew.desk(lane).recalled.clone() };
@@ -91,7 +94,7 @@ impl Pending {
         }
         let (taken, crew) = (Deadline::now(), Arc::clone(crew));
         let answer = Answer { token, reply: None, with: Engine::discard, taken, lane, crew };
-        Some(Pending { message, permit, is_call, ticket: None, is_outdated: None, answer })
+        Some(Pending { message, permit, is_call, name, ticket: None, is_outdated: None, answer })
     }
 
     /// Whether it may still be handed on. Ask after every wait, just before acting on it, and decline
@@ -103,6 +106,11 @@ impl Pending {
     /// Its times, and that question, for code that does not own the message.
     pub fn permit(&self) -> &Permit {
         &self.permit
+    }
+
+    /// The name that it was sent to, as its sender's own word. A sender on 0.4 gives none.
+    pub fn name(&self) -> Option<&Name> {
+        self.name.as_ref()
     }
 
     /// Whether its sender waits for a [`reply`](Self::reply).

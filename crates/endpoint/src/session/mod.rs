@@ -32,6 +32,8 @@ const PROLOGUE: &[u8] = b"tessa session 2";
 const MAX_LEN: usize = 768;
 /// The two endpoints' numbers and the replaced session, which precede the Noise message.
 const HELLO_HEAD: usize = 12;
+/// The flag of a peer that takes [a name](crate::named::label) off a label.
+const READS_NAMES: u8 = 8;
 /// The flags, the time and the incarnation, which precede the credential in a welcome.
 const WELCOME_HEAD: usize = 13;
 
@@ -86,6 +88,7 @@ pub(crate) struct Welcome {
     /// Differs between machines, if the peer tells it.
     pub machine: Option<u32>,
     pub answers_calls: bool,
+    pub reads_names: bool,
     pub memory: Memory,
 }
 
@@ -145,7 +148,8 @@ impl Opening {
         let keys = Keys { sealing: Key::new(&sealing), opening: Key::new(&opening) };
         let incarnation = head.get_u64();
         let machine = (flags & 2 == 2).then_some((incarnation >> 32) as u32);
-        Ok(Welcome { keys, authority, incarnation, machine, answers_calls: flags & 4 == 4, memory })
+        let (answers_calls, reads_names) = (flags & 4 == 4, flags & READS_NAMES != 0);
+        Ok(Welcome { keys, authority, incarnation, machine, answers_calls, reads_names, memory })
     }
 }
 
@@ -185,7 +189,8 @@ impl<'a> Hello<'a> {
             authorities.admit(peer_of(&state, peer)?, &credential[..len], trust, now)?;
         let flags = u8::from(memory.knows_replaced)
             | u8::from(own.is_placed) << 1
-            | u8::from(own.answers_calls) << 2;
+            | u8::from(own.answers_calls) << 2
+            | READS_NAMES;
         let (mut payload, mut welcome) = (vec![flags], Vec::new());
         payload.put_u32(millis(memory.unbroken_for));
         payload.put_u64(own.incarnation);

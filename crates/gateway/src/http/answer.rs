@@ -12,7 +12,7 @@ use tessa_endpoint::IsdAs;
 use tessa_endpoint::courier::{Answer, Missing};
 
 use super::label::travelling;
-use super::request::check_codings;
+use super::request::{check_codings, check_trailers};
 use crate::settle::head;
 
 /// The body of the application's reply, and what has come of it.
@@ -63,12 +63,17 @@ impl Reading {
     pub async fn more(&mut self) -> bool {
         if self.end.is_none() {
             match self.body.frame().await {
+                Some(Ok(frame))
+                    if let Some(Err(why)) = frame.trailers_ref().map(check_trailers) =>
+                {
+                    self.end = Some(Err(format!("cannot travel: {why}")));
+                }
                 Some(Ok(frame)) => {
                     let data = frame.into_data().unwrap_or_default();
                     let room = self.limit + 1 - self.bytes.len();
                     self.bytes.extend_from_slice(&data[..data.len().min(room)]);
                 }
-                Some(Err(error)) => self.end = Some(Err(error.to_string())),
+                Some(Err(error)) => self.end = Some(Err(format!("broke off: {error}"))),
                 None => self.end = Some(Ok(())),
             }
         }
@@ -78,7 +83,7 @@ impl Reading {
     /// What has come, which is cut short only if it is over the limit.
     fn take(&mut self) -> Result<Vec<u8>, String> {
         match &self.end {
-            Some(Err(error)) => Err(format!("broke off: {error}")),
+            Some(Err(fault)) => Err(fault.clone()),
             _ if !self.is_over() => Err("did not end in time".to_owned()),
             _ => Ok(std::mem::take(&mut self.bytes)),
         }

@@ -1,7 +1,7 @@
 //! `POST /v1/batch`: many payments in one request. Each goes the whole way of a POST that comes alone.
 
 use std::collections::HashSet;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -17,7 +17,9 @@ use super::server::{Call, State};
 pub(super) const PATH: &str = "/v1/batch";
 
 pub(super) async fn post(call: &Call<'_>, body: &mut Payload<'_>) -> Result<Reply, Refusal> {
-    let _under_way = UnderWay::new(&call.gateway.server.under_way);
+    // A stop waits for no batch that came after it began, or clients could hold it up for ever.
+    let State { under_way, is_stopping, .. } = &call.gateway.server;
+    let _under_way = Some(UnderWay::new(under_way)).filter(|_| !is_stopping.load(SeqCst));
     let requests = read(call, body).await.map_err(|mut refusal| {
         let note =
             "the whole batch is refused, which says nothing of earlier requests with its keys: ";

@@ -78,7 +78,8 @@ fn read(front: &Front, pending: &Pending) -> Result<Option<Unhashed>, String> {
         let key = Key::plain(from.isd_as, &unique, label.key().unwrap_or_default());
         let deadline = deadline_at(permit.hand_over_by.wall_at_most()).unwrap_or_default();
         let (kind, now) = (label.kind().to_owned(), front.clock.now().wall);
-        return Ok(Some(arrival(body.clone()).plain(key, kind, now, deadline)));
+        let request = arrival(body.clone()).plain(key, kind, now, deadline);
+        return Ok(Some(request.sent_to(pending.name().cloned())));
     }
     let (question, body, _) = head::read_call(label, body).ok_or("its label is not a gateway's")?;
     Ok(arrival(body).call(question, |name, to| super::names::check(front, name, to)))

@@ -245,7 +245,8 @@ impl<'de> Visitor<'de> for Reader<Headers> {
             }
             headers.append(
                 HeaderName::from_bytes(name.as_bytes()).map_err(|_| bad("has no header's name"))?,
-                HeaderValue::from_bytes(value.as_bytes())
+                // As HTTP does with a header that comes alone (RFC 9110, section 5.5).
+                HeaderValue::from_bytes(value.trim_matches([' ', '\t']).as_bytes())
                     .map_err(|_| bad("is not one line of text"))?,
             );
         }
@@ -330,7 +331,7 @@ mod tests {
             echo["status"] = 200.into();
             let text = json!({ "responses": [echo] }).to_string();
             let read = responses(text.as_bytes(), &["a".to_owned()]).unwrap().remove(0).unwrap();
-            prop_assert_eq!((read.headers[CONTENT_TYPE].as_bytes(), read.body), (kind.as_bytes(), body));
+            prop_assert_eq!((read.headers[CONTENT_TYPE].as_bytes(), read.body), (kind.trim().as_bytes(), body));
         }
     }
 }

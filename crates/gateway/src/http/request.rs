@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use super::reply::Refusal;
 use crate::log::Shares;
+use crate::settle::head;
 
 /// How long a client has to send its body.
 pub(super) const BODY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -128,6 +129,7 @@ impl Held {
             let Some(frame) = body.frame().await else { break };
             let frame =
                 frame.map_err(|error| Refusal::bad(format!("the body is broken: {error}")))?;
+            frame.trailers_ref().map_or(Ok(()), check_trailers).map_err(Refusal::bad)?;
             let Ok(data) = frame.into_data() else { continue };
             let is_first = self.bytes == 0;
             if !self.take(data.len() as u64) {
@@ -196,4 +198,12 @@ pub(super) fn check_codings(headers: &HeaderMap) -> Result<(), Refusal> {
         return Ok(());
     };
     Err(Refusal::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, why))
+}
+
+/// Refuses a signature or a digest that follows its body (RFC 9110, section 6.5), since only headers travel.
+pub(super) fn check_trailers(trailers: &HeaderMap) -> Result<(), String> {
+    match trailers.keys().find(|name| head::must_arrive(name.as_str())) {
+        Some(name) => Err(format!("{name} is a trailer, and travels only as a header")),
+        None => Ok(()),
+    }
 }

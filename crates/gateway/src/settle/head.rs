@@ -63,6 +63,17 @@ pub(crate) fn is_signed(head: &str) -> bool {
     overhead(head) > 0
 }
 
+/// Whether a header of this name must arrive, if it is given.
+pub(crate) fn must_arrive(name: &str) -> bool {
+    name != TRACE && NAMES.contains(&name)
+}
+
+/// Whether `head` has a value for each header of `other` that must arrive.
+pub(crate) fn covers(head: &str, other: &str) -> bool {
+    let has = |name| headers_of(head).any(|it| it.0 == name);
+    headers_of(other).all(|(name, _)| !must_arrive(name) || has(name))
+}
+
 /// How many bytes a head adds to its message's body.
 pub(crate) fn overhead(head: &str) -> usize {
     Some(split(head).0.len()).filter(|&len| len > 0).map_or(0, |len| 2 + len)

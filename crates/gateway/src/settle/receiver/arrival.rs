@@ -84,6 +84,11 @@ impl Arrival<'_> {
 }
 
 impl Unhashed {
+    /// A plain message that was sent to this `name`, if to any.
+    pub fn sent_to(self, name: Option<Name>) -> Unhashed {
+        Unhashed(Request { name, ..self.0 })
+    }
+
     pub fn key(&self) -> &Key {
         &self.0.key
     }

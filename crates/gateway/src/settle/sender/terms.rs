@@ -157,9 +157,11 @@ impl<W> Shared<W> {
 fn check_signed<W>(payment: &Payment<W>, order: &Order, is_later: bool) -> Result<(), NoOutcome> {
     let offered = || payment.attempt.as_ref().or(payment.unsent.as_ref())?.head();
     let own = payment.record.kept().map(|it| &*it.kind).or_else(offered);
-    match (own.map(head::is_signed), head::is_signed(&order.kind)) {
-        (Some(false), true) => Err(NoOutcome::Unmet("it has no signature or digest, as this has")),
-        (Some(true), false) if is_later => {
+    match own {
+        Some(own) if !head::covers(own, &order.kind) => {
+            Err(NoOutcome::Unmet("it has no signature or digest, as this has"))
+        }
+        Some(own) if is_later && !head::covers(&order.kind, own) => {
             Err(NoOutcome::Unmet("a later deadline needs its signature or digest too"))
         }
         _ => Ok(()),
@@ -200,9 +202,11 @@ impl Record {
     }
 
     pub(super) fn take_body(&mut self, order: &Order) {
-        if let Some(body) = &order.wishes.stored {
+        // One with a `timeout` stores no body, and prolongs a stored message all the same.
+        let stored = order.wishes.stored.as_ref().map(|body| body.take());
+        if let Some(place) = stored.or(self.kept().map(|it| it.place)) {
             self.plan_mut().kept = Some(Kept {
-                place: body.take(),
+                place,
                 kind: order.kind.as_str().into(),
                 protected: order.protected,
                 is_bulk: order.wishes.is_bulk,

@@ -1,5 +1,7 @@
 //! Sends to a name's instances in turn.
 
+pub(crate) mod label;
+
 use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -43,6 +45,8 @@ impl Witness for Departure {
 impl Named {
     /// Like [`Endpoint::send_by`]. Returns the instance that was tried last, and its report. No other has the
     /// message, so after "unknown" that is the one to ask. If the name does not resolve, nothing was sent.
+    ///
+    /// The receiver learns the name from [`Pending::name`](crate::Pending::name).
     pub async fn send_by(
         &self,
         from: &Endpoint,
@@ -82,8 +86,18 @@ impl Named {
     async fn send_to(&self, from: &Endpoint, to: Address, body: Bytes, terms: Terms) -> Report {
         let departure = Arc::new(Departure(false.into(), terms.witness));
         let terms = Terms { witness: Some(departure.clone()), ..terms };
-        let astray = self.resolver.astray(&self.name, to, || departure.0.load(Relaxed), PATIENCE);
-        let report = from.send_until(to, body, terms, Box::pin(astray)).await;
+        let send = |terms| {
+            let has_left = || departure.0.load(Relaxed);
+            let astray = self.resolver.astray(&self.name, to, has_left, PATIENCE);
+            from.send_until(to, body.clone(), terms, Box::pin(astray))
+        };
+        let label = label::with_name(&terms.label, &self.name);
+        let mut report = send(Terms { label, ..terms.clone() }).await;
+        // A peer that reads no names has one application for all, and no gateway takes so long a label.
+        if let Err(SendError::NotSent(NotSent::NoCalls | NotSent::LabelTooLarge(_))) = report.result
+        {
+            report = send(terms).await;
+        }
         match report.result {
             Ok(_) => self.passed_over().remove(&to),
             Err(SendError::NotSent(NotSent::Withdrawn)) => None,
