@@ -25,7 +25,7 @@ Each URL has its own slots and pace. With one for all, a service that hangs woul
 
 A ledger is the hard case. A void from 0.4, or for a lost log, has no name, and a key that came by address can come again by name. Sent to an application with a ledger of its own,
 the first would say `not_sent` of a booked key, and the second would book it twice. To send each void to all URLs mends only the first.
-So all URLs must share one table. Since two tables is what a bank would build unasked, the gateway refuses `--ledger` with several URLs until `--one-ledger` says so. Nothing checks that word.
+So all URLs must share one table. Since two tables is what a bank would build unasked, the gateway refuses `--ledger` with several URLs until `--one-ledger` says so. [That word is checked](bugs/ld-1-two-tables-behind-one-ledger.md).
 
 ## Listing
 

@@ -24,6 +24,7 @@ use super::answer::Reading;
 use super::gate::{Gate, Permits};
 use super::holds::Holds;
 use super::site::{Site, client};
+use super::table::Table;
 use super::threads::MAX_THREADS;
 use crate::cutoff;
 use crate::settle::receiver::{MAX_IN_BATCHES, MAX_REQUESTS};
@@ -58,6 +59,7 @@ pub struct Application {
     /// When the last connection was made, unless a later try has failed.
     reached_at: Mutex<Option<Instant>>,
     pub(super) holds: Holds,
+    pub(super) table: Table,
 }
 
 /// It has no task of its own, and works only within [`drive`]. Dropping it closes it.
@@ -107,6 +109,7 @@ impl From<Site> for Application {
             finishing: Semaphore::new(MAX_FINISHING),
             reached_at: Mutex::default(),
             holds: Holds::default(),
+            table: Table::default(),
         }
     }
 }
@@ -255,6 +258,7 @@ impl Application {
         let mut all = Vec::from_iter(cutoff::prepare().err().map(|error| error.to_string()));
         all.extend(self.site.tls.iter().flat_map(|tls| tls.trouble()));
         all.extend(self.holds.trouble());
+        all.extend(self.table.trouble());
         if lock(&self.reached_at).is_none_or(|at| at.elapsed() > CHECK_AFTER) {
             all.extend(self.connect(CHECK_TIMEOUT).await.err());
         }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::iter::zip;
 use std::pin::pin;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,7 +25,7 @@ use super::label::KEY;
 use super::meaning::{meaning, meaning_of_batch};
 use super::outage::Pass;
 use super::threads::Threads;
-use super::{Application, Front, Options};
+use super::{Front, table};
 use crate::settle::receiver::{Answer, Request};
 use crate::settle::wire::Why;
 use crate::settle::{Arbiter, State, deadline_at, deadline_text, head};
@@ -43,9 +43,9 @@ const LEAST_WAIT: Duration = Duration::from_millis(100);
 /// time to fetch it before the client is told "unknown", and the most is a payment's usual timeout.
 const BODY_WAIT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
 
-const FROM: HeaderName = HeaderName::from_static("tessa-from");
+pub(super) const FROM: HeaderName = HeaderName::from_static("tessa-from");
 const TO: HeaderName = HeaderName::from_static("tessa-to");
-const DEADLINE: HeaderName = HeaderName::from_static("tessa-deadline");
+pub(super) const DEADLINE: HeaderName = HeaderName::from_static("tessa-deadline");
 const ACT_BY: HeaderName = HeaderName::from_static("tessa-act-by");
 const FINGERPRINT: HeaderName = HeaderName::from_static("tessa-fingerprint");
 
@@ -107,9 +107,7 @@ fn start<A: Asker>(asker: &Arc<A>, at: usize, asks: Vec<Ask<A::Id>>, number: Opt
     let (its, front) = (Arc::clone(asker), asker.front());
     let thread = front.requests.begin(front.threads.count(), Threads::current());
     let request = async move {
-        let Options { applications, ledger, .. } = &its.front().options;
-        let mut asking =
-            pin!(ask(&applications[at].1, ledger.is_some(), thread, asks, |it| its.hear(it)));
+        let mut asking = pin!(ask_all(its.front(), at, thread, asks, |it| its.hear(it)));
         let mut is_over = false;
         if let Some(number) = number {
             is_over = timeout(MOST_WAIT, &mut asking).await.is_ok();
@@ -133,14 +131,41 @@ struct Admitted {
     pass: Option<Pass>,
 }
 
+/// Asks the application at `at`. A void that names no message may be of any service's key, so it first goes to each URL
+/// that is not known to share that one's table. Only if all have voided it is it void.
+async fn ask_all<Id>(
+    front: &Front,
+    at: usize,
+    thread: usize,
+    mut asks: Vec<Ask<Id>>,
+    tell: impl Fn(Vec<(Id, Answer)>),
+) {
+    if let [(_, request, permit)] = &asks[..]
+        && request.message.is_none()
+        && request.fingerprint.is_none()
+    {
+        for other in table::strangers(front, at) {
+            let (void, heard) = (vec![((), Arc::clone(request), permit.clone())], OnceLock::new());
+            Box::pin(ask(front, other, thread, void, |it| drop(heard.set(it)))).await;
+            match heard.into_inner().and_then(|mut it| it.pop()).expect("each is told of once").1 {
+                Answer::Decided(State::Void, _) => {}
+                answer => return tell(vec![(asks.remove(0).0, answer)]),
+            }
+        }
+    }
+    ask(front, at, thread, asks, tell).await
+}
+
 /// Makes one request, for those of `asks` that may go.
 async fn ask<Id>(
-    application: &Application,
-    has_ledger: bool,
+    front: &Front,
+    at: usize,
     thread: usize,
     asks: Vec<Ask<Id>>,
     tell: impl Fn(Vec<(Id, Answer)>),
 ) {
+    let (application, has_ledger) =
+        (&front.options.applications[at].1, front.options.ledger.is_some());
     let (holds, mut ids, mut all) = (&application.holds, Vec::new(), Vec::new());
     let admit = |(id, request, permit)| async move {
         (id, Admitted::new(request, permit, has_ledger, holds).await)
@@ -155,6 +180,12 @@ async fn ask<Id>(
         }
     }
     let Some(times) = times(&all) else { return };
+    if all[0].request.message.is_some()
+        && let Err(why) = table::check(front, at, thread, &times).await
+    {
+        let failure = Failure::Unseen(why);
+        return tell(zip(ids, all.iter().map(|it| it.fail(holds, &failure))).collect());
+    }
     let batch_ids = (application.takes_batches && all[0].request.message.is_some()).then(|| {
         // No reply to another batch can pass for this one's.
         let batch = fastrand::u64(..);
@@ -172,6 +203,10 @@ async fn ask<Id>(
         Some(ids) => hear_batch(&all, ids, holds, &mut reply, &times).await,
         None => vec![all[0].hear_alone(holds, &mut reply).await],
     };
+    let is_verdict = |it: &Answer| matches!(it, Answer::Decided(state, _) if state.is_verdict());
+    if let Some((it, _)) = zip(&all, &answers).find(|it| it.0.has_ledger && is_verdict(it.1)) {
+        application.table.note_verdict(|| it.alone().1);
+    }
     drop(all);
     tell(zip(ids, answers).collect());
     application.finish(thread, reply).await;

@@ -52,6 +52,7 @@ mod send;
 mod server;
 mod site;
 mod store;
+mod table;
 #[cfg(feature = "testing")]
 pub(crate) mod testing;
 mod threads;
