@@ -6,7 +6,7 @@
 //! Imports point one way:
 //!
 //! ```text
-//! daemon ─► door, grpc ─► handle ─► replica ─► lookup, register, map ─► beacon, links ─► trust ─► context
+//! daemon ─► door, grpc ─► handle ─► replica ─► lookup, register, map, marks ─► beacon, links ─► trust ─► context
 //! ```
 
 mod backlog;
@@ -20,6 +20,7 @@ mod link_questions;
 mod links;
 mod lookup;
 mod map;
+mod marks;
 mod register;
 mod replica;
 mod trust;

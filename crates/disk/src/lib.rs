@@ -3,6 +3,7 @@
 //! When a function here returns `Ok`, what it did is on the disk: the contents, the name, and the
 //! names of the folders that it made. After an error the change may or may not have been made.
 
+mod file_system;
 mod lock;
 
 use std::fs::{self, File, Permissions, TryLockError};
@@ -12,6 +13,7 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 
+pub use self::file_system::FileSystem;
 pub use self::lock::Lock;
 
 /// The mode of a file that anybody may read who can reach its folder. No umask narrows it, since

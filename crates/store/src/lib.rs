@@ -1,4 +1,4 @@
-//! The durable, replicated set of segments, link states and trust material.
+//! The durable, replicated set of segments, link states, trust material and the marks of gateways' logs.
 //!
 //! Records are signed and merge by newest-wins, so the replicas need no order and no leader:
 //!
@@ -16,6 +16,7 @@ mod format;
 mod group;
 mod ingest;
 mod log;
+mod mark;
 mod memo;
 mod record;
 mod refused;
@@ -28,6 +29,7 @@ pub use disk::{Disk, DiskError};
 pub use format::{Soundness, recover};
 pub use group::State;
 pub use log::DiskWrite;
+pub use mark::{Mark, MarkKey};
 pub use memo::{Lasting, Memo, Remembers};
 pub use record::{Checks, Record, Shelf};
 pub use refused::Refused;

@@ -6,6 +6,8 @@ use tessa_path::{LinkState, Segment, SegmentId, Verified, Verifier, Withdrawal};
 use tessa_trust::{Material, TrustStore};
 use tessa_wire::IsdAs;
 
+use crate::Mark;
+
 /// One thing in the store. Cheap to clone.
 #[derive(Clone, Debug)]
 pub enum Record {
@@ -17,6 +19,8 @@ pub enum Record {
     Withdrawal(Verified<Withdrawal>),
     /// A segment. A newer one with the same interfaces replaces it.
     Segment(Shelf, Verified<Segment>),
+    /// How far a gateway's log has come.
+    Mark(Mark),
 }
 
 /// The role in which a segment is stored.
@@ -47,10 +51,11 @@ pub(crate) enum Kind {
     LinkState,
     Withdrawal,
     Segment(Shelf),
+    Mark,
 }
 
 /// A kind's place here is its code on disk and between siblings.
-const KINDS: [Kind; 7] = [
+const KINDS: [Kind; 8] = [
     Kind::Trust,
     Kind::LinkState,
     Kind::Withdrawal,
@@ -58,13 +63,14 @@ const KINDS: [Kind; 7] = [
     Kind::Segment(Shelf::Up),
     Kind::Segment(Shelf::Core),
     Kind::Segment(Shelf::Down),
+    Kind::Mark,
 ];
 
 /// The store holds one record per key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key {
     pub kind: Kind,
-    /// The last signer. For trust material, its place in the order in which it verifies.
+    /// The last signer. For trust material, its place in the order in which it verifies. Zero for a mark.
     pub owner: IsdAs,
     pub id: [u8; 16],
 }
@@ -98,6 +104,7 @@ impl Record {
                 segment.id().0,
                 segment.version().to_bytes(),
             ),
+            Record::Mark(mark) => return Head { key: Key::mark(mark.id()), rank: mark.rank() },
         };
         Head { key: Key { kind, owner, id }, rank }
     }
@@ -108,6 +115,7 @@ impl Record {
             Record::LinkState(state) => state.bytes().clone(),
             Record::Withdrawal(withdrawal) => withdrawal.bytes().clone(),
             Record::Segment(_, segment) => segment.bytes().clone(),
+            Record::Mark(mark) => mark.bytes().clone(),
         }
     }
 
@@ -129,6 +137,7 @@ impl Record {
             Record::Trust(_) | Record::LinkState(_) => Wall::NEVER,
             Record::Withdrawal(withdrawal) => withdrawal.expiry(),
             Record::Segment(_, segment) => segment.expiry(),
+            Record::Mark(mark) => mark.date() + Mark::LIFE,
         }
     }
 }
@@ -152,6 +161,7 @@ impl Checks<'_> {
                 .verify(trust, Withdrawal::decode(body).ok()?, now)
                 .ok()
                 .map(Record::Withdrawal),
+            Kind::Mark => Mark::verify(body).map(Record::Mark),
             Kind::Segment(_) => None,
         }
     }
@@ -174,6 +184,7 @@ impl Checks<'_> {
             Kind::Withdrawal => Record::Withdrawal(
                 Verifier::restore(trust, Withdrawal::decode(body).ok()?, now).ok()?,
             ),
+            Kind::Mark => return self.verify(kind, body, now),
             Kind::Segment(shelf) => Record::Segment(
                 shelf,
                 Verifier::restore(trust, Segment::decode(body).ok()?, now).ok()?,
@@ -185,6 +196,10 @@ impl Checks<'_> {
 impl Key {
     pub fn segment(shelf: Shelf, last: IsdAs, id: SegmentId) -> Key {
         Key { kind: Kind::Segment(shelf), owner: last, id: id.0 }
+    }
+
+    pub fn mark(id: [u8; 16]) -> Key {
+        Key { kind: Kind::Mark, owner: IsdAs(0), id }
     }
 }
 
@@ -229,7 +244,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn heads_read_back_and_sort_as_their_bytes(kinds in [0..7u8, 0..7u8], rest: [[u8; 22]; 4]) {
+        fn heads_read_back_and_sort_as_their_bytes(kinds in [0..8u8, 0..8u8], rest: [[u8; 22]; 4]) {
             let bytes = [0, 1].map(|i| [&[kinds[i]][..], &rest[2 * i], &rest[2 * i + 1]].concat());
             let heads = Head::unpack(&bytes.concat()).unwrap();
             prop_assert_eq!(Head::pack(heads.iter().copied()), bytes.concat());

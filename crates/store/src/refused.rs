@@ -21,6 +21,9 @@ pub enum Refused {
         /// The quota.
         limit: usize,
     },
+    /// Too many logs have a mark.
+    #[error("the marks of {0} other logs are kept here, which is the limit")]
+    Marks(usize),
     /// Too much is waiting for disks or siblings.
     #[error("too many records are waiting to be saved")]
     Busy,

@@ -32,6 +32,8 @@ pub struct Quotas {
     pub withdrawals: usize,
     /// Their size together.
     pub withdrawal_bytes: usize,
+    /// Gateways' logs that have a mark.
+    pub marks: usize,
 }
 
 impl Default for Quotas {
@@ -42,6 +44,7 @@ impl Default for Quotas {
             down: 256,
             withdrawals: 8_192,
             withdrawal_bytes: 4 << 20,
+            marks: 16_384,
         }
     }
 }
@@ -192,7 +195,8 @@ impl Table {
                 Kind::Segment(Shelf::Up | Shelf::Core) => quotas.own,
                 Kind::Segment(Shelf::Down) => quotas.down,
                 Kind::Withdrawal => quotas.withdrawals,
-                Kind::Trust | Kind::LinkState => continue,
+                Kind::Mark if count > quotas.marks => return Err(Refused::Marks(quotas.marks)),
+                Kind::Trust | Kind::LinkState | Kind::Mark => continue,
             };
             if count > limit {
                 return Err(Refused::Quota { registrant, limit });

@@ -30,7 +30,7 @@ def test_payer_run_again_after_keep_pays_once() -> None:
         alice.retire_segments()
         need(not any(map(alice.outcome, LANGUAGES)), "the keys are still known")
         bob.stop()
-        shell("rm -r bob/data/payments")
+        shell("rm -r bob/data/payments bob/had-log")
         bob.start()
     said = [run_payer(*run)().said for run in runs]
     keys = tuple(it.key for it in application.deliveries if it.key in LANGUAGES)

@@ -28,6 +28,7 @@ def test_payer_run_again_on_a_new_log_pays_once() -> None:
         gateway.stop()
         if not CONTROL:
             shutil.rmtree(WORK / member / "data" / "payments")
+            (WORK / member / "had-log").unlink()
         gateway.start()
     faults = []
     for run, first in zip(runs, firsts, strict=True):

@@ -3,16 +3,13 @@
 One digit of the port changes in its log's file `owner` while it is stopped. Control: nothing changes.
 """
 
-import pytest
-
 from harness.gateways import start_network
 from harness.process import Program
 from harness.setting import CONTROL, WORK
 from harness.timing import wait_for
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
-@pytest.mark.xfail(raises=Fault, reason="OW-1: the file has no checksum")
 def test_damaged_owner_changes_no_address_unnoticed() -> None:
     start_network()
     words = "gateway", "--net", "bob", "--listen", "127.0.0.1:0"

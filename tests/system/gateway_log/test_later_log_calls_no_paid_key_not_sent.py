@@ -56,8 +56,8 @@ def test_new_log_calls_no_paid_key_not_sent() -> None:
 
 
 def test_log_that_is_new_by_mistake_calls_no_earlier_key_not_sent() -> None:
-    check("rm -r log alice/data/payments", has_deadline=True)
+    check("rm -r log alice/data/payments alice/had-log", has_deadline=True)
 
 
 def test_log_that_is_new_by_mistake_calls_no_key_without_a_deadline_not_sent() -> None:
-    check("rm -r log alice/data/payments")
+    check("rm -r log alice/data/payments alice/had-log")

@@ -1,14 +1,12 @@
 """A payer's disk goes back to a snapshot from before a key was moved, settled or given other instances.
 
-Control: the disk is only mounted again.
+No witness is in reach, unless a test says so. Control: the disk is only mounted again.
 """
 
 import shutil
 import time
 from types import SimpleNamespace
 from urllib.parse import urlencode
-
-import pytest
 
 from gateway_log.machine import Machine
 from harness.applications import Application
@@ -17,7 +15,7 @@ from harness.commands import run
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL, TESSA, WORK
 from harness.timing import wait
-from harness.verdict import Fault, judge, need
+from harness.verdict import judge, need
 from names.stored import store, submit
 
 NAME = SimpleNamespace(address="payments@BANKDEFF")
@@ -92,11 +90,10 @@ def test_message_that_a_move_has_ended_does_not_return() -> None:
     judge(books.has("k"), f"DELETE said not_sent, and the key is now {told}")
 
 
-@pytest.mark.xfail(raises=Fault, reason="RB-2: only that disk had the operator's word")
 def test_message_that_the_operator_has_settled_does_not_return() -> None:
     """The changelog's way to pay another way while the receiver is down."""
     start_network()
-    books, machine = Application(), Machine("alice")
+    books, machine = Application(), Machine("alice", is_witnessed=True)
     alice, bob = machine.gateway, Gateway("bob", books, start=False)
     store(alice, bob, "k", time.time() + 3600)
     machine.take_snapshot()
@@ -224,11 +221,11 @@ def test_delete_that_comes_before_the_names_leaves_no_key_unknown() -> None:
     judge(again.outcome != "not_sent", f"a second DELETE gets {again}")
 
 
-@pytest.mark.xfail(raises=Fault, reason="RB-2: no log has the offer that the ledger still holds")
 def test_stored_repeat_voids_a_lost_try_that_the_ledgers_gateway_has_lost_too() -> None:
     """The manual lets the disk of a receiver with a ledger go back."""
     start_network()
-    bank, books, machine, far = Bank(ledger=True, pause=10), Application(), Machine("alice"), Machine("bob")
+    bank, books = Bank(ledger=True, pause=10), Application()
+    machine, far = Machine("alice", is_witnessed=True), Machine("bob", is_witnessed=True)
     alice, other, ledger = machine.gateway, Gateway("bob", books, start=False), far.gateway
     ledger.stop()
     ledger.command += ["--deliver-to", f"http://127.0.0.1:{bank.port}/", "--ledger", "books"]

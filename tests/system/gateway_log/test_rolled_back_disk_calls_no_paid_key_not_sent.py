@@ -1,6 +1,7 @@
 """A gateway's whole disk goes back to a snapshot, as a virtual machine's can, and it starts again with the same command.
 
-The client takes all four steps of docs/build/payments.md. Control: the disk is only mounted again.
+No witness is in reach, unless a test says so. The client takes all four steps of docs/build/payments.md.
+Control: the disk is only mounted again.
 """
 
 import asyncio
@@ -140,11 +141,10 @@ def test_receiver_with_no_ledger_calls_no_booked_key_not_sent() -> None:
     judge(told == "not_sent", f"the key is booked, and its payer says {told}")
 
 
-@pytest.mark.xfail(raises=Fault, reason="RB-2: only that disk knew of the outcome")
-def test_try_that_was_told_not_sent_is_not_paid() -> None:
+def check_late_copy(is_witnessed):
     """Its receiver is down. The client pays another way, and a copy of its POST comes after the rollback."""
     start_network()
-    books, machine = Application(), Machine("alice")
+    books, machine = Application(), Machine("alice", is_witnessed=is_witnessed)
     alice, bob = machine.gateway, Gateway("bob", books, start=False)
     machine.take_snapshot()
     terms = {"headers": ["Content-Length: 7", f"Tessa-Log: {alice.log_id()}"], "deadline": time.time() + 50}
@@ -156,10 +156,18 @@ def test_try_that_was_told_not_sent_is_not_paid() -> None:
     judge(books.has("k"), f"DELETE said not_sent, and the key is now {last}")
 
 
-@pytest.mark.xfail(raises=Fault, reason="RB-2: only that disk knew of the instance")
+def test_try_that_was_told_not_sent_is_not_paid() -> None:
+    check_late_copy(is_witnessed=True)
+
+
+@pytest.mark.xfail(raises=Fault, reason="RB-2: no replica has heard of the outcome")
+def test_try_that_was_told_not_sent_with_no_witness_in_reach_is_not_paid() -> None:
+    check_late_copy(is_witnessed=False)
+
+
 def test_repeat_is_not_booked_beside_an_instance_that_nothing_lists() -> None:
     start_network()
-    books, machine = Application(), Machine("alice")
+    books, machine = Application(), Machine("alice", is_witnessed=True)
     alice, [former, present] = machine.gateway, [Gateway("bob", books) for _ in range(2)]
     machine.take_snapshot()
     headers = ["Content-Length: 7", f"Tessa-Log: {alice.log_id()}"]

@@ -64,6 +64,11 @@ def start_network(program: str = TESSA) -> dict[str, Member]:
     return members
 
 
+def note_no_ends(member: str) -> None:
+    """The member's folder can note no log's end, so its gateways know as little of each other as if each had its own."""
+    (WORK / member / "data/payments/ended").touch()
+
+
 @dataclass
 class Reply:
     """`status` is None if no reply came."""
@@ -234,8 +239,9 @@ class Gateway(Process):
         return str(self.ask("GET", "/v1/log").body.get("log"))
 
     def declare_lost(self, log: str) -> None:
-        """Starts it again, so that it answers DELETEs for that `log`."""
+        """Starts it again, so that it answers DELETEs for that `log`. That can still run, as on another machine."""
         self.stop()
+        note_no_ends(self.member)
         self.command += ["--lost-log", log]
         self.start()
 

@@ -22,7 +22,7 @@ from harness.bank import read_message
 from harness.commands import run
 from harness.disks import Volume
 from harness.domains import Network
-from harness.gateways import MEMBERS, stamp
+from harness.gateways import MEMBERS, note_no_ends, stamp
 from harness.pages import fetch
 from harness.process import allow_many_files
 from harness.setting import CONTROL, PORTS, TESSA, WORK, write
@@ -568,6 +568,7 @@ async def load(links, members):
             host.forbid(pick.choice([None, *CORES]))
     await asyncio.gather(*(it.open_application() for it in hosts.values()), *(it.start() for it in hosts.values()))
     # A ledger's word must hold even though a log that was declared lost runs on.
+    note_no_ends("alice")
     for host, other in (hosts["p1"], hosts["p2"]), (hosts["p2"], hosts["p1"]):
         host.command += ["--lost-log", other.log]
         await host.stop(signal.SIGTERM)

@@ -26,6 +26,8 @@ NAMES = {"ledger@BANKDEFF": "l1 l2", "sites@BANKDEFF": "n1 n2"}
 ROUTES = [*NAMES, *NAMES, "l1", "l1 l2", "l2 l1", "o1 o2", "o2 l1", "n1", "n1 n2", "n2 n1", "n2 l1", "r1", "r1 n1"]
 # How long keys get to settle once the faults are over. Only a run that fails needs it all.
 SETTLE_S = float(os.environ.get("SETTLE_S", "90"))
+# Whether gateways reach their witnesses, so that nobody need take care after a rollback.
+IS_WITNESSED = False
 
 
 async def must(*command):
@@ -81,6 +83,16 @@ class Machine(load.Gateway):
                 at = "--at", f"127.0.0.1:{self.listen}", "--from", sender, "--deadline", it["deadline"]
                 code, _, said = await shell(TESSA, "gateway", "settle", *at, key, word)
                 note("settle", host=self.name, key=key, word=word, code=code, said=said)
+
+    async def start_unawares(self):
+        """Returns whether its log was found out, and has taken a new id."""
+        former = self.log
+        await self.start()
+        if is_renamed := load.log_of(self.log) != load.log_of(former):
+            self.drop_snapshots()
+            note("replaced", host=self.name, log=former)
+            await self.take_snapshot()
+        return is_renamed
 
     async def start_as_copy(self):
         """A log that has been replaced must never run again, so its snapshots go."""
@@ -155,7 +167,9 @@ class Payment:
             self.terms |= {} if kind == "timeout" else {"deadline": deadline}
 
     def may_post(self):
-        """A try that was called `not_sent` is never POSTed again."""
+        """A try that was called `not_sent` is never POSTed again, unless witnesses make that safe."""
+        if IS_WITNESSED and "deadline" in self.terms:
+            return True
         return self.terms.get("deadline", "") > self.void_until or not self.void_until
 
     async def ask(self, method, wait):
@@ -240,7 +254,10 @@ class Faults(load.Faults):
 
     async def play_rollback(self, host, seconds, dice, number=None):
         await host.go_back(number or dice.randrange(len(host.snapshots)))
-        await (host.start_as_copy() if host.name == "r1" else host.start())
+        if not IS_WITNESSED:
+            await (host.start_as_copy() if host.name == "r1" else host.start())
+        elif await host.start_unawares() and host.member == "alice":
+            await self.bank.resend(host)
 
     async def play_quick_rollback(self, host, seconds, dice):
         """To a snapshot of the same run."""
@@ -323,7 +340,7 @@ async def play():
     say("all were repeated")
     for host in hosts[:2] * (not CONTROL):
         await host.go_back(pick.randrange(len(host.snapshots)))
-        await host.start()
+        await (host.start_unawares() if IS_WITNESSED else host.start())
     await wind_up(bank.payments, hosts[-3:], "deletes", "DELETE")
     await asyncio.gather(*(it.stop(signal.SIGKILL) for it in hosts))
 

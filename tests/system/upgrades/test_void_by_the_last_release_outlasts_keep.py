@@ -22,7 +22,7 @@ def test_void_by_the_last_release_outlasts_keep() -> None:
     books, deadline = Application(), time.time() + 6 * 86400
     alice, bob = Retiring("alice", WORK / "log"), Gateway("bob", books)
     alice.stop()
-    shell("rm -r log alice/data/payments")
+    shell("rm -r log alice/data/payments alice/had-log")
     alice.command[0] = TESSA if CONTROL else LAST_RELEASE
     alice.start()
     need(alice.void("voided") == "not_sent", "it was not voided")

@@ -39,6 +39,7 @@ use crate::context::{Action, Cx, Event, Footing, Module, Sender};
 use crate::links::Links;
 use crate::lookup::Lookup;
 use crate::map::Map;
+use crate::marks::Marks;
 use crate::register::Registration;
 use crate::trust::{Credentials, Trust};
 
@@ -79,6 +80,7 @@ struct Modules {
     registration: Registration,
     lookup: Lookup,
     map: Map,
+    marks: Marks,
 }
 
 impl Modules {
@@ -91,6 +93,7 @@ impl Modules {
             &mut self.registration,
             &mut self.lookup,
             &mut self.map,
+            &mut self.marks,
         ]
         .into_iter()
     }
@@ -142,6 +145,7 @@ impl Replica {
             registration: Registration::new(&mut cx),
             lookup: Lookup::new(&mut cx),
             map: Map::default(),
+            marks: Marks::default(),
         };
         cx.act(Action::Identity(cx.signer.clone()));
         Replica {
@@ -409,6 +413,7 @@ impl Replica {
             (Body::Register(message), _) => modules.registration.on_message(cx, sender, message),
             (Body::Lookup(message), _) => modules.lookup.on_message(cx, sender, message, read),
             (Body::Map(message), _) => modules.map.on_message(cx, sender, message),
+            (Body::Witness(it), host @ Peer::Host(_)) => modules.marks.on_message(cx, host, it),
             (Body::Store(message), Peer::Sibling(sibling)) => {
                 let now = cx.now;
                 let (store, mut checks) = cx.store_and_checks();
@@ -427,7 +432,9 @@ impl Replica {
                 self.outdated.on_heartbeat(sibling, &beat);
                 modules.links.on_heartbeat(cx, sibling, beat);
             }
-            (Body::Store(_) | Body::Heartbeat(_) | Body::NewKey(_), peer) => cx.hang_up(peer),
+            (Body::Store(_) | Body::Heartbeat(_) | Body::NewKey(_) | Body::Witness(_), peer) => {
+                cx.hang_up(peer)
+            }
         }
     }
 

@@ -131,7 +131,8 @@ impl Replica {
                 .min(modules.beaconing.poll(cx))
                 .min(modules.registration.poll(cx))
                 .min(modules.lookup.poll(cx))
-                .min(modules.map.poll(cx));
+                .min(modules.map.poll(cx))
+                .min(modules.marks.poll(cx));
             let (store, mut checks) = cx.store_and_checks();
             work_due = work_due.min(store.poll(&mut checks, now));
             if !self.settle() && !self.cx.links.is_wanted() {

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use std::time::UNIX_EPOCH;
 
 use rustix::fs::fstatvfs;
-use tessa_disk::Lock;
+use tessa_disk::{FileSystem, Lock};
 
 use super::LogError;
 use super::tag::{self, Tag, TagFile};
@@ -123,6 +123,14 @@ impl Folder {
             return Err(failed(ErrorKind::NotADirectory.into()));
         }
         tessa_disk::create_folder(path).map_err(failed)?;
+        let kind = FileSystem::of(path).map_err(failed)?;
+        if !kind.suits_a_log() {
+            let why = format!(
+                "it is on {kind}, where a log may lose the room that it has set aside, or a restored one may pass \
+                 for the original; copy it to ext4 or XFS, and start once with --new-id"
+            );
+            return Err(failed(io::Error::new(ErrorKind::Unsupported, why)));
+        }
         if stamp(path.metadata().map_err(failed)?)[1] == 0 {
             let why = "its file system keeps no birth times, so a restored log would pass for the original; move \
                  it to one that does, such as XFS, or ext4 with inodes of 256 bytes";

@@ -38,7 +38,12 @@ impl FromStr for LogId {
 impl LogId {
     /// Whether both name one log. Clients get the first half of its id, and then a number for the run that gives it out.
     pub fn is_same_log(self, other: LogId) -> bool {
-        self.0[..8] == other.0[..8]
+        self.name() == other.name()
+    }
+
+    /// The half that all its runs share.
+    pub(super) fn name(self) -> [u8; 8] {
+        *self.0.first_chunk().expect("it has 16 bytes")
     }
 
     pub(super) fn with_run(mut self, run: u64) -> LogId {
@@ -57,6 +62,9 @@ pub(super) struct Head {
     /// Its former ids. Release 0.4 added those of the logs in whose place it was begun.
     #[serde(default)]
     pub replaces: Vec<LogId>,
+    /// Whether it has taken the place of the last of those, and is not only tried out.
+    #[serde(default)]
+    pub has_taken_over: bool,
     /// Whether it was begun in place of one that was lost, whose id nobody knows.
     #[serde(default)]
     pub replaces_lost: bool,
@@ -114,6 +122,7 @@ impl Head {
             id,
             since: 0,
             replaces: Vec::new(),
+            has_taken_over: false,
             replaces_lost: false,
             kept_since: 0,
             secret,

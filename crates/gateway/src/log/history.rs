@@ -50,6 +50,13 @@ impl History {
         Ok(History { at_least, ..History::new(Arc::new(disk), files, from, None)? })
     }
 
+    /// The remembered records that a log has written from `from` on, durable or not.
+    pub(super) fn on_disk(log: &Log, from: Seq) -> Result<History, LogError> {
+        let (disk, mut files) = (Arc::clone(&log.0.disk), segment::list(log.disk())?);
+        files.retain(|it| !it.is_retired);
+        History::new(disk, files_from(log.disk(), files, from), from, None)
+    }
+
     /// The id of the log in a folder, and the last record that no crash can take back.
     pub fn end_of(disk: &dyn Disk) -> Result<(LogId, Seq), LogError> {
         let head = Head::read(disk)?.ok_or_else(|| LogError::NoLog(disk.path().to_owned()))?;

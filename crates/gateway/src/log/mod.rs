@@ -15,6 +15,7 @@
 mod ahead;
 pub(crate) mod batch;
 pub(crate) mod disk;
+mod ended;
 mod entry;
 mod filter;
 mod head;
@@ -23,6 +24,7 @@ mod index;
 mod keeper;
 mod limits;
 pub(crate) mod outbox;
+mod owner;
 mod place;
 mod position;
 mod recover;
@@ -42,11 +44,12 @@ mod testing;
 mod tests;
 mod threads;
 mod waiters;
+mod witness;
 mod writer;
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use tessa_endpoint::IsdAs;
@@ -62,6 +65,7 @@ use self::index::KeyId;
 use self::keeper::Keeper;
 pub(crate) use self::limits::Shares;
 pub use self::limits::{Limits, NoRoom};
+pub use self::owner::Owner;
 pub use self::place::{Place, known_folders};
 pub use self::position::Position;
 use self::recover::{Recovered, recover};
@@ -72,6 +76,7 @@ use self::table::{Known, Table};
 #[cfg(feature = "testing")]
 pub(crate) use self::testing::read_as_each_file;
 use self::waiters::Waiters;
+pub use self::witness::Witness;
 use self::writer::Committer;
 
 /// An open log, or a group's lead on it. Clones share it.
@@ -93,6 +98,8 @@ pub struct Setup {
     pub new_id: bool,
     /// The id that it is to replace, if the operator has named it.
     pub old_id: Option<LogId>,
+    /// Whether it then takes its original's place, and is not only tried out.
+    pub takes_over: bool,
     /// Whose gateway opens it.
     pub member: Option<IsdAs>,
     /// Whether it takes the place of one that is lost, if it is begun now.
@@ -153,6 +160,24 @@ pub enum LogError {
         folder.display()
     )]
     Absent { folder: PathBuf, why: String },
+    #[error(
+        "the log in {} {why}, so it must not run again; name the right log with --state, or stop that one \
+         for good and start this one once with --new-id",
+        folder.display()
+    )]
+    Ended { folder: PathBuf, why: String },
+    #[error(
+        "the log in {} has gone back: the member's replicas know of a record {lacks} that it lacks; it \
+         takes a new id at its next start",
+        folder.display()
+    )]
+    WentBack { folder: PathBuf, lacks: Seq },
+    #[error(
+        "{} is damaged, so the Tessa address at which peers pay this gateway is not known; give it with --bind \
+         IP:PORT, or remove the file to take a new one",
+        .0.display()
+    )]
+    DamagedOwner(PathBuf),
     #[error("{} holds no log for --new-id to take; name with --state the folder that has the file `head`", .0.display())]
     NoCopy(PathBuf),
     #[error(
@@ -211,6 +236,7 @@ struct Shared {
     id: LogId,
     run: u64,
     former_ids: Vec<LogId>,
+    has_taken_over: bool,
     /// For a seat, those that records were first written under.
     earlier_ids: Vec<(Seq, LogId)>,
     has_predecessor: bool,
@@ -223,6 +249,8 @@ struct Shared {
     /// Wakes the writer.
     work: Condvar,
     waiters: Waiters,
+    /// Those who are told of each commit.
+    witnesses: OnceLock<Mutex<witness::Links>>,
     keeper_trouble: Mutex<Option<String>>,
     /// Why a key could not be read, which stays until a restart.
     unreadable: Mutex<Option<String>>,
@@ -238,6 +266,7 @@ impl Setup {
             limits,
             new_id,
             old_id: None,
+            takes_over: true,
             member: None,
             now: SystemTime::now(),
             replaces_lost: false,
@@ -255,6 +284,7 @@ impl Setup {
             limits: Limits::tiny(),
             new_id: false,
             old_id: None,
+            takes_over: true,
             member: None,
             now: SystemTime::UNIX_EPOCH,
             replaces_lost: false,
@@ -283,6 +313,7 @@ impl Log {
             id: head.id,
             run: (u128::from_be_bytes(setup.random[0]) as u64).max(1),
             former_ids: head.replaces.clone(),
+            has_taken_over: head.has_taken_over,
             earlier_ids: head.earlier_ids().to_vec(),
             has_predecessor: head.has_predecessor(),
             secret: head.secret,
@@ -290,6 +321,7 @@ impl Log {
             limits: setup.limits,
             age,
             waiters: Waiters::new(table.durable),
+            witnesses: OnceLock::new(),
             table: Mutex::new(table),
             work: Condvar::new(),
             keeper_trouble: Mutex::default(),
@@ -319,6 +351,11 @@ impl Log {
     /// Those that `--new-id` has replaced.
     pub fn former_ids(&self) -> &[LogId] {
         &self.0.former_ids
+    }
+
+    /// The original whose place it has taken, which must not run again.
+    fn replaced(&self) -> Option<LogId> {
+        self.0.former_ids.last().copied().filter(|_| self.0.has_taken_over)
     }
 
     /// Whether it is known to have taken another log's place, whose clients may go on to ask here.
@@ -511,6 +548,7 @@ impl Log {
         );
         snapshot.gauge("tessa_gateway_log_waiting", &[], (table.last - table.durable) as f64);
         drop(table);
+        self.report_witnesses(snapshot);
         self.trouble().into_iter().for_each(|text| snapshot.alarm(text));
     }
 }

@@ -2,22 +2,22 @@
 //!
 //! The log is in `--state`, or else in the one default folder. A disk that is not mounted and a mistyped path both look
 //! like a folder that was never used, so a host's folder begins only its first log unasked. It notes each log that
-//! `--state` names, and the default serves only while it knows of no other.
+//! `--state` names, and the default serves only while it knows of no other. A log that has [ended](super::ended) is not
+//! taken again.
 
 use std::collections::HashSet;
 use std::fs;
 use std::io;
-use std::net::SocketAddr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::disk::{FILE_MODE, if_found, is_full};
-use super::{Folder, LogError, head, segment};
+use super::disk::{FILE_MODE, if_found};
+use super::head::Head;
+use super::{Folder, Log, LogError, LogId, Owner, ended, head, segment};
 
 /// Under `data`, which exports and backups of a host's folder leave alone.
 const LOGS: &str = "data/payments";
@@ -25,8 +25,8 @@ const DEFAULT: &str = "data/payments/1";
 /// It has a folder for each log that `--state` has named, whose file [`PATH`] says where that is.
 const NOTES: &str = "data/payments/elsewhere";
 const PATH: &str = "path";
-/// The file of an [`Owner`], in the log's folder.
-const OWNER: &str = "owner";
+/// An empty file that says that the folder has had a log. It is outside `data`, which may be on a disk of its own.
+const SIGN: &str = "had-log";
 /// How long a successor waits. A stop takes longer only while an application still answers: 32 s for its
 /// clients, 62 s for its tries, and 20 s for its files.
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
@@ -44,13 +44,6 @@ pub struct Place<'a> {
     pub is_copy: bool,
     /// Whether it is a seat's that may be empty, since it is then filled from the other seats and begins no log.
     pub is_joining: bool,
-}
-
-/// A log's last gateway.
-#[derive(Serialize, Deserialize)]
-struct Owner {
-    /// The socket of its Tessa address.
-    bind: SocketAddr,
 }
 
 impl Place<'_> {
@@ -71,9 +64,7 @@ impl Place<'_> {
             true if self.is_new => return Err(LogError::NotNew(folder)),
             true => {}
             false if self.is_copy => return Err(LogError::NoCopy(folder)),
-            false if self.is_new || self.is_joining || !self.host.join(LOGS).exists() => {
-                return Ok(None);
-            }
+            false if self.is_new || self.is_joining || !self.has_had_log() => return Ok(None),
             false => {
                 let why = format!("{} has had one before", self.host.display());
                 return Err(LogError::Absent { folder, why });
@@ -88,7 +79,16 @@ impl Place<'_> {
             sleep(GLANCE).await;
             taken = Folder::lock(&folder);
         }
-        taken.map(Some)
+        let taken = taken?;
+        // A head that cannot be read is refused when the log is opened.
+        if let (Ok(Some(head)), false) = (Head::read(&taken), self.is_copy) {
+            ended::check(self.host, head.id, &folder)?;
+        }
+        Ok(Some(taken))
+    }
+
+    fn has_had_log(&self) -> bool {
+        [SIGN, LOGS].iter().any(|it| self.host.join(it).exists())
     }
 
     /// Takes the folder for a new log. Unless that was asked for, the next start must be able to tell that it had one.
@@ -104,30 +104,44 @@ impl Place<'_> {
         }
     }
 
-    /// The socket of the last gateway's Tessa address, unless that file is missing or damaged.
-    pub fn last_socket(&self) -> Result<Option<SocketAddr>, LogError> {
-        let file = self.folder().join(OWNER);
-        let text = if_found(fs::read(&file)).map_err(failed(&file))?;
-        Ok(text.and_then(|text| serde_json::from_slice(&text).ok()).map(|it: Owner| it.bind))
+    /// The log's last gateway, if it has had one. A damaged note of that is refused, unless the operator has given the
+    /// address that it would tell.
+    pub fn last_owner(&self, has_address: bool) -> Result<Option<Owner>, LogError> {
+        match Owner::of(&self.folder()) {
+            Err(LogError::DamagedOwner(file)) if has_address => {
+                tracing::warn!(file = %file.display(), "writing a damaged file anew");
+                Ok(None)
+            }
+            last => last,
+        }
     }
 
-    /// Notes that the log is in use, by a gateway with the Tessa address `bind`.
-    pub fn claim(&self, bind: SocketAddr) -> Result<(), LogError> {
+    /// Notes that the log is in use by `owner`.
+    pub fn claim(&self, owner: Owner) -> Result<(), LogError> {
         if let Err(error) = self.note() {
             tracing::warn!(%error, "the host's folder has no note of this log");
         }
-        if self.last_socket()? == Some(bind) {
-            return Ok(());
-        }
-        let file = self.folder().join(OWNER);
-        let text = serde_json::to_string(&Owner { bind }).expect("an owner is plain data") + "\n";
-        match tessa_disk::replace(&file, text.as_bytes(), FILE_MODE) {
-            Err(error) if !is_full(&error) => Err(failed(&file)(error)),
-            _ => Ok(()),
+        owner.write(&self.folder())
+    }
+
+    /// Notes the end of the logs for which this gateway answers: the one that its `own` has replaced, and the `lost`.
+    pub fn end_others(&self, own: Option<&Log>, lost: &[LogId]) {
+        let (host, folder) = (self.host, self.folder());
+        let is_own = |id: &LogId| own.is_some_and(|own| own.id().is_same_log(*id));
+        let replace = |own: &Log| Some(ended::replace(host, own.replaced()?, own.id(), &folder));
+        let declare = |lost: &LogId| ended::declare_lost(host, *lost, &folder);
+        let declared = lost.iter().filter(|it| !is_own(it)).map(declare);
+        for error in own.and_then(replace).into_iter().chain(declared).filter_map(Result::err) {
+            tracing::warn!(%error, "the host's folder cannot note that another log must not run again");
         }
     }
 
     fn note(&self) -> io::Result<()> {
+        let (noted, sign) = (self.note_state(), self.host.join(SIGN));
+        if sign.exists() { noted } else { noted.and(tessa_disk::replace(&sign, &[], FILE_MODE)) }
+    }
+
+    fn note_state(&self) -> io::Result<()> {
         let Some(state) = self.state.filter(|it| !self.is_default(it)) else { return Ok(()) };
         // Links are not followed, since they may lead nowhere next time.
         let state = PathBuf::from_iter(std::path::absolute(state)?.components());
@@ -182,14 +196,91 @@ fn failed(file: &Path) -> impl FnOnce(io::Error) -> LogError {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::log::{Log, LogId, Setup};
+    use crate::log::Setup;
 
     async fn start(host: &Path, state: Option<&Path>, is_new: bool) -> Result<LogId, LogError> {
-        let place = Place { host, state, is_new, is_copy: false, is_joining: false };
+        run(Place { host, state, is_new, is_copy: false, is_joining: false }, 4000, &[]).await
+    }
+
+    /// Starts a gateway whose addresses both have this `port`.
+    async fn run(place: Place<'_>, port: u16, lost: &[LogId]) -> Result<LogId, LogError> {
         let folder = place.find().await?.map_or_else(|| place.begin(), Ok)?;
-        let (log, _writer) = Log::open(folder, Setup::seeded(fastrand::u64(..)))?;
-        place.claim(([127, 0, 0, 1], 4000).into())?;
+        let bind = ([127, 0, 0, 1], port).into();
+        let owner = Owner { listen: Some(bind), bind };
+        let takes_over = owner.succeeds(place.last_owner(false)?);
+        let setup = Setup { new_id: place.is_copy, takes_over, ..Setup::seeded(fastrand::u64(..)) };
+        let (log, _writer) = Log::open(folder, setup)?;
+        place.claim(owner)?;
+        place.end_others(Some(&log), lost);
         Ok(log.id())
+    }
+
+    /// Copies a log that has no records, and starts on that with a new id.
+    async fn copy(host: &Path, from: &Path, to: &Path, port: u16) -> LogId {
+        fs::create_dir(to).unwrap();
+        for name in ["head", "owner"] {
+            fs::copy(from.join(name), to.join(name)).unwrap();
+        }
+        let place =
+            Place { host, state: Some(to), is_new: false, is_copy: true, is_joining: false };
+        run(place, port, &[]).await.unwrap()
+    }
+
+    async fn has_ended(host: &Path, log: &Path) -> bool {
+        start(host, Some(log), false).await.is_err_and(|it| matches!(it, LogError::Ended { .. }))
+    }
+
+    #[tokio::test]
+    async fn only_the_last_copy_to_take_a_logs_place_runs() {
+        let [host, disk] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (host, [a, b, c, d]) =
+            (host.path(), ["a", "b", "c", "d"].map(|it| disk.path().join(it)));
+        start(host, Some(&a), false).await.unwrap();
+        copy(host, &a, &b, 4000).await;
+        let said = start(host, Some(&a), false).await.unwrap_err().to_string();
+        assert!(said.contains(b.to_str().unwrap()), "{said}");
+        let third = copy(host, &b, &c, 4000).await;
+        assert_eq!(start(host, Some(&c), false).await.unwrap(), third);
+        // The operator goes back to the first.
+        let last = copy(host, &a, &d, 4000).await;
+        for log in [a, b, c] {
+            assert!(has_ended(host, &log).await, "{log:?}");
+        }
+        assert_eq!(start(host, Some(&d), false).await.unwrap(), last);
+    }
+
+    #[tokio::test]
+    async fn a_copy_that_is_tried_out_replaces_no_log() {
+        let [host, disk] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (host, [a, b, c]) = (host.path(), ["a", "b", "c"].map(|it| disk.path().join(it)));
+        start(host, Some(&a), false).await.unwrap();
+        let live = copy(host, &a, &b, 4000).await;
+        copy(host, &b, &c, 5000).await;
+        assert_eq!(start(host, Some(&b), false).await.unwrap(), live);
+    }
+
+    #[tokio::test]
+    async fn a_log_that_is_declared_lost_runs_only_under_a_new_id() {
+        let [host, disk] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (host, [a, b, c]) = (host.path(), ["a", "b", "c"].map(|it| disk.path().join(it)));
+        let lost = start(host, Some(&a), false).await.unwrap().with_run(7);
+        let place =
+            Place { host, state: Some(&b), is_new: true, is_copy: false, is_joining: false };
+        let other = run(place, 5000, &[lost]).await.unwrap();
+        assert!(has_ended(host, &a).await);
+        copy(host, &a, &c, 4000).await;
+        assert_eq!(start(host, Some(&b), false).await.unwrap(), other);
+    }
+
+    #[tokio::test]
+    async fn no_log_is_begun_unasked_while_all_of_data_is_missing() {
+        let host = tempfile::tempdir().unwrap();
+        let (host, away) = (host.path(), host.path().join("away"));
+        let first = start(host, None, false).await.unwrap();
+        fs::rename(host.join("data"), &away).unwrap();
+        assert!(matches!(start(host, None, false).await, Err(LogError::Absent { .. })));
+        fs::rename(away, host.join("data")).unwrap();
+        assert_eq!(start(host, None, false).await.unwrap(), first);
     }
 
     #[tokio::test]

@@ -174,6 +174,7 @@ pub(super) fn recover(disk: &dyn Disk, setup: &Setup) -> Result<Recovered, LogEr
             id,
             since: millis(setup.now).max(head.since + 1),
             replaces: [&head.replaces[..], &[head.id]].concat(),
+            has_taken_over: setup.takes_over,
             durable: table.durable,
             inherited: table.last,
             ..noted

@@ -12,7 +12,7 @@ use super::disk::{Access, DiskFile, if_found};
 use super::index::MAX_OFFSET;
 use super::segment::{self, HEADER_BYTES, Header};
 use super::table::Queued;
-use super::{Disk, LogId, Now, Seq, Shared, head, outbox};
+use super::{Disk, LogId, Now, Position, Seq, Shared, Stored, head, outbox};
 
 const DRAFT: &str = "segment.new";
 /// A group takes no more records once it is so long: 60 ms of 100,000 payments a second. So the last
@@ -85,6 +85,7 @@ impl Committer {
         let may_ask = now.running >= self.ask_at;
         let result = outbox::change(&*self.shared.disk, &self.outbox)
             .and_then(|()| if is_aged { self.write(next, needed, now) } else { Ok(Vec::new()) })
+            .inspect(|_| self.tell_witnesses(now))
             .and_then(|offsets| self.tag().map(|()| offsets));
         if result.is_err()
             && let Some(active) = self.active.take()
@@ -121,6 +122,14 @@ impl Committer {
             (self.ask_at, shared.table().scarce_room) = (Duration::ZERO, None);
         }
         Ok(())
+    }
+
+    /// Before the tag, whose sync gives the news time to arrive.
+    fn tell_witnesses(&self, now: Now) {
+        if let Some((last, mut links)) = self.group.last().zip(self.shared.links()) {
+            let (item, written) = (last.item.clone(), last.written.unwrap_or(now.wall));
+            links.tell(Position::of(self.shared.id, &Stored { seq: last.seq, item, written }));
+        }
     }
 
     /// Nobody hears of a record before a backup that lacks it would be noticed. Nor may the tag go first,

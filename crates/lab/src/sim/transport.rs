@@ -461,6 +461,7 @@ pub(super) fn protocol(body: &Body) -> &'static str {
         Body::Register(_) => "register",
         Body::Map(_) => "map",
         Body::Names(_) => "names",
+        Body::Witness(_) => "witness",
         Body::Lookup(_) => "lookup",
         Body::Store(_) | Body::Heartbeat(_) => "replication",
     }

@@ -14,7 +14,6 @@ use tessa_proto::tessa::store::{Entry, StoreMessage, store_message::Kind};
 use tessa_trust::TrustStore;
 use tessa_wire::IsdAs;
 
-use crate::Config;
 use crate::format::Soundness;
 use crate::group::{Group, State};
 use crate::log::{DiskWrite, Log};
@@ -23,6 +22,7 @@ use crate::store::lease::Leases;
 use crate::store::pull::Pulls;
 use crate::store::write::Writes;
 use crate::table::{Quotas, Table};
+use crate::{Config, Mark};
 
 /// About how many bytes of records go into one message.
 pub(crate) const PAGE_BYTES: usize = 256 << 10;
@@ -226,6 +226,14 @@ impl Store {
     /// Every member's newest link state.
     pub fn link_states(&self) -> &LinkStates {
         self.table.link_states()
+    }
+
+    /// The newest mark of the log that has this public key.
+    pub fn mark(&self, key: &[u8]) -> Option<&Mark> {
+        match &self.table.get(&Key::mark(*key.first_chunk()?))?.record {
+            Record::Mark(mark) => Some(mark),
+            _ => None,
+        }
     }
 
     /// Says whether the wall clock agrees with others'. Nothing is deleted by it until it does.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessa_path::Withdrawal;
-use tessa_store::{Quotas, Record, Refused, Shelf};
+use tessa_store::{Mark, MarkKey, Quotas, Record, Refused, Shelf};
 use tessa_trust::Subject;
 
 use crate::cluster::{Cluster, core, leaf};
@@ -197,4 +197,26 @@ fn ended_chains_that_a_sibling_keeps_are_not_fetched_for_ever() {
     cluster.start(0);
     assert_eq!(run_s(&mut cluster, 2), run_s(&mut cluster, 2));
     assert_eq!(cluster.sync(1), Some(false));
+}
+
+#[test]
+fn a_logs_furthest_mark_outlasts_a_lost_disk_and_keeps_its_room_until_it_expires() {
+    let mut cluster = Cluster::with_quotas(3, Quotas { marks: 1, ..Quotas::default() });
+    let ([own, other], now) = ([b"a", b"b"].map(|it| MarkKey::derive(b"secret", it)), cluster.now);
+    let date = now.wall + Duration::from_secs(60) - Mark::LIFE;
+    let [further, later] = [own.sign(9, [0; 8], date), own.sign(8, [0; 8], now.wall)];
+    let another = vec![Record::Mark(other.sign(1, [0; 8], now.wall))];
+    let put = cluster.store(0).put(vec![Record::Mark(further.clone())], now).unwrap();
+    cluster.store(1).put(vec![Record::Mark(later)], now).unwrap();
+    cluster.run_ms(200);
+    assert!(cluster.saved(0, put).is_some());
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.run_ms(500);
+    assert!((0..3).all(|it| cluster.store(it).mark(own.public()) == Some(&further)));
+    assert_eq!(cluster.store(0).put(another.clone(), now), Err(Refused::Marks(1)));
+    cluster.store(0).set_clock_confirmed(true);
+    cluster.run_ms(80_000);
+    let now = cluster.now;
+    assert!(cluster.store(0).put(another, now).is_ok());
 }

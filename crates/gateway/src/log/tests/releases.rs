@@ -27,7 +27,7 @@ async fn upgrade(name: &str, host: &TempDir, port: u16) -> (Rig, Vec<Record>) {
     let place =
         Place { host: host.path(), state: None, is_new: false, is_copy: false, is_joining: false };
     let folder = place.find().await.unwrap().unwrap();
-    assert_eq!(place.last_socket().unwrap().unwrap().port(), port + 1);
+    assert_eq!(place.last_owner(false).unwrap().unwrap().bind.port(), port + 1);
     let setup =
         || Setup { member: head.member.or(Some(BANK)), ..Setup::new(Limits::default(), false) };
     drop(Log::open(folder, setup()).unwrap());

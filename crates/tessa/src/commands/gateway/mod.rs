@@ -1,6 +1,7 @@
 //! `tessa gateway`: messages over HTTP.
 
 mod group;
+mod lone;
 mod operator;
 mod tls;
 mod verify;
@@ -14,8 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
 use tessa_endpoint::{EndpointOptions, Host, HostOptions, IsdAs};
-use tessa_gateway::group::Store;
-use tessa_gateway::log::{Disk, Limits, Log, LogError, LogId, Place, Setup};
+use tessa_gateway::log::{Disk, Limits, Log, LogError, LogId, Owner, Place, Setup};
 use tessa_gateway::{Application, ClientFile, Daemon, NamePattern, Options, Site, Station};
 
 use super::host::block_on;
@@ -150,38 +150,41 @@ impl Serve {
                 found = place.find() => found.map_err(|it| self.advise(it))?,
                 () = signals.stop() => return Ok(ExitCode::SUCCESS),
             };
-            let last = if found.is_some() { place.last_socket()? } else { None };
+            let has_address = service.host.bind.is_some_and(|it| it.port() != 0);
+            let last = if found.is_some() { place.last_owner(has_address)? } else { None };
             let listener = once_free(|| Daemon::listen(listen)).await;
             let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
-            let station = self.station(last).await?;
+            let station = self.station(last.map(|it| it.bind)).await?;
             let (listen, member) = (listener.local_addr()?, station.address().isd_as);
             let joining = self.group.listen(key, self.terms(member, limits.keep)).await?;
             // Last, so that a start which fails for another cause leaves the files as they are.
             let folder = found.map_or_else(|| place.begin(), Ok);
             let disk: Arc<dyn Disk> = Arc::new(folder.map_err(|error| self.advise(error))?);
+            let owner = Owner { listen: Some(listen), bind: station.address().host };
             let setup = || Setup {
                 replaces_lost: self.new_log,
                 old_id: self.new_id.flatten(),
+                takes_over: owner.succeeds(last),
                 member: Some(member),
                 ..Setup::new(limits.clone(), self.new_id.is_some())
             };
             let (ledger, lost_logs) = (self.ledger.clone(), self.lost_log.clone());
             let options = Options { applications, clients, tls, ledger, lost_logs };
-            let claim = || place.claim(station.address().host).map_err(|error| self.advise(error));
-            let gateway = if let Some(joining) = joining {
+            let claim = |log: Option<&Log>| {
+                place.end_others(log, &self.lost_log);
+                place.claim(owner).map_err(|error| self.advise(error))
+            };
+            let (gateway, witness) = if let Some(joining) = joining {
                 let seat = joining.start(disk, setup)?;
-                claim()?;
+                claim(None)?;
                 tracing::info!(folder = %place.folder().display(), "opened the seat's folder");
-                Daemon::seated(station, options, seat).await?
+                (Daemon::seated(station, options, seat).await?, None)
             } else {
-                if self.new_id.is_some() {
-                    Store::leave(&disk, setup())?;
-                }
-                let (log, writer) = Log::open_shared(disk, setup())?;
-                claim()?;
+                let (log, writer, witness) = lone::open(disk, setup, &service.host.net).await?;
+                claim(Some(&log))?;
                 writer.start()?;
                 tracing::info!(log = %log.id(), folder = %place.folder().display(), "opened the log");
-                Daemon::alone(station, options, log).await?
+                (Daemon::alone(station, options, log).await?, Some(witness))
             };
             let addresses = [gateway.station().address().to_string(), listen.to_string()];
             let snapshot = |it: Arc<Daemon>| async move { it.snapshot().await };
@@ -194,7 +197,10 @@ impl Serve {
                 reloaded.reload(read_policy());
                 reloaded.reload_files();
             });
-            gateway.run(listener, descriptors, stop).await?;
+            tokio::select! {
+                ended = gateway.run(listener, descriptors, stop) => ended?,
+                why = lone::objection(witness.as_ref()) => return Err(why.into()),
+            }
             Ok(ExitCode::SUCCESS)
         })
     }

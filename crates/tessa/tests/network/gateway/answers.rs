@@ -132,6 +132,7 @@ fn an_answer_comes_for_every_request_and_outlasts_either_gateway_with_both_arbit
         // The next round's gateway must not have two logs to choose from.
         drop(alice);
         std::fs::remove_dir_all(lab.net("1-10").join("data/payments")).unwrap();
+        std::fs::remove_file(lab.net("1-10").join("had-log")).unwrap();
     }
 }
 
