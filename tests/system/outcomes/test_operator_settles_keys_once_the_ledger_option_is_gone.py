@@ -26,6 +26,7 @@ def test_operator_settles_keys_once_the_ledger_option_is_gone() -> None:
     bob.stop()
     bob.command = [it for it in bob.command if it not in ("--ledger", "books")]
     bob.start()
+    time.sleep(6.5)  # Until then an offer of 4 s may be acted on, for all that a new start knows.
 
     def has_open(count):
         return (

@@ -15,6 +15,7 @@ from harness.timing import comes_true, wait
 from harness.verdict import held, judge, need
 
 
+@pytest.mark.long
 @pytest.mark.upgrade
 def test_operators_not_sent_binds_a_payer_on_the_last_release() -> None:
     start_network()
@@ -26,7 +27,7 @@ def test_operators_not_sent_binds_a_payer_on_the_last_release() -> None:
     need(alice.ask("POST", target, {"Idempotency-Key": "failed"}).status == 202, "it was not stored")
     wait("the first POST", lambda: books.has("failed"))
     settle = f"gateway settle --at 127.0.0.1:{bob.port} --from {MEMBERS['alice']} failed not_sent"
-    if not comes_true(10, lambda: tessa(settle, check=False).returncode == 0):
+    if not comes_true(75, lambda: time.sleep(1) or tessa(settle, check=False).returncode == 0):
         held("the command refuses")
     outcome = alice.outcome("failed", wait=30)
     posts = sum(it.key == "failed" for it in books.deliveries)

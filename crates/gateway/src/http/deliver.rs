@@ -90,7 +90,8 @@ impl Deliveries {
     /// The operator's word, which holds once the record is durable.
     pub fn settle(self: &Arc<Self>, key: &Key, ruling: Ruling) -> Result<(Record, Seq), NoOutcome> {
         let side = &self.each[key.side(&self.sides)];
-        let (settled, actions) = side.receiver.feed(|receiver, _| receiver.settle(key, ruling));
+        let (settled, actions) =
+            side.receiver.feed(|receiver, now| receiver.settle(key, ruling, now.mono));
         self.act(actions);
         settled
     }

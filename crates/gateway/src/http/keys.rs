@@ -13,7 +13,7 @@ use super::reply::{Refusal, Reply};
 use super::seats::Doing;
 use super::server::Call;
 use crate::settle::foreign::Inquiry;
-use crate::settle::{Deletion, Key, NoOutcome, Record, Ruling};
+use crate::settle::{Deletion, Key, NoOutcome, Record, Ruling, State};
 
 /// How long a DELETE waits unless it says otherwise: as long as a POST is offered.
 const DELETE_WAIT: Duration = tessa_endpoint::DEFAULT_TIMEOUT;
@@ -52,12 +52,13 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
             check_form(call, &key).await?;
             check_no_twin(call, &key).await?;
             let (deadline, is_of_earlier_run) = (query.deadline, call.names_earlier_run());
-            let to = match query.name.filter(|_| is_of_earlier_run) {
-                Some(name) => super::names::instances(call, &name, &key).await?,
+            let name = query.name.filter(|_| is_of_earlier_run);
+            let to = match &name {
+                Some(name) => super::names::instances(call, name, &key).await?,
                 None => query.to,
             };
-            let deletion =
-                Deletion { to, deadline, is_of_earlier_run, client: call.client.name.clone() };
+            let (name, client) = (name.filter(|_| to.is_empty()), call.client.name.clone());
+            let deletion = Deletion { to, name, deadline, is_of_earlier_run, client };
             call.waiting(wait, |wait| gateway.void(call.client, key.clone(), &deletion, wait)).await
         }
         Err(mut refusal) if !call.names_lost_log() => {
@@ -77,8 +78,23 @@ pub(super) async fn delete(call: &Call<'_>, key: &str) -> Result<Reply, Refusal>
         Err(_) => {
             // Nothing tells whose key it was.
             call.client.require(call.client.operates, "ask about a lost log's keys")?;
+            // This log must not go on to pay the key, if it is a copy of that one or has the key too.
+            let (to, client) = (query.to.clone(), call.client.name.clone());
+            let deletion = Deletion { to, is_of_earlier_run: true, client, ..Deletion::default() };
+            let own = match call.names_former_id() || record_of(call, &key).await?.is_some() {
+                true => {
+                    Some(gateway.void(call.client, key.clone(), &deletion, Duration::ZERO).await?)
+                }
+                false => None,
+            };
+            let is_decided =
+                |it: &Arc<Record>| matches!(it.state, State::Acknowledged | State::Rejected(_));
+            if let Some(own) = own.clone().filter(is_decided) {
+                return Ok(tell(call, &*with_answer(call, own, &query.to, Some(wait)).await));
+            }
             let (here, now) = (gateway.station.address(), gateway.senders.clock.now().wall);
-            let inquiry = || Inquiry::new(key.clone(), here, &query.to, now);
+            let new = || Inquiry::new(key.clone(), here, &query.to, now);
+            let inquiry = || own.as_ref().map_or_else(new, |own| new().beside(own));
             call.waiting(wait, |wait| gateway.inquire(inquiry(), wait)).await
         }
     };

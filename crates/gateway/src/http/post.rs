@@ -127,6 +127,7 @@ async fn read_head(call: &Call<'_>) -> Result<(Query, String, Key, Wishes), Refu
     let wishes = Wishes {
         is_bulk: query.is_bulk == Some(true) && !query.to.is_empty(),
         after,
+        follows_only_own: !call.client.owns(None),
         stored: None,
     };
     Ok((query, kind, key, wishes))
@@ -166,7 +167,7 @@ pub(super) async fn look_up_before(
     judge(refusal, call, &key).await
 }
 
-/// Gives a refused POST its key's outcome, if that is known to be its own. It opens no try.
+/// Gives a refused POST its key's outcome, if that is known to be its own and its terms are obeyed. It opens no try.
 async fn judge(refusal: Refusal, call: &Call<'_>, key: &Key) -> Result<Reply, Refusal> {
     let Some(record) = record_of(call, key).await? else { return Err(refusal) };
     if !call.client.owns(record.client.as_ref()) {
@@ -178,7 +179,14 @@ async fn judge(refusal: Refusal, call: &Call<'_>, key: &Key) -> Result<Reply, Re
     else {
         return Err(without_outcome(refusal));
     };
-    if !record.matches(&to.to, to.name.as_ref(), &Content::of(label.kind(), body)) {
+    let (content, Query { mut to, name, .. }) = (Content::of(label.kind(), body), to);
+    let is_new = name.is_some() && record.key_name().is_none()
+        || to.iter().any(|it| !record.to.contains(it));
+    let is_forbidden = is_new && call.client.check_pays(name.as_ref(), &to).is_err();
+    if let Some(name) = &name {
+        to = super::names::instances(call, name, key).await?;
+    }
+    if !record.matches(&to, name.as_ref(), &content) {
         return Err(NoOutcome::Conflict.into());
     }
     let deadline = only("deadline").map(|query| query.deadline);
@@ -193,7 +201,31 @@ async fn judge(refusal: Refusal, call: &Call<'_>, key: &Key) -> Result<Reply, Re
         }
         _ => {}
     }
-    let record = call.gateway.repeat(key, deadline.unwrap_or_default()).await?;
+    let after = only("after").and_then(|query| query.after_key(key));
+    let terms = after.ok().zip(travelling(&call.head.headers).ok()).filter(|_| !is_forbidden);
+    let record = match terms {
+        Some((after, lines)) => {
+            let order = Order {
+                key: key.clone(),
+                to,
+                name,
+                deadline: deadline.unwrap_or_default(),
+                protected: false,
+                kind: label.kind().to_owned() + &lines,
+                content,
+                body: Default::default(),
+                wishes: Wishes { after, ..Wishes::default() },
+                is_of_earlier_run: call.names_earlier_run(),
+                origin: call.origin,
+                client: call.client.name.clone(),
+            };
+            call.gateway.repeat(order).await?
+        }
+        None => match call.gateway.read_for(key, deadline.unwrap_or_default()).await? {
+            open if open.state == State::Bound => return Err(without_outcome(refusal)),
+            ended => ended,
+        },
+    };
     tell(call, &record, only("wait").ok().and_then(|query| query.wait))
 }
 

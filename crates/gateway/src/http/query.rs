@@ -7,7 +7,7 @@ use tessa_endpoint::{Address, DEFAULT_TIMEOUT, Deadline, IsdAs, Name};
 
 use crate::log::{Position, Seq};
 use crate::settle::wire::is_header_value;
-use crate::settle::{Key, MAX_OFFERING, State, deadline_at, system_time};
+use crate::settle::{EVERY_TRY, Key, MAX_OFFERING, State, deadline_at, deadline_text, system_time};
 
 /// The most instances of one receiver.
 const MAX_RECEIVERS: usize = 8;
@@ -45,7 +45,14 @@ impl Query {
                 let known = if names.is_empty() { "none".to_owned() } else { names.join(", ") };
                 return Err(format!("{name:?} is not a parameter; this request takes {known}"));
             }
-            query.set(&name, &value)?;
+            // The operator names a try by the deadline that is shown for it, and a DELETE is a try of its own.
+            match name == "deadline"
+                && names.contains(&"outcome")
+                && value == deadline_text(EVERY_TRY)
+            {
+                true => query.deadline = Some(EVERY_TRY),
+                false => query.set(&name, &value)?,
+            }
         }
         query.checked()
     }

@@ -22,7 +22,7 @@ pub(super) async fn put(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
         }
     }
     if !record.state.is_verdict() {
-        record = gateway.resend(key).await?;
+        record = gateway.resend(key, is_forced).await?;
     }
     Ok(tell(call, &record))
 }

@@ -161,9 +161,14 @@ impl Gateway {
             .await
     }
 
-    /// A POST with this `deadline` that is known to be a repeat, and may open no try.
-    pub(super) async fn repeat(self: &Arc<Self>, key: &Key, deadline: Option<Wall>) -> Told {
+    /// The same, for a POST with this `deadline` whose terms cannot be taken.
+    pub(super) async fn read_for(self: &Arc<Self>, key: &Key, deadline: Option<Wall>) -> Told {
         self.request(key, |sender, who, now| sender.read(who, key, deadline, now.mono, now)).await
+    }
+
+    /// A POST that is known to be a repeat, and may open no try.
+    pub(super) async fn repeat(self: &Arc<Self>, order: Order) -> Told {
+        self.request(&order.key.clone(), |sender, who, now| sender.repeat(who, order, now)).await
     }
 
     /// A DELETE.
@@ -217,8 +222,8 @@ impl Gateway {
     }
 
     /// Sends such a message.
-    pub(super) async fn resend(self: &Arc<Self>, key: Key) -> Told {
-        self.request(&key, |sender, who, now| sender.resend(who, &key, now)).await
+    pub(super) async fn resend(self: &Arc<Self>, key: Key, is_forced: bool) -> Told {
+        self.request(&key, |sender, who, now| sender.resend(who, &key, is_forced, now)).await
     }
 
     /// Asks a ledger about a key that another log may have paid.
@@ -444,19 +449,24 @@ async fn make(gateway: Arc<Gateway>, thread: usize, call: Box<Call>) {
         let grace = if let Sent::Plain { .. } = call.sent { PLAIN_GRACE } else { Duration::ZERO };
         Box::pin(gateway.resolver.astray(name, call.to, has_begun, grace)).await
     };
+    let mut is_given_up = false;
     let unwanted = async {
         let Some(trail) = &call.trail else { return astray.await };
         tokio::select! {
-            () = trail.withdrawn() => {}
+            () = trail.withdrawn() => is_given_up = true,
             () = astray => {}
         }
     };
-    let (heard, networks) = tokio::select! {
+    let (mut heard, networks) = tokio::select! {
         biased;
         ended = gateway.transmit(call.to, call.sent.clone(), terms, unwanted) => ended,
         never = tracing => never,
         _ = is_over.wait() => return,
     };
+    // The library knows only one cause of a withdrawal, which is that of its names.
+    if let (true, Heard::Unsent { why, .. } | Heard::Lost(why)) = (is_given_up, &mut heard) {
+        "it had not answered when its offer was withdrawn".clone_into(why);
+    }
     gateway.silence.iter().for_each(|it| it.hear(&heard));
     feed(&gateway, thread, |sender, now| sender.hear(&call, heard, networks, now));
 }

@@ -251,6 +251,12 @@ impl Call<'_> {
         self.named_logs().all(|id| id.is_some_and(is_lost))
     }
 
+    /// Whether it names the log that this one is a copy of.
+    pub fn names_former_id(&self) -> bool {
+        let former = self.gateway.log().former_ids();
+        self.named_logs().flatten().any(|id| former.iter().any(|it| it.is_same_log(id)))
+    }
+
     /// Whether its payment began before this start, so that the log may have lost it.
     pub fn names_earlier_run(&self) -> bool {
         self.named_logs().any(|id| id != Some(self.gateway.log().run_id()))

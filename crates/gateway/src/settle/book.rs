@@ -66,11 +66,15 @@ impl Book {
             }
             () if is_sent_and_final => system_time(record.marks.latest),
             () if is_decided && !record.key.is_plain() => system_time(record.opened),
-            // Forgetting a sender's void makes no later answer wrong, and neither does a key that nobody can name.
+            // A void of a key whose void is forgotten can be taken anew, and nobody can name a plain message.
             () => SystemTime::UNIX_EPOCH,
         };
-        // A ledger remembers by itself.
+        // A void may be the only witness of a try's end, so it lasts for as long as that could return.
+        let is_bar =
+            record.key.member.is_some() && !record.state.is_verdict() && record.barred() > Wall(0);
+        // A ledger remembers its verdicts by itself.
         let is_needed = is_sent_and_final
+            || is_bar && stage != Stage::Open
             || is_decided
                 && stage != Stage::Open
                 && (record.marks.is_operators
@@ -79,6 +83,7 @@ impl Book {
         let began = if record.key.member.is_some() { record.opened } else { record.time };
         let lasts = match record.marks.latest {
             EVERY_TRY if record.key.member.is_some() => UNTOLD_STORING,
+            latest if is_bar && record.barred() != EVERY_TRY => latest.max(record.barred()) - began,
             latest => latest - began,
         };
         self.0.put(Entry {

@@ -35,6 +35,18 @@ impl Inquiry {
         Inquiry::about(Record { to: to.to_vec(), ..Record::deleted(key, here, now) })
     }
 
+    /// Has it cover the `own` record of the key too, whose offer may be with another arbiter or member.
+    pub fn beside(mut self, own: &Record) -> Inquiry {
+        self.record.marks.latest = own.marks.latest;
+        let is_asked = |to: Address| self.record.to.iter().any(|it| it.isd_as == to.isd_as);
+        match own.bound.filter(|_| own.state == State::Bound) {
+            Some((to, ledger @ Arbiter::Ledger(_))) if is_asked(to) => self.former = Some(ledger),
+            Some((to, _)) if !self.record.to.contains(&to) => self.record.to.push(to),
+            _ => {}
+        }
+        self
+    }
+
     /// One that voids the try of this record.
     pub(super) fn about(mut record: Record) -> Inquiry {
         let former = record.bound.take().map(|(_, arbiter)| arbiter);

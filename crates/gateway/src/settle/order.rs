@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tessa_clock::Wall;
+use tessa_clock::{Mono, Wall};
 use tessa_endpoint::{Address, Name};
 
 use super::{Content, Key, Origin, State};
@@ -40,6 +40,8 @@ pub(crate) struct Order {
 pub(crate) struct Deletion {
     /// Instances through which it may settle.
     pub to: Vec<Address>,
+    /// The name that it gives, if that leads nowhere.
+    pub name: Option<Name>,
     pub deadline: Option<Wall>,
     pub is_of_earlier_run: bool,
     pub client: Option<Arc<str>>,
@@ -51,6 +53,8 @@ pub(crate) struct Wishes {
     pub is_bulk: bool,
     /// The key that it follows, or that it follows none. If the client does not say, it is as in the last try.
     pub after: Option<Option<Key>>,
+    /// Its client has a name and inherits nothing, so it may not follow a key with no client.
+    pub follows_only_own: bool,
     pub stored: Option<Arc<Written>>,
 }
 
@@ -87,4 +91,17 @@ pub(crate) enum NoOutcome {
     /// The operator cannot settle the key.
     #[error("{0}")]
     NotOpen(String),
+}
+
+impl NoOutcome {
+    /// Refuses the operator's word that nobody has a message, while an offer of it can be acted on.
+    pub(super) fn check_run_out(acted_on_until: Mono, now: Mono) -> Result<(), NoOutcome> {
+        let why = || {
+            let left = (acted_on_until - now).as_secs() + 1;
+            format!(
+                "its last offer may still be acted on for {left} s; look into the books after that"
+            )
+        };
+        (acted_on_until <= now).then_some(()).ok_or_else(|| NoOutcome::NotOpen(why()))
+    }
 }

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use tessa_clock::Wall;
-use tessa_endpoint::{Address, Name};
+use tessa_endpoint::{Address, MAX_LATENESS, Name};
 
 use super::stored::{flag, option, put_option, put_text, text, wall};
-use super::{Arbiter, Key, Record, deadline_at, system_time};
+use super::wire::About;
+use super::{Arbiter, EVERY_TRY, Key, Record, deadline_at, system_time};
 use crate::bodies::Place;
 
 /// The longest that one try is offered. A later deadline stores the message.
@@ -103,6 +104,14 @@ impl Record {
         self.others().len() > before
     }
 
+    /// Whether the `lead` is its own client's.
+    pub fn may_follow(&self, lead: &Record) -> bool {
+        match &lead.client {
+            Some(its) => self.client.as_ref().is_none_or(|own| own == its),
+            None => !self.marks.follows_only_own,
+        }
+    }
+
     /// The key that it still waits for.
     pub fn awaited(&self) -> Option<&Key> {
         self.after().filter(|after| !after.is_met).map(|after| &after.key)
@@ -126,20 +135,55 @@ impl Record {
         (at(THIN_LINES.0) * 2u32.saturating_pow(too_short)).min(at(THIN_LINES.1))
     }
 
+    /// For how long after a start an offer from before it may be acted on. No clock tells how long ago that left.
+    pub fn offer_life(&self) -> Duration {
+        let (is_round, lasts) = match self.key.member {
+            Some(_) => (self.marks.latest > self.deadline, MAX_OFFERING),
+            None => {
+                (self.plan.as_ref().is_some_and(|it| it.round.is_some()), self.round_time(u32::MAX))
+            }
+        };
+        let whole = if is_round { lasts } else { self.deadline - self.opened + STEP };
+        whole.min(lasts) + MAX_LATENESS
+    }
+
+    /// Whether a void covers the last offer that a sent record knows of.
+    pub(super) fn is_last_offer_within(&self, void: &About) -> bool {
+        let last = self.plan.as_ref().and_then(|plan| plan.round).unwrap_or(self.deadline);
+        last <= void.deadline && self.bound.is_some_and(|(_, it)| it == void.arbiter)
+    }
+
     /// Notes that the arbiter has voided the last round, so that the next has a later deadline.
     pub fn void_round(&mut self) {
         self.voided = self.voided.max(self.round());
     }
 
-    /// How far a void may reach that leaves a name for one more round, and for another in each second `from` then on.
-    pub(super) fn short_of_deadline(&self, from: Wall) -> Wall {
-        self.deadline - Duration::from_millis((self.deadline - from).as_secs() + 1)
+    /// Names the next offer of a message that is not stored, since its sweep may have voided the last name at every instance.
+    pub fn pass_own_voids(&mut self) {
+        if self.round() <= self.voided {
+            self.plan_mut().round = Some(self.voided + STEP);
+        }
     }
 
-    /// Whether its rounds have used up the last name that its deadline covers.
+    /// Dates a void as late as is safe. No receiver forgets a key before its deadline, however long ago it was stored.
+    pub fn renew_opened(&mut self, now: Wall) {
+        if self.deadline != EVERY_TRY && now - self.deadline < REMEMBERED {
+            self.opened = self.opened.max(now.min(self.deadline));
+        }
+    }
+
+    /// How far a void may reach that leaves a name before the deadline for one more round, and for another in each second `from` then on.
+    pub(super) fn short_of_deadline(&self, from: Wall) -> Wall {
+        self.deadline - Duration::from_millis((self.deadline - from).as_secs() + 2)
+    }
+
+    /// Whether its rounds have used up every name before its deadline. An instance answers a void of the deadline itself
+    /// alike, whether or not the try has ended there.
     pub fn is_out_of_rounds(&self) -> bool {
         let last = self.plan.as_ref().and_then(|plan| plan.round);
-        self.kept().is_some() && last == Some(self.deadline) && self.voided == self.deadline
+        self.kept().is_some()
+            && last.is_some_and(|it| it <= self.deadline)
+            && (self.deadline - STEP..=self.deadline).contains(&self.voided)
     }
 
     /// Notes that somebody else has voided the last round, who may not have voided the whole try. Returns whether a

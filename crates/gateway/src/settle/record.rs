@@ -211,10 +211,14 @@ pub(crate) struct Marks {
     pub is_second_hand: bool,
     /// Receiver: the latest deadline with which its ledger was handed the key, if that is past the record's own.
     pub handed: Wall,
+    /// Receiver: how far an earlier arbiter of this instance has voided the key, if that is past the record's own mark.
+    pub barred: Wall,
     /// Sender: the try was open in a backup, so nothing tells where the original log went on to offer it.
     pub is_inherited: bool,
     /// Sender: the run of the gateway that has seen all that became of the key, or zero. For any other it has a gap.
     pub run: u64,
+    /// Sender: its client has a name and inherits nothing, so a key with no client is another's.
+    pub follows_only_own: bool,
     /// In a group, the request that has opened a sent try, or the call whose holder may be handing a received one over.
     pub origin: Origin,
 }
@@ -299,7 +303,11 @@ impl Record {
     /// The call that voids its key at `arbiter`, up to the deadline `reach`.
     pub(super) fn void_for(&self, arbiter: Arbiter, reach: Wall) -> Question {
         let about = self.about(arbiter);
-        let about = About { deadline: reach, until: about.until.max(reach), ..about };
+        let until = match reach {
+            EVERY_TRY if self.marks.latest > Wall(0) => self.marks.latest,
+            _ => about.until.max(reach),
+        };
+        let about = About { deadline: reach, until, ..about };
         Question::Void { about, fingerprint: self.content.map(|it| it.fingerprint) }
     }
 
@@ -314,6 +322,11 @@ impl Record {
     /// Whether a sent key may have a further try.
     pub fn may_go_on(&self) -> bool {
         self.voided != EVERY_TRY && !self.state.is_verdict()
+    }
+
+    /// How far any arbiter of this instance has voided a received key.
+    pub(super) fn barred(&self) -> Wall {
+        self.voided.max(self.marks.barred)
     }
 
     /// The deadline that goes with its outcome: for "not sent", how far that holds.

@@ -50,6 +50,10 @@ struct Extra {
     origin_run: u64,
     #[prost(uint64, tag = "14")]
     origin_number: u64,
+    #[prost(fixed64, tag = "20")]
+    barred: u64,
+    #[prost(bool, tag = "21")]
+    follows_only_own: bool,
 }
 
 impl Extra {
@@ -85,6 +89,8 @@ impl Extra {
             },
             origin_run: record.marks.origin.run,
             origin_number: record.marks.origin.number,
+            barred: record.marks.barred.0,
+            follows_only_own: record.marks.follows_only_own,
         }
     }
 
@@ -107,6 +113,8 @@ impl Extra {
             record.plan.as_mut()?.shared = Some((arbiter(*id), instances.collect::<Option<_>>()?));
         }
         record.marks.origin = Origin { run: self.origin_run, number: self.origin_number };
+        record.marks.barred = Wall(self.barred);
+        record.marks.follows_only_own = self.follows_only_own;
         (record.marks.run, record.marks.handed) = (self.run, Wall(self.handed));
         Some(())
     }

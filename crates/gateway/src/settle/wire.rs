@@ -11,7 +11,7 @@ use super::stored::{
     address, arbiter, array, networks, option, put_address, put_arbiter, put_networks, put_option,
     put_state, put_text, state, text, wall,
 };
-use super::{Arbiter, Fingerprint, State};
+use super::{Arbiter, EVERY_TRY, Fingerprint, State};
 
 const VERSION: u8 = 2;
 pub(super) const OFFER: u8 = 1;
@@ -45,7 +45,7 @@ pub(crate) struct About {
     pub arbiter: Arbiter,
     pub opened: Wall,
     pub deadline: Wall,
-    /// The client's, which is later if this is a round of a stored message.
+    /// The client's, which is later if this is a round of a stored message. For a void of every try, the latest that any may have.
     pub until: Wall,
     pub key: String,
     /// The one that the key is bound to.
@@ -101,15 +101,18 @@ pub(crate) enum Why {
     /// It has not seen this offer, which leaves no doubt even before a ledger.
     #[error("its application has asked for the message later")]
     PutOff,
+    /// A void has the present arbiter say what became of it.
+    #[error("it was voided there under another log or ledger")]
+    Barred,
     /// The sender's own word for it, which no reply has.
     #[error("it runs 0.4 or is no gateway, and so cannot take the message's signature or digest")]
     NoHeaders,
 }
 
 impl Why {
-    const ALL: [Why; 8] = {
+    const ALL: [Why; 9] = {
         use Why::*;
-        [Unreadable, NoApplication, NoRoom, NoTime, Unreachable, NotTaken, NotNamed, PutOff]
+        [Unreadable, NoApplication, NoRoom, NoTime, Unreachable, NotTaken, NotNamed, PutOff, Barred]
     };
 
     /// Whether the same instance may take the message a little later.
@@ -170,7 +173,8 @@ impl Question {
             Some(About { arbiter, opened, deadline, until: deadline, key, name: None })
         };
         let with_until = |about: About, bytes: &mut &[u8]| {
-            Some(About { until: wall(bytes)?.max(about.deadline), ..about })
+            let least = if about.deadline == EVERY_TRY { about.opened } else { about.deadline };
+            Some(About { until: wall(bytes)?.max(least), ..about })
         };
         let name = |bytes: &mut &[u8]| text(bytes)?.parse::<Name>().ok();
         match array(bytes)? {

@@ -70,9 +70,9 @@ impl HeldCalls {
     /// The operator's word, which holds once the record is committed.
     pub fn settle(&self, key: &Key, ruling: Ruling) -> Result<(Record, Seq), NoOutcome> {
         // Read under the lock, so that they are no older than those by which any session was let in.
-        self.feed(key.side(&self.sides), |holders, _| {
+        self.feed(key.side(&self.sides), |holders, now| {
             let runs = self.view.borrow().runs;
-            holders.settle(key, ruling, &runs)
+            holders.settle(key, ruling, &runs, now.mono)
         })
     }
 

@@ -105,6 +105,7 @@ impl Holders {
         key: &Key,
         ruling: Ruling,
         runs: &[Run],
+        now: Mono,
     ) -> Result<(Record, Seq), NoOutcome> {
         let last = self.receiver.book.get(key).map_err(NoOutcome::NoRoom)?;
         let origin =
@@ -117,7 +118,7 @@ impl Holders {
                 "seat {} may still be handing it over; if that is down, power it off and start its seat again",
                 seat + 1
             ))),
-            None => self.receiver.settle(key, ruling),
+            None => self.receiver.settle(key, ruling, now),
         }
     }
 }
@@ -169,6 +170,7 @@ impl<C: Caller> Receiver<C> {
             last.filter(|it| it.state == State::Handed && it.marks.origin == caller.origin());
         if let Some(record) = named.as_ref().filter(|it| rules::stage_at_rest(it) == Stage::Open) {
             self.unanswered.remove(Mark::of(record));
+            self.acted_on_until.remove(&request.key);
         }
         let is_ledgers = request.is_for_ledger() && matches!(answer, Answer::Decided(..));
         if named.is_some() || is_ledgers {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
+use tessa_endpoint::MAX_LATENESS;
 
 use super::pace::Sample;
 use super::pool::{Change, Turns};
@@ -13,7 +14,7 @@ use crate::log::{Seq, Stage};
 use crate::settle::book::Last;
 use crate::settle::census::Mark;
 use crate::settle::wire::{Why, Word};
-use crate::settle::{Arbiter, Record, State};
+use crate::settle::{Arbiter, MAX_OFFERING, Record, State};
 
 /// The longest wait for a slot, after which the sender may try another instance: the bound on a failover.
 const MAX_WAIT: Duration = Duration::from_secs(1);
@@ -245,6 +246,7 @@ impl<C: Caller> Receiver<C> {
                     if let Some(record) = last.filter(|it| {
                         it.state == State::Handed && it.marks.origin == caller.origin()
                     }) {
+                        self.note_permit(&request, now.mono);
                         super::leave_unanswered(&self.book, record, &mut self.unanswered);
                     }
                     self.take_all(parked, now);
@@ -311,9 +313,18 @@ impl<C: Caller> Receiver<C> {
         };
         if stage == Stage::Open {
             self.unanswered.add(Mark::of(&record));
+            self.note_permit(request, now.mono);
         }
         let seq = self.put(&record, stage);
         Some((record, seq))
+    }
+
+    /// Notes until when the application may act on a POST that it has left unanswered.
+    fn note_permit(&mut self, request: &Request, now: Mono) {
+        if !request.is_for_ledger() {
+            let until = request.answer_by.min(now + MAX_OFFERING) + MAX_LATENESS;
+            self.acted_on_until.insert(request.key.clone(), until);
+        }
     }
 
     fn remove(&mut self, id: JobId) -> Job<C> {

@@ -99,6 +99,10 @@ pub(crate) struct Receiver<C: Caller> {
     unanswered: Census,
     /// So do these, which it handed to a ledger that it no longer has. Their senders ask again after each start.
     orphans: HashMap<Key, Mark>,
+    /// Until when the application may begin to act on each key that this run has left to the operator.
+    acted_on_until: HashMap<Key, Mono>,
+    /// When it was first polled.
+    began: Option<Mono>,
     services: Services,
     pool: Pool,
     fills_at: Option<Mono>,
@@ -142,6 +146,8 @@ impl<C: Caller> Receiver<C> {
             busy: HashMap::default(),
             unanswered: Census::default(),
             orphans: HashMap::default(),
+            acted_on_until: HashMap::default(),
+            began: None,
             services,
             pool,
             fills_at: None,
@@ -203,7 +209,12 @@ impl<C: Caller> Receiver<C> {
     }
 
     /// Ends a key with the operator's word, which holds once the record is durable.
-    pub fn settle(&mut self, key: &Key, ruling: Ruling) -> Result<(Record, Seq), NoOutcome> {
+    pub fn settle(
+        &mut self,
+        key: &Key,
+        ruling: Ruling,
+        now: Mono,
+    ) -> Result<(Record, Seq), NoOutcome> {
         let last = self.book.get(key).map_err(NoOutcome::NoRoom)?;
         let Some((mut record, seq)) = last else {
             self.orphans.remove(key);
@@ -225,6 +236,12 @@ impl<C: Caller> Receiver<C> {
             return Err(NoOutcome::NotOpen("the application has not taken it".to_owned()));
         }
         record.is_meant_by(ruling)?;
+        if state == State::Void && !may_return {
+            let of_earlier_run = *self.began.get_or_insert(now) + record.offer_life();
+            let until = self.acted_on_until.get(key).copied().unwrap_or(of_earlier_run);
+            NoOutcome::check_run_out(until, now)?;
+        }
+        self.acted_on_until.remove(key);
         self.orphans.remove(key);
         if rules::stage_at_rest(&record) == Stage::Open {
             self.unanswered.remove(Mark::of(&record));
@@ -273,6 +290,10 @@ impl<C: Caller> Receiver<C> {
                 return self.reply_from(last, &request, caller, state);
             }
             return match self.describe() {
+                // Its log can void a key, although it takes none.
+                Word::Declined(_) if is_void => {
+                    self.reply(caller, Word::Arbiter(Arbiter::Log(self.book.id())))
+                }
                 Word::Declined(why) => self.refuse(&request, caller, why, why.to_string()),
                 other => self.reply(caller, other),
             };
@@ -290,6 +311,9 @@ impl<C: Caller> Receiver<C> {
         if let Some(held) = last.as_ref().filter(|it| request.is_held_by(it)) {
             self.learn_until(held, &request);
             return self.reply(caller, Word::Open);
+        }
+        if last.as_ref().is_some_and(|it| request.is_barred_by(it)) {
+            return self.refuse(&request, caller, Why::Barred, Why::Barred.to_string());
         }
         // Only now, since what was decided while the name led here stays true.
         if let Some(why) = request.message.as_ref().and_then(|it| it.stray.clone()) {
@@ -408,7 +432,7 @@ impl<C: Caller> Receiver<C> {
             State::Void => request.deadline <= record.marks.settled,
             _ => state == record.state && record.marks.is_operators,
         };
-        let latest = record.deadline.max(record.marks.handed);
+        let latest = record.deadline.max(record.marks.handed).max(record.marks.barred);
         let is_overtaken = request.message.is_none() && request.deadline < latest;
         let word = match state {
             _ if is_settled => Word::Settled(state),
@@ -427,6 +451,7 @@ impl<C: Caller> Machine for Receiver<C> {
     type Action = Action<C>;
 
     fn poll(&mut self, now: Now) {
+        self.began.get_or_insert(now.mono);
         let durable = self.book.durable();
         while let Some(first) = self.unsynced.first_entry().filter(|it| *it.key() <= durable) {
             self.actions.extend(first.remove());

@@ -97,6 +97,12 @@ impl Request {
         is_unclear && !(self.is_for_ledger() && is_of_ledger(last))
     }
 
+    /// Whether it is an offer that an earlier arbiter of this instance has voided. It is not taken, but only the present
+    /// one can call it void, since it may have got the try through another instance.
+    pub(super) fn is_barred_by(&self, last: &Record) -> bool {
+        self.message.is_some() && !last.state.is_verdict() && self.deadline <= last.barred()
+    }
+
     /// The answer that the key's `last` record gives for good, if any.
     pub(super) fn decided_by(&self, last: &Record) -> Option<State> {
         let recorded = last.content.map(|content| content.fingerprint);
@@ -162,13 +168,14 @@ impl Request {
             State::Handed => it.deadline.max(it.marks.handed),
             _ => it.marks.handed,
         });
+        let voided = if state == State::Void { voided.max(self.deadline) } else { voided };
         Record {
             key: self.key.clone(),
             state,
             time: same.map_or(now, |it| it.time),
             opened: self.opened,
             deadline: self.deadline,
-            voided: if state == State::Void { voided.max(self.deadline) } else { voided },
+            voided,
             from: self.from,
             to: vec![here],
             name: self
@@ -185,6 +192,7 @@ impl Request {
             marks: Marks {
                 latest: self.until,
                 handed: handed.filter(|&it| it > self.deadline).unwrap_or_default(),
+                barred: last.map(Record::barred).filter(|&it| it > voided).unwrap_or_default(),
                 is_operators: false,
                 origin: Default::default(),
                 is_second_hand: self.is_for_ledger() && !was_first,

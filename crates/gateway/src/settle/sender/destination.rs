@@ -75,6 +75,12 @@ impl Roll {
         (all, found.err().filter(Unresolved::is_transient).map(|why| why.to_string()))
     }
 
+    /// Whether the owner of its name's BIC lists no such service.
+    pub(super) fn is_unpublished(&self, record: &Record) -> bool {
+        let found = record.name.as_ref().zip(self.names()).map(|(name, names)| names.resolve(name));
+        matches!(found, Some(Err(Unresolved::NoService(..))))
+    }
+
     pub(super) fn has_moved(&self, record: &Record) -> bool {
         matches!(self.destination(record), Destination::Elsewhere(_))
     }

@@ -9,11 +9,12 @@ use tessa_clock::{Now, Wall};
 use super::Sender;
 use super::attempt::Attempt;
 use super::destination::Destination;
+use super::payment::Payment;
 use super::turn::Shared;
 use crate::log::Stage;
 use crate::settle::book::Last;
 use crate::settle::foreign::Inquiry;
-use crate::settle::{Arbiter, Key, NoOutcome, Record, SETTLE_WAIT};
+use crate::settle::{Arbiter, Key, NoOutcome, Record, Ruling, SETTLE_WAIT, State};
 
 /// What an inherited try waits for.
 pub(super) fn reason(record: &Record) -> String {
@@ -85,12 +86,30 @@ impl<W> Sender<W> {
         Ok(Inquiry::about(record))
     }
 
-    /// Takes the operator's word that nobody has a stored message from before this start, which then goes on like any other.
-    pub fn resend(&mut self, who: W, key: &Key, now: Now) {
+    /// Takes the operator's word that nobody has a stored message which is in doubt or from before this start. It then
+    /// goes on like any other. Unless the word `is_forced`, the message's ledger has voided every earlier offer.
+    pub fn resend(&mut self, who: W, key: &Key, is_forced: bool, now: Now) {
         let _ = self.find_open(key, now);
         let (shared, payment) = (&mut self.shared, self.payments.get_mut(key));
-        let is_meant = |it: &Record| it.kept().is_some() && shared.book.has_gap(it);
-        let taken = payment.filter(|it| is_meant(&it.record)).ok_or_else(not_held).map(|payment| {
+        let is_in_doubt = |it: &Payment<W>| {
+            now.mono < it.stored_until(now)
+                && it.attempt.as_ref().is_some_and(|it| it.may_have_arrived())
+        };
+        let is_meant = |it: &Payment<W>| {
+            it.record.kept().is_some() && (shared.book.has_gap(&it.record) || is_in_doubt(it))
+        };
+        let taken = payment.filter(|it| is_meant(it)).ok_or_else(not_held).and_then(|payment| {
+            if is_forced || !payment.record.is_held() {
+                shared.check_ruling(
+                    payment,
+                    Ruling { state: State::Void, deadline: None },
+                    now.mono,
+                )?;
+                payment.check_at_rest(State::Void, now.mono)?;
+            }
+            if is_in_doubt(payment) && !payment.record.is_held() {
+                shared.void_round(payment, now);
+            }
             payment.attempt.take_if(|_| payment.record.is_held());
             payment.sweep = None;
             payment.may_have_ended &= !payment.record.is_held();
@@ -105,7 +124,7 @@ impl<W> Sender<W> {
             shared.open_tries.remove(payment.mark);
             payment.mark.is_inherited = false;
             shared.open_tries.add(payment.mark);
-            Wall::default()
+            Ok(Wall::default())
         });
         self.answer(who, key, taken, now.mono + SETTLE_WAIT, now);
     }

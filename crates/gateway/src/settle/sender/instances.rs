@@ -137,8 +137,14 @@ impl Instances {
             .map(|it| (it.address, it.arbiter.is_some()))
     }
 
-    pub fn for_void(&self, doubt: Doubt) -> &Instance {
-        self.0.iter().find(|it| it.may_serve(doubt)).expect("the bound instance is among them")
+    /// Those that can settle the `doubt`. If it is `anywhere`, all that have not been [ruled out](Self::fail).
+    pub fn for_void(&self, doubt: Doubt, anywhere: bool) -> impl Iterator<Item = Address> + Clone {
+        let can = move |it: &&Instance| if anywhere { !it.is_spent } else { it.may_serve(doubt) };
+        self.0.iter().filter(can).map(|it| it.address)
+    }
+
+    pub fn at(&self, address: Address) -> &Instance {
+        &self.0[self.place(address)]
     }
 
     /// Those of the bound member that have named another arbiter. They may since have joined its ledger, or got its log.
@@ -151,11 +157,6 @@ impl Instances {
     pub fn find(&mut self, bound: Arbiter, roll: &Roll) {
         let found = self.0.iter_mut().filter(|it| roll.arbiter_at(it.address) == Some(bound));
         found.for_each(|it| it.arbiter = Some(bound));
-    }
-
-    /// The next that has not been [ruled out](Self::fail).
-    pub fn unspent(&self) -> Option<&Instance> {
-        self.0.iter().find(|it| !it.is_spent)
     }
 
     /// Those of other arbiters that have yet to be tried, once each that may share the `bound` one has failed.
@@ -202,7 +203,7 @@ impl Instances {
     }
 
     pub fn has_failed(&self, address: Address) -> bool {
-        self.0[self.place(address)].failure.is_some()
+        self.at(address).failure.is_some()
     }
 
     /// What went wrong at each of `named`, which gives the order.

@@ -17,10 +17,12 @@ mod outbox;
 mod payment;
 mod requests;
 mod roll;
+mod rulings;
 mod sweep;
 mod take_up;
 mod terms;
 mod turn;
+mod voids;
 mod waiting;
 
 use std::sync::Arc;
@@ -189,9 +191,20 @@ impl<W> Sender<W> {
             self.shared.watch.roll.learn(call.to, arbiter);
         }
         self.shared.watch.hear(call.id, call.to, &heard, now.mono);
+        if let Sent::Call(Question::Void { .. }, _) = call.sent {
+            self.shared.voids.hear(call.id, call.to, &heard, now.mono);
+        }
         if let Some(payment) = self.payments.get_mut(&call.key) {
             let is_unanswered = call.trail.is_some() && !matches!(heard, Heard::Word(_));
             self.shared.hear_sweep(payment, call, (&heard, &enclosed), now);
+            // An inherited try stays in doubt, although its arbiter has voided the last offer that it knows of.
+            if let (Sent::Call(Question::Void { about, .. }, _), Heard::Word(Word::Decided(_))) =
+                (&call.sent, &heard)
+                && payment.record.marks.is_inherited
+                && payment.record.is_last_offer_within(about)
+            {
+                payment.acted_on_until = now.mono;
+            }
             payment.short_rounds +=
                 u32::from(is_unanswered && call.deadline <= now.mono + MAX_LATENESS);
         }
@@ -215,7 +228,7 @@ impl<W> Sender<W> {
             }
             // An offer that finds itself void was voided by somebody else, such as another gateway with that key.
             let is_void = matches!(call.sent, Sent::Call(Question::Void { .. }, _));
-            let is_own_void = is_void && state == State::Void && !is_settled;
+            let is_own_void = is_void && state == State::Void && !is_settled && !attempt.is_barred;
             if is_own_void && attempt.pass_over(&payment.record) {
                 Arc::make_mut(&mut payment.record).void_round();
             } else if is_own_void && payment.record.kept().is_some()
@@ -230,13 +243,16 @@ impl<W> Sender<W> {
             }
         }
         if let Sent::Call(Question::Void { .. }, _) = call.sent {
-            self.shared.end_void(call.to);
-            while let Some(key) = self.shared.next_in_line(call.to) {
-                self.payments.entry(key.clone()).and_modify(|it| it.is_in_line = false);
-                self.advance(&key, now);
-            }
+            self.call_next(call.to, now);
         }
         self.advance(&call.key, now);
+    }
+
+    /// Gives keys that wait to send a void to `to` their turns.
+    fn call_next(&mut self, to: Address, now: Now) {
+        while let Some(key) = self.shared.voids.next(to) {
+            self.advance(&key, now);
+        }
     }
 
     /// Takes what came of an [`Action::Load`] for this `record`.
@@ -302,6 +318,9 @@ impl<W> Machine for Sender<W> {
     fn poll(&mut self, now: Now) {
         self.take_up_more(now);
         self.shared.probe(now.mono);
+        while let Some(to) = self.shared.voids.rested(now.mono) {
+            self.call_next(to, now);
+        }
         let durable = self.shared.book.durable();
         while let Some(key) = self.shared.agenda.due(now.mono, durable) {
             self.advance(&key, now);
@@ -315,6 +334,7 @@ impl<W> Machine for Sender<W> {
     fn wanted(&self) -> (Option<Mono>, Option<Seq>) {
         let (time, seq) = self.shared.agenda.wanted();
         let at_once = (!self.untaken.is_empty()).then_some(self.shared.began);
-        ([time, self.shared.watch.wanted(), at_once].into_iter().flatten().min(), seq)
+        let times = [time, self.shared.watch.wanted(), self.shared.voids.wanted(), at_once];
+        (times.into_iter().flatten().min(), seq)
     }
 }

@@ -58,8 +58,7 @@ impl Payee {
     }
 }
 
-/// Messages that need a sweep have a line of their own, so that an instance which is down holds up no others.
-type Lines = pacing::Lines<(Payee, bool), Key>;
+type Lines = pacing::Lines<Payee, Key>;
 /// The keys that wait for each key.
 type Followers = BTreeMap<Key, BTreeSet<Key>>;
 

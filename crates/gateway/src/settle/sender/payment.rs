@@ -37,6 +37,8 @@ pub(super) struct Payment<W> {
     pub has_failed: bool,
     /// The instances that have each used up a round, the latest last.
     pub hung: Vec<Address>,
+    /// Until when an application may begin to act on any offer that this log knows of.
+    pub acted_on_until: Mono,
     /// How many of its offers have used up their time with no reply.
     pub short_rounds: u32,
     /// Whether the application has put its last round off.
@@ -55,7 +57,6 @@ pub(super) struct Payment<W> {
     pub mark: Mark,
     /// A later try, and when its offers stop. It opens if this one is voided.
     pub next: Option<Box<(Order, Mono)>>,
-    pub is_in_line: bool,
     pub wake: Option<Mono>,
     waiters: Vec<Waiter<W>>,
 }
@@ -83,6 +84,7 @@ impl<W> Payment<W> {
             mark: Mark::of(&record),
             due: due_by_clock(&record, Now { wall: now.wall.min(record.opened), ..now }),
             is_clock_ahead: false,
+            acted_on_until: record.bound.map_or(now.mono, |_| now.mono + record.offer_life()),
             record: Arc::new(record),
             seq,
             attempt: None,
@@ -99,7 +101,6 @@ impl<W> Payment<W> {
             began: now.mono,
             overdue: None,
             next: None,
-            is_in_line: false,
             wake: None,
             waiters: Vec::new(),
         }
@@ -112,6 +113,9 @@ impl<W> Payment<W> {
             (Mark::of(&self.record), false, false);
         self.sweep.iter_mut().for_each(|sweep| sweep.ending = None);
         self.overdue = unsent.as_ref().map(|attempt| attempt.ends() + MAX_LATENESS);
+        if unsent.is_some() {
+            self.acted_on_until = now.mono;
+        }
         (self.unsent, self.began) = (unsent, now.mono);
         // Earlier requests would be told too that it is stored.
         for it in self.waiters.iter_mut().filter(|_| self.record.kept().is_some()) {
@@ -141,6 +145,11 @@ impl<W> Payment<W> {
     /// Whether the open try only waits for its sweep.
     pub fn is_ending(&self) -> bool {
         self.sweep.as_ref().is_some_and(|it| it.ending.is_some())
+    }
+
+    /// Whether it can be offered nowhere before an instance that has failed answers its sweep.
+    pub fn is_blocked(&self) -> bool {
+        self.sweep.as_ref().is_some_and(|it| it.is_blocked)
     }
 
     /// That of a record which ends no try.

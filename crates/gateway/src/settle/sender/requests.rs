@@ -10,12 +10,10 @@ use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::MAX_LATENESS;
 
 use super::payment::Payment;
-use super::turn::Proof;
 use super::{Action, Sender};
 use crate::log::Stage;
 use crate::settle::{
-    BY_OPERATOR, Deletion, EVERY_TRY, Key, MAX_OFFERING, Marks, NoOutcome, Order, Record, Ruling,
-    SETTLE_WAIT, State,
+    Deletion, EVERY_TRY, Key, MAX_OFFERING, Marks, NoOutcome, Order, Record, State,
 };
 
 /// A DELETE counts as a deadline so far ahead at least, for a POST to be stored that is still on its way. It outlasts
@@ -31,6 +29,17 @@ impl<W> Sender<W> {
         self.answer(who, &key, taken.map(|()| deadline.unwrap_or_default()), until, now);
     }
 
+    /// Takes a POST that may open no try and prolong none. Its terms are obeyed or refused as any other's.
+    pub fn repeat(&mut self, who: W, order: Order, now: Now) {
+        let (key, deadline) = (order.key.clone(), order.deadline);
+        let found = self.find(&key, now).and_then(|it| it.map(drop).ok_or(NoOutcome::NoRecord));
+        let order = Order { deadline: None, origin: Default::default(), ..order };
+        match found.and_then(|()| self.take_order(order, now.mono, now)) {
+            Ok(()) => self.read(who, &key, deadline, now.mono, now),
+            Err(why) => self.answer(who, &key, Err(why), now.mono, now),
+        }
+    }
+
     /// Opens nothing. `deadline` is that of a POST which is to be told the outcome.
     pub fn read(&mut self, who: W, key: &Key, deadline: Option<Wall>, until: Mono, now: Now) {
         let found = self.cover(key, deadline, now);
@@ -42,12 +51,6 @@ impl<W> Sender<W> {
         let taken = self.take_void(key, deletion, now);
         let taken = taken.and_then(|()| self.cover(key, deletion.deadline, now));
         self.answer(who, key, taken.map(|()| EVERY_TRY), until, now);
-    }
-
-    /// Ends a try with the operator's word.
-    pub fn settle(&mut self, who: W, key: &Key, ruling: Ruling, now: Now) {
-        let settled = self.take_ruling(key, ruling, now).map(|()| Wall::default());
-        self.answer(who, key, settled, now.mono + SETTLE_WAIT, now);
     }
 
     /// The key's state, which stays in memory until [`advance`](Self::advance) finds no use for it.
@@ -110,7 +113,7 @@ impl<W> Sender<W> {
 
     fn take_void(&mut self, key: &Key, deletion: &Deletion, now: Now) -> Result<(), NoOutcome> {
         self.find(key, now)?;
-        let (shared, Deletion { to, deadline, is_of_earlier_run, client }) =
+        let (shared, Deletion { to, name, deadline, is_of_earlier_run, client }) =
             (&mut self.shared, deletion);
         let latest = deadline.unwrap_or_default().max(now.wall + DELETE_LASTS);
         // A stored message that a move of its BIC has ended would go on from a snapshot, if that moved back.
@@ -145,7 +148,9 @@ impl<W> Sender<W> {
         let mut record = Record::deleted(key.clone(), shared.address, now.wall);
         record.marks = shared.first_marks(key, *is_of_earlier_run);
         record.client = last.as_ref().map_or(client, |it| &it.client).clone();
-        if let Some(last) = last {
+        record.name = name.clone();
+        if let Some(mut last) = last.map(Arc::unwrap_or_clone) {
+            last.renew_opened(now.wall);
             record.marks = Marks { settled: Wall(0), run: 0, ..last.marks };
             (record.opened, record.content, record.plan) =
                 (last.opened, last.content, last.plan.clone());
@@ -167,22 +172,6 @@ impl<W> Sender<W> {
             shared.open_tries.add(payment.mark);
         }
         Ok(())
-    }
-
-    fn take_ruling(&mut self, key: &Key, ruling: Ruling, now: Now) -> Result<(), NoOutcome> {
-        self.find(key, now)?;
-        let payment = self.payments.get_mut(key).ok_or(NoOutcome::NoRecord)?;
-        match &payment.attempt {
-            _ if !payment.is_open() => payment.record.repeats(ruling.state),
-            Some(attempt) if !attempt.is_offering() => {
-                payment.record.is_meant_by(ruling)?;
-                self.shared.check_ruling(payment, ruling, now.mono)?;
-                let proof = Proof::Operator(ruling.state);
-                self.shared.end(payment, proof, Some(BY_OPERATOR.to_owned()), now);
-                Ok(())
-            }
-            _ => Err(NoOutcome::NotOpen("it is still being offered".to_owned())),
-        }
     }
 
     /// Lets a request wait for the outcome of a try with the deadline in `taken`, or refuses it.

@@ -23,7 +23,7 @@ use super::turn::Shared;
 use super::{Action, Call, Heard, Sent};
 use crate::log::Stage;
 use crate::settle::wire::{Enclosed, Question, Word};
-use crate::settle::{Arbiter, EVERY_TRY, Route, State};
+use crate::settle::{Arbiter, Route, State};
 
 /// So many failures take over 3 s, which is longer than a failover.
 const STUCK_AFTER: u32 = 6;
@@ -37,6 +37,8 @@ pub(super) struct Sweep {
     pub hindrance: Option<String>,
     /// Whether that is an instance which has failed again and again.
     pub is_stuck: bool,
+    /// Whether an offer waits for an arbiter whose instances have all failed.
+    pub is_blocked: bool,
 }
 
 #[derive(Clone)]
@@ -49,6 +51,8 @@ struct Instance {
     cleared: Wall,
     /// How many of its calls in a row have brought no void.
     failures: u32,
+    /// Whether its last call did not get as far as its arbiter.
+    is_down: bool,
     /// The id of the void that is under way.
     call: Option<u64>,
     not_before: Mono,
@@ -76,6 +80,7 @@ impl Sweep {
                 voided,
                 cleared,
                 failures,
+                is_down: false,
                 call,
                 not_before,
                 pause,
@@ -95,13 +100,17 @@ impl Sweep {
         (instance.arbiter, instance.voided) = (Some(arbiter), instance.voided.max(reach));
     }
 
+    /// That instance, and those that share its arbiter.
+    fn all_behind(&self, one: &Instance) -> impl Iterator<Item = &Instance> {
+        let its = (one.address, one.arbiter.unwrap_or(Arbiter::Nobody));
+        self.instances.iter().filter(move |it| it.is_behind(its))
+    }
+
     /// Those that have yet to void it so far, but for the arbiter that is to get the `offer`.
     fn owing(&self, reach: Wall, offer: Option<(Address, Arbiter)>) -> Vec<Instance> {
         let voided = self.instances.iter().filter(|it| it.voided >= reach);
         let done = voided.filter_map(|it| Some((it.address, it.arbiter?)));
         let owes = |it: &&Instance| match offer {
-            // A peer that settles no keys can never say. That must not keep its messages from leaving.
-            Some(_) if it.arbiter == Some(Arbiter::Nobody) => false,
             Some(bound) => it.cleared < reach && !it.is_behind(bound),
             None => !done.clone().any(|by| it.is_behind(by)),
         };
@@ -116,10 +125,7 @@ impl<W> Shared<W> {
         self.put(payment, Stage::Open, |record| {
             record.voided = record.voided.max(record.round()).max(record.deadline);
             (record.bound, record.reason) = (None, Some(why.clone()));
-            // No receiver forgets a key before its deadline, however long ago it was stored.
-            if now.wall < record.deadline && record.deadline != EVERY_TRY {
-                record.opened = record.opened.max(now.wall);
-            }
+            record.renew_opened(now.wall);
         });
         let attempt = payment.attempt.take().or(payment.unsent.take());
         let attempt = attempt.unwrap_or_else(|| Box::new(Attempt::resume(&payment.record)));
@@ -136,18 +142,33 @@ impl<W> Shared<W> {
         let reach = match offer {
             Some(_) => record.round(),
             None if is_ending => record.voided,
-            None => return Ok(()),
+            None if payment.is_blocked() && payment.attempt.is_none() => record.round(),
+            None => {
+                if let Some(sweep) = &mut payment.sweep {
+                    (sweep.hindrance, sweep.is_stuck, sweep.is_blocked) = (None, false, false);
+                }
+                return Ok(());
+            }
         };
         let (sweep, roll) = (payment.sweep.get_or_insert_default(), &self.watch.roll);
         let (all, unheard) = roll.instances_of(&record);
         for to in all {
             sweep.add(to, roll.arbiter_at(to).or(record.arbiter_at(to)));
         }
-        let owing = sweep.owing(reach, offer);
-        sweep.is_stuck = owing.iter().any(|it| it.failures >= STUCK_AFTER);
+        let (mut owing, lines) = (sweep.owing(reach, offer), &self.voids);
+        // A peer that settles no keys can never say. That must not keep its messages from leaving.
+        owing.retain(|it| is_ending || it.arbiter != Some(Arbiter::Nobody));
+        sweep.is_stuck =
+            owing.iter().any(|it| it.failures >= STUCK_AFTER || lines.is_stuck(it.address, now));
+        let has_failed = |it: &Instance| it.is_down || lines.failure(it.address).is_some();
+        sweep.is_blocked =
+            !is_ending && owing.iter().any(|it| sweep.all_behind(it).all(has_failed));
         let mut again_at = unheard.as_ref().map(|_| now + VOID_PAUSES.1);
-        let knows_none = sweep.instances.is_empty();
-        sweep.hindrance = (owing.first().map(|it| format!("{}: {}", it.address, it.failure)))
+        let knows_none = sweep.instances.is_empty() && !roll.is_unpublished(&record);
+        let failure = |it: &Instance| {
+            format!("{}: {}", it.address, lines.failure(it.address).unwrap_or(&it.failure))
+        };
+        sweep.hindrance = (owing.iter().find(|it| has_failed(it)).or(owing.first()).map(failure))
             .or(unheard)
             .or(knows_none.then(|| "none is known, so give DELETE the payment's `to`".into()));
         if sweep.hindrance.is_none() {
@@ -157,7 +178,9 @@ impl<W> Shared<W> {
         for it in owing.iter().filter(|it| it.call.is_none() && is_durable) {
             if now < it.not_before {
                 again_at = Some(it.not_before.min(again_at.unwrap_or(Mono::NEVER)));
-            } else if self.take_turn_to_void(payment, it.address) {
+            } else if !self.voids.take_turn(&record.key, it.address) {
+                again_at = Some(self.voids.look_again(now).min(again_at.unwrap_or(Mono::NEVER)));
+            } else {
                 self.last_call += 1;
                 let asked = payment.sweep.get_or_insert_default().add(it.address, None);
                 (asked.call, asked.not_before) = (Some(self.last_call), now + it.pause);
@@ -189,6 +212,7 @@ impl<W> Shared<W> {
             return;
         };
         (asked.call, asked.failures) = (None, asked.failures.saturating_add(1));
+        asked.is_down = !matches!(heard, Heard::Word(it) if !matches!(it, Word::Declined(_)));
         asked.failure = match *heard {
             // An arbiter that has decided another message under this key never took this one.
             Heard::Word(Word::Decided(State::Void | State::Conflict)) => {

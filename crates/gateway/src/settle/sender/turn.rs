@@ -1,18 +1,19 @@
 //! What all keys share, and how one key is moved on.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
 use tessa_clock::{Mono, Now, Wall};
-use tessa_endpoint::Address;
 use tessa_endpoint::courier::Answer;
 use tessa_endpoint::pacing::Fate;
+use tessa_endpoint::{Address, MAX_LATENESS};
 
 use super::attempt::{Attempt, Step};
 use super::payment::Payment;
 use super::roll::{PROBE_PATIENCE, Watch};
-use super::{Action, Call, Outbox};
+use super::voids::VoidLines;
+use super::{Action, Call, Outbox, Sent};
 use crate::log::{Seq, Stage};
 use crate::meter::Outcome;
 use crate::settle::agenda::Agenda;
@@ -22,10 +23,6 @@ use crate::settle::{
     Book, EVERY_TRY, Key, MAX_OFFERING, Marks, NoOutcome, Order, Record, Route, State, deadline_at,
     system_time,
 };
-
-/// The most voids under way from one thread to one instance, so that a million keys in doubt leave the host to new
-/// payments. Further keys wait in line. Over round trips of 300 ms it settles 3,400 keys a second.
-const MAX_VOIDS: usize = 1024;
 
 /// The most instances whose last route one thread keeps, in about 2 MB. Past it, all are learnt anew.
 const MAX_ROUTES: usize = 4096;
@@ -38,7 +35,7 @@ pub(super) struct Shared<W> {
     pub agenda: Agenda<Key>,
     pub actions: Vec<Action<W>>,
     pub open_tries: Census,
-    voids: HashMap<Address, Line>,
+    pub voids: VoidLines,
     /// Where the last offer to each instance went.
     routes: HashMap<Address, Route>,
     pub last_call: u64,
@@ -55,12 +52,6 @@ pub(super) enum Proof {
     /// One of those two, and then each of its instances has voided it.
     Swept,
     Operator(State),
-}
-
-#[derive(Default)]
-struct Line {
-    under_way: usize,
-    waiting: VecDeque<Key>,
 }
 
 impl<W> Shared<W> {
@@ -99,10 +90,7 @@ impl<W> Shared<W> {
                 now.mono - payment.began,
             ));
         }
-        let is_stuck = payment.sweep.as_ref().is_some_and(|it| it.is_stuck)
-            && payment.record.kept().is_some()
-            && payment.record.awaited().is_none()
-            && self.book.has_gap(&payment.record);
+        let is_stuck = payment.record.kept().is_some() && self.is_stuck(payment, now.mono);
         if payment.is_open() && payment.mark.is_stuck != is_stuck {
             self.open_tries.remove(payment.mark);
             payment.mark.is_stuck = is_stuck;
@@ -123,6 +111,20 @@ impl<W> Shared<W> {
             self.agenda.after_sync(payment.seq, &key);
         }
         is_in_use
+    }
+
+    /// Whether a stored message waits for an instance whose word a restart has made necessary, and that gives none.
+    fn is_stuck(&self, payment: &Payment<W>, now: Mono) -> bool {
+        let (record, attempt) = (&payment.record, payment.attempt.as_ref());
+        let is_in_vain = attempt.is_some_and(|it| it.voids_in_vain(record, &self.voids, now));
+        let is_gone =
+            |(to, arbiter)| self.watch.roll.arbiter_at(to).is_some_and(|it| it != arbiter);
+        let has_gap = self.book.has_gap(record);
+        record.awaited().is_none()
+            && (has_gap && payment.sweep.as_ref().is_some_and(|it| it.is_stuck)
+                || is_in_vain
+                    && !record.is_held()
+                    && (has_gap || record.bound.is_some_and(is_gone)))
     }
 
     /// Returns when the try has more to do by itself.
@@ -152,6 +154,9 @@ impl<W> Shared<W> {
                 }
                 _ => {}
             }
+            if payment.is_blocked() && self.step_aside(payment, now) {
+                continue;
+            }
             let attempt = payment.attempt.as_mut()?;
             self.last_call += 1;
             let (may_leave, roll) = (payment.seq <= durable && swept.is_ok(), &self.watch.roll);
@@ -174,13 +179,16 @@ impl<W> Shared<W> {
                 Step::Bind(to, arbiter) => {
                     attempt.expect(self.routes.get(&to));
                     let next = (Some((to, arbiter)), attempt.route_to_record());
-                    let lasts = attempt.ends() - now.mono;
+                    let (lasts, has_gap) =
+                        (attempt.ends() - now.mono, self.book.has_gap(&payment.record));
                     payment.seat.iter_mut().for_each(|seat| seat.set_out(now.mono));
                     self.put(payment, Stage::Open, |record| {
                         (record.bound, record.route) = next;
                         self.watch.roll.note_shared(record);
                         if record.kept().is_some() {
                             record.begin_round(now.wall, lasts);
+                        } else if has_gap {
+                            record.pass_own_voids();
                         }
                     });
                 }
@@ -189,15 +197,25 @@ impl<W> Shared<W> {
                     let route = attempt.route_to_record();
                     self.put(payment, Stage::Open, |record| record.route = route);
                 }
-                Step::Call(call) => self.place(call, attempt, now.mono),
-                Step::Void(to) => {
-                    if !self.take_turn_to_void(payment, to) {
-                        return None;
+                Step::Call(mut call) => {
+                    if let Sent::Call(Question::Offer { is_doubted, .. }, _) = &mut call.sent {
+                        *is_doubted |= self.book.has_gap(&payment.record);
                     }
-                    let attempt = payment.attempt.as_mut()?;
-                    let call = attempt.void(&payment.record, self.last_call, now.mono);
+                    if call.trail.is_some() {
+                        payment.acted_on_until =
+                            payment.acted_on_until.max(call.deadline + MAX_LATENESS);
+                    }
+                    self.place(call, attempt, now.mono);
+                }
+                Step::Void => {
+                    let Some(to) = attempt.take_turn_to_void(&payment.record, &mut self.voids)
+                    else {
+                        let again_at = self.voids.look_again(now.mono);
+                        return Some(swept.err().flatten().map_or(again_at, |at| at.min(again_at)));
+                    };
+                    let call = attempt.void(&payment.record, to, self.last_call, now.mono);
                     self.place(Box::new(call), attempt, now.mono);
-                    for other in attempt.to_ask_again(&payment.record) {
+                    for other in attempt.to_ask_again(&payment.record, &self.voids, now.mono) {
                         self.watch.name(other, true, now.mono);
                     }
                 }
@@ -236,33 +254,6 @@ impl<W> Shared<W> {
             }
             self.routes.insert(to, route.clone());
         }
-    }
-
-    /// Whether the key may send a void to `to` now. If not, it waits in line.
-    pub fn take_turn_to_void(&mut self, payment: &mut Payment<W>, to: Address) -> bool {
-        if !payment.is_in_line {
-            let line = self.voids.entry(to).or_default();
-            payment.is_in_line = line.under_way == MAX_VOIDS;
-            match payment.is_in_line {
-                true => line.waiting.push_back(payment.record.key.clone()),
-                false => line.under_way += 1,
-            }
-        }
-        !payment.is_in_line
-    }
-
-    pub fn end_void(&mut self, to: Address) {
-        self.voids.get_mut(&to).expect("a void that is under way has a line").under_way -= 1;
-    }
-
-    /// A key whose turn has come to send a void to `to`.
-    pub fn next_in_line(&mut self, to: Address) -> Option<Key> {
-        let line = self.voids.get_mut(&to).filter(|line| line.under_way < MAX_VOIDS)?;
-        let next = line.waiting.pop_front();
-        if next.is_none() && line.under_way == 0 {
-            self.voids.remove(&to);
-        }
-        next
     }
 
     /// Those of a key that the log lacks.
@@ -306,6 +297,7 @@ impl<W> Shared<W> {
             marks: Marks {
                 latest: marks.latest.max(deadline),
                 is_inherited: false,
+                follows_only_own: order.wishes.follows_only_own,
                 origin: order.origin,
                 ..marks
             },

@@ -51,6 +51,9 @@ impl<W> Shared<W> {
                 self.leave_line(payment, Fate::Withdrawn, now);
                 return Break(ends.min(now.mono + READ_PAUSE + stagger));
             }
+            Ok(true) if let Err(until) = self.unblock(payment, now) => {
+                return Break(until.map_or(ends + stagger, |at| at.min(ends + stagger)));
+            }
             Ok(is_ready) => is_ready.then(|| self.turn_in_line(payment, now)).flatten(),
             Err(why) => {
                 self.end(payment, Proof::Untaken, Some(why), now);
@@ -86,15 +89,36 @@ impl<W> Shared<W> {
         Continue(())
     }
 
+    /// Takes a message out of its line while its sweep is blocked, so that it holds up no other. Returns whether that
+    /// has ended a round.
+    pub fn step_aside(&mut self, payment: &mut Payment<W>, now: Now) -> bool {
+        let is_idle = payment.attempt.as_ref().is_some_and(|it| !it.may_have_arrived());
+        let ends_round = is_idle && now.mono < payment.stored_until(now);
+        match ends_round {
+            true => self.end_round(payment, Fate::Withdrawn, String::new(), now),
+            false if is_idle => self.leave_line(payment, Fate::Withdrawn, now),
+            false => {}
+        }
+        ends_round
+    }
+
+    /// Fails, with the time to look again, until the instances that have blocked its last round answer.
+    fn unblock(&mut self, payment: &mut Payment<W>, now: Now) -> Result<(), Option<Mono>> {
+        if !payment.is_blocked() || payment.record.kept().is_none() {
+            return Ok(());
+        }
+        Arc::make_mut(&mut payment.record).renew_opened(now.wall);
+        let swept = self.sweep(payment, now.mono);
+        if payment.is_blocked() { swept } else { Ok(()) }
+    }
+
     /// Whether the key that it follows, if any, is acknowledged. Fails if that has ended otherwise.
     fn has_its_lead(&mut self, payment: &mut Payment<W>) -> Result<bool, String> {
         let Some(first) = payment.record.awaited().cloned() else { return Ok(true) };
         self.outbox.follow(&first, &payment.record.key);
         let state;
         (state, payment.lead_trouble) = match self.book.get(&first) {
-            Ok(Some((Record { client: Some(its), .. }, _)))
-                if payment.record.client.as_ref().is_some_and(|own| *own != its) =>
-            {
+            Ok(Some((lead, _))) if !payment.record.may_follow(&lead) => {
                 return Err(format!("it follows {:?}, which is another client's", first.name));
             }
             Ok(Some((record, _))) => (record.state, None),
@@ -135,8 +159,7 @@ impl<W> Shared<W> {
                 (false, true) => (Past::Failed, record.time),
                 (false, false) => (Past::Untried, record.time),
             };
-            let to = (Payee::of(record), record.to.len() > 1 && self.book.has_gap(record));
-            let mut seat = self.outbox.lines().seat(to, is_bulk, past, since);
+            let mut seat = self.outbox.lines().seat(Payee::of(record), is_bulk, past, since);
             let bytes = record.content.map_or(0, |content| content.bytes as usize);
             let keys = seat.join(record.key.clone(), bytes, now.mono);
             self.wake(keys.into_iter().filter(|key| *key != record.key));

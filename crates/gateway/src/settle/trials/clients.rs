@@ -117,8 +117,12 @@ impl World {
         let client = self.clients.get_mut(&payment).unwrap();
         let (to, who, run) = (client.to.clone(), (payment, asked), self.senders[at].run);
         let is_of_earlier_run = *client.run.get_or_insert(run) != run;
-        let deletion =
-            Deletion { to: to.clone(), deadline: client.voids, is_of_earlier_run, client: None };
+        let deletion = Deletion {
+            to: to.clone(),
+            deadline: client.voids,
+            is_of_earlier_run,
+            ..Deletion::default()
+        };
         client.has_voided |= asked == Asked::Delete;
         match asked {
             // Anybody may read a restored log under its new id.

@@ -76,7 +76,7 @@ fn operate(world: &mut World, payment: Payment) -> Option<Barred> {
     (!payment.0.is_multiple_of(4) && (is_absent || world.has_ledger)).then_some(())?;
     let key = Key::received(world.senders[0].address.isd_as, &payment.0.to_string());
     let (mut told, ruling) = (None, Ruling { state: State::Void, deadline: None });
-    world.receive(at, |receiver, _| told = receiver.settle(&key, ruling).ok());
+    world.receive(at, |receiver, now| told = receiver.settle(&key, ruling, now).ok());
     let (record, _) = told?;
     // A void that the sender made ends only its round.
     let is_own = record.reason.as_deref() == Some(crate::settle::BY_OPERATOR);

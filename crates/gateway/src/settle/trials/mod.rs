@@ -118,8 +118,8 @@ fn operate(world: &mut World) {
             let state = world.books.look_up(payment);
             world.clients.get_mut(&payment).unwrap().is_settled |= state == State::Void;
             world.seen.insert("operator".to_owned());
-            world.receive(at, |receiver, _| {
-                _ = receiver.settle(&record.key, Ruling { state, deadline: None })
+            world.receive(at, |receiver, now| {
+                _ = receiver.settle(&record.key, Ruling { state, deadline: None }, now)
             });
         }
     }

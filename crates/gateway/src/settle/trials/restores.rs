@@ -30,7 +30,7 @@ impl World {
 
     pub fn force(&mut self, payment: Payment) {
         let key = Key::sent(&payment.0.to_string());
-        self.send(0, |sender, now| sender.resend((payment, Asked::Get), &key, now));
+        self.send(0, |sender, now| sender.resend((payment, Asked::Get), &key, false, now));
     }
 
     /// What `gateway resend` does with each held message. `end` takes what the asking finds.

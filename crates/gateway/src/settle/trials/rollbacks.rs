@@ -208,7 +208,18 @@ fn a_sweep_that_has_learnt_an_instances_arbiter_asks_it_at_once() {
 #[test]
 #[should_panic(expected = "not delivered")]
 fn a_stored_message_outlasts_the_void_of_a_lost_later_try() {
-    trial(612_836).unwrap();
+    let (mut world, snapshot) = World::with_two_instances(false);
+    world.clients.get_mut(&(0, 0)).unwrap().to.pop();
+    world.is_application_down = true;
+    world.restart_sender();
+    world.clients.get_mut(&(0, 0)).unwrap().run = Some(0);
+    let later = world.senders[0].now(world.now).wall + 2 * DAY;
+    world.request((0, 0), Asked::Post(Some(later)), SECOND);
+    world.run_for(100 * SECOND);
+    world.roll_back(&snapshot);
+    (world.is_application_down, world.clients.get_mut(&(0, 0)).unwrap().gave_up) = (false, None);
+    let post = world.post_for(DAY);
+    assert_eq!(world.told(post), State::Acknowledged, "not delivered");
 }
 
 /// Snapshots are taken at any time, also of a gateway that is down. Returns how many keys were booked.

@@ -34,8 +34,13 @@ impl Split {
         self.at(self.sides.of_job(job), |it| it.hear(job, answer, now));
     }
 
-    pub fn settle(&mut self, key: &Key, ruling: Ruling) -> Result<(Record, Seq), NoOutcome> {
-        self.at(key.side(&self.sides), |it| it.settle(key, ruling))
+    pub fn settle(
+        &mut self,
+        key: &Key,
+        ruling: Ruling,
+        now: Now,
+    ) -> Result<(Record, Seq), NoOutcome> {
+        self.at(key.side(&self.sides), |it| it.settle(key, ruling, now.mono))
     }
 
     fn at<T>(&mut self, side: usize, event: impl FnOnce(&mut Receiver<CallId>) -> T) -> T {

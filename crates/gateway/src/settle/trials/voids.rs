@@ -257,7 +257,12 @@ fn a_not_sent_that_the_operator_gives_twice_ends_no_later_try() {
     let (mut node, [mut offer, _]) = set_up_without_ledger();
     let settle = |node: &mut Node<Receiver<CallId>>, offer: &Request, deadline| {
         let ruling = Ruling { state: State::Void, deadline };
-        node.process.as_mut().unwrap().machine.settle(&offer.key, ruling).is_ok()
+        node.process
+            .as_mut()
+            .unwrap()
+            .machine
+            .settle(&offer.key, ruling, Mono::START + super::QUIET)
+            .is_ok()
     };
     for is_first in [true, false] {
         let earlier = offer.deadline;
@@ -298,7 +303,12 @@ fn the_operators_not_sent_for_a_key_of_an_old_log_reaches_as_far_as_its_sender_h
             assert_eq!(ask(&mut node, &void, PAID), (Word::Open, false));
         }
         let ruling = Ruling { state: State::Void, deadline: None };
-        node.process.as_mut().unwrap().machine.settle(&offer.key, ruling).unwrap();
+        node.process
+            .as_mut()
+            .unwrap()
+            .machine
+            .settle(&offer.key, ruling, Mono::START + super::QUIET)
+            .unwrap();
         let deadline = offer.deadline + Duration::from_secs(1);
         let later = ask(&mut node, &Request { deadline, until: deadline, ..offer }, PAID);
         assert_eq!(

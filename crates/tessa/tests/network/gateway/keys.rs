@@ -198,7 +198,8 @@ fn an_applications_status_decides_the_outcome_or_leaves_it_to_the_operator() {
         ])
     };
     for (key, outcome) in [("302", "rejected"), ("500", "acknowledged"), ("503", "not_sent")] {
-        settle(key, outcome).succeeds();
+        // "Not sent" is refused until the offer has run out.
+        eventually(5, key, || settle(key, outcome).output().unwrap().status.success());
         assert_eq!(alice.outcome(key, 20), outcome);
     }
     for key in ["201", "never"] {

@@ -55,6 +55,11 @@ impl Attempt {
                 self.is_deferred |= is_offer;
                 ("its application has given no final answer".to_owned(), true, true)
             }
+            Heard::Word(Word::Declined(why @ Why::Barred)) if is_offer => {
+                self.phase.settle();
+                self.is_barred = true;
+                (why.to_string(), true, true)
+            }
             Heard::Word(Word::Declined(why)) => {
                 self.is_deferred |= matches!(why, Why::NotTaken | Why::PutOff | Why::NoHeaders);
                 (why.to_string(), why.may_pass(), false)

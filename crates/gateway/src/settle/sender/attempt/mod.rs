@@ -18,8 +18,9 @@ use tessa_endpoint::pacing::Fate;
 use self::states::{Body, Message, Offer, Phase, UnderWay, Voids};
 use self::ways::Ways;
 use super::destination::Destination;
-use super::instances::{Doubt, Instance, Instances};
+use super::instances::{Doubt, Instances};
 use super::roll::{PROBE_AFTER, Roll, Standing};
+use super::voids::VoidLines;
 use super::{Call, Sent};
 use crate::settle::plan::{Kept, MAX_OFFERING};
 use crate::settle::wire::Question;
@@ -43,6 +44,8 @@ pub(super) struct Attempt {
     is_in_doubt: bool,
     /// Whether an application has answered an offer by putting it off. Before a ledger, that leaves doubt.
     is_deferred: bool,
+    /// Whether an offer has met the void of an earlier arbiter, which was none of its own.
+    pub is_barred: bool,
     ways: Ways,
 }
 
@@ -57,8 +60,8 @@ pub(super) enum Step {
     /// Its stored body.
     Load,
     Call(Box<Call>),
-    /// A turn to send a void to this instance.
-    Void(Address),
+    /// A turn to send a void.
+    Void,
     /// Nobody has it or can get it.
     End,
 }
@@ -98,6 +101,7 @@ impl Attempt {
             voids,
             is_in_doubt: false,
             is_deferred: false,
+            is_barred: false,
             ways,
         }
     }
@@ -120,6 +124,7 @@ impl Attempt {
             voids: Voids::None,
             is_in_doubt,
             is_deferred: false,
+            is_barred: false,
             ways: Ways::after(route),
         }
     }
@@ -347,7 +352,7 @@ impl Attempt {
                 self.offer(record, may_leave, id, now)?
             }
             // Once a void has left, an offer that found itself void could not tell whose void that is.
-            _ => Step::Void(self.instances.for_void(record.bound).address),
+            _ => Step::Void,
         })
     }
 
@@ -370,21 +375,34 @@ impl Attempt {
             _ => {
                 self.instances.rank(roll, now);
                 record.bound.inspect(|&(_, arbiter)| self.instances.find(arbiter, roll));
-                self.to_void(record).map_or(Step::Wait(None), |it| Step::Void(it.address))
+                self.to_void(record).next().map_or(Step::Wait(None), |_| Step::Void)
             }
         }
     }
 
     /// The instances that get no void, and are worth asking who decides there by now, since the others do not settle it.
-    pub fn to_ask_again(&self, record: &Record) -> impl Iterator<Item = Address> {
-        self.instances.strangers(record.bound.filter(|_| self.voids.are_in_vain()))
+    pub fn to_ask_again(&self, record: &Record, lines: &VoidLines, now: Mono) -> Vec<Address> {
+        let doubt = record.bound.filter(|_| self.voids_in_vain(record, lines, now));
+        self.instances.strangers(doubt).collect()
     }
 
-    /// An inherited try is voided at each instance in turn, until none is left.
-    fn to_void(&self, record: &Record) -> Option<&Instance> {
-        match record.marks.is_inherited {
-            true => self.instances.unspent(),
-            false => Some(self.instances.for_void(record.bound)),
+    /// Whether it is in doubt, and its voids have settled nothing for longer than a failover takes.
+    pub fn voids_in_vain(&self, record: &Record, lines: &VoidLines, now: Mono) -> bool {
+        self.is_in_doubt
+            && (self.voids.are_in_vain() || self.to_void(record).all(|to| lines.is_stuck(to, now)))
+    }
+
+    /// Those that can take its void, in order. An inherited try is voided at each instance in turn, until none is left.
+    fn to_void(&self, record: &Record) -> impl Iterator<Item = Address> + Clone {
+        self.instances.for_void(record.bound, record.marks.is_inherited)
+    }
+
+    /// Where its void may go now. It waits for an instance that fails only if all do.
+    pub fn take_turn_to_void(&self, record: &Record, lines: &mut VoidLines) -> Option<Address> {
+        let mut all = self.to_void(record);
+        match all.clone().find(|&to| lines.failure(to).is_none()) {
+            Some(to) => lines.take_turn(&record.key, to).then_some(to),
+            None => all.find(|&to| lines.take_turn(&record.key, to)),
         }
     }
 
@@ -472,14 +490,14 @@ impl Attempt {
     }
 
     /// The call that [`Step::Void`] asked for.
-    pub fn void(&mut self, record: &Record, id: u64, now: Mono) -> Call {
-        let instance = self.to_void(record).expect("the step has found one");
+    pub fn void(&mut self, record: &Record, to: Address, id: u64, now: Mono) -> Call {
+        let instance = self.instances.at(to);
         // A call that names nobody does nothing, and is told who decides there.
         let arbiter = match record.bound.filter(|_| !record.marks.is_inherited) {
             Some((_, arbiter)) => arbiter,
             None => instance.arbiter.unwrap_or(Arbiter::Nobody),
         };
-        let (to, deadline) = (instance.address, now + instance.patience);
+        let deadline = now + instance.patience;
         self.voids.begin(UnderWay { id, to, began: now });
         let question = record.void_for(arbiter, record.reach_of_void());
         Call::asking(question, record.key.clone(), id, to, deadline)

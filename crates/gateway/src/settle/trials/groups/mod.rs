@@ -281,6 +281,7 @@ impl Trial {
                         &record.key,
                         Ruling { state, deadline: Some(record.deadline) },
                         &runs,
+                        trial.now,
                     );
                     if let Some(client) = trial.clients.get_mut(&payment.0) {
                         client.is_voided |= settled.is_ok() && state == State::Void;
