@@ -55,6 +55,8 @@ pub(crate) struct Status {
     pub revoked_keys: Vec<String>,
     /// The own member's, each with its time in Unix nanoseconds.
     pub revoked_addresses: Vec<(std::net::IpAddr, u64)>,
+    /// No grant counts that the member has signed by then.
+    pub grants_end_up_to: Option<u64>,
     pub version: Option<String>,
     pub commit: Option<String>,
     banned: Vec<IsdAs>,

@@ -43,6 +43,10 @@ fn host(member: &Member, grant: &Grant, evidence: &Evidence, now: Wall) -> Optio
         let fix = format!("make a new key in a new folder with `tessa pki host key`, and {renew}");
         return Some(Cause::BadGrant.finding("this host's key is revoked", fix));
     }
+    if evidence.replicas().any(|status| Some(grant.signed_at().0) <= status.grants_end_up_to) {
+        let what = "this host's grant is older than the revocations that the network keeps";
+        return Some(Cause::BadGrant.finding(what, format!("{renew}, with --successor")));
+    }
     match grant.covers(member.settings.host_ip.unwrap_or(grant.ip), now) {
         Err(error) => Some(Cause::BadGrant.finding(error.to_string(), renew)),
         Ok(()) => (grant.until < now + GRANT_NOTICE).then(|| {

@@ -71,6 +71,11 @@ impl Grant {
         self.signed.message.encode_to_vec().into()
     }
 
+    /// When it was given.
+    pub fn signed_at(&self) -> Wall {
+        self.signed.timestamp
+    }
+
     /// Checks that it is for a host at `ip`, and has not ended.
     pub fn covers(&self, ip: IpAddr, now: Wall) -> Result<(), TrustError> {
         if self.ip != ip.to_canonical() {

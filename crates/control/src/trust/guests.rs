@@ -11,10 +11,9 @@ use bytes::Bytes;
 use tessa_clock::{Budget, Mono, Wall};
 use tessa_ops::Snapshot;
 use tessa_store::State;
-use tessa_trust::news::{self, Answer, Asks, Question};
+use tessa_trust::news::{self, Answer, Asks, Indexes, Question};
 use tessa_wire::{Host, IfId, IsdAs, ScionAddr};
 
-use super::is_live;
 use super::names::Names;
 use crate::context::Cx;
 
@@ -29,6 +28,7 @@ const STRANGERS: [Budget; 2] = [Budget::new(250, 250), Budget::new(1_000, 1_000)
 pub struct Guests {
     /// Tells this start from others, since each numbers its pieces anew.
     run: u64,
+    indexes: Indexes,
     members: Shares<IsdAs>,
     strangers: Shares<IfId>,
     answered: u64,
@@ -60,7 +60,14 @@ impl<K: Ord> Shares<K> {
 impl Guests {
     pub fn new(cx: &Cx) -> Guests {
         let (members, strangers) = (Shares::new(MEMBERS), Shares::new(STRANGERS));
-        Guests { run: cx.now.wall.0, members, strangers, answered: 0, dropped: 0 }
+        Guests {
+            run: cx.now.wall.0,
+            indexes: Indexes::default(),
+            members,
+            strangers,
+            answered: 0,
+            dropped: 0,
+        }
     }
 
     /// The answer to a question that has come in by `link`. Past a share, there is none.
@@ -98,11 +105,12 @@ impl Guests {
         let mut answer = Answer { number, run: self.run, ticket, ..Answer::default() };
         if let Asks::List(list) = &asks
             && list.names
+            && list.span.is_none_or(|it| (it.first, it.last) == (0, u64::MAX))
         {
             answer.told = names.word_for_hosts(cx);
             answer.seals = names.seals().tell(&list.seals_of, &cx.trust, now.mono);
         }
-        cx.trust.answer(&asks, names.table(), answer, payload.len(), |piece| is_live(cx, piece))
+        cx.trust.answer(&asks, (names.table(), &mut self.indexes), answer, payload.len(), now)
     }
 
     pub fn report(&self, snapshot: &mut Snapshot) {

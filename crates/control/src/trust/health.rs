@@ -80,6 +80,9 @@ fn report_decisions(cx: &Cx, snapshot: &mut Snapshot) {
     let own = cx.trust.lasting_revocations(cx.me);
     let addresses = own.filter_map(|it| Some(serde_json::json!([it.address?, it.decided_at.0])));
     snapshot.status("revoked_addresses", Vec::from_iter(addresses));
+    if let Some(floor) = cx.trust.grants_end_up_to(cx.me) {
+        snapshot.status("grants_end_up_to", floor.0);
+    }
     let (isd, now) = (cx.me.isd(), cx.now.wall);
     let Some(trc) = cx.trust.latest(isd, now).map(Trc::payload) else { return };
     if trc.validity.from + CHANGEOVER < now
@@ -115,11 +118,24 @@ fn report_unheeded(cx: &Cx, own: &Credentials, node: &str, snapshot: &mut Snapsh
                 }
                 "one that is dated in the future overrides it; decide again with the replicas in reach"
             }
-            Some(held) if !held.is_by_root() => continue,
+            Some(held) if !held.is_by_root() => match binds_others(cx, held) {
+                true => continue,
+                false => {
+                    "others cannot verify it, and no key here can sign it again; see `tessa pki export`"
+                }
+            },
             _ => "it does not verify with any known root; see `tessa pki pull`",
         };
         snapshot.alarm(format!("{node} does not heed {} in its certs/: {why}", saved.subject));
     }
+}
+
+/// A host's revocation in the folder counts here whatever has signed it. Others go by those that verify.
+fn binds_others(cx: &Cx, revocation: &Decision) -> bool {
+    let Subject::Host(member, host) = &revocation.subject else { return true };
+    *member != cx.me
+        || cx.trust.revocation_of(*member, host).is_some()
+        || Some(revocation.decided_at) <= cx.trust.grants_end_up_to(*member)
 }
 
 /// A quarter of the life that was ahead of a certificate when it was issued. Every CA in line has had its

@@ -553,18 +553,7 @@ fn may_pass(error: &TrustError) -> bool {
 
 /// The pieces added after `generation` that are worth passing on.
 fn live(cx: &Cx, generation: u64) -> impl Iterator<Item = (MaterialId, &Material)> {
-    cx.trust.since(generation).filter(|(_, piece)| is_live(cx, piece))
-}
-
-fn is_live(cx: &Cx, piece: &Material) -> bool {
-    match piece {
-        Material::Chain(chain) => cx.now.wall <= cx.trust.trusted_until(chain),
-        Material::Decision(it) if !it.is_by_root() => {
-            cx.trust.chains(it.signed_by()).iter().any(|chain| chain.key_id() == it.key_id())
-                || cx.trust.revoking_key(it.signed_by(), it.key_id(), cx.now.wall).is_some()
-        }
-        _ => true,
-    }
+    cx.trust.since(generation).filter(|(_, piece)| cx.trust.is_live(piece, cx.now.wall))
 }
 
 /// The pieces added after `generation`, and the earlier decisions that only those let a host verify.

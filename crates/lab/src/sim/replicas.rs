@@ -82,9 +82,15 @@ impl World {
     /// Has a member's running replicas find a decision in their folder.
     #[cfg(test)]
     pub(super) fn hand_in(&mut self, isd_as: IsdAs, decision: &tessa_trust::Decision) {
+        self.hand_in_all(isd_as, std::slice::from_ref(decision));
+    }
+
+    /// The same for several at once.
+    #[cfg(test)]
+    pub(super) fn hand_in_all(&mut self, isd_as: IsdAs, decisions: &[tessa_trust::Decision]) {
         for node in self.replicas_of(isd_as) {
             let (mut setup, now) = (self.setup(node), self.now(node));
-            setup.credentials.member.decisions.push(decision.clone());
+            setup.credentials.member.decisions.extend_from_slice(decisions);
             if let Some(replica) = self.replica_mut(node) {
                 replica.on_reload(setup, now);
                 self.wake(node, Mono(0));

@@ -20,6 +20,7 @@ use crate::{
 };
 
 const MAX_BYTES: usize = 512;
+const HOST_CONTEXT: &[u8] = b"tessa host revocation 1";
 
 /// A signed decision. A root of the domain signs it, or for a [`Subject::Host`] the member.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,7 +63,7 @@ impl Subject {
             Subject::Member(_) => b"tessa ban 1",
             Subject::Key(..) => b"tessa key revocation 1",
             Subject::Domain(..) => b"tessa admission 1",
-            Subject::Host(..) => b"tessa host revocation 1",
+            Subject::Host(..) => HOST_CONTEXT,
         }
     }
 
@@ -153,12 +154,15 @@ impl Decision {
 
     /// Its id as trust material.
     pub fn id(&self) -> MaterialId {
-        let Subject::Host(member, host) = &self.subject else {
-            return MaterialId::of([&self.signed.message.header_and_body[..]]);
-        };
-        // The same whichever replica signs it, and in a store after the chain that verifies it.
-        let (context, member) = (self.subject.context(), member.0.to_be_bytes());
-        let mut id = MaterialId::of([context, &member, &host.spki(), self.key_id()]);
+        match &self.subject {
+            Subject::Host(member, host) => Decision::id_of_revocation(*member, host, self.key_id()),
+            _ => MaterialId::of([&self.signed.message.header_and_body[..]]),
+        }
+    }
+
+    /// The same whichever replica signs it, and in a store after the chain that verifies it.
+    pub(crate) fn id_of_revocation(member: IsdAs, host: &PublicKey, key_id: &[u8]) -> MaterialId {
+        let mut id = MaterialId::of([HOST_CONTEXT, &member.0.to_be_bytes(), &host.spki(), key_id]);
         id.0[..4].fill(u8::MAX);
         id
     }

@@ -36,13 +36,22 @@ impl Folder {
     /// The grants of `ip` to `key` that succeed the latest revocation, as a member's folder has kept them or
     /// that host's has them.
     pub fn best_grants(&self, key: &PublicKey, ip: IpAddr) -> Vec<Grant> {
+        let sets = self.grants_to(key, ip);
+        sets.max_by_key(|grants| grants.first().map(|it| it.succeeds)).unwrap_or_default()
+    }
+
+    /// When the last of any grants of `ip` to `key` there was given.
+    pub fn last_granted(&self, key: &PublicKey, ip: IpAddr) -> Option<Wall> {
+        self.grants_to(key, ip).flatten().map(|it| it.signed_at()).max()
+    }
+
+    fn grants_to(&self, key: &PublicKey, ip: IpAddr) -> impl Iterator<Item = Vec<Grant>> {
         let mut files = self.list(HOST, "pem").unwrap_or_default();
         files.push(self.root.join(grants_name(key, ip)));
-        let sets = files.iter().flat_map(|path| read_grants(path)).map(|mut grants| {
+        files.into_iter().flat_map(|path| read_grants(&path)).map(move |mut grants| {
             grants.retain(|it| (&it.key, it.ip) == (key, ip));
             grants
-        });
-        sets.max_by_key(|grants| grants.first().map(|it| it.succeeds)).unwrap_or_default()
+        })
     }
 
     /// A host's earlier grants, if they succeed a later revocation than its present `keys` do.
@@ -66,12 +75,19 @@ impl Folder {
         key: &PublicKey,
         now: Wall,
     ) -> Result<Vec<IpAddr>, FolderError> {
+        let lacking = self.grants_in_force(now)?.into_iter();
+        let lacking = lacking.filter(|grants| !grants.iter().any(|it| it.names(key)));
+        Ok(lacking.map(|grants| grants[0].ip).collect())
+    }
+
+    /// For each host that none of the folder's revocations names, its last grants, unless they have run out.
+    pub fn grants_in_force(&self, now: Wall) -> Result<Vec<Vec<Grant>>, FolderError> {
         let decisions = [self.decisions()?, self.fetched_revocations()?].concat();
-        let is_revoked = |grant: &Grant| decisions.iter().any(|it| it.ends(grant));
-        let hosts = self.each(GRANTED, "grants", read_grants)?;
-        let lacking = hosts.iter().filter(|grants| !grants.iter().any(|it| it.names(key)));
-        let lacking = lacking.filter_map(|grants| grants.first());
-        Ok(lacking.filter(|it| now < it.until && !is_revoked(it)).map(|it| it.ip).collect())
+        let counts =
+            |grant: &Grant| now < grant.until && !decisions.iter().any(|it| it.ends(grant));
+        let mut hosts = self.each(GRANTED, "grants", read_grants)?;
+        hosts.retain(|grants| grants.first().is_some_and(counts));
+        Ok(hosts)
     }
 
     /// Copies the granted keys that only `other` has.

@@ -93,6 +93,11 @@ impl Slot {
         Slot { of: IsdAs::new(isd, 0), bic: Some(bic) }
     }
 
+    /// The domain that it belongs to.
+    pub fn isd(self) -> tessa_wire::Isd {
+        self.of.isd()
+    }
+
     /// Whether it is a BIC's, and not a member's.
     pub fn is_of_bic(self) -> bool {
         self.bic.is_some()
@@ -114,6 +119,15 @@ impl Slot {
 }
 
 impl Head {
+    /// Names what it says. For a BIC, that stays the same when another root signs it again.
+    pub fn gist(&self) -> MaterialId {
+        if !self.slot.is_of_bic() {
+            return self.id;
+        }
+        let (at, owner) = (self.decided_at.0, self.given_to.unwrap_or_default().0);
+        MaterialId::of([&self.slot.to_bytes()[..], &at.to_be_bytes(), &owner.to_be_bytes()])
+    }
+
     /// The later decision does, then a withdrawal, then the later signature.
     pub fn overrides(&self, other: &Head) -> bool {
         let order = |it: &Head| (it.decided_at, it.given_to.is_none(), it.signed_at, it.id);

@@ -44,6 +44,7 @@ pub struct Table {
     bics: BTreeMap<IsdAs, usize>,
     generation: u64,
     digest: u128,
+    digest_of_what_is_said: u128,
 }
 
 #[derive(Clone, Debug)]
@@ -80,7 +81,7 @@ impl Table {
         let earlier = replaced.into_iter().flat_map(Held::decisions).take(MAX_EARLIER).collect();
         self.remove(displaced);
         self.generation += 1;
-        self.digest ^= u128::from_be_bytes(head.id.0);
+        self.flip_digests(head);
         counted_for(head).for_each(|it| *self.bics.entry(it).or_default() += 1);
         self.changes.insert(self.generation, head.slot);
         self.ids.insert(head.id, head.slot);
@@ -138,11 +139,16 @@ impl Table {
         let Some(Held { entry, since, .. }) = self.held.remove(&slot) else { return };
         self.changes.remove(&since);
         self.ids.remove(&entry.head().id);
-        self.digest ^= u128::from_be_bytes(entry.head().id.0);
+        self.flip_digests(entry.head());
         for of in counted_for(entry.head()) {
             let left = self.bics.remove(&of).expect("a held BIC is counted") - 1;
             self.bics.extend((left > 0).then_some((of, left)));
         }
+    }
+
+    fn flip_digests(&mut self, head: &Head) {
+        self.digest ^= u128::from_be_bytes(head.id.0);
+        self.digest_of_what_is_said ^= u128::from_be_bytes(head.gist().0);
     }
 
     /// Fails if the key of the slot's entry does not count `now`.
@@ -251,6 +257,11 @@ impl Table {
     /// Equal for tables that hold the same.
     pub(super) fn digest(&self) -> [u8; 16] {
         self.digest.to_be_bytes()
+    }
+
+    /// Equal for tables that hold the same, but for the roots that have signed their BICs.
+    pub fn digest_of_what_is_said(&self) -> [u8; 16] {
+        self.digest_of_what_is_said.to_be_bytes()
     }
 }
 

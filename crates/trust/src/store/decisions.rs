@@ -176,12 +176,9 @@ impl TrustStore {
             Subject::Member(member) => self.members.get(member)?.ban.as_ref(),
             Subject::Key(_, key) => self.domains.get(&by)?.revoked.get(key),
             Subject::Domain(other, _) => self.domains.get(&by)?.admitted.get(other),
-            Subject::Host(member, host) => {
-                let held = self.revoked_hosts(*member).iter().find(|it| it.subject == *subject);
-                held.or_else(|| {
-                    self.saved_hosts.get(&(*member, host.clone())).filter(|it| self.counts(it))
-                })
-            }
+            Subject::Host(member, host) => self.revocation_of(*member, host).or_else(|| {
+                self.saved_hosts.get(&(*member, host.clone())).filter(|it| self.counts(it))
+            }),
         }
     }
 

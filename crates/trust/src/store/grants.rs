@@ -44,9 +44,11 @@ impl TrustStore {
         Ok(grant.map_or(until, |grant| grant.until.min(until)))
     }
 
-    pub(crate) fn is_grant_revoked(&self, member: IsdAs, grant: &Grant) -> bool {
+    /// Whether a revocation ends this grant of the member's.
+    pub fn is_grant_revoked(&self, member: IsdAs, grant: &Grant) -> bool {
         let is_meant = |it: &&Decision| it.signed_by() == member && it.ends(grant);
-        self.revoked_hosts(member).iter().any(|it| is_meant(&it))
+        Some(grant.signed_at()) <= self.grants_end_up_to(member)
+            || self.revoked_hosts(member).iter().any(|it| is_meant(&it))
             || self.saved_hosts.values().filter(is_meant).any(|it| self.counts(it))
     }
 

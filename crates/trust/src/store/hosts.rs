@@ -41,11 +41,11 @@ impl TrustStore {
         let before = self.generation;
         let own = self.revoking_key(member, revocation.key_id(), now).cloned();
         if let Some(key) = &own {
-            self.heed(member, revocation.clone(), key)?;
+            self.heed(member, revocation.clone(), key, now)?;
         }
         for key in Vec::from_iter(self.revoking_keys(member, now).map(|(key, _)| key.clone())) {
             // The sender has not been able to check these, and is not to blame.
-            revocation.enclosed_by(&key).map(|enclosed| self.heed(member, enclosed, &key));
+            revocation.enclosed_by(&key).map(|enclosed| self.heed(member, enclosed, &key, now));
         }
         let may_wait = restored
             && self.domains.contains_key(&member.isd())
@@ -89,7 +89,13 @@ impl TrustStore {
         }
     }
 
-    fn heed(&mut self, member: IsdAs, it: Decision, key: &PublicKey) -> Result<(), TrustError> {
+    fn heed(
+        &mut self,
+        member: IsdAs,
+        it: Decision,
+        key: &PublicKey,
+        now: Wall,
+    ) -> Result<(), TrustError> {
         if self.revocations(member).is_some_and(|held| held.covers(&it)) {
             return Ok(());
         }
@@ -99,11 +105,13 @@ impl TrustStore {
             return Err(TrustError::Revoked(member));
         }
         let is_new = self.decision(member.isd(), &it.subject).is_none();
-        self.member(member)?.revocations.heed(it.clone())?;
+        let floor = self.grants_end_up_to(member);
+        let dropped = self.member(member)?.revocations.heed(it.clone(), now);
+        dropped.inspect(|&id| self.log.remove(id));
         self.log.remove(it.id());
         self.record(Material::Decision(it));
         // No segment is affected, so there is no warning.
-        self.losses += u64::from(is_new);
+        self.losses += u64::from(is_new || floor < self.grants_end_up_to(member));
         Ok(())
     }
 
@@ -125,7 +133,7 @@ impl TrustStore {
             }
         }
         for (source, revocation, key) in found {
-            if self.heed(member, revocation, &key).is_err() {
+            if self.heed(member, revocation, &key, now).is_err() {
                 self.members.entry(member).and_modify(|it| it.revocations.refute(&source, &key));
             }
         }
@@ -227,6 +235,18 @@ impl TrustStore {
         }
     }
 
+    /// Whether a held piece is worth passing on.
+    pub fn is_live(&self, piece: &Material, now: Wall) -> bool {
+        match piece {
+            Material::Chain(chain) => now <= self.trusted_until(chain),
+            Material::Decision(it) if !it.is_by_root() => {
+                self.chains(it.signed_by()).iter().any(|chain| chain.key_id() == it.key_id())
+                    || self.revoking_key(it.signed_by(), it.key_id(), now).is_some()
+            }
+            _ => true,
+        }
+    }
+
     fn revocations(&self, member: IsdAs) -> Option<&Revocations> {
         Some(&self.members.get(&member)?.revocations)
     }
@@ -236,7 +256,18 @@ impl TrustStore {
         self.revocations(member).map_or(&[], Revocations::heeded)
     }
 
-    /// Those of them that are to last, and those in the own folder: for each host, the one with the
+    /// One of those for this host.
+    pub fn revocation_of(&self, member: IsdAs, host: &PublicKey) -> Option<&Decision> {
+        let held = self.revocations(member)?;
+        held.key_ids().find_map(|by| held.get(Decision::id_of_revocation(member, host, by)))
+    }
+
+    /// No grant counts that the member has signed by this time, since its revocations until then are no longer held.
+    pub fn grants_end_up_to(&self, member: IsdAs) -> Option<Wall> {
+        self.revocations(member)?.floor()
+    }
+
+    /// Those of its revocations that are to last, and those in the own folder: for each host, the one with the
     /// most signers. What a revoked key has signed may be its thief's doing.
     pub fn lasting_revocations(&self, member: IsdAs) -> impl Iterator<Item = &Decision> {
         let is_sound = |it: &Decision| self.is_sound(it);

@@ -1,11 +1,17 @@
 //! The revocations of one member's hosts that a store holds.
+//!
+//! A key's list has a fixed length, and the new revocation always gets in. The oldest of a full list is its *floor*:
+//! it ends every grant that the member had signed by then. So no grant is left for an earlier one to end, and
+//! those are dropped. `journal/bugs/sv-6-the-1025th-revocation.md` has the other designs.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use crate::{Decision, MaterialId, PublicKey, TrustError};
+use tessa_clock::Wall;
 
-/// Past this, the new revocation is refused.
-const MAX_HEEDED_PER_KEY: usize = 1024;
+use crate::{Decision, MaterialId, PublicKey};
+
+/// 1,024 that each end their own host's grants, and the floor.
+const MAX_HEEDED_PER_KEY: usize = 1024 + 1;
 /// As many as one key may sign. Past this, the one that has been dormant longest is dropped.
 const MAX_DORMANT: usize = MAX_HEEDED_PER_KEY;
 
@@ -15,6 +21,10 @@ pub struct Revocations {
     heeded: Vec<Decision>,
     /// Their places in that list.
     places: BTreeMap<MaterialId, usize>,
+    /// The same by the name of their key, oldest first.
+    by_key: BTreeMap<Box<[u8]>, BTreeSet<(Wall, MaterialId)>>,
+    /// The floor for dropped ones that would have outlasted their key. That key's thief may have crowded them out.
+    lasting_floor: Option<Wall>,
     /// Those whose key does not count now. They do nothing until one of their signatures verifies.
     dormant: VecDeque<Decision>,
     /// Signatures that have failed, so that none costs a second check.
@@ -23,7 +33,7 @@ pub struct Revocations {
 
 impl Revocations {
     pub fn is_empty(&self) -> bool {
-        self.heeded.is_empty() && self.dormant.is_empty()
+        self.heeded.is_empty() && self.dormant.is_empty() && self.lasting_floor.is_none()
     }
 
     pub fn heeded(&self) -> &[Decision] {
@@ -38,26 +48,69 @@ impl Revocations {
         self.heeded.iter().chain(&self.dormant)
     }
 
-    /// Whether the same key's revocation of that host is heeded, and this one adds nothing to it.
-    pub fn covers(&self, revocation: &Decision) -> bool {
-        let held = self.places.get(&revocation.id()).map(|&at| &self.heeded[at]);
-        held.is_some_and(|held| !revocation.adds_signers_to(held))
+    /// The names of the keys that have signed the heeded ones.
+    pub fn key_ids(&self) -> impl Iterator<Item = &[u8]> {
+        self.by_key.keys().map(|it| &it[..])
     }
 
-    /// Adds a verified one, in place of any with its id.
-    pub fn heed(&mut self, revocation: Decision) -> Result<(), TrustError> {
-        if let Some(&at) = self.places.get(&revocation.id()) {
-            self.heeded[at] = revocation;
-            return Ok(());
+    /// The heeded one with this id.
+    pub fn get(&self, id: MaterialId) -> Option<&Decision> {
+        self.places.get(&id).map(|&at| &self.heeded[at])
+    }
+
+    /// No grant counts that was signed by this time.
+    pub fn floor(&self) -> Option<Wall> {
+        let floors = self.key_ids().filter_map(|it| self.floor_of(it));
+        floors.map(|(at, _)| at).max().max(self.lasting_floor)
+    }
+
+    fn floor_of(&self, key_id: &[u8]) -> Option<(Wall, MaterialId)> {
+        self.by_key.get(key_id).filter(|it| it.len() >= MAX_HEEDED_PER_KEY)?.first().copied()
+    }
+
+    /// Whether it adds nothing to what the same key has signed.
+    pub fn covers(&self, revocation: &Decision) -> bool {
+        let id = revocation.id();
+        match self.get(id) {
+            Some(held) => !revocation.adds_signers_to(held),
+            None => self.floor_of(revocation.key_id()) > Some((revocation.decided_at, id)),
         }
-        let is_by_same_key = |held: &&Decision| held.key_id() == revocation.key_id();
-        if self.heeded.iter().filter(is_by_same_key).count() >= MAX_HEEDED_PER_KEY {
-            return Err(TrustError::Full("revoked hosts of one member's key"));
-        }
-        self.dormant.retain(|held| !is_by_same_key(&held) || held.subject != revocation.subject);
-        self.places.insert(revocation.id(), self.heeded.len());
+    }
+
+    /// Adds a verified one, in place of any with its id. Returns the id of the one that has made room for it.
+    pub fn heed(&mut self, revocation: Decision, now: Wall) -> Option<MaterialId> {
+        let id = revocation.id();
+        self.remove(id);
+        self.dormant.retain(|held| {
+            held.key_id() != revocation.key_id() || held.subject != revocation.subject
+        });
+        let dropped = self.floor_of(revocation.key_id()).and_then(|(_, id)| self.remove(id));
+        self.push(revocation);
+        let dropped = dropped?;
+        let lasting = dropped.is_by_several_keys().then(|| dropped.decided_at.min(now));
+        self.lasting_floor = self.lasting_floor.max(lasting);
+        let id = dropped.id();
+        self.refuted.retain(|it| it.0 != id);
+        Some(id)
+    }
+
+    fn push(&mut self, revocation: Decision) {
+        let id = revocation.id();
+        self.places.insert(id, self.heeded.len());
+        self.by_key
+            .entry(revocation.key_id().into())
+            .or_default()
+            .insert((revocation.decided_at, id));
         self.heeded.push(revocation);
-        Ok(())
+    }
+
+    /// The caller then pushes another by the same key.
+    fn remove(&mut self, id: MaterialId) -> Option<Decision> {
+        let at = self.places.remove(&id)?;
+        let removed = self.heeded.swap_remove(at);
+        self.places.extend(self.heeded.get(at).map(|moved| (moved.id(), at)));
+        self.by_key.get_mut(removed.key_id())?.remove(&(removed.decided_at, id));
+        Some(removed)
     }
 
     /// Keeps one that is not held yet as dormant. Returns the one that has made room for it.
@@ -74,10 +127,13 @@ impl Revocations {
         is_dead: impl Fn(&Decision) -> bool,
     ) -> Vec<Decision> {
         let lapsed = Vec::from_iter(self.heeded.extract_if(.., |it| has_lapsed(it)));
+        if !lapsed.is_empty() {
+            (self.places, self.by_key) = Default::default();
+            std::mem::take(&mut self.heeded).into_iter().for_each(|it| self.push(it));
+        }
         let (mut dropped, dormant): (Vec<_>, Vec<_>) =
             self.dormant.drain(..).chain(lapsed).partition(is_dead);
         dropped.extend(dormant.into_iter().filter_map(|it| self.set_aside(it)));
-        self.places = self.heeded.iter().map(Decision::id).zip(0..).collect();
         let gone = BTreeSet::from_iter(dropped.iter().map(Decision::id));
         self.refuted.retain(|(id, _)| !gone.contains(id));
         dropped

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tessa_clock::Wall;
 use tessa_trust::folder::Folder;
 use tessa_trust::{
-    Authority, Chain, Credentials, Decision, Domain, Material, MemberPlan, PrivateKey, PublicKey,
-    Roster, Subject, TrustStore,
+    Authority, Chain, Credentials, Decision, Domain, Grant, Material, MemberPlan, PrivateKey,
+    PublicKey, Roster, Subject, TrustStore,
 };
 
 use crate::{CORES, HOUR, LEAF, NOW, SECOND};
@@ -271,4 +271,78 @@ fn a_copy_without_the_address_never_takes_the_place_of_an_address_revocation() {
             assert!(store.revoked_hosts(LEAF).iter().map(|it| it.address).eq([Some(ip)]));
         }
     }
+}
+
+impl Scene {
+    /// Has the key in use revoke so many other keys, one a second.
+    fn revoke_others(&mut self, count: usize) {
+        let signer = self.domain.signer(LEAF);
+        for _ in 0..count {
+            self.now += SECOND;
+            let other = Decision::revoke_host(PrivateKey::generate().public(), &signer, self.now);
+            assert_eq!(self.store.add_decision(other.unwrap(), self.now), Ok(true));
+        }
+    }
+
+    fn grant(&self, host: &PrivateKey) -> Grant {
+        let time = tessa_trust::Validity { from: self.now, until: NOW + 100 * HOUR };
+        self.domain
+            .credentials(LEAF)
+            .grant(host.public(), [10, 0, 0, 1].into(), time)
+            .unwrap()
+            .remove(0)
+    }
+
+    /// At the store, after its restart, and at a newcomer.
+    fn counts(&self, grant: &Grant) -> [bool; 3] {
+        [&self.store, &self.start_another(true), &self.start_another(false)]
+            .map(|it| !it.is_grant_revoked(LEAF, grant))
+    }
+}
+
+#[test]
+fn a_revocation_binds_however_many_come_before_or_after_it_and_the_list_stays_bounded() {
+    for (before, after) in [(1_024, 0), (1_500, 0), (0, 1_024), (0, 1_500)] {
+        let (mut scene, stolen) = (Scene::new(2), PrivateKey::generate());
+        scene.revoke_others(before);
+        scene.wait(SECOND);
+        let thief = scene.grant(&stolen);
+        assert_eq!(scene.counts(&thief), [true; 3]);
+        scene.host = stolen.public().clone();
+        scene.revoke_host();
+        scene.revoke_others(after / 2);
+        let renewed = scene.grant(&PrivateKey::generate());
+        scene.revoke_others(after / 2);
+        assert_eq!([scene.counts(&thief), scene.counts(&renewed)], [[false; 3], [true; 3]]);
+        assert_eq!(scene.store.revoked_hosts(LEAF).len(), 1_025);
+    }
+}
+
+#[test]
+fn stores_keep_the_same_revocations_in_whichever_order_they_come() {
+    let mut scene = Scene::new(0);
+    let (signer, mut other) = (scene.domain.signer(LEAF), scene.store.clone());
+    let revoke = |n: u32| {
+        Decision::revoke_host(PrivateKey::generate().public(), &signer, NOW + SECOND * (n / 100))
+    };
+    let all = Vec::from_iter((0..1_250).flat_map(revoke));
+    all.iter().for_each(|it| _ = scene.store.add_decision(it.clone(), NOW).unwrap());
+    all.iter().rev().for_each(|it| _ = other.add_decision(it.clone(), NOW).unwrap());
+    assert!(all.iter().all(|it| other.holds(it.id()) == scene.store.holds(it.id())));
+    assert!(all.iter().all(|it| other.add_decision(it.clone(), NOW) == Ok(false)));
+}
+
+#[test]
+fn a_keys_thief_revives_no_host_by_crowding_out_its_revocation() {
+    let (mut scene, stolen) = (Scene::new(2), PrivateKey::generate());
+    let thief = scene.grant(&stolen);
+    scene.host = stolen.public().clone();
+    scene.revoke_host();
+    scene.wait(SECOND);
+    let honest = scene.grant(&PrivateKey::generate());
+    scene.revoke_others(1_100);
+    scene.revoke_key_in_use();
+    scene.certify();
+    scene.wait(HOUR);
+    assert_eq!([thief, honest].map(|it| scene.store.is_grant_revoked(LEAF, &it)), [true, false]);
 }

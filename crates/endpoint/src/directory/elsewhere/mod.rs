@@ -16,7 +16,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::trust::TrustMessage;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_trust::names::{Seals, WORD_RUNS_LOW, Words};
-use tessa_trust::news::{self, Answer, Asks};
+use tessa_trust::news::{self, Answer, Asks, Indexes};
 use tessa_trust::{Material, Signer, TrustStore};
 use tessa_wire::{Host as HostAddr, IsdAs, ScionAddr};
 
@@ -37,14 +37,14 @@ const CONSIDERED: usize = 16;
 const TURN: Duration = Duration::from_secs(60);
 /// How long sessions wait for a first answer: what is left of the time for which the own replica's word counts.
 const PATIENCE: Duration = FRESH_FOR.saturating_sub(DOUBTED_AFTER);
-/// The size of a question that expects little news. Its answer has room for ten ids.
+/// The size of a question that expects little news. Its answer has room for nine ids.
 const SMALL: usize = 256;
 /// The common header, addresses with IPv6 hosts, and UDP.
 const OTHER_HEADERS: usize = 12 + 48 + 8;
 /// The most pieces that wait for another: a domain's chains, three times over. The oldest gives way.
 const MAX_WAITING: usize = 256;
-/// A larger piece does not wait. Only a TRC is larger, and those come in order unless a packet is lost.
-const MAX_WAITING_BYTES: usize = 16 << 10;
+/// The same for their bytes, which are those of 16 of the largest TRCs.
+const MAX_WAITING_BYTES: usize = 4 << 20;
 
 /// A packet for the driver to send, in UDP over SCION.
 pub struct Question<'a> {
@@ -85,10 +85,12 @@ struct Asking {
     asked: Vec<Asked>,
     /// The members to try next, the last first.
     untried: Vec<IsdAs>,
-    /// Pieces that need another first.
-    waiting: VecDeque<Material>,
+    /// Pieces that need another first, with their sizes.
+    waiting: VecDeque<(Material, usize)>,
     /// Whether a piece has come that calls for chains.
     hurry: bool,
+    /// Of what this host holds.
+    indexes: Indexes,
 }
 
 struct Asked {
@@ -142,8 +144,16 @@ impl Directory {
             return doubted_from;
         }
         let mut asking = self.elsewhere.asking.take().unwrap_or_else(|| {
-            let (asked, untried, waiting) = Default::default();
-            Asking { since: now.mono, next_round: now.mono, asked, untried, waiting, hurry: false }
+            let (asked, untried, waiting, hurry, indexes) = Default::default();
+            Asking {
+                since: now.mono,
+                next_round: now.mono,
+                asked,
+                untried,
+                waiting,
+                hurry,
+                indexes,
+            }
         });
         if asking.next_round <= now.mono {
             self.begin_round(&mut asking, asker, now);
@@ -197,15 +207,16 @@ impl Directory {
         let Elsewhere { asking, confirmed, seals, .. } = &mut self.elsewhere;
         let (Some(asking), Some(answer)) = (asking, news::read::<Answer>(payload)) else { return };
         let Some(it) = asking.asked.iter_mut().find(|it| it.source.awaits(&answer)) else { return };
-        let (trust, is_small) = (&mut self.host.trust, answer.length as usize <= MAX_WAITING_BYTES);
+        let (trust, size) = (&mut self.host.trust, answer.length as usize);
         it.heard = Some(now.mono);
-        let piece = it.source.on_answer(answer, (trust, self.names.as_ref().map(|it| &it.table)));
+        let held = (&*trust, self.names.as_ref().map(|it| &it.table));
+        let piece = it.source.on_answer(answer, (held, &mut asking.indexes), now);
         *confirmed = it.source.take_confirmation().map(|at| (at, it.to.isd_as)).max(*confirmed);
         if let Some(names) = &mut self.names {
             if let Some(Piece::Names(entry)) = &piece {
                 asking.hurry |= names.learn(entry.clone(), trust, now);
             }
-            if let Some((asked, (told, sealed))) = it.source.take_word() {
+            if let Some((asked, (told, sealed))) = it.source.take_word(&names.table) {
                 seals.take(&sealed, &names.table, trust, now);
                 let words =
                     Words::read(&told, asked, trust, now.wall).sealed(seals, trust, now.wall);
@@ -219,10 +230,9 @@ impl Directory {
         match trust.learn(piece.clone(), now.wall) {
             Ok(true) => asking.retry_waiting(trust, now),
             Ok(false) => {}
-            Err(error) if error.is_unknown() && is_small => {
+            Err(error) if error.is_unknown() => {
                 asking.hurry |= !trust.trcs(piece.isd()).is_empty();
-                asking.waiting.drain(..asking.waiting.len().saturating_sub(MAX_WAITING - 1));
-                asking.waiting.push_back(piece);
+                asking.keep_waiting(piece, size);
             }
             Err(error) => tracing::debug!(%error, "another member's trust material was refused"),
         }
@@ -236,12 +246,15 @@ impl Directory {
         asking.next_round = now.mono + ROUND;
         let stock = self.elsewhere.ways.stock(&mut self.host, &mut self.verifier, now);
         let asked = &mut asking.asked;
-        asked.retain(|it| it.answers(now.mono));
+        asked.retain(|it| it.answers(now.mono) && !it.source.is_overflowing());
         asked.truncate(ENOUGH);
         let lacks_word =
             self.names.is_some() && asked.iter().all(|it| now.mono - it.gave_word > WORD_RUNS_LOW);
-        if asked.len() == ENOUGH && (lacks_word || now.mono - asked[0].began >= TURN) {
+        if asked.len() == ENOUGH && now.mono - asked[0].began >= TURN {
             asked.remove(0);
+        } else if asked.len() == ENOUGH && lacks_word {
+            // The first keeps its places, and goes on bringing revocations.
+            asked.pop();
         }
         asked.retain_mut(|it| {
             let mut paths = self.paths_elsewhere(it.to.isd_as, &stock, asker, now);
@@ -278,7 +291,7 @@ impl Directory {
                 });
             }
         }
-        asked.iter_mut().for_each(|it| it.source.begin_round());
+        asked.iter_mut().for_each(|it| it.source.begin_round(&self.host.trust));
     }
 
     /// The paths to `member` that may be used: along the ways, and those of any route.
@@ -317,11 +330,20 @@ impl Directory {
 }
 
 impl Asking {
+    fn keep_waiting(&mut self, piece: Material, size: usize) {
+        self.waiting.push_back((piece, size));
+        while self.waiting.len() > MAX_WAITING
+            || self.waiting.iter().map(|it| it.1).sum::<usize>() > MAX_WAITING_BYTES
+        {
+            self.waiting.pop_front();
+        }
+    }
+
     fn retry_waiting(&mut self, trust: &mut TrustStore, now: Now) {
         let mut tried_at = None;
         while tried_at.replace(trust.generation()) != Some(trust.generation()) {
             self.waiting
-                .retain(|it| trust.learn(it.clone(), now.wall).is_err_and(|it| it.is_unknown()));
+                .retain(|it| trust.learn(it.0.clone(), now.wall).is_err_and(|it| it.is_unknown()));
         }
     }
 }

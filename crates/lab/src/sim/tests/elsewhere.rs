@@ -3,7 +3,7 @@
 use tessa_path::Policy;
 use tessa_store::Shelf;
 use tessa_trust::news::{self, Answer, Asks, List, Question};
-use tessa_trust::{MaterialId, Subject};
+use tessa_trust::{Decision, MaterialId, PrivateKey, Subject};
 use tessa_wire::ScionAddr;
 
 use super::*;
@@ -45,6 +45,30 @@ fn a_revocation_reaches_a_host_in_time_however_its_replicas_fail_at_that_moment(
             }
         }
     }
+}
+
+/// The revocation is made as the replicas die, so the host must find it among all the others.
+#[test]
+fn ten_times_as_many_earlier_revocations_cost_a_host_only_a_few_more_questions() {
+    let [few, many] = [100, 1_000].map(|each| {
+        let mut script = Script::new();
+        for member in [A, X, Y].map(ia) {
+            let (own, now) = (script.world.blueprint.credentials(member), script.world.wall());
+            let revoke = |_| {
+                Decision::revoke_host(PrivateKey::generate().public(), own.installed_signer(), now)
+            };
+            let earlier = Vec::from_iter((0..each).flat_map(revoke));
+            script.world.hand_in_all(member, &earlier);
+        }
+        script.run_ms(20_000);
+        assert!(script.world.directory(script.host(D)).0.trust().since(0).count() > 3 * each);
+        script.each_replica(D, KILL);
+        let revocation = script.world.revoke_a_host(ia(Y));
+        script.world.run_for(Duration::from_secs(5));
+        assert!(script.host_holds(D, revocation));
+        script.world.questions_of(script.host(D)).0
+    });
+    assert!(many <= few + 12, "{few}, {many}");
 }
 
 #[test]

@@ -72,7 +72,7 @@ pub struct GrantArgs {
     /// Refuse a key with any other digest.
     #[arg(long, value_name = "HEX")]
     digest: Option<String>,
-    /// The address has been revoked, and this key was made since. Give it once, and never from a timer.
+    /// The address or all old grants have been revoked, and this key was not meant. Give it once, and never from a timer.
     #[arg(long)]
     successor: bool,
 }
@@ -118,6 +118,7 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
     (member.dir, member.settings.host_ip) = (NetDir::new(&args.out), Some(ip));
     check_undoes_nothing(&args.net, &acts, &member)?;
     let time = Validity { from: now, until: now + args.lifetime };
+    check_above_floor(&args, (&key, ip), trust.grants_end_up_to(me))?;
     let ended = last_revocation_of(ip, &args.net, &own, &trust)?;
     let grants = own.grant_successor(&key, ip, time, succeeds(&args, (&key, ip), ended, now)?)?;
 
@@ -133,6 +134,24 @@ fn grant(args: GrantArgs, now: Wall) -> Result<()> {
     folder.save_grants(&grants)?;
     args.net.folder().keep_grants(&grants)?;
     say!("{} may run a host of {} at {}, {time}", args.out.display(), member.topology.isd_as, ip);
+    Ok(())
+}
+
+/// Refuses to renew a grant from before the `floor`, since this folder may never have heard that it was revoked.
+fn check_above_floor(
+    args: &GrantArgs,
+    (key, ip): (&PublicKey, IpAddr),
+    floor: Option<Wall>,
+) -> Result<()> {
+    let Some(floor) = floor.filter(|_| !args.successor) else { return Ok(()) };
+    let folders = [args.net.folder(), Folder::new(&args.out)];
+    let last = folders.iter().filter_map(|it| it.last_granted(key, ip)).max();
+    ensure!(
+        last.is_none_or(|last| floor < last),
+        "every grant up to {floor} has ended, since the network keeps no earlier revocation; if {} \
+         was never revoked, add --successor this once",
+        args.key.display()
+    );
     Ok(())
 }
 
@@ -218,7 +237,8 @@ pub struct RevokeArgs {
     ip: Option<IpAddr>,
     #[command(flatten)]
     pub(super) net: Net,
-    /// Go ahead although this folder has no record of such a grant, as after a restore.
+    /// Go ahead although this folder has no record of such a grant, as after a restore, or although other
+    /// hosts' grants end too.
     #[arg(long)]
     force: bool,
 }
@@ -235,7 +255,7 @@ fn revoke(RevokeArgs { key, ip, net, force }: RevokeArgs, now: Wall) -> Result<(
         net.dir.display(),
         if ip.is_some() { "address" } else { "key" }
     );
-    let (trust, mut all) = (net.current(now)?, Vec::new());
+    let (mut trust, mut all) = (net.current(now)?, Vec::new());
     if let Some(ip) = ip {
         ensure!(!ip.is_unspecified(), "{ip} is no host's address");
         // Whatever the clock says, it also ends the last one's successors.
@@ -245,6 +265,17 @@ fn revoke(RevokeArgs { key, ip, net, force }: RevokeArgs, now: Wall) -> Result<(
     }
     for key in &keys {
         all.push((format!("host key {}", key.digest()), own.revoke_host(key, &trust, now)?));
+    }
+    let cut_off =
+        others_cut_off(&net, &Vec::from_iter(all.iter().map(|it| &it.1[0])), &mut trust, now);
+    if !cut_off.is_empty() {
+        let hosts = Vec::from_iter(cut_off.iter().map(IpAddr::to_string)).join(", ");
+        ensure!(
+            force,
+            "the network keeps a member's last 1,024 revocations, and ends all grants from before them, so this \
+             would cut off the hosts at {hosts}; first run `tessa pki host grant` for each, or add --force"
+        );
+        say!("the grants of the hosts at {hosts} end too; grant them again, with --successor");
     }
     for (_, revocations) in &all {
         say!("saved {}", folder.save_decision(&revocations[0])?.display());
@@ -259,6 +290,26 @@ fn revoke(RevokeArgs { key, ip, net, force }: RevokeArgs, now: Wall) -> Result<(
         say!("{what} is revoked");
     }
     Ok(())
+}
+
+/// The other hosts whose grants end as these `revocations` raise the member's floor. A damaged file holds up nothing.
+fn others_cut_off(
+    net: &Net,
+    revocations: &[&Decision],
+    trust: &mut TrustStore,
+    now: Wall,
+) -> Vec<IpAddr> {
+    let Some(me) = revocations.first().map(|it| it.signed_by()) else { return Vec::new() };
+    let before = trust.grants_end_up_to(me);
+    revocations.iter().for_each(|&it| drop(trust.add_decision(it.clone(), now)));
+    let Some(floor) = trust.grants_end_up_to(me) else { return Vec::new() };
+    let hosts = net.folder().grants_in_force(now).unwrap_or_default();
+    let last = hosts.iter().filter_map(|grants| grants.first());
+    let ending = last.filter(|it| before < Some(it.signed_at()) && it.signed_at() <= floor);
+    ending
+        .filter(|it| !trust.revoked_hosts(me).iter().any(|by| by.ends(it)))
+        .map(|it| it.ip)
+        .collect()
 }
 
 /// Also one that has ended with its keys, if several had signed it as they do the operator's.
