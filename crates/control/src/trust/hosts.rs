@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tessa_proto::tessa::trust::trust_message::Kind;
 use tessa_rpc::Peer;
 use tessa_store::State;
-use tessa_trust::{MaterialId, feed};
+use tessa_trust::feed;
 use tessa_wire::Isd;
 
 use super::flood::Flood;
@@ -36,10 +36,11 @@ impl Hosts {
     /// Sends a host all but the pieces that it has `held`.
     pub fn subscribe(&mut self, cx: &mut Cx, host: Peer, held: &[u8], flood: &mut Flood) {
         if self.subscribed.insert(host) {
-            let held: BTreeSet<MaterialId> = MaterialId::split(held).collect();
-            let lacking = live(cx, 0).filter(|(id, _)| !self.has_withheld && !held.contains(id));
-            let batches = feed::pack(&cx.trust, lacking.map(|(_, piece)| piece));
-            send_batches(cx, host, &batches);
+            if !self.has_withheld {
+                let batches =
+                    feed::pack(&cx.trust, feed::lacking(&cx.trust, cx.me, held, cx.now.wall));
+                send_batches(cx, host, &batches);
+            }
             let end = self.end_of_feed(cx, flood);
             send(cx, host, end);
         }

@@ -12,7 +12,7 @@ pub(super) const FRESH_FOR: Duration = Duration::from_secs(5);
 pub(super) const DOUBTED_AFTER: Duration = Duration::from_millis(4_250);
 /// A replica that has been called and says nothing for this long counts as tried.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Nobody waits longer than this for replicas that keep talking.
+/// Nobody waits longer than this for replicas that keep talking, and bring nothing new.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 pub(super) struct Currency {
@@ -69,6 +69,15 @@ impl Currency {
         }
         if feed.end == Some(End::Complete) {
             (self.wait, self.last_sure) = (Wait::None, Some(now));
+        }
+    }
+
+    /// A replica has sent pieces that were news. The rest of a long feed may revoke a peer, so it is waited for.
+    pub fn on_news(&mut self, replica: usize, now: Mono) {
+        if let Wait::Since(began) = &mut self.wait
+            && self.feeds.get(replica).is_some_and(|feed| feed.end.is_none())
+        {
+            *began = now;
         }
     }
 
@@ -183,6 +192,21 @@ mod tests {
         currency.on_closed(1);
         assert_eq!(currency.poll(0, GAP, start), Err(Mono::NEVER));
         assert!(currency.is_settled(start));
+    }
+
+    #[test]
+    fn a_long_feed_is_waited_for_while_it_brings_news() {
+        for has_news in [false, true] {
+            let (mut currency, mut now) = (Currency::new(1, Mono::START), Mono::START);
+            currency.demand(now);
+            while now < Mono::START + 3 * LONGEST_WAIT {
+                _ = currency.poll(0, GAP, now);
+                now += GAP;
+                currency.on_heard(0, None, now);
+                has_news.then(|| currency.on_news(0, now));
+            }
+            assert_eq!(currency.is_settled(now), !has_news);
+        }
     }
 
     #[test]

@@ -100,6 +100,7 @@ impl Directory {
     }
 
     pub(super) fn on_trust_material(&mut self, replica: usize, message: TrustMessage, now: Now) {
+        let before = self.host.trust.generation();
         for error in feed::receive(&mut self.host.trust, message, now.wall) {
             tracing::debug!(replica, %error, "trust material was refused");
             if let TrustError::Conflict(id) = error
@@ -107,6 +108,9 @@ impl Directory {
             {
                 self.trusted.refused_base = Some(id);
             }
+        }
+        if self.host.trust.generation() != before {
+            self.fetcher.replicas.currency.on_news(replica, now.mono);
         }
     }
 

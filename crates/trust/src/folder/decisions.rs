@@ -3,6 +3,7 @@
 //! A replica's key can revoke a host, and so can its thief. So a host's revocation that only the network
 //! has told of is saved under another name than one that the operator has said.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use tessa_wire::IsdAs;
@@ -70,10 +71,13 @@ impl Folder {
         decisions: impl IntoIterator<Item = &'a Decision>,
         mark: &str,
     ) -> Result<Vec<PathBuf>, FolderError> {
-        let mut saved = Vec::new();
+        let mut news = BTreeMap::<String, (&str, &Decision)>::new();
         for decision in decisions {
             let (name, label) = decision_name(&decision.subject, mark);
-            let is_news = match read_one(&self.root.join(&name), label, Decision::parse) {
+            let old = news.get(&name).map(|it| Ok(it.1.clone()));
+            let is_news = match old
+                .unwrap_or_else(|| read_one(&self.root.join(&name), label, Decision::parse))
+            {
                 // Of two that are the same but for the signature, the saved one may be damaged.
                 Ok(old) if old.signed_bytes() == decision.signed_bytes() => old != *decision,
                 Ok(old) if decision.is_by_root() => decision.overrides(&old),
@@ -82,10 +86,12 @@ impl Folder {
                 Err(_) => true,
             };
             if is_news {
-                saved.push(self.write(&name, &to_pem(label, [decision.encode()]))?);
+                news.insert(name, (label, decision));
             }
         }
-        Ok(saved)
+        self.write_all(
+            news.into_iter().map(|(name, (label, it))| (name, to_pem(label, [it.encode()]))),
+        )
     }
 
     /// Merges what the member's domain has decided and the member's revocations of hosts, with the

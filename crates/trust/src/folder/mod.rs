@@ -38,6 +38,7 @@ use std::cmp::Reverse;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::thread;
 
 use serde::Serialize;
 use tessa_clock::Wall;
@@ -324,6 +325,30 @@ impl Folder {
         let replace = if self.durable { tessa_disk::replace } else { tessa_disk::replace_scratch };
         at(&path, replace(&path, text.as_bytes(), mode))?;
         Ok(path)
+    }
+
+    /// The same for many files, by their names. They share their waits for the disk.
+    fn write_all(
+        &self,
+        texts: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<Vec<PathBuf>, FolderError> {
+        const AT_ONCE: usize = 64;
+        let (texts, mut paths) = (Vec::from_iter(texts), Vec::new());
+        for some in texts.chunks(AT_ONCE) {
+            thread::scope(|scope| {
+                let others = Vec::from_iter(some[1..].iter().map(|(name, text)| {
+                    thread::Builder::new().spawn_scoped(scope, || self.write(name, text))
+                }));
+                paths.push(self.write(&some[0].0, &some[0].1)?);
+                others.into_iter().try_for_each(|writer| {
+                    at(&self.root, writer)?
+                        .join()
+                        .expect("a writer does not panic")
+                        .map(|it| paths.push(it))
+                })
+            })?;
+        }
+        Ok(paths)
     }
 
     fn name_of(&self, path: &Path) -> String {

@@ -3,6 +3,7 @@
 //! A replica's key can publish services, and so can its thief. So what the operator has said is kept
 //! apart from the copy, and only that is signed again once a key is revoked.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use super::{Folder, FolderError, at, read_blocks, read_one, to_pem};
@@ -42,26 +43,35 @@ impl Folder {
     ) -> Result<(), FolderError> {
         let keys = self.member_keys()?;
         let is_own = |it: &Entry| keys.iter().any(|key| it.verify(key.public()).is_ok());
-        let mut entries = entries.into_iter().filter(|it| it.services().is_none() || is_own(it));
-        entries.try_for_each(|entry| self.merge_name(entry))
+        self.merge_entries(entries.into_iter().filter(|it| it.services().is_none() || is_own(it)))
     }
 
     /// Merges the names of another folder of the member, and what its operator has said.
     pub(super) fn take_names(&self, other: &Folder) -> Result<(), FolderError> {
-        other.names()?.iter().try_for_each(|entry| self.merge_name(entry))?;
+        self.merge_entries(other.names()?.iter())?;
         other.said_services()?.map_or(Ok(()), |list| self.merge_said_services(&list))
     }
 
-    fn merge_name(&self, entry: &Entry) -> Result<(), FolderError> {
-        let name = entry.slot().bic.map_or(SERVICES.to_owned(), |bic| format!("{NAMES}/{bic}.pem"));
-        if name == SERVICES && !self.root.join(SAID).exists() {
-            let said = self.said_services().ok().flatten();
-            self.write(SAID, &to_pem(LABEL, said.map(|list| list.encode())))?;
+    fn merge_entries<'a>(
+        &self,
+        entries: impl Iterator<Item = &'a Entry>,
+    ) -> Result<(), FolderError> {
+        let mut news = BTreeMap::<String, &Entry>::new();
+        for entry in entries {
+            let name =
+                entry.slot().bic.map_or(SERVICES.to_owned(), |bic| format!("{NAMES}/{bic}.pem"));
+            if name == SERVICES && !self.root.join(SAID).exists() {
+                let said = self.said_services().ok().flatten();
+                self.write(SAID, &to_pem(LABEL, said.map(|list| list.encode())))?;
+            }
+            let old = news.get(&name).map(|&it| it.clone());
+            let old = old.or_else(|| read_entry(&self.root.join(&name)).ok());
+            if old.is_none_or(|old| entry.overrides(&old)) {
+                news.insert(name, entry);
+            }
         }
-        if read_entry(&self.root.join(&name)).ok().is_none_or(|old| entry.overrides(&old)) {
-            self.write(&name, &to_pem(LABEL, [entry.encode()]))?;
-        }
-        Ok(())
+        self.write_all(news.into_iter().map(|(name, it)| (name, to_pem(LABEL, [it.encode()]))))
+            .map(drop)
     }
 }
 

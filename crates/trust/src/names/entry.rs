@@ -21,11 +21,11 @@ use crate::{Trc, TrustError, signed};
 /// Keeps the signature from meaning anything else, and carries the version.
 const CONTEXT: &[u8] = b"tessa names 1";
 /// 256 services of four instances take half of it. The lists of 420 members take 13 MiB at most.
-const MAX_BYTES: usize = 32 << 10;
+pub(super) const MAX_BYTES: usize = 32 << 10;
 /// What a list may grow by when it is signed again, since headers and signatures differ in length.
 const SIGNING_ROOM: usize = 2 << 10;
 /// Twice what a BIC's entry takes with a P-521 key.
-const MAX_OWNER_BYTES: usize = 512;
+pub(super) const MAX_OWNER_BYTES: usize = 512;
 /// Key identifiers are 20 bytes of SHA-1, or at most a SHA-512.
 const MAX_KEY_ID_BYTES: usize = 64;
 const MAX_SERVICES: usize = 256;
@@ -72,6 +72,8 @@ pub struct Slot {
 pub(super) struct Head {
     pub slot: Slot,
     pub id: MaterialId,
+    /// Names what it says. For a BIC, that stays the same when another root signs it again.
+    pub gist: MaterialId,
     pub signer: IsdAs,
     pub key_id: Box<[u8]>,
     pub heritage: Heritage,
@@ -119,15 +121,6 @@ impl Slot {
 }
 
 impl Head {
-    /// Names what it says. For a BIC, that stays the same when another root signs it again.
-    pub fn gist(&self) -> MaterialId {
-        if !self.slot.is_of_bic() {
-            return self.id;
-        }
-        let (at, owner) = (self.decided_at.0, self.given_to.unwrap_or_default().0);
-        MaterialId::of([&self.slot.to_bytes()[..], &at.to_be_bytes(), &owner.to_be_bytes()])
-    }
-
     /// The later decision does, then a withdrawal, then the later signature.
     pub fn overrides(&self, other: &Head) -> bool {
         let order = |it: &Head| (it.decided_at, it.given_to.is_none(), it.signed_at, it.id);
@@ -225,9 +218,16 @@ impl Entry {
             }
             None => return Err(FormatError::Rule("an entry of names is of an unknown kind")),
         };
+        let id = MaterialId::of([&signed.message.header_and_body[..]]);
+        let [at, owner] = [body.decided_at, given_to.unwrap_or_default().0].map(u64::to_be_bytes);
         let head = Head {
             slot,
-            id: MaterialId::of([&signed.message.header_and_body[..]]),
+            id,
+            gist: if slot.is_of_bic() {
+                MaterialId::of([&slot.to_bytes()[..], &at, &owner])
+            } else {
+                id
+            },
             signer,
             key_id: signed.key_id[..].into(),
             heritage: Heritage::of(&signed),

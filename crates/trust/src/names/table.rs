@@ -18,9 +18,10 @@ use crate::{Authority, MaterialId, PublicKey, TrustError, TrustStore, Validity};
 /// Past one of these, the new entry is refused. A domain has 70 members, and a large bank some dozen BICs.
 /// Withdrawn BICs count for their domain, since only their entries keep the older ones out.
 const MAX_BICS_PER_DOMAIN: usize = 4096;
-const MAX_BICS_PER_MEMBER: usize = 256;
 /// Here a list whose key no longer counts gives way first.
 const MAX_LISTS_PER_DOMAIN: usize = 1024;
+/// Only a command checks this. A table takes changes in any order, so a member may pass it for a moment.
+const MAX_BICS_PER_MEMBER: usize = 256;
 /// So many moves of one BIC may overtake a seal.
 const MAX_EARLIER: usize = 8;
 
@@ -112,17 +113,23 @@ impl Table {
         self.room_for(head, trust, now).map(|_| Some(key))
     }
 
-    /// The slot that must be emptied for it.
-    fn room_for(&self, head: &Head, trust: &TrustStore, now: Wall) -> Result<Slot, TrustError> {
-        let (held, count) = (self.get(head.slot), |of| self.bics.get(&of).copied().unwrap_or(0));
+    /// Fails if a change would give a member more BICs than it may have.
+    pub fn check_share(&self, entry: &Entry) -> Result<(), TrustError> {
+        let (head, held) = (entry.head(), self.get(entry.slot()));
         let gains =
             head.given_to.filter(|_| held.is_none_or(|it| it.head().given_to != head.given_to));
-        if gains.is_some_and(|member| count(member) >= MAX_BICS_PER_MEMBER) {
-            return Err(TrustError::Full("BICs of one member"));
-        } else if held.is_some() {
+        match gains.and_then(|member| self.bics.get(&member)) {
+            Some(MAX_BICS_PER_MEMBER..) => Err(TrustError::Full("BICs of one member")),
+            _ => Ok(()),
+        }
+    }
+
+    /// The slot that must be emptied for it.
+    fn room_for(&self, head: &Head, trust: &TrustStore, now: Wall) -> Result<Slot, TrustError> {
+        if self.held.contains_key(&head.slot) {
             return Ok(head.slot);
         } else if head.slot.bic.is_some() {
-            let has_room = count(head.slot.of) < MAX_BICS_PER_DOMAIN;
+            let has_room = self.bics.get(&head.slot.of).is_none_or(|&it| it < MAX_BICS_PER_DOMAIN);
             return has_room.then_some(head.slot).ok_or(TrustError::Full("BICs of one domain"));
         }
         let [first, last] =
@@ -148,7 +155,7 @@ impl Table {
 
     fn flip_digests(&mut self, head: &Head) {
         self.digest ^= u128::from_be_bytes(head.id.0);
-        self.digest_of_what_is_said ^= u128::from_be_bytes(head.gist().0);
+        self.digest_of_what_is_said ^= u128::from_be_bytes(head.gist.0);
     }
 
     /// Fails if the key of the slot's entry does not count `now`.
@@ -249,9 +256,14 @@ impl Table {
     }
 
     /// The entries that were taken after it was at `generation`, each with its own.
-    pub(crate) fn since(&self, generation: u64) -> impl Iterator<Item = (u64, Slot, MaterialId)> {
+    pub(super) fn heads_since(&self, generation: u64) -> impl Iterator<Item = (u64, &Head)> {
         let changes = self.changes.range((Excluded(generation), Unbounded));
-        changes.map(|(&at, slot)| (at, *slot, self.held[slot].entry.head().id))
+        changes.map(|(&at, slot)| (at, self.held[slot].entry.head()))
+    }
+
+    /// The same with their slots and ids.
+    pub(crate) fn since(&self, generation: u64) -> impl Iterator<Item = (u64, Slot, MaterialId)> {
+        self.heads_since(generation).map(|(at, head)| (at, head.slot, head.id))
     }
 
     /// Equal for tables that hold the same.

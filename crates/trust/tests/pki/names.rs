@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
+use tessa_proto::tessa::names::names_message::Kind;
 use tessa_trust::names::*;
 use tessa_trust::{Domain, Subject, TrustError, TrustStore};
 use tessa_wire::IsdAs;
@@ -129,7 +130,8 @@ fn a_member_that_has_all_its_bics_takes_none_of_anothers() {
     let mut world = World::new();
     let mut give = |number: u32, to, at| {
         let bic = format!("BANKDEFF{number:03}").parse().unwrap();
-        world.add(&world.gift(1, bic, to, at).unwrap())
+        let entry = world.gift(1, bic, to, at).unwrap();
+        world.table.check_share(&entry).and_then(|()| world.add(&entry))
     };
     (0..256).for_each(|number| assert_eq!(give(number, Some(BANK), 1), Ok(true)));
     assert_eq!(give(256, Some(BANK), 1), Err(TrustError::Full("BICs of one member")));
@@ -172,7 +174,6 @@ fn what_was_refused_is_fetched_again_once_its_key_counts_and_only_then() {
 
 #[test]
 fn a_peer_that_keeps_offering_what_it_never_sends_holds_it_up_for_a_second() {
-    use tessa_proto::tessa::names::names_message::Kind;
     const LIAR: u8 = 0;
     let (mut world, mut now) = (World::new(), Now { mono: Mono::START, wall: NOW });
     assert!(world.give(1, None, 1));
@@ -288,4 +289,123 @@ fn a_seal_fits_a_table_that_later_gifts_and_moves_have_reached_first() {
     world.give(1, None, 2);
     world.add(&world.gift(1, "OTHRDEFF".parse().unwrap(), Some(BANK), 3).unwrap()).unwrap();
     assert!(world.is_believed(&world.table, &seal, after(4)));
+}
+
+/// Two tables, of which the near one follows the far one.
+struct Pair {
+    near: (Exchange<()>, Table),
+    far: Exchange<()>,
+    outward: Vec<Kind>,
+    now: Now,
+}
+
+impl Pair {
+    fn new(table: Table) -> Pair {
+        let mut near = Exchange::default();
+        let outward = Vec::from_iter(near.follow((), Source::Anywhere, &table));
+        Pair { near: (near, table), far: Exchange::default(), outward, now: after(0) }
+    }
+
+    /// The far end's messages in one round trip of 150 ms, as they are once they have passed `on_the_way`.
+    fn round_trip(&mut self, world: &mut World, on_the_way: impl Fn(&mut Kind)) {
+        let (Pair { near: (near, table), far, outward, now }, mut inward) = (self, Vec::new());
+        outward
+            .drain(..)
+            .for_each(|it| far.on_message((), it, &mut world.table, &world.trust, *now));
+        far.poll(&world.table, &world.trust, *now, |(), it| inward.push(it));
+        inward
+            .extend(far.take_askers(&world.table).iter().map(|()| Kind::Word(Default::default())));
+        inward.iter_mut().for_each(on_the_way);
+        *now = *now + Duration::from_millis(150);
+        inward.into_iter().for_each(|it| near.on_message((), it, table, &world.trust, *now));
+        near.poll(table, &world.trust, *now, |(), it| outward.push(it));
+    }
+
+    fn round_trips_until_alike(
+        &mut self,
+        world: &mut World,
+        on_the_way: impl Fn(&mut Kind),
+    ) -> usize {
+        let differ = |_: &usize| {
+            let differ = !self.near.1.entries().eq(world.table.entries());
+            self.round_trip(world, &on_the_way);
+            differ
+        };
+        (0..1_000).take_while(differ).count()
+    }
+}
+
+fn branch(number: u32) -> Bic {
+    format!("BANKDE{:02}{:03}", 20 + number / 1000, number % 1000).parse().unwrap()
+}
+
+impl World {
+    fn with_branches(count: u32) -> World {
+        let mut world = World::new();
+        for number in 0..count {
+            assert_eq!(world.add(&world.gift(1, branch(number), Some(BANK), 1).unwrap()), Ok(true));
+        }
+        world
+    }
+}
+
+#[test]
+fn ten_times_as_many_bics_take_one_more_round_trip() {
+    let trips = [400, 4_000].map(|count| {
+        Pair::new(Table::default())
+            .round_trips_until_alike(&mut World::with_branches(count), |_| ())
+    });
+    assert_eq!(trips, [2, 3]);
+}
+
+#[test]
+fn a_peer_of_release_0_4_is_asked_for_one_want_at_a_time() {
+    let as_earlier = |it: &mut Kind| {
+        if let Kind::Have(have) = it {
+            (have.gists, have.wants) = Default::default();
+        }
+    };
+    let trips = Pair::new(Table::default())
+        .round_trips_until_alike(&mut World::with_branches(320), as_earlier);
+    assert_eq!(trips, 11);
+}
+
+#[test]
+fn word_waits_for_a_move_but_for_no_bic_that_is_only_signed_again() {
+    for moves in [false, true] {
+        let mut world = World::with_branches(2_500);
+        let mut pair = Pair::new(world.table.clone());
+        let domain = &mut world.domains[0];
+        domain.roll_over(Duration::from_secs(7_200), false, NOW).unwrap();
+        world.trust.add_trc(domain.trc().clone(), NOW).unwrap();
+        assert_eq!(
+            world.table.carry_over(domain.authority(HOLDER).unwrap(), &world.trust, NOW).len(),
+            2_500
+        );
+        let last = Slot::of_bic(1, branch(2_499));
+        if moves {
+            assert_eq!(world.add(&world.gift(1, branch(2_499), Some(RIVAL), 2).unwrap()), Ok(true));
+        }
+        pair.outward.extend(pair.near.0.ask((), true, pair.now.mono));
+        for _ in 0..=usize::from(moves) {
+            assert!(pair.near.0.take_answers().is_empty());
+            pair.round_trip(&mut world, |_| ());
+        }
+        assert_eq!(pair.near.0.take_answers().len(), 1);
+        assert_eq!(pair.near.1.get(last).map(Entry::says), world.table.get(last).map(Entry::says));
+        assert_eq!(pair.near.1.digest_of_what_is_said(), world.table.digest_of_what_is_said());
+        assert!((1..=2).contains(&pair.round_trips_until_alike(&mut world, |_| ())));
+    }
+}
+
+#[test]
+fn a_table_catches_up_with_a_swap_between_two_members_that_have_all_their_bics() {
+    let mut world = World::with_branches(256);
+    (256..512).for_each(|it| _ = world.add(&world.gift(1, branch(it), Some(RIVAL), 1).unwrap()));
+    let mut pair = Pair::new(world.table.clone());
+    for (number, to, at) in [(256, None, 2), (0, Some(RIVAL), 3), (256, Some(BANK), 4)] {
+        let entry = world.gift(1, branch(number), to, at).unwrap();
+        assert_eq!(world.table.check_share(&entry).and_then(|()| world.add(&entry)), Ok(true));
+    }
+    assert_eq!(pair.round_trips_until_alike(&mut world, |_| ()), 2);
 }

@@ -6,7 +6,7 @@ use tessa_clock::Wall;
 use tessa_trust::folder::Folder;
 use tessa_trust::{
     Authority, Chain, Credentials, Decision, Domain, Grant, Material, MemberPlan, PrivateKey,
-    PublicKey, Roster, Subject, TrustStore,
+    PublicKey, Roster, Subject, TrustStore, feed,
 };
 
 use crate::{CORES, HOUR, LEAF, NOW, SECOND};
@@ -345,4 +345,29 @@ fn a_keys_thief_revives_no_host_by_crowding_out_its_revocation() {
     scene.certify();
     scene.wait(HOUR);
     assert_eq!([thief, honest].map(|it| scene.store.is_grant_revoked(LEAF, &it)), [true, false]);
+}
+
+#[test]
+fn a_subscription_does_not_grow_with_the_revocations_and_brings_those_that_are_lacking() {
+    use tessa_proto::tessa::trust::{TrustMessage, trust_message::Kind};
+    let ids = |message: TrustMessage| match message.kind {
+        Some(Kind::Subscribe(ids)) => ids,
+        _ => panic!("it is no subscription"),
+    };
+    let sizes = [100, 1_000].map(|count| {
+        let mut scene = Scene::new(0);
+        scene.revoke_others(count);
+        let (held, commands) =
+            (ids(feed::subscribe(&scene.store)), ids(feed::subscribe_for_a_command(&scene.store)));
+        assert!(feed::lacking(&scene.store, CORES[0], &held, scene.now).is_empty());
+        let news = Material::Decision(scene.revoke_host());
+        let brings =
+            |me, held: &[u8]| feed::lacking(&scene.store, me, held, scene.now).contains(&&news);
+        assert_eq!(
+            [brings(CORES[0], &held), brings(LEAF, &commands), brings(CORES[0], &commands)],
+            [true, true, false]
+        );
+        held.len()
+    });
+    assert_eq!(sizes[0], sizes[1]);
 }

@@ -139,7 +139,7 @@ impl Saving {
     }
 
     pub fn on_claim(&mut self, cx: &mut Cx, host: Peer, claim: &[u8], table: &Table) {
-        let taken = self.admit(cx).and_then(|()| {
+        let taken = self.admit(cx, true).and_then(|()| {
             self.claimed.take(claim, cx.me, &cx.trust, cx.now.wall).map_err(|it| it.to_string())
         });
         if taken == Ok(false) {
@@ -151,8 +151,9 @@ impl Saving {
 
     pub fn on_save(&mut self, cx: &mut Cx, host: Peer, sent: &Entries, table: &mut Table) {
         let taken = sent.entries.iter().try_for_each(|raw| {
-            self.admit(cx)?;
             let entry = Entry::parse(raw).map_err(|it| it.to_string())?;
+            // One that is held costs no check, so a command can be repeated.
+            self.admit(cx, table.get(entry.slot()) != Some(&entry))?;
             table
                 .add(&entry, Source::Anywhere, &cx.trust, cx.now.wall)
                 .map_err(|it| it.to_string())?;
@@ -162,10 +163,10 @@ impl Saving {
         self.answer(cx, host, taken, table);
     }
 
-    fn admit(&mut self, cx: &Cx) -> Result<(), String> {
+    fn admit(&mut self, cx: &Cx, costs: bool) -> Result<(), String> {
         if self.waiting.len() >= MAX_WAITING {
             Err("too many commands wait for the disk".to_owned())
-        } else if !self.budget.take(cx.now.mono) {
+        } else if costs && !self.budget.take(cx.now.mono) {
             Err("too many entries have been handed over lately".to_owned())
         } else {
             Ok(())

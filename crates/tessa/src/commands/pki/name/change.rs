@@ -87,6 +87,7 @@ impl Known<'_> {
         }
         let (entry, _) = plan(self, at)?;
         let Held { table, trust } = &self.held;
+        table.check_share(&entry).context(self.outcome())?;
         table.clone().add(&entry, Source::Anywhere, trust, self.now).context(self.outcome())?;
         self.has_tried = true;
         let handed = replicas::hand_over(self.net, std::slice::from_ref(&entry));

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use tessa_clock::{Clock, Wall};
+use tessa_clock::{Clock, Mono, Wall};
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::names::names_message::Kind;
 use tessa_proto::tessa::names::{Entries, NamesMessage, Scope, Vote};
@@ -178,17 +178,20 @@ impl Call<'_> {
             .follow((), Source::OwnMember, &held().table)
             .into_iter()
             .for_each(|it| self.send(it));
-        self.link.send(Body::Trust(feed::subscribe(&held().trust)));
+        self.link.send(Body::Trust(feed::subscribe_for_a_command(&held().trust)));
         let (mut has_answered, mut has_told_trust, mut unread) = (false, false, Vec::new());
+        let mut due = Mono::NEVER;
         while !exchange.has_heard(()) {
-            let body = self.next(if has_answered { SAVE_TIMEOUT } else { TIMEOUT })?;
+            let is_due = || due <= clock.now().mono;
+            let body =
+                self.next_unless(if has_answered { SAVE_TIMEOUT } else { TIMEOUT }, is_due)?;
             let (Held { table, trust }, now) = (&mut **held(), clock.now());
             match body {
-                Body::Names(message) => {
+                Some(Body::Names(message)) => {
                     has_answered = true;
                     unread.extend(message.kind);
                 }
-                Body::Trust(message) => {
+                Some(Body::Trust(message)) => {
                     has_told_trust |= feed::end(&message).is_some();
                     feed::receive(trust, message, now.wall);
                 }
@@ -196,8 +199,8 @@ impl Call<'_> {
             }
             for kind in unread.extract_if(.., |_| has_told_trust) {
                 exchange.on_message((), kind, table, trust, now);
-                exchange.poll(table, trust, now, |(), kind| self.send(kind));
             }
+            due = exchange.poll(table, trust, now, |(), kind| self.send(kind));
         }
         Ok(exchange)
     }
@@ -207,15 +210,25 @@ impl Call<'_> {
     }
 
     fn next(&mut self, patience: Duration) -> io::Result<Body> {
+        self.next_unless(patience, || false).map(|it| it.expect("nothing else is due"))
+    }
+
+    /// `None` if something else `is_due` first.
+    fn next_unless(
+        &mut self,
+        patience: Duration,
+        is_due: impl Fn() -> bool,
+    ) -> io::Result<Option<Body>> {
         let began = Instant::now();
         loop {
             self.link.flush()?;
             let is_needless = 2 * self.answered.load(Relaxed) > self.replicas;
             match self.link.receive()? {
-                Some(body) => return Ok(body),
+                Some(body) => return Ok(Some(body)),
                 None if is_needless || began.elapsed() > patience => {
                     return Err(ErrorKind::TimedOut.into());
                 }
+                None if is_due() => return Ok(None),
                 None => thread::sleep(Duration::from_millis(1)),
             }
         }
