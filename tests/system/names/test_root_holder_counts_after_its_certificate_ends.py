@@ -5,6 +5,7 @@ Control: their certificates last three days.
 """
 
 import time
+from functools import partial
 
 import pytest
 
@@ -43,6 +44,9 @@ def test_root_holder_counts_after_its_certificate_ends() -> None:
     wait("the service", lambda: succeeds(f"name publish pay@BANKDEFF {till.address} --net owner"))
     pay = f"send pay@BANKDEFF {write('payment', bytes(200))} --net {payer.dir} --timeout 3"
     wait("a first payment", lambda: succeeds(pay))
+    # The gift needs only two. A holder that has never heard the first cannot tell that its disk has lost nothing.
+    for holder in third, second:
+        wait(f"a vote at the {holder.name}", partial(succeeds, f"name give BANKDEFF {owner.ia} --net {holder.name}"))
 
     net.cut(trunk)
     wait("the move", lambda: succeeds(f"name give BANKDEFF {second.ia} --move --net second"))

@@ -38,7 +38,6 @@ def fill_tables(world: World) -> None:
     absent, house = Network(), world.roots[2]
     for n in range(REVOKERS):
         member = absent.add(f"absent{n}", f"3-ff00:2:{n + 1:x}")
-        member.write_topology()
         joining.enrol(member, house, f"{house.name}/certs/ISD3-B1-S1.trc")
         pki(f"host revoke old.pub --force --net {member.name}", check=False)
         write_revocations(SimpleNamespace(name=member.name), EACH, into=house.name)
