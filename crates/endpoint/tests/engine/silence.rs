@@ -60,6 +60,32 @@ fn each_of_many_silent_peers_has_its_turn() {
     }
 }
 
+/// Alice pays so many peers twice a second each, and her only link is cut for 10 s. Returns the probes that she sent in
+/// the last 5 s of that, and how long after the repair the last peer was paid again.
+fn outage(peers: u64) -> (u64, Duration) {
+    let (mut world, peers) = star(1, peers);
+    world.link(1).faults = [Fault::CUT; 2];
+    pay(&mut world, &peers, 5);
+    let before = world.host(ALICE).stats().probes;
+    pay(&mut world, &peers, 5);
+    let probes = world.host(ALICE).stats().probes - before;
+    world.link(1).faults = Default::default();
+    let (repaired, first) = (world.now.mono, world.messages.len());
+    pay(&mut world, &peers, 1);
+    world.run(6 * SECOND);
+    let arrivals = world.messages[first..].iter().take(peers.len()).map(|it| it.delivered.first());
+    (probes, arrivals.map(|at| at.map_or(Duration::MAX, |&at| at - repaired)).max().unwrap())
+}
+
+#[test]
+fn ten_times_the_silent_peers_get_no_more_probes_and_are_paid_again_as_soon() {
+    for peers in [30, 300] {
+        let (probes, took) = outage(peers);
+        assert!((55..=65).contains(&probes), "{probes} probes in 5 s for {peers} peers");
+        assert!(took < SECOND, "{peers} peers were paid again after {took:?}");
+    }
+}
+
 /// Bob is paused for so long, each time while one message tries to reach him. Then the flow is quiet for 4 s.
 fn after_pauses(pauses: &[u32]) -> World {
     let mut world = diamond();

@@ -217,12 +217,15 @@ impl Peer {
     }
 
     /// The next stage of a search.
-    pub(super) fn widen(&mut self, shared: &mut Shared, sessions: &mut Sessions) {
+    pub fn widen(&mut self, shared: &mut Shared, sessions: &mut Sessions) {
         let paths = shared.paths.of(self.steering.paths(), shared.now);
         let pressure = self.admission.pressure(&shared.admission);
         let stage = match self.recovery.widen(self.held > 0, &mut shared.recovery, paths, pressure)
         {
             Widening::Goes(stage) => stage,
+            Widening::Waits => {
+                return shared.recovery.silent.join(self.key, self.recovery.search().widened);
+            }
             Widening::Sleeps { absence } => return self.excuse(absence, &mut shared.health),
         };
         self.steering.shrink(self.recovery.search().largest, shared.now.mono);

@@ -28,6 +28,8 @@ pub struct Search {
     pub stage: u8,
     /// When the next stage is due.
     next_at: Mono,
+    /// That stage is due, and waits in the host's queue of silent peers.
+    awaits_turn: bool,
     /// An ack counts only if its packet left `since` then, and is of this `size`.
     pub since: Mono,
     pub size: u16,
@@ -69,13 +71,15 @@ pub enum Widening {
     Sleeps {
         absence: Option<Range<Mono>>,
     },
+    /// The peer is silent, and must join the host's queue of such peers.
+    Waits,
     Goes(NewStage),
 }
 
 /// A stage that has begun, and has yet to [pick its probes](Recovery::pick_probes).
 pub struct NewStage {
     has_slept: bool,
-    /// The host's budget for silent peers is used up.
+    /// It has had to wait for the host's budget for silent peers, so it has one probe.
     is_rationed: bool,
 }
 
@@ -221,11 +225,16 @@ impl Recovery {
         if self.is_searching() { self.search.next_at } else { Mono::NEVER }
     }
 
+    /// Whether its next stage waits in the queue of silent peers, as the one after that which `widened` then.
+    pub fn awaits_turn(&self, widened: Mono) -> bool {
+        self.is_searching() && self.search.awaits_turn && self.search.widened == widened
+    }
+
     /// Takes up a search that has slept for want of messages.
     #[inline]
     pub fn wake(&mut self, now: Mono) {
         let search = &mut self.search;
-        if search.stage > 0 && search.next_at == Mono::NEVER {
+        if search.stage > 0 && search.next_at == Mono::NEVER && !search.awaits_turn {
             search.next_at = now;
             search.since = if search.stage == 2 { now } else { search.since };
         }
@@ -302,7 +311,7 @@ impl Recovery {
         self.search.copies = self.search.copies.max(COPIED.0);
     }
 
-    /// Goes on to the next stage.
+    /// Goes on to the next stage, which is due or has been given its turn.
     pub fn widen(
         &mut self,
         has_messages: bool,
@@ -312,20 +321,19 @@ impl Recovery {
     ) -> Widening {
         let (now, rto) = (paths.now, host.stage_rto(paths, pressure));
         let (is_silent, search) = (self.is_silent(now), &mut self.search);
+        let has_turn = std::mem::take(&mut search.awaits_turn);
         if !has_messages && search.stage > 1 {
             search.next_at = Mono::NEVER;
             return Widening::Sleeps { absence: search.was_deserted.then_some(search.since..now) };
+        }
+        if is_silent && !host.silent.pay(has_turn, now) {
+            (search.next_at, search.awaits_turn) = (Mono::NEVER, true);
+            return Widening::Waits;
         }
         // What a search found out before it slept says nothing of today's paths.
         let has_slept = search.stage > 1 && now - search.widened > PROMISE + rto;
         let stage = if has_slept { 3 } else { search.stage.checked_add(1).unwrap_or(128) };
         (search.stage, search.widened, search.next_at) = (stage, now, now + rto.max(RETRY));
-        // Where many peers are silent, each books its next turn, and has one probe.
-        let is_rationed = is_silent && !host.silent_retries.take(now);
-        if is_rationed {
-            host.silent_retries.spend(1, now);
-            search.next_at = search.next_at.max(host.silent_retries.ready_at(1));
-        }
         if stage == 2 {
             (search.copies, search.parked_from) = (search.copies.max(COPIED.0), now);
             search.width = search.width.max(2);
@@ -333,7 +341,7 @@ impl Recovery {
         // Behind a queue any sign of life will do, though a link may pass small probes and then drop the message.
         let is_small = search.is_unanswered() && pressure.has_met_queue(now);
         search.size = if is_small { 0 } else { search.largest };
-        Widening::Goes(NewStage { has_slept, is_rationed })
+        Widening::Goes(NewStage { has_slept, is_rationed: has_turn })
     }
 
     /// Picks the paths that a new stage probes, from the `ratings` of all.

@@ -1,5 +1,5 @@
 //! When to resend: the packets in [`flight`], their [`rtt`] and reported [`waits`], and the retry [`ladder`].
-//! The host's budgets bound the [`extra`] packets.
+//! The host's budgets bound the [`extra`] packets, and the probes of [`silent`] peers.
 //!
 //! Recovery sends nothing and queues nothing. It returns what is overdue, what must go again, and which
 //! stage is due, and the peer carries that out.
@@ -8,13 +8,14 @@ mod extra;
 mod flight;
 mod ladder;
 mod rtt;
+mod silent;
 mod timing;
 mod waits;
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tessa_clock::{Budget, Mono};
+use tessa_clock::Mono;
 use tessa_wire::notice::Load;
 
 pub use self::extra::{Extra, Need};
@@ -22,20 +23,20 @@ use self::flight::Flight;
 pub use self::flight::{Cargo, Sent, slot};
 pub use self::ladder::{Found, Reach, Search, Step, Widening};
 pub use self::rtt::{HostRtt, LEAST_MARGIN, PathRtt};
+use self::silent::SilentPeers;
 pub use self::timing::Timing;
 use self::waits::{Longest, Waits, allowance};
 use super::admission::{Piece, Pressure, Queueing, SMALL};
 use super::paths::{PathKey, PathState, Paths, PathsMut};
 use super::sessions::{Messages, SessionKey};
-use super::tuning::{GRACE, PROMISE, RETRY, SILENT_RETRIES, TIMER_GRAIN};
+use super::tuning::{GRACE, PROMISE, RETRY, TIMER_GRAIN};
 
 /// What all of a host's peers share to time their packets, and to pay for their searches.
 pub struct HostRecovery {
     rtt: HostRtt,
     pub waits: Waits,
     pub extra: Extra,
-    /// For the stages of peers that have fallen silent.
-    silent_retries: Budget,
+    pub silent: SilentPeers,
 }
 
 /// One peer's packets in flight, and its search for a path.
@@ -90,7 +91,7 @@ impl Ack {
 impl HostRecovery {
     pub fn new() -> HostRecovery {
         let (rtt, waits) = (HostRtt::new(), Waits::new());
-        HostRecovery { rtt, waits, extra: Extra::new(), silent_retries: SILENT_RETRIES }
+        HostRecovery { rtt, waits, extra: Extra::new(), silent: SilentPeers::new() }
     }
 
     #[inline]
@@ -223,7 +224,7 @@ impl Recovery {
         timing.awaited -= u32::from(!is_late);
         (timing.acked, timing.heard) = (previous.max(sent.at), now);
         if now - sent.at < PROMISE {
-            host.silent_retries.earn_one_in(1);
+            host.silent.on_ack();
         }
         self.search.acked = self.search.acked.max(sent.at);
         self.hello_stage = Default::default();
