@@ -42,6 +42,7 @@ mod session;
 pub mod sim;
 mod spread;
 mod status;
+mod tally;
 mod ticket;
 mod waker;
 

@@ -1,6 +1,6 @@
 //! What a host tells its operator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_path::Link;
@@ -40,7 +40,8 @@ impl Status {
         self.sessions_out += other.sessions_out;
         self.inbox_bytes += other.inbox_bytes;
         self.reply_bytes += other.reply_bytes;
-        self.routes.retain(|old| other.routes.iter().all(|new| new.dst != old.dst));
+        let theirs = BTreeSet::from_iter(other.routes.iter().map(|it| it.dst));
+        self.routes.retain(|old| !theirs.contains(&old.dst));
         self.routes.extend(other.routes);
         for new in other.avoided {
             match self.avoided.iter_mut().find(|old| old.link == new.link) {
@@ -105,7 +106,7 @@ pub struct Stats {
     pub timeouts: u64,
     /// Timeouts whose receipt came after all.
     pub false_alarms: u64,
-    /// Entries that it has looked through in its logs of unanswered packets.
+    /// Entries that it has looked through: unanswered packets, backlogs and sessions.
     pub scanned: u64,
     /// Parts of messages sent again early, because a link under them had failed.
     pub rescued: u64,

@@ -1,23 +1,52 @@
 //! How an endpoint or its sessions stop, so that no sender is left in doubt.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
 
 use super::{Engine, LINGER, Recalled, context};
 use crate::Address;
-use crate::{DEFAULT_TIMEOUT, EndpointId, NotSent};
+use crate::{DEFAULT_TIMEOUT, EndpointId};
 
 /// Until its sender says farewell, a session gets so many goodbyes at least, further apart than a burst
 /// of loss lasts.
 const GOODBYES: u8 = 3;
 pub(super) const GOODBYE_GAP: Duration = Duration::from_millis(150);
 
-pub(super) struct Closing {
-    pub next: Mono,
+/// The endpoints that are closing.
+#[derive(Default)]
+pub(super) struct Closings {
+    all: BTreeMap<EndpointId, Closing>,
+    /// By when each is next looked at.
+    agenda: BTreeSet<(Mono, EndpointId)>,
+}
+
+struct Closing {
+    next: Mono,
     goodbyes: u8,
     /// It waits no longer than this for its application, or for senders to fall quiet.
     until: Mono,
+}
+
+impl Closings {
+    pub fn due(&self) -> Mono {
+        self.agenda.first().map_or(Mono::NEVER, |&(at, _)| at)
+    }
+
+    fn insert(&mut self, number: EndpointId, closing: Closing) {
+        self.agenda.insert((closing.next, number));
+        self.all.insert(number, closing);
+    }
+
+    fn remove(&mut self, number: EndpointId) -> Option<Closing> {
+        self.all.remove(&number).inspect(|it| _ = self.agenda.remove(&(it.next, number)))
+    }
+
+    fn take_due(&mut self, now: Mono) -> Option<(EndpointId, Closing)> {
+        let &(_, number) = self.agenda.first().filter(|it| it.0 <= now)?;
+        Some((number, self.remove(number)?))
+    }
 }
 
 impl Engine {
@@ -62,26 +91,31 @@ impl Engine {
     /// second, 4.5 s if a recent sender does not answer, and 5 s at most.
     pub fn close_endpoint(&mut self, number: EndpointId, now: Now) {
         self.stop_receiving(number, now);
-        if self.has_endpoint(number) {
+        if self.has_endpoint(number) && !self.closing.all.contains_key(&number) {
             let closing =
                 Closing { next: now.mono, goodbyes: 0, until: now.mono + DEFAULT_TIMEOUT };
-            self.closing.entry(number).or_insert(closing);
+            self.closing.insert(number, closing);
         }
     }
 
     /// Removes an endpoint at once. Its senders get one goodbye, with the answers
     /// that it has given.
     pub fn remove_endpoint(&mut self, number: EndpointId, now: Now) {
-        self.sender(now).end_where(NotSent::Closed, |local, _| local == number);
+        self.sender(now).end_all_of(number);
         let cx = &mut context(&mut self.sender, &mut self.authorities);
         self.receiver.remove_endpoint(number, cx);
         self.sender.endpoints.remove(&number);
-        self.closing.remove(&number);
+        self.closing.remove(number);
     }
 
     /// Whether the endpoint is open, or still closing.
     pub fn has_endpoint(&self, number: EndpointId) -> bool {
         self.sender.endpoints.contains_key(&number)
+    }
+
+    /// How many are open, or still closing.
+    pub(crate) fn endpoint_count(&self) -> usize {
+        self.sender.endpoints.len()
     }
 
     pub(crate) fn has_endpoints(&self) -> bool {
@@ -90,7 +124,7 @@ impl Engine {
 
     pub(super) fn advance_closing(&mut self, now: Now) {
         let mut closed = Vec::new();
-        for (&number, closing) in self.closing.iter_mut().filter(|(_, it)| it.next <= now.mono) {
+        while let Some((number, mut closing)) = self.closing.take_due(now.mono) {
             closing.next = now.mono + GOODBYE_GAP;
             if now.mono >= closing.until {
                 closed.push(number);
@@ -102,6 +136,7 @@ impl Engine {
                 let is_done = |at| closing.goodbyes >= GOODBYES && now.mono >= at;
                 closed.extend(until.is_none_or(is_done).then_some(number));
             }
+            self.closing.insert(number, closing);
         }
         closed.into_iter().for_each(|number| self.remove_endpoint(number, now));
     }

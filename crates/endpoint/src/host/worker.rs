@@ -20,6 +20,7 @@ use super::crew::Desk;
 use super::endings::{Endings, Waiter};
 use crate::driver::lanes::{Lane, LaneId};
 use crate::message::SWEEP_GAP;
+use crate::tally::Tally;
 use crate::{
     Address, EndpointId, EndpointOptions, Engine, Event, NotSent, Reply, Status, Submission, Token,
     Witness,
@@ -77,11 +78,14 @@ pub(super) struct Worker<L> {
     sweep_at: Mono,
     /// Each with the tag that it came with. The engine knows it by its key.
     sends: SlotMap<DefaultKey, (EndpointId, Waiter, u64)>,
+    sending: Tally,
     withdrawable: HashMap<u64, (DefaultKey, Address)>,
     endings: Endings,
     /// The calls that wait, in the order of their deadlines. Each gets one event.
     connecting: BTreeMap<(EndpointId, Address), VecDeque<(Mono, Connecting)>>,
     closing: BTreeSet<EndpointId>,
+    /// Those of them that the engine has yet to close, and whose last send may have ended.
+    drained: Vec<EndpointId>,
 }
 
 /// However the thread ends, nobody waits for it for ever.
@@ -105,10 +109,12 @@ impl<L: Lane> Worker<L> {
             filled,
             sweep_at,
             sends,
+            sending: Tally::default(),
             withdrawable: HashMap::default(),
             endings,
             connecting,
             closing,
+            drained: Vec::new(),
         }
     }
 
@@ -124,6 +130,7 @@ impl<L: Lane> Worker<L> {
         move |lane| {
             let mut heir = Worker::new(lane, id, desk);
             heir.inboxes.extend(ends.into_iter().map(|(number, it)| (number, Inbox::new(it, id))));
+            heir.drained.extend(&closing);
             (heir.lives, heir.closing) = (lives, closing);
             heir
         }
@@ -186,15 +193,20 @@ impl<L: Lane> Worker<L> {
 
     /// Closes the endpoints whose own sends have ended, and reports those that are gone.
     fn close(&mut self) {
-        for number in std::mem::take(&mut self.closing) {
-            if !self.lane.engine().has_endpoint(number) {
-                self.lane.flush();
-                self.lives.remove(&number);
-                continue;
-            } else if !self.sends.values().any(|&(from, ..)| from == number) {
+        if self.closing.is_empty() {
+            return;
+        }
+        for number in std::mem::take(&mut self.drained) {
+            if !self.sending.has_any(number) {
                 self.change(|engine, now| engine.close_endpoint(number, now));
             }
-            self.closing.insert(number);
+        }
+        if self.lane.engine().endpoint_count() < self.lives.len() {
+            self.lane.flush();
+            let engine = self.lane.engine();
+            for gone in self.closing.extract_if(.., |&it| !engine.has_endpoint(it)) {
+                self.lives.remove(&gone);
+            }
         }
     }
 
@@ -216,7 +228,11 @@ impl<L: Lane> Worker<L> {
             Event::Settled(settled) => {
                 self.lane.engine().set_witness(settled.tag, None);
                 let key = KeyData::from_ffi(settled.tag).into();
-                if let Some((_, waiter, tag)) = self.sends.remove(key) {
+                if let Some((from, waiter, tag)) = self.sends.remove(key) {
+                    self.sending.remove(from);
+                    if self.closing.contains(&from) && !self.sending.has_any(from) {
+                        self.drained.push(from);
+                    }
                     if tag != 0 {
                         self.withdrawable.remove(&tag);
                     }
@@ -252,7 +268,10 @@ impl<L: Lane> Worker<L> {
             Command::Abandon(number, is_moot) => {
                 self.change(|engine, now| engine.abandon(number, is_moot, now));
             }
-            Command::Close(number) => _ = self.closing.insert(number),
+            Command::Close(number) => {
+                self.closing.insert(number);
+                self.drained.push(number);
+            }
             Command::Remove(number) => {
                 self.inboxes.remove(&number);
                 self.lives.remove(&number);
@@ -279,6 +298,7 @@ impl<L: Lane> Worker<L> {
             }
             Command::Send(submission, deadline, witness, waiter) => {
                 let key = self.sends.insert((submission.from, waiter, submission.tag));
+                self.sending.add(submission.from);
                 if submission.tag != 0 {
                     self.withdrawable.insert(submission.tag, (key, submission.to));
                 }

@@ -9,6 +9,7 @@ mod labels;
 mod lateness;
 mod restarts;
 mod sharing;
+mod size;
 mod stopping;
 
 use std::collections::{BTreeMap, VecDeque};

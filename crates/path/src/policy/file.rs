@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::sync::Arc;
+use std::hash::Hash;
 
 use serde::Deserialize;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 
 use super::acl::Acl;
+use super::digested::Digested;
 use super::inclusion::{TooIntricate, excess};
 use super::sequence::Sequence;
 use super::{Policy, PolicyError};
@@ -21,9 +22,9 @@ const MAX_DEPTH: usize = 32;
 #[serde(deny_unknown_fields)]
 struct Rules {
     #[serde(default, deserialize_with = "acl")]
-    acl: Option<Arc<Acl>>,
+    acl: Option<Digested<Acl>>,
     #[serde(default, deserialize_with = "sequence")]
-    sequence: Option<Arc<Sequence>>,
+    sequence: Option<Digested<Sequence>>,
     #[serde(default, deserialize_with = "extends")]
     extends: Vec<String>,
 }
@@ -31,8 +32,8 @@ struct Rules {
 /// One policy, with what it extends.
 #[derive(Clone)]
 struct Resolved<'a> {
-    acl: Option<Written<'a, Arc<Acl>>>,
-    sequence: Option<Written<'a, Arc<Sequence>>>,
+    acl: Option<Written<'a, Digested<Acl>>>,
+    sequence: Option<Written<'a, Digested<Sequence>>>,
 }
 
 /// A rule, and the policy in which it stands.
@@ -42,11 +43,11 @@ struct Written<'a, T> {
     rule: &'a T,
 }
 
-fn acl<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Arc<Acl>>, D::Error> {
+fn acl<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Digested<Acl>>, D::Error> {
     given("acl", Option::deserialize(from)?)
 }
 
-fn sequence<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Arc<Sequence>>, D::Error> {
+fn sequence<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Digested<Sequence>>, D::Error> {
     given("sequence", Option::deserialize(from)?)
 }
 
@@ -55,8 +56,8 @@ fn extends<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> 
 }
 
 /// A key that is written must have a value: `acl:` alone does not mean "allow all".
-fn given<T, E: de::Error>(key: &str, value: Option<T>) -> Result<Option<Arc<T>>, E> {
-    value.map(Arc::new).ok_or_else(|| no_value(key)).map(Some)
+fn given<T: Hash, E: de::Error>(key: &str, value: Option<T>) -> Result<Option<Digested<T>>, E> {
+    value.map(Digested::new).ok_or_else(|| no_value(key)).map(Some)
 }
 
 fn no_value<E: de::Error>(key: &str) -> E {
@@ -148,9 +149,9 @@ impl File {
 /// one must forbid all that the others do.
 fn inherit<'a, T: Rule>(
     name: &'a str,
-    own: Option<&'a Arc<T>>,
-    mut offered: Vec<Written<'a, Arc<T>>>,
-) -> Result<Option<Written<'a, Arc<T>>>, PolicyError> {
+    own: Option<&'a Digested<T>>,
+    mut offered: Vec<Written<'a, Digested<T>>>,
+) -> Result<Option<Written<'a, Digested<T>>>, PolicyError> {
     let kept = own.map(|rule| Written { by: name, rule }).or_else(|| offered.pop());
     let Some(kept) = kept else { return Ok(None) };
     let mut compared = BTreeSet::from([kept.by]);

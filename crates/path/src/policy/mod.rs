@@ -3,6 +3,7 @@
 //! A policy fails closed. One that cannot be read whole is refused, never partly applied.
 
 mod acl;
+mod digested;
 mod file;
 mod inclusion;
 mod peer;
@@ -19,6 +20,7 @@ use tessa_wire::{IfId, IsdAs};
 
 use self::acl::Acl;
 pub(crate) use self::acl::Direction;
+use self::digested::Digested;
 use self::file::File;
 pub use self::peer::PeerPolicy;
 pub(crate) use self::progress::Progress;
@@ -29,7 +31,7 @@ use crate::PathHop;
 /// The longest policy text that is read.
 const MAX_TEXT_BYTES: usize = 1 << 20;
 
-/// Which paths a sender may use. The default allows all. Cheap to clone.
+/// Which paths a sender may use. The default allows all. Cheap to clone and to compare.
 ///
 /// ```
 /// # use tessa_path::Policy;
@@ -38,8 +40,8 @@ const MAX_TEXT_BYTES: usize = 1 << 20;
 /// ```
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Policy {
-    acl: Option<Arc<Acl>>,
-    sequence: Option<Arc<Sequence>>,
+    acl: Option<Digested<Acl>>,
+    sequence: Option<Digested<Sequence>>,
     /// The destination's own rules, reversed, which a path must satisfy too.
     peer: Option<Arc<Policy>>,
 }
@@ -186,7 +188,11 @@ impl Policy {
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
         let acl = (!entries.is_empty()).then(|| Acl::try_from(entries)).transpose()?;
         let sequence = sequence.map(str::parse).transpose()?;
-        Ok(Policy { acl: acl.map(Arc::new), sequence: sequence.map(Arc::new), peer: None })
+        Ok(Policy {
+            acl: acl.map(Digested::new),
+            sequence: sequence.map(Digested::new),
+            peer: None,
+        })
     }
 
     /// Reads a policy file's text, in YAML or JSON. Of named policies, it takes the only one that

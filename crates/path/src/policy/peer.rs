@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use super::acl::{Acl, MAX_ENTRIES};
+use super::digested::Digested;
 use super::inclusion::excess;
 use super::sequence::Sequence;
 use super::{Policy, PolicyError};
@@ -44,8 +45,8 @@ impl PeerPolicy {
         let sequence = sequence.map(|it| it.parse::<Sequence>()).transpose()?;
         let entries = lines.take(MAX_ENTRIES + 1).map(str::parse).collect::<Result<Vec<_>, _>>()?;
         let acl = (!entries.is_empty()).then(|| Acl::reversed(entries)).transpose()?;
-        let sequence = sequence.map(|it| Arc::new(it.reversed()));
-        Ok(PeerPolicy(Arc::new(Policy { acl: acl.map(Arc::new), sequence, peer: None })))
+        let sequence = sequence.map(|it| Digested::new(it.reversed()));
+        Ok(PeerPolicy(Arc::new(Policy { acl: acl.map(Digested::new), sequence, peer: None })))
     }
 }
 
@@ -53,7 +54,7 @@ impl Policy {
     /// What to tell a peer, for [`PeerPolicy::parse`]. It is empty if the policy forbids nothing.
     pub fn statement(&self) -> Result<String, PolicyError> {
         let any_path = "0+".parse().expect("that is a sequence");
-        let restricts = |it: &&Arc<Sequence>| !matches!(excess(&any_path, it), Ok(None));
+        let restricts = |it: &&Digested<Sequence>| !matches!(excess(&any_path, it), Ok(None));
         let sequence = self.sequence.as_ref().filter(restricts).map(|it| one_line(it.text()));
         let mut statement = sequence.transpose()?.unwrap_or_default();
         for entry in self.acl.iter().filter(|it| it.has_denials()).flat_map(|it| it.entries()) {

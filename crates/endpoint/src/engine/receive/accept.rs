@@ -1,9 +1,7 @@
 //! How incoming sessions begin and end.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use tessa_clock::Mono;
 use tessa_trust::TrustStore;
 
@@ -14,7 +12,7 @@ use crate::engine::outbox::{Outbox, Way};
 use crate::engine::{LINGER, SENDER_IDLE};
 use crate::packet::{Kind, Prefix, VERSION, Verdict};
 use crate::session::{HandshakeError, Hello, Memory, Peer, parse_renewal};
-use crate::{Address, EndpointId, Refusal};
+use crate::{Address, EndpointId, Refusal, Stats};
 
 /// The most proven incoming sessions of one host, at under 1 KB each. Past it, the member that has
 /// most loses its quietest.
@@ -24,9 +22,6 @@ const MAX_UNPROVEN: usize = 16_384;
 /// A silent sender loses its session well after it has stopped using it.
 const SESSION_IDLE: Duration = SENDER_IDLE.saturating_add(Duration::from_secs(120));
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
-
-/// About the least that a sender takes to start again, find paths and open a session.
-const QUICKEST_RESTART: Duration = Duration::from_millis(250);
 
 impl Receiver {
     /// Takes a hello. `None` means that it is not genuine.
@@ -74,13 +69,14 @@ impl Receiver {
         let linger = if hello.replaces == 0 { GOODBYE_GAP } else { LINGER };
         let session =
             Incoming::new((from, hello.to), (keys, authority), welcome, linger, it, now.mono);
+        self.register.add(it.prefix.session, &session);
         self.sessions.insert(it.prefix.session, Box::new(session));
         self.unproven.push_back(it.prefix.session);
         if self.unproven.len() > MAX_UNPROVEN
             && let Some(oldest) = self.unproven.pop_front()
             && self.sessions.get(&oldest).is_some_and(|session| session.welcome.is_some())
         {
-            self.sessions.remove(&oldest);
+            self.forget(oldest, cx);
         }
         self.sweep_at = self.sweep_at.min(now.mono + SWEEP_EVERY);
         Ok(())
@@ -90,22 +86,17 @@ impl Receiver {
     pub(super) fn prove(&mut self, id: u64, cx: &mut Context) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         session.welcome = None;
-        *self.proven.entry(session.from.isd_as).or_default() += 1;
-        if self.sessions.len() <= self.max_sessions
-            || self.proven.values().sum::<usize>() <= self.max_sessions
-        {
+        self.register.prove(id, session);
+        if self.register.proven() <= self.max_sessions {
             return;
         }
-        let Some((&largest, &count)) = self.proven.iter().max_by_key(|(_, count)| **count) else {
-            return;
-        };
-        let its = self.sessions.iter().filter(|(_, it)| it.from.isd_as == largest);
-        let its = its.filter(|&(&other, it)| other != id && it.welcome.is_none());
-        let mut quietest: Vec<_> = its.map(|(&id, it)| (it.heard, id)).collect();
+        let Some(its) = self.register.of_largest_member() else { return };
+        cx.out.stats.scanned += its.len() as u64;
+        let others = its.iter().filter(|&&other| other != id);
+        let mut quietest: Vec<_> = others.map(|id| (self.sessions[id].heard, *id)).collect();
         quietest.sort_unstable();
-        self.note_replaced();
-        // Several go at once, since finding them takes a look at all.
-        for (_, id) in quietest.into_iter().take(count.div_ceil(64)) {
+        // Several go at once, since finding them takes a look at all of that member's.
+        for (_, id) in quietest.into_iter().take(its.len().div_ceil(64)) {
             self.close(id, cx);
             self.forget(id, cx);
         }
@@ -139,8 +130,8 @@ impl Receiver {
         since: Mono,
         cx: &mut Context,
     ) -> Option<Mono> {
-        self.note_replaced();
-        let mut ids = self.ids(|it| it.to == endpoint && !(it.is_over && it.is_closed));
+        let is_unfinished = |it: &Incoming| !(it.is_over && it.is_closed);
+        let mut ids = self.ids(self.register.to(endpoint), is_unfinished, &mut cx.out.stats);
         // If the line cannot take them all, those get through whose senders may need them.
         ids.sort_by_key(|id| std::cmp::Reverse(self.sessions[id].heard));
         let open = ids.iter().map(|id| &self.sessions[id]).filter(|it| !it.is_over);
@@ -153,12 +144,17 @@ impl Receiver {
     /// Drops an endpoint's deliveries, and says a last goodbye. Its sessions stay until they are idle,
     /// so that a sender that has missed it can still get every verdict.
     pub fn remove_endpoint(&mut self, endpoint: EndpointId, cx: &mut Context) {
-        let its = self.handed.iter().filter(|(_, it)| it.claim.endpoint == endpoint);
-        for token in its.map(|(token, _)| token).collect::<Vec<_>>() {
-            self.settle(token, Verdict::Dropped, cx);
+        if self.awaits_answer(endpoint) {
+            cx.out.stats.scanned += self.handed.len() as u64;
+            let its = self.handed.iter().filter(|(_, it)| it.claim.endpoint == endpoint);
+            for token in its.map(|(token, _)| token).collect::<Vec<_>>() {
+                self.settle(token, Verdict::Dropped, cx);
+            }
         }
         self.close_endpoint(endpoint, Mono(0), cx);
-        self.sessions.values_mut().filter(|it| it.to == endpoint).for_each(|it| it.is_over = true);
+        for id in self.register.to(endpoint) {
+            self.sessions.entry(id).and_modify(|it| it.is_over = true);
+        }
     }
 
     /// Takes a peer's new credential. `None` means that it is not genuine.
@@ -174,37 +170,11 @@ impl Receiver {
     /// Shows this host's new credential to each host that sends to it, on the way back that has
     /// worked last. A sender needs it before its next message, so this cannot wait for a receipt.
     pub fn send_renewals(&mut self, out: &mut Outbox, now: Mono) {
-        self.note_replaced();
-        let mut ids = self.ids(|it| it.welcome.is_none() && it.is_held(now));
+        let is_held = |it: &Incoming| it.welcome.is_none() && it.is_held(&self.register, now);
+        let mut ids = self.ids(self.sessions.keys().copied(), is_held, &mut out.stats);
         ids.sort_by_key(|id| std::cmp::Reverse(self.sessions[id].heard));
         let owed = ids.into_iter().filter(|id| self.sessions[id].authority.take_owed_renewal());
         owed.for_each(|id| self.sessions[&id].renew(id, out));
-    }
-
-    /// Whether a session's sender has a successor. Finding out takes a look at every session, so that is
-    /// done seldom, and only for one that has fallen quiet.
-    pub(super) fn has_successor(&mut self, id: u64, now: Mono) -> bool {
-        if now >= self.sessions[&id].shown_at.max(self.compared_at) + QUICKEST_RESTART {
-            self.compared_at = now;
-            self.note_replaced();
-        }
-        self.sessions[&id].is_replaced
-    }
-
-    /// Finds the sessions whose senders' addresses have passed to other runs.
-    fn note_replaced(&mut self) {
-        let mut latest = HashMap::default();
-        for it in self.sessions.values().filter(|it| it.welcome.is_none()) {
-            let run = (it.born, Arc::as_ptr(&it.authority));
-            let known = latest.entry((it.from.isd_as, it.from.host)).or_insert(run);
-            *known = run.max(*known);
-        }
-        for it in self.sessions.values_mut() {
-            let latest = latest.get(&(it.from.isd_as, it.from.host));
-            it.is_replaced = latest.is_some_and(|&(born, run)| {
-                born > it.shown_at && run != Arc::as_ptr(&it.authority)
-            });
-        }
     }
 
     /// Recalls the queued deliveries of senders that have lost trust. Their sessions close with their
@@ -229,7 +199,8 @@ impl Receiver {
         }
         let has_lingered =
             |it: &Incoming| it.untrusted_at.is_some_and(|at| now - at >= SWEEP_EVERY);
-        for id in self.ids(|it| now - it.heard >= SESSION_IDLE || has_lingered(it)) {
+        let is_over = |it: &Incoming| now - it.heard >= SESSION_IDLE || has_lingered(it);
+        for id in self.ids(self.sessions.keys().copied(), is_over, &mut cx.out.stats) {
             self.forget(id, cx);
         }
         self.sweep_at = if self.sessions.is_empty() { Mono::NEVER } else { now + SWEEP_EVERY };
@@ -240,7 +211,7 @@ impl Receiver {
         self.drop_assemblies(id, u32::MAX);
         if let Some(session) = self.sessions.get_mut(&id) {
             session.is_closed = true;
-            if session.is_held(cx.now.mono) {
+            if session.is_held(&self.register, cx.now.mono) {
                 // A sender that misses a reply keeps asking for it.
                 let may_wait = cx.now.mono - session.shown_at < LINGER;
                 session.note_goodbye(self.kept.of(id).filter(|_| may_wait));
@@ -252,17 +223,23 @@ impl Receiver {
     fn forget(&mut self, id: u64, cx: &mut Context) {
         self.drop_assemblies(id, u32::MAX);
         self.kept.release(id, u32::MAX);
-        if let Some(session) = self.sessions.remove(&id).filter(|it| it.welcome.is_none()) {
-            let count = self.proven.get_mut(&session.from.isd_as).expect("it was counted");
-            *count -= 1;
+        let Some(session) = self.sessions.remove(&id) else { return };
+        self.register.remove(id, &session);
+        if session.welcome.is_none() {
             self.forgot_at = cx.now.mono;
         }
     }
 
-    /// Some sessions, in an order that does not depend on the hash table's.
-    fn ids(&self, wanted: impl Fn(&Incoming) -> bool) -> Vec<u64> {
-        let found = self.sessions.iter().filter(|(_, it)| wanted(it));
-        let mut found: Vec<_> = found.map(|(&id, it)| (it.from, it.to, it.heard, id)).collect();
+    /// The `wanted` ones `among` some sessions, in an order that does not depend on their random names.
+    fn ids(
+        &self,
+        among: impl Iterator<Item = u64>,
+        wanted: impl Fn(&Incoming) -> bool,
+        stats: &mut Stats,
+    ) -> Vec<u64> {
+        let all = among.inspect(|_| stats.scanned += 1).map(|id| (id, &self.sessions[&id]));
+        let found = all.filter(|(_, it)| wanted(it));
+        let mut found: Vec<_> = found.map(|(id, it)| (it.from, it.to, it.heard, id)).collect();
         found.sort_unstable();
         found.into_iter().map(|(.., id)| id).collect()
     }

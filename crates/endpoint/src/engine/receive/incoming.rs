@@ -12,6 +12,7 @@ use tessa_wire::{IsdAs, PathType, RawPath};
 use super::Arrival;
 use super::inbox::Inbox;
 use super::recent::Recent;
+use super::register::Register;
 use crate::engine::outbox::{Outbox, Way};
 use crate::engine::{LINGER, SENDER_IDLE};
 use crate::packet::{Answer, Chunk, Kind, Note, Prefix, Receipt, SAFE_MTU, Verdict};
@@ -49,8 +50,6 @@ pub(super) struct Incoming {
     pub is_leaving: bool,
     /// Its sender has said farewell, or its endpoint has gone, so it is owed no more goodbyes.
     pub is_over: bool,
-    /// Another run of its sender's host has opened a session since its latest packet.
-    pub is_replaced: bool,
     /// For how long after its last packet a planned stop waits, unless it is over.
     pub linger: Duration,
     /// Its sender misses a verdict. It can ask about only so many, so the next receipt repeats others.
@@ -109,7 +108,6 @@ impl Incoming {
             is_closed: false,
             is_leaving: false,
             is_over: false,
-            is_replaced: false,
             linger,
             is_asked: false,
             is_repeating: false,
@@ -154,7 +152,7 @@ impl Incoming {
         }
         self.heard = now;
         if is_fresh {
-            (self.shown_at, self.shown, self.is_replaced) = (now, None, false);
+            (self.shown_at, self.shown) = (now, None);
         }
         Some(is_recent)
     }
@@ -185,9 +183,9 @@ impl Incoming {
 
     /// Whether it may be sent what no packet has asked for. Only a sender that still holds it would have shown
     /// it another path under a new policy.
-    pub fn is_held(&self, now: Mono) -> bool {
+    pub fn is_held(&self, register: &Register, now: Mono) -> bool {
         let kept_for = if self.welcome.is_some() { LINGER } else { SENDER_IDLE };
-        !self.is_over && !self.is_replaced && now - self.heard < kept_for
+        !self.is_over && now - self.heard < kept_for && !register.has_successor(self)
     }
 
     /// Takes the networks that `chunk` names. Returns whether those of its path are known.

@@ -41,7 +41,7 @@ impl Sender {
     /// Starts a session that takes no messages.
     pub(super) fn start_retired(&mut self, from: EndpointId, to: Address) -> SessionKey {
         let now = self.shared.now.mono;
-        let key = self.sessions.all.insert(Session::new(from, to, now));
+        let key = self.sessions.begin(from, to, now);
         self.sessions.all[key].is_retired = true;
         self.join(key);
         self.sessions.wake_by(key, now);
@@ -79,9 +79,10 @@ impl Sender {
         }
     }
 
-    /// Moves an endpoint's sessions to the paths of its present policy. What was under way goes again.
-    pub fn reroute(&mut self, from: EndpointId) {
-        for key in self.sessions.keys_where(|session| session.from == from) {
+    /// Moves an endpoint's sessions to the paths of its present policies: those with the peer `to`, or else all.
+    /// What was under way goes again.
+    pub fn reroute(&mut self, from: EndpointId, to: Option<Address>) {
+        for key in self.sessions.of(from, to) {
             let (before, now) = (self.sessions.all[key].peer, self.shared.now.mono);
             let mut left =
                 self.peers[before].paths().known.iter().map(|&it| &self.shared.paths[it].timing);
@@ -119,11 +120,11 @@ impl Sender {
         }
     }
 
-    /// Ends the sessions of the pairs that `doomed` picks.
-    pub fn end_where(&mut self, why: NotSent, doomed: impl Fn(EndpointId, Address) -> bool) {
-        self.clear_queue(why.clone(), |it| doomed(it.from, it.to));
-        for key in self.sessions.keys_where(|session| doomed(session.from, session.to)) {
-            self.end(key, why.clone());
+    /// Ends the sessions of an endpoint that is being removed.
+    pub fn end_all_of(&mut self, from: EndpointId) {
+        self.clear_queue(NotSent::Closed, |it| it.from == from);
+        for key in self.sessions.of(from, None) {
+            self.end(key, NotSent::Closed);
         }
     }
 
@@ -204,13 +205,14 @@ impl Sender {
         for key in messages {
             let peer = &mut self.peers[sessions.all[sessions.messages[key].session].peer];
             peer.release(sessions.settle(key, End::GivenUp(why.clone(), unknown), now));
+            sessions.out.stats.scanned += peer.on_given_up(&sessions.messages) as u64;
         }
     }
 
     /// Gives up on an endpoint's messages whose body `is_moot`.
     pub fn give_up_moot(&mut self, from: EndpointId, is_moot: fn(&[u8]) -> bool) {
         self.clear_queue(NotSent::Closed, |it| it.from == from && is_moot(&it.body));
-        for key in self.sessions.keys_where(|session| session.from == from) {
+        for key in self.sessions.of(from, None) {
             let moot = self.sessions.select(key, |it| is_moot(it.content.body()));
             self.give_up(moot, &NotSent::Closed, Unknown::SessionEnded);
             self.sessions.wake_by(key, self.shared.now.mono);
@@ -220,9 +222,8 @@ impl Sender {
     /// Gives up on one message. It is nearly always among the oldest of its pair's present session.
     pub fn withdraw(&mut self, from: EndpointId, to: Address, tag: u64) {
         let Sessions { all, messages, .. } = &self.sessions;
-        let present = self.flows.get(&(from, to)).map(|&key| &all[key]);
-        let all = all.values().filter(|it| (it.from, it.to) == (from, to));
-        let mut keys = present.into_iter().chain(all).flat_map(|it| it.messages.values());
+        let newest_first = self.sessions.between(from, to).iter().rev();
+        let mut keys = newest_first.flat_map(|&key| all[key].messages.values());
         let found = keys.find(|&&key| messages[key].tag == tag).copied();
         drop(keys);
         match found {
@@ -244,9 +245,7 @@ impl Sender {
         if !expired.is_empty() {
             let why = self.hindrance(key);
             self.give_up(expired, &why, Unknown::TimedOut);
-            let session = &mut self.sessions.all[key];
-            self.peers[session.peer].drop_settled(&self.sessions.messages);
-            session.drop_settled(&self.sessions.messages);
+            self.sessions.all[key].drop_settled(&self.sessions.messages);
         }
         if !self.sessions.all[key].is_open() {
             return self.greet(key);

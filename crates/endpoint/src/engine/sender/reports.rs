@@ -113,14 +113,19 @@ impl Sender {
                 health.on_link_up(id);
             }
         }
-        if !down {
-            for key in self.sessions.keys_where(|session| session.awaits_paths()) {
-                self.sessions.wake_by(key, now);
-            }
-            for peer in self.peers.values_mut() {
-                // Those that miss the link look at it again, and not all at once.
-                peer.on_link_up(now + PROMISE.mul_f32(self.random.f32()), &mut self.timers);
-            }
+        self.has_repairs |= !down;
+    }
+
+    /// Links have been signed up again. A repair brings many at once, and this is done once for them all.
+    #[cold]
+    pub(super) fn tell_peers_of_repairs(&mut self) {
+        let now = self.shared.now.mono;
+        for key in self.sessions.keys_where(|session| session.awaits_paths()) {
+            self.sessions.wake_by(key, now);
+        }
+        for peer in self.peers.values_mut() {
+            // Those that miss a link look at it again, and not all at once.
+            peer.on_link_up(now + PROMISE.mul_f32(self.random.f32()), &mut self.timers);
         }
     }
 

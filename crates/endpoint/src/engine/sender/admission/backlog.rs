@@ -95,6 +95,8 @@ impl Piece {
 #[derive(Default)]
 pub(super) struct Backlog {
     count: usize,
+    /// The messages that have been given up since it was last swept.
+    given_up: usize,
     pub small_bytes: usize,
     /// How many bytes the small messages are ahead.
     lead: usize,
@@ -131,15 +133,28 @@ impl Backlog {
         self.queue(&piece).push_front(piece);
     }
 
-    /// Drops the pieces that are no longer `wanted`.
-    pub fn retain(&mut self, wanted: impl Fn(&Piece) -> bool) {
-        self.queues.as_flattened_mut().iter_mut().for_each(|queue| queue.retain(&wanted));
-        self.first.retain(&wanted);
-        self.last.retain(&wanted);
-        let pieces =
-            self.queues.as_flattened().iter().flatten().chain(&self.first).chain(&self.last);
-        (self.count, self.small_bytes) =
-            (pieces.clone().count(), pieces.map(Piece::small_bytes).sum());
+    /// A message has been given up. Pieces that are no longer `wanted` go from the front of each queue, and from
+    /// the rest once they may be half of it. Returns how many were looked at, which is a few on average.
+    pub fn on_given_up(&mut self, wanted: impl Fn(&Piece) -> bool) -> usize {
+        let Backlog { count, given_up, small_bytes, queues, first, last, .. } = self;
+        let (sweeps, mut looked_at) = (2 * (*given_up + 1) >= *count, 0);
+        *given_up = if sweeps { 0 } else { *given_up + 1 };
+        let mut keeps = |piece: &Piece| {
+            looked_at += 1;
+            let is_wanted = wanted(piece);
+            if !is_wanted {
+                (*count, *small_bytes) = (*count - 1, *small_bytes - piece.small_bytes());
+            }
+            is_wanted
+        };
+        for queue in queues.as_flattened_mut().iter_mut().chain([first, last]) {
+            if sweeps {
+                queue.retain(&mut keeps);
+            } else {
+                while queue.pop_front_if(|it| !keeps(it)).is_some() {}
+            }
+        }
+        looked_at
     }
 
     /// The small message that has waited longest to begin.

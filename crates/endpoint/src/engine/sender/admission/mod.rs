@@ -202,9 +202,9 @@ impl Admission {
         self.backlog.push(piece);
     }
 
-    /// Drops the pieces of messages that have ended.
-    pub fn drop_settled(&mut self, messages: &Messages) {
-        self.backlog.retain(|piece| messages.contains_key(piece.message));
+    /// A message has ended that may have pieces in the backlog. Returns how many were looked at.
+    pub fn on_given_up(&mut self, messages: &Messages) -> usize {
+        self.backlog.on_given_up(|piece| messages.contains_key(piece.message))
     }
 
     /// Whether anything may take `path` now, by the peer's pace, if other parts hold it until then. Whatever

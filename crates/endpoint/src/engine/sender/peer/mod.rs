@@ -7,6 +7,7 @@ mod events;
 mod send;
 mod steer;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use tessa_clock::{Budget, Mono};
@@ -28,7 +29,7 @@ use crate::engine::channel::Run;
 pub struct Peer {
     key: PeerKey,
     host: SocketAddr,
-    sessions: Vec<SessionKey>,
+    sessions: BTreeSet<SessionKey>,
     /// The session that had the last ack, which is the one to send probes.
     prober: SessionKey,
     /// What its unsettled messages count for.
@@ -55,7 +56,7 @@ impl Peer {
         Peer {
             key,
             host,
-            sessions: Vec::new(),
+            sessions: BTreeSet::new(),
             prober: SessionKey::default(),
             held: 0,
             sent_at: Mono(0),
@@ -84,7 +85,7 @@ impl Peer {
         &self.recovery
     }
 
-    pub fn sessions(&self) -> &[SessionKey] {
+    pub fn sessions(&self) -> &BTreeSet<SessionKey> {
         &self.sessions
     }
 
@@ -114,13 +115,13 @@ impl Peer {
     /// Takes on a session with its messages. Its packet numbers go on where they were.
     pub fn add_session(&mut self, key: SessionKey, session: &mut Session) {
         session.offset = self.recovery.flight().next_number().wrapping_sub(session.next_number);
-        self.sessions.push(key);
+        self.sessions.insert(key);
         self.held += session.held.iter().sum::<usize>();
     }
 
     /// Lets go of a session, whose messages are `held` so much.
     pub fn remove_session(&mut self, key: SessionKey, held: usize) {
-        self.sessions.retain(|&other| other != key);
+        self.sessions.remove(&key);
         self.held -= held;
     }
 
@@ -187,9 +188,9 @@ impl Peer {
         pieces.into_iter().for_each(|piece| self.admission.push(piece));
     }
 
-    /// Drops the pieces of messages that have ended.
-    pub fn drop_settled(&mut self, messages: &Messages) {
-        self.admission.drop_settled(messages);
+    /// One of its messages has ended that may have pieces in the backlog. Returns how many were looked at.
+    pub fn on_given_up(&mut self, messages: &Messages) -> usize {
+        self.admission.on_given_up(messages)
     }
 
     /// Has the next flush serve it.

@@ -8,6 +8,7 @@ mod fate;
 mod hello;
 mod message;
 mod numbered;
+mod pairs;
 mod session;
 mod signpost;
 mod turnstile;
@@ -23,6 +24,7 @@ use self::chores::Chores;
 pub use self::fate::End;
 pub use self::hello::{Hello, LEISURE};
 pub use self::message::{Message, charge};
+use self::pairs::Pairs;
 pub use self::session::{Acked, GRAIN, Phase, Session};
 pub use self::signpost::Signpost;
 use super::admission::Piece;
@@ -32,7 +34,7 @@ use crate::engine::ahead::Vacancies;
 use crate::engine::channel::{Channel, Part};
 use crate::engine::outbox::{Outbox, Way};
 use crate::packet::{Note, Verdict};
-use crate::{Event, NotSent, Outcome, Reply, Settled, Submission, Witness};
+use crate::{Address, EndpointId, Event, NotSent, Outcome, Reply, Settled, Submission, Witness};
 
 new_key_type! {
     pub struct SessionKey;
@@ -52,6 +54,7 @@ pub struct Sessions {
     pub all: SlotMap<SessionKey, Session>,
     /// By their names on the wire.
     pub by_id: HashMap<u64, SessionKey>,
+    pairs: Pairs,
     pub messages: Messages,
     /// What all messages count for.
     held: usize,
@@ -61,8 +64,9 @@ pub struct Sessions {
 
 impl Sessions {
     pub fn new(out: Outbox) -> Sessions {
-        let (traces, witnesses, all, by_id, messages, held, vacant, chores) = Default::default();
-        Sessions { out, traces, witnesses, all, by_id, messages, held, vacant, chores }
+        let (traces, witnesses, all, by_id, pairs) = Default::default();
+        let (messages, held, vacant, chores) = Default::default();
+        Sessions { out, traces, witnesses, all, by_id, pairs, messages, held, vacant, chores }
     }
 
     /// What all messages count for against the limits on memory.
@@ -71,7 +75,29 @@ impl Sessions {
         self.held
     }
 
-    pub fn keys_where(&self, wanted: impl Fn(&Session) -> bool) -> Vec<SessionKey> {
+    /// Begins a session that has no peer yet.
+    pub fn begin(&mut self, from: EndpointId, to: Address, now: Mono) -> SessionKey {
+        let key = self.all.insert(Session::new(from, to, now));
+        self.pairs.insert((from, to), key);
+        key
+    }
+
+    /// The sessions of an endpoint: those with the peer `to`, or else all.
+    pub fn of(&mut self, from: EndpointId, to: Option<Address>) -> Vec<SessionKey> {
+        let all = || self.pairs.of(from).collect();
+        let keys: Vec<_> = to.map_or_else(all, |to| self.between(from, to).into());
+        self.out.stats.scanned += keys.len() as u64;
+        keys
+    }
+
+    /// The sessions of a pair, the oldest first.
+    pub fn between(&self, from: EndpointId, to: Address) -> &[SessionKey] {
+        self.pairs.between(from, to)
+    }
+
+    /// This looks at every session, so it is only for an event that may touch them all.
+    pub fn keys_where(&mut self, wanted: impl Fn(&Session) -> bool) -> Vec<SessionKey> {
+        self.out.stats.scanned += self.all.len() as u64;
         self.all.iter().filter(|(_, session)| wanted(session)).map(|(key, _)| key).collect()
     }
 
@@ -95,6 +121,7 @@ impl Sessions {
     pub fn remove(&mut self, key: SessionKey) -> Option<Session> {
         let session = self.all.remove(key)?;
         self.chores.set(key, Mono::NEVER);
+        self.pairs.remove((session.from, session.to), key);
         session.id().and_then(|id| self.by_id.remove(&id));
         Some(session)
     }
