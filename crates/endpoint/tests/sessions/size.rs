@@ -64,17 +64,19 @@ fn a_peers_policy_costs_only_the_sessions_with_that_peer() {
 
 #[test]
 fn links_that_are_repaired_together_cost_as_much_as_one() {
-    let [one, many] = [1, 100].map(|links| {
-        let mut net = crowd(SIZES[0]);
+    let [one, many] = [1, 10].map(|links| {
+        let (mut net, members) = (crowd(SIZES[0]), || (3..3 + links).map(|asn| IsdAs::new(1, asn)));
+        members().for_each(|it| _ = net.send(ALICE, it, 100, ms(100)));
+        net.run(2 * SECOND);
         let set = |down| {
             move |engine: &mut Engine, now| {
-                (1..=links).for_each(|id| engine.set_link(MALLORY, id, down, now));
+                members().for_each(|it| engine.set_link(it, 1, down, now))
             }
         };
         cost(&mut net, ALICE, set(true));
         cost(&mut net, ALICE, set(false))
     });
-    assert!(one > 0 && many == one, "{one} entries for one link, and {many} for a hundred");
+    assert!(one > 0 && many == one, "{one} entries for one link, and {many} for ten");
 }
 
 #[test]
