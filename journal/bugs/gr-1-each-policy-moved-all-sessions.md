@@ -1,0 +1,42 @@
+# GR-1: Each peer's policy had all sessions looked at again
+
+- **Found by** an independent model tester.
+- **Showed as** about 650 `unknown` payments after the restart of a gateway with 420 payers, each with a policy of 420 entries.
+- **Cause.** One peer's statement had every session of the endpoint find its route anew, three times. Each such look-up compared whole policies, entry by entry.
+- **Fix.** `sessions/pairs.rs` keeps outgoing sessions by endpoint and peer. An access list or a sequence has a SHA-256 digest from the start, by which it is compared.
+  A faster hash would not do: a peer chooses its policy, and two that met would share their paths.
+- **Tests.** `tests/sessions/size.rs` counts the entries that each event looks through, at 50 and 500 sessions.
+  [The tester's case](../../tests/system/gateway_load/test_many_payers_with_policies_are_answered_after_a_restart.py) starts 421 gateways, so it runs with `--full`.
+- **Cost.** About 100 bytes for each session, and one digest for each policy that is read.
+
+## Other loops over all sessions or peers
+
+| Event | Looked at | Now |
+| --- | --- | --- |
+| An endpoint gets a new policy, abandons messages or is removed | All outgoing sessions | Its own |
+| A session leaves its peer | All of that peer's | A set |
+| A message is withdrawn that has not started | All outgoing sessions | Its pair's, and the admission queue |
+| A link is signed up again | All sessions and peers, for each link | The same, once for all links of one turn |
+| The status of several threads is joined | Routes times routes | A set |
+
+These stay:
+
+| Event | Looks at | Why that will do |
+| --- | --- | --- |
+| Trust changes, or the host's key is renewed | All sessions | It may touch them all |
+| A link is reported down | A sketch of each peer's links | Once for all links of one turn |
+| A message is withdrawn, or an endpoint removed, while the host is behind | The admission queue | That holds half a second of messages at most |
+| An endpoint is removed with deliveries unanswered | All deliveries | Only after its application has hung for 5 s |
+| An endpoint opens with no number | The numbers below the first free one | It runs in the caller's thread |
+
+## The trials
+
+The changes of LM-1 to LM-3 and this one were played beside the old code on fresh seeds. Of 466 runs of all troubles and workloads, 459 had the same hash.
+The kinds that differed were played again:
+
+| Kind | Seeds | Old | New |
+| --- | --- | --- | --- |
+| `Routers`: broken; worst delay | 100 | 0; 579 ms | 0; 579 ms |
+| `Crowd` | 100 | 0; 328 ms | 0; 328 ms |
+| `CarrierOutage`: median and worst of the worst delay | 4 | 557; 1,526 ms | 513; 1,526 ms |
+| `HungHost`, `SlowLine`, `FewDatagrams`: refused, at worst | 4 | 486; 7,548; 8,940 | 486; 7,581; 8,966 |
