@@ -7,7 +7,7 @@
   peer, and so does each ack of the backlog that follows it. The budget is no longer overdrawn, so a peer that falls silent among many has no first probe on credit.
 - **Tests.** `ten_times_the_silent_peers_get_no_more_probes_and_are_paid_again_as_soon` counts the probes for 30 and for 300 peers.
   [The tester's case](../../tests/system/failover/test_many_peers_are_paid_again_after_an_outage.py) takes 140 s of CPU, so it runs with `--full`.
-- **Cost.** One comparison in each flush. The pinned runs kept their hashes, so no earlier trial had used that budget up.
+- **Cost.** One comparison in each flush. The pinned runs kept their hashes, so none of them had used that budget up.
 
 | Case | Last payment that failed or took over 1 s, before | After |
 | --- | --- | --- |
