@@ -5,7 +5,8 @@
 - **Cause.** Nothing checked the operator's word.
 - **Fix,** in `http/table.rs`. Each URL's first verdict is its sample. No other URL gets a message until it gives a verdict for that key too, asked by a void that reaches no try. One that says `not_sent` has another table: its messages are `not_sent`, with an alarm. A void that names no message goes to each URL that has not shown so. Ledgers need no change.
 - **Test.** `applications/test_two_tables_do_not_pass_for_one_ledger.py`.
-- **Cost.** One DELETE for each pair of URLs after a start. Until then a void for a lost log needs both to be up.
+- **Cost.** One DELETE for each pair of URLs after a start.
+- **My mistake (TA-5).** At first such a void needed every URL's answer, so a service that was down kept the others' keys `unknown`. A model tester showed it. Now the operator's word holds for a URL that does not answer, unless it has been disproved. The test is `applications/test_service_that_is_down_holds_up_no_void.py`.
 - **Left.** An instance has no sample before its first verdict. So the very first messages after a start are not checked, and the mistake shows with the next.
 
 | Option | Why not |

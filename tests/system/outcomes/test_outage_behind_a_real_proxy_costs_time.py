@@ -82,12 +82,13 @@ def test_certificate_that_nginx_refuses_costs_one_at_each_doubling() -> None:
     outlast(alice, bob, books, mend, 6)
 
 
-def test_url_without_its_closing_slash_loses_no_outcome() -> None:
+def test_url_without_its_closing_slash_costs_the_first_and_is_named() -> None:
+    """A redirect may follow a booking, so it proves nothing."""
     start_network()
     nginx = Nginx(Application().port, location="/in/")
     alice, bob = Gateway("alice"), Gateway("bob", start=False)
     bob.command += ["--deliver-to", f"http://127.0.0.1:{nginx.port}/in" + "/" * CONTROL]
     bob.start()
     outcome, (_, health) = alice.post(bob, "payment", timeout=5).outcome, bob.health()
-    is_right = outcome == "acknowledged" if CONTROL else outcome == "not_sent" and "/in/" in health
+    is_right = outcome == "acknowledged" if CONTROL else outcome == "unknown" and "/in/" in health
     judge(not is_right, f"the payment is {outcome}, and /health says {health}")

@@ -132,7 +132,7 @@ struct Admitted {
 }
 
 /// Asks the application at `at`. A void that names no message may be of any service's key, so it first goes to each URL
-/// that is not known to share that one's table. Only if all have voided it is it void.
+/// that is not known to share that one's table. One that does not answer holds up no void, unless it has shown another table.
 async fn ask_all<Id>(
     front: &Front,
     at: usize,
@@ -145,11 +145,23 @@ async fn ask_all<Id>(
         && request.fingerprint.is_none()
     {
         for other in table::strangers(front, at) {
+            let patience = permit.answer_by.left() / 2;
             let (void, heard) = (vec![((), Arc::clone(request), permit.clone())], OnceLock::new());
-            Box::pin(ask(front, other, thread, void, |it| drop(heard.set(it)))).await;
-            match heard.into_inner().and_then(|mut it| it.pop()).expect("each is told of once").1 {
-                Answer::Decided(State::Void, _) => {}
-                answer => return tell(vec![(asks.remove(0).0, answer)]),
+            let asking = Box::pin(ask(front, other, thread, void, |it| drop(heard.set(it))));
+            if table::are_apart(front, at, other) {
+                asking.await;
+            } else {
+                _ = timeout(patience, asking).await;
+            }
+            match heard.into_inner().and_then(|mut it| it.pop()).map(|it| it.1) {
+                Some(Answer::Decided(State::Void, _)) | None => {}
+                Some(answer)
+                    if matches!(answer, Answer::Decided(..))
+                        || table::are_apart(front, at, other) =>
+                {
+                    return tell(vec![(asks.remove(0).0, answer)]);
+                }
+                Some(_) => {}
             }
         }
     }

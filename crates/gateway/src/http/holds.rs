@@ -139,9 +139,9 @@ impl Holds {
         self.probed.notify_waiters();
     }
 
-    pub fn trouble(&self) -> Option<String> {
+    pub fn trouble(&self) -> Vec<String> {
         let state = self.state();
-        state.outage.trouble().or_else(|| state.streak.trouble())
+        state.outage.trouble().into_iter().chain(state.streak.trouble()).collect()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -64,6 +64,11 @@ pub(super) fn strangers(front: &Front, at: usize) -> impl Iterator<Item = usize>
     others.filter(move |(other, it)| !own.knows(*other) && !it.table.knows(at)).map(|it| it.0)
 }
 
+/// Whether either of these URLs has shown that the tables are not one.
+pub(super) fn are_apart(front: &Front, one: usize, other: usize) -> bool {
+    [one, other].iter().any(|&at| front.options.applications[at].1.table.own_trouble().is_some())
+}
+
 /// Says why the URL at `at` may get no message, if so.
 pub(super) async fn check(
     front: &Front,

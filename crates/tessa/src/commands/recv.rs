@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -18,6 +18,8 @@ use super::interrupt::Interrupt;
 
 /// How much of a message its line shows, if the rest is discarded.
 const PREVIEW_BYTES: usize = 60;
+/// Ends a line that its reader did not take in time.
+const CUT_SHORT: &str = " (cut short, and not received)\n";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,7 +77,7 @@ async fn receive(
     count: Option<u64>,
     mut interrupt: Interrupt,
 ) -> Result<ExitCode> {
-    let mut received = 0;
+    let (mut received, mut is_cut) = (0, false);
     while Some(received) != count {
         let pending = match interrupt.unless_caught(endpoint.recv()).await {
             Ok(pending) => pending?,
@@ -83,7 +85,7 @@ async fn receive(
         };
         received += u64::from(match &mut keeping {
             Keeping::Files(inbox) => save(inbox, output, pending),
-            Keeping::Lines(shown) => show(pending, *shown)?,
+            Keeping::Lines(shown) => show(pending, *shown, &mut is_cut)?,
         });
     }
     Ok(ExitCode::SUCCESS)
@@ -106,24 +108,28 @@ fn save(inbox: &mut Inbox, output: &Output, pending: Pending) -> bool {
     saved.is_ok()
 }
 
-/// Returns whether the message is acknowledged. Its line is what hands it over.
-fn show(pending: Pending, shown: fn(&[u8]) -> String) -> io::Result<bool> {
-    let line = line(&pending.message, &shown(&pending.message.body)) + "\n";
-    let begun = cutoff::before(pending.permit().hand_over_by, io::stdout(), |out| {
-        tessa_ops::write_blocking(out, line.as_bytes())
-    });
-    match begun {
-        Ok(written) => {
-            tessa_ops::stdout().write_all(&line.as_bytes()[written..])?;
-            sync_output()?;
-            pending.acknowledge();
-            Ok(true)
-        }
-        Err(error) => {
-            pending.decline();
-            if error.kind() == ErrorKind::TimedOut { Ok(false) } else { Err(error) }
+/// Returns whether the message is acknowledged. Its whole line is what hands it over, so no part is written late.
+/// `is_cut` says that the last line has no end.
+fn show(pending: Pending, shown: fn(&[u8]) -> String, is_cut: &mut bool) -> io::Result<bool> {
+    let before = if *is_cut { CUT_SHORT } else { "" };
+    let text = format!("{before}{}\n", line(&pending.message, &shown(&pending.message.body)));
+    let mut rest = text.as_bytes();
+    while !rest.is_empty() {
+        let write = |out: BorrowedFd| tessa_ops::write_blocking(out, rest);
+        match cutoff::before(pending.permit().hand_over_by, io::stdout(), write) {
+            Ok(len) => {
+                *is_cut = rest[..len].last().map_or(*is_cut, |&last| last != b'\n');
+                rest = &rest[len..];
+            }
+            Err(error) => {
+                pending.decline();
+                return if error.kind() == ErrorKind::TimedOut { Ok(false) } else { Err(error) };
+            }
         }
     }
+    sync_output()?;
+    pending.acknowledge();
+    Ok(true)
 }
 
 /// Puts the lines on disk, if they go to a file.
