@@ -38,6 +38,9 @@ class Seat(Gateway):
     def is_healthy(self) -> bool:
         return get(self.pages, "health") == "ok"
 
+    def alarms(self, words: str) -> bool:
+        return words in (get(self.pages, "health") or "")
+
     def lose_disk(self) -> None:
         self.kill()
         shutil.rmtree(self.state)

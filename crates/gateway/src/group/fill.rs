@@ -19,8 +19,9 @@ use crate::log::replica::Applied;
 use crate::log::seat::Following;
 use crate::log::{Log, LogError, outbox};
 
-/// A chunk that has not come within this is asked for again.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// A chunk is asked for again after twice the time that the last one took, within these bounds. Each request is
+/// answered in full, so needless ones would fill a thin line.
+const PATIENCE: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(4)];
 /// So many chunks may wait for the seat's own disk.
 const WINDOW: u32 = 16;
 
@@ -40,7 +41,10 @@ struct Fill {
     snapshot: Option<Message>,
     /// How many bytes of each outbox file it has.
     files: BTreeMap<u64, u64>,
+    /// With the time at which to ask again.
     asked: Option<(Fetch, Mono)>,
+    /// When it first asked for its latest chunk.
+    first_asked: Option<Mono>,
     chunks: u32,
     has_all: bool,
     /// What its disk must have before it asks for more.
@@ -65,9 +69,18 @@ impl Fills {
     ) {
         if self.own.as_ref().is_none_or(|it| it.source != source) {
             let files = self.own.take().map_or_else(|| replica.state.files.clone(), |it| it.files);
-            let (asked, chunks, has_all, barrier) = Default::default();
-            self.own =
-                Some(Fill { source, target, snapshot, files, asked, chunks, has_all, barrier });
+            let (asked, first_asked, chunks, has_all, barrier) = Default::default();
+            self.own = Some(Fill {
+                source,
+                target,
+                snapshot,
+                files,
+                asked,
+                first_asked,
+                chunks,
+                has_all,
+                barrier,
+            });
         }
     }
 
@@ -122,7 +135,7 @@ impl Fill {
         if let Some(log) = log {
             self.barrier.take_if(|it| log.has_written(*it));
         }
-        if self.barrier.is_some() || self.asked.is_some_and(|(_, at)| now < at + PATIENCE) {
+        if self.barrier.is_some() || self.asked.is_some_and(|(_, at)| now < at) {
             return Ok(Step::Wait);
         }
         if self.has_all {
@@ -137,7 +150,11 @@ impl Fill {
         let mut all = [records].into_iter().chain(self.target.files.iter().map(file));
         match (all.find(|it| it.after < Some(it.until)), log) {
             (Some(fetch), _) => {
-                self.asked = Some((fetch, now));
+                let took = now - self.first_asked.unwrap_or(now);
+                if self.asked.is_none() {
+                    self.first_asked = Some(now);
+                }
+                self.asked = Some((fetch, now + (2 * took).clamp(PATIENCE[0], PATIENCE[1])));
                 Ok(Step::Ask(self.source, fetch))
             }
             (None, Some(log)) => {

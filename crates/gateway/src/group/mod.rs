@@ -15,6 +15,7 @@ mod daemon;
 mod entries;
 mod fill;
 mod lead;
+mod lineage;
 mod outgoing;
 mod pace;
 mod replica;

@@ -6,6 +6,7 @@ use prost::Message;
 use raft::eraftpb::{ConfState, Snapshot};
 
 use super::SEATS;
+use super::lineage::{MAX_RENEWALS, Renewed};
 use super::wire::{End, id};
 use crate::log::Seq;
 use crate::log::batch::{Batch, Change, Forgetting};
@@ -51,6 +52,9 @@ pub(super) struct State {
     pub files: BTreeMap<u64, u64>,
     #[prost(message, required, tag = "6")]
     pub renewal: Renewal,
+    /// The latest ones, oldest first.
+    #[prost(message, repeated, tag = "7")]
+    pub renewals: Vec<Renewed>,
 }
 
 impl State {
@@ -58,6 +62,8 @@ impl State {
         self.end = end;
         if let Some(renewal) = &command.renewal {
             self.renewal = renewal.clone();
+            self.renewals.push(Renewed { at: end, run: renewal.run });
+            self.renewals.drain(..self.renewals.len().saturating_sub(MAX_RENEWALS));
         }
         let Some(batch) = &command.batch else { return };
         (self.last, self.age) = (batch.last(), batch.age);

@@ -17,8 +17,10 @@ pub struct Status {
     pub fit: [bool; SEATS],
     /// Those that it [misses](super::Seat::misses).
     pub missed: Vec<usize>,
-    /// The seats that answer with another group's id.
+    /// The seats that answer with another group's id, or from a history of the group that is not this seat's.
     pub foreign: Vec<usize>,
+    /// Whether its own disk lacks the body of a stored message.
+    pub lacks_bodies: bool,
     /// Why its file cannot be written.
     pub failure: Option<String>,
 }

@@ -18,7 +18,7 @@ use super::{SEATS, fill};
 use crate::log::disk::{Access, DiskFile, if_found};
 use crate::log::replica::epoch_after;
 use crate::log::seat::{self, Contents};
-use crate::log::{self, Disk, Log, LogError, LogId, Setup, Writer};
+use crate::log::{self, Disk, Log, LogError, LogId, Seq, Setup, Writer, outbox};
 
 const NAME: &str = "raft";
 
@@ -36,6 +36,10 @@ pub struct Found {
     pub(super) log: Option<(Log, LogId)>,
     pub(super) head: Head,
     pub(super) entries: Entries,
+    /// The state after those of them that are known to be committed.
+    pub(super) committed: State,
+    /// The checkpoint's outbox files that are missing or short.
+    pub(super) lacking: Vec<u64>,
 }
 
 /// What a seat saves besides entries. It needs no vote, since each start counts as having voted.
@@ -49,6 +53,9 @@ pub(super) struct Head {
     pub is_filled: bool,
     #[prost(bool, tag = "4")]
     pub is_founding: bool,
+    /// The index of the last entry that it had applied.
+    #[prost(uint64, tag = "5")]
+    pub applied: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -117,7 +124,12 @@ impl Store {
         if log.as_ref().is_none_or(|(log, _)| log.last() < entries.checkpoint.last) {
             (head.is_filled, head.is_founding, entries) = (false, false, Entries::default());
         }
-        Ok((store, Found { log, head, entries }))
+        let committed = committed(&entries, head.applied, log.as_ref().map_or(0, |it| it.0.last()));
+        let lengths = outbox::list(&*store.disk).map_err(store.disk.failed(""))?;
+        let files = entries.checkpoint.files.iter();
+        let lacking = files.filter(|(file, len)| lengths.get(file).unwrap_or(&0) < len);
+        let lacking = lacking.map(|it| *it.0).collect();
+        Ok((store, Found { log, head, entries, committed, lacking }))
     }
 
     /// Makes a lone log, or a new one in an empty folder, the first seat of a new group. It does nothing to a seat's.
@@ -133,7 +145,7 @@ impl Store {
             End { term: 1, index: epoch_after(files.keys().next_back().copied().unwrap_or(0)) };
         let mut checkpoint = State { files, ..State::default() };
         checkpoint.apply(end, &Command { batch: Some(batch), ..Command::default() });
-        let head = Head { term: end.term, runs: Vec::new(), is_filled: true, is_founding: true };
+        let head = Head { term: end.term, is_filled: true, is_founding: true, ..Head::default() };
         let frame = frame(&Saved { head, checkpoint: Some(checkpoint), entries: Vec::new() });
         disk.replace(NAME, |_| Ok(frame)).map_err(disk.failed(NAME))?;
         seat::enrol(&**disk, group)
@@ -146,7 +158,7 @@ impl Store {
             return Ok(());
         }
         let (stranger, now) = (LogId(setup.random[1]), setup.now);
-        let (store, Found { log, head, entries }) = Store::open(Arc::clone(disk), setup)?;
+        let (store, Found { log, head, entries, .. }) = Store::open(Arc::clone(disk), setup)?;
         let (Some((log, _)), Some(mut writer), true) = (log, store.writer, head.is_filled) else {
             return Err(LogError::Unfilled(disk.path().to_owned()));
         };
@@ -215,6 +227,19 @@ impl Store {
         self.file = Some((file, at + len, reserved));
         Ok(())
     }
+}
+
+/// The state after the entries up to `applied`, and after those whose records a log has that ends at `last`.
+fn committed(entries: &Entries, applied: u64, last: Seq) -> State {
+    let mut state = entries.checkpoint.clone();
+    for entry in entries.from(state.end.index + 1) {
+        let Ok(command) = Command::decode(entry.data.clone()) else { break };
+        if applied < entry.index && last <= state.last {
+            break;
+        }
+        state.apply(end_of(entry), &command);
+    }
+    state
 }
 
 /// Has a log write all that waits, and nothing of its own.

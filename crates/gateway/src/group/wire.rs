@@ -7,6 +7,7 @@ use prost::{Message, Oneof};
 use raft::eraftpb::{self, MessageType as Kind};
 
 use super::SEATS;
+use super::lineage::Lineage;
 use super::state::State;
 use crate::log::batch::{Batch, OutboxChange};
 use crate::log::{LogId, Seq};
@@ -65,6 +66,9 @@ pub struct Packet {
     pub(super) is_fit: bool,
     #[prost(oneof = "Body", tags = "7, 8, 9, 10, 11, 12, 13")]
     pub(super) body: Option<Body>,
+    /// With each hello and each report.
+    #[prost(message, optional, tag = "14")]
+    pub(super) lineage: Option<Lineage>,
 }
 
 #[derive(Clone, PartialEq, Oneof)]

@@ -52,6 +52,8 @@ pub(super) struct Leading {
     barriers: (u64, u64),
     /// Whether the horizons are higher than it has told.
     pub has_forgotten: bool,
+    /// The outbox files in which it has just found damage.
+    damaged: Vec<u64>,
 }
 
 pub(super) struct Lead {
@@ -154,6 +156,7 @@ impl Log {
             body_bytes,
             barriers,
             has_forgotten,
+            damaged: Vec::new(),
         };
         assert!(
             table.replica().leading.replace(leading).is_none(),
@@ -312,6 +315,15 @@ impl Log {
     /// Has all seats remove the outbox files up to `last`, but for those that are `needed`.
     pub(crate) fn share_removals(&self, last: u64, needed: impl Iterator<Item = u64>) {
         self.as_leader(|leading| leading.outbox.push_back(OutboxChange::needed(last, needed)));
+    }
+
+    /// Has this seat leave the lead to one whose copy of that outbox file may be whole.
+    pub(crate) fn note_damaged_file(&self, file: u64) {
+        self.as_leader(|leading| leading.damaged.push(file));
+    }
+
+    pub(crate) fn take_damaged_files(&self) -> Vec<u64> {
+        self.0.table().leading().map(|it| std::mem::take(&mut it.damaged)).unwrap_or_default()
     }
 
     fn as_leader<T>(&self, change: impl FnOnce(&mut Leading) -> T) -> Option<T> {

@@ -61,7 +61,17 @@ impl Group {
             .iter()
             .for_each(|&it| snapshot.alarm(format!("{} does not answer its leader", name(it))));
         for &seat in &status.foreign {
-            snapshot.alarm(format!("{} has the log of another group", name(seat)));
+            snapshot.alarm(format!(
+                "{} has the log of another group, or one of the two has a backup with records that were \
+                 given up when all seats were restored; start the seat that has the wrong log on an empty folder",
+                name(seat)
+            ));
+        }
+        if status.lacks_bodies {
+            snapshot.alarm(
+                "this seat's outbox is damaged or incomplete, so it leaves the lead to the others; \
+                 start it on an empty folder before you touch another",
+            );
         }
         status
             .failure

@@ -37,6 +37,11 @@ impl Seat {
             || self.start.may_stand(End { term: message.log_term, index: message.index })
     }
 
+    /// The latest state that it knows to be committed.
+    pub(super) fn committed(&self) -> &State {
+        std::cmp::max_by_key(&self.found, &self.replica.state, |it| it.end.index)
+    }
+
     pub(super) fn end_of_log(&self) -> End {
         let log = &self.node.raft.raft_log;
         End { term: log.last_term(), index: log.last_index() }
@@ -114,7 +119,13 @@ impl Seat {
         };
         let (runs, is_filled) = (self.start.runs.to_vec(), !self.start.is_filling);
         Saved {
-            head: Head { term: self.term, runs, is_filled, is_founding: self.is_founding },
+            head: Head {
+                term: self.term,
+                runs,
+                is_filled,
+                is_founding: self.is_founding,
+                applied: self.committed().end.index,
+            },
             checkpoint: (unsaved == Unsaved::All).then(|| entries.checkpoint.clone()),
             entries: entries.from(first).map(Entry::of).collect(),
         }

@@ -46,6 +46,7 @@ impl Seat {
         if !self.is_running() {
             return;
         }
+        self.lacking.extend(self.lead.iter().flat_map(|it| it.log.take_damaged_files()));
         let (is_fit, raft) = (self.is_fit(), &mut self.node.raft);
         // A stall and a hand-over wait for no other seat, so only Raft's times are stretched.
         self.unticked += TICK;
@@ -82,7 +83,14 @@ impl Seat {
     }
 
     pub(super) fn is_fit(&self) -> bool {
-        self.is_willing && self.current_from.is_some() && self.log().is_some_and(Log::is_sound)
+        self.is_willing
+            && self.current_from.is_some()
+            && self.log().is_some_and(Log::is_sound)
+            && !self.lacks_bodies()
+    }
+
+    pub(super) fn lacks_bodies(&self) -> bool {
+        self.lacking.iter().any(|file| self.replica.state.files.contains_key(file))
     }
 
     /// Begins and ends the lead, and proposes what it has put.

@@ -19,6 +19,7 @@ use super::outgoing::{Outgoing, Unsaved};
 use super::pace::{Gauge, USUAL_EXCHANGE};
 use super::replica::Replica;
 use super::start::Start;
+use super::state::State;
 use super::store::{Done, Found, Job, Outcome, Work};
 use super::wire::{Body, Packet, Run, id};
 use super::{Limits, Outlook, Role, SEATS, Status, TICK};
@@ -43,6 +44,14 @@ pub struct Seat {
     /// The highest that it has saved, or is saving.
     term: u64,
     replica: Replica,
+    /// What its files showed to be committed at its start. Raft applies that again from the checkpoint on.
+    found: State,
+    /// The outbox files that its own disk does not have whole. It leaves the lead to others while any is needed.
+    lacking: Vec<u64>,
+    /// What was committed as it asked for the others' reports, the time before last and the last time.
+    commits: [u64; 2],
+    /// The run of each seat whose log is of another group, or of another history.
+    foreign: [Option<Run>; SEATS],
     lead: Option<Lead>,
     fills: Fills,
     outgoing: Outgoing,
@@ -71,7 +80,6 @@ pub struct Seat {
 struct Peer {
     doubts: bool,
     is_fit: bool,
-    is_foreign: bool,
     /// The ticks since then that this seat has led.
     silence: usize,
 }
@@ -96,7 +104,7 @@ pub enum Ended {
 impl Seat {
     /// `random` must differ at each start.
     pub fn new(seat: usize, found: Found, limits: Limits, random: u64) -> Result<Seat, LogError> {
-        let Found { log, head, entries } = found;
+        let Found { log, head, entries, committed, lacking } = found;
         let runs = std::array::from_fn(|seat| head.runs[seat]);
         let mut outgoing = Outgoing::default();
         // What it has read may be in the page cache alone.
@@ -109,6 +117,10 @@ impl Seat {
             replica: Replica::new(log.map(|it| it.0), entries.checkpoint.clone())?,
             node: node(seat, entries, head.term),
             term: head.term,
+            found: committed,
+            lacking,
+            commits: [0; 2],
+            foreign: [None; SEATS],
             lead: None,
             fills: Fills::default(),
             outgoing,
@@ -173,11 +185,13 @@ impl Seat {
 
     pub fn status(&self) -> Status {
         let (raft, is_leader) = (&self.node.raft, self.node.raft.state == StateRole::Leader);
-        let lag =
-            |seat| raft.raft_log.last_index() - raft.prs().get(id(seat)).map_or(0, |it| it.matched);
+        let matched = |seat| raft.prs().get(id(seat)).map_or(0, |it| it.matched);
+        let lag = |seat| raft.raft_log.last_index() - matched(seat);
         let is_fit = |seat: usize| match seat == self.start.seat {
             true => self.is_fit(),
-            false => self.peers[seat].is_fit && !self.misses(seat),
+            false => {
+                self.peers[seat].is_fit && !self.misses(seat) && self.commits[0] <= matched(seat)
+            }
         };
         Status {
             seat: self.start.seat,
@@ -193,7 +207,8 @@ impl Seat {
             outlook: self.outlook(),
             fit: std::array::from_fn(is_fit),
             missed: self.start.others().filter(|&it| self.misses(it)).collect(),
-            foreign: self.start.others().filter(|&it| self.peers[it].is_foreign).collect(),
+            foreign: self.start.others().filter(|&it| self.foreign[it].is_some()).collect(),
+            lacks_bodies: self.current_from.is_some() && self.lacks_bodies(),
             failure: self.outgoing.failure.clone(),
         }
     }
@@ -238,6 +253,7 @@ impl Seat {
     fn advance(&mut self, now: Now) -> Result<(), LogError> {
         if self.hello_at <= now.mono {
             self.hello_at = now.mono + HELLO_PERIODS[usize::from(self.current_from.is_some())];
+            self.commits = [self.commits[1], self.node.raft.raft_log.committed];
             for to in self.start.others() {
                 self.outgoing.hold(to, self.packet(None, Body::Hello(())));
             }

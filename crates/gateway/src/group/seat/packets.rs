@@ -7,6 +7,7 @@ use tessa_clock::Mono;
 use super::consensus::node;
 use super::{Action, Ended, Peer, Seat};
 use crate::group::SEATS;
+use crate::group::lineage::Lineage;
 use crate::group::outgoing::Unsaved;
 use crate::group::wire::{self, Body, End, Packet, Report, Run, id};
 
@@ -21,8 +22,13 @@ impl Seat {
             return;
         }
         self.group = self.group.or(group);
-        self.peers[from].is_foreign = group.is_some() && group != self.group;
-        let Some(body) = packet.body.filter(|_| !self.peers[from].is_foreign) else { return };
+        if let Some(lineage) = &packet.lineage {
+            let fits = group.is_none_or(|_| group == self.group) && lineage.fits(&self.lineage());
+            self.foreign[from] = (!fits).then_some(packet.run);
+        }
+        let is_foreign =
+            group.is_some() && group != self.group || self.foreign[from] == Some(packet.run);
+        let Some(body) = packet.body.filter(|_| !is_foreign) else { return };
         self.learn(from, packet.run);
         if let Body::Report(report) = &body {
             (0..SEATS).zip(&report.runs).for_each(|(seat, &run)| self.learn(seat, run));
@@ -40,8 +46,7 @@ impl Seat {
         // A seat whose disk hangs still sends these.
         if !matches!(body, Body::Ping(_) | Body::Echo(_)) {
             self.unheard = 0;
-            self.peers[from] =
-                Peer { doubts: packet.doubts, is_fit: packet.is_fit, ..Peer::default() };
+            self.peers[from] = Peer { doubts: packet.doubts, is_fit: packet.is_fit, silence: 0 };
         }
         match body {
             Body::Hello(()) => {}
@@ -79,6 +84,10 @@ impl Seat {
             progress.become_probe();
             (progress.matched, progress.next_idx) = (0, next);
         }
+    }
+
+    fn lineage(&self) -> Lineage {
+        Lineage::of(self.committed(), self.node.store())
     }
 
     fn report(&self) -> Report {
@@ -143,6 +152,7 @@ impl Seat {
             to,
             doubts: self.start.doubts(&self.replica.state.renewal),
             is_fit: self.is_fit(),
+            lineage: matches!(body, Body::Hello(()) | Body::Report(_)).then(|| self.lineage()),
             body: Some(body),
         }
     }

@@ -148,6 +148,36 @@ fn a_group_whose_disks_all_go_back_has_a_new_run() {
 }
 
 #[test]
+fn a_backup_with_records_that_the_group_has_given_up_takes_no_part() {
+    with_group(|trial, _| {
+        let images = [0, 1, 2].map(|at| trial.cluster.machines[at].disk.snapshot());
+        let (seat, take_overs) = (trial.cluster.rng.usize(..SEATS), trial.cluster.rng.usize(..3));
+        for _ in 0..take_overs {
+            trial.cluster.crash(trial.cluster.leader().unwrap(), None, false);
+            trial.settle()?;
+        }
+        trial.run_for(3 * SECOND, 40, 0)?;
+        let later = trial.cluster.machines[seat].disk.snapshot();
+        images.into_iter().enumerate().for_each(|(at, image)| trial.replace(at, image));
+        (trial.confirmed, trial.leaders, trial.leads, trial.users) = Default::default();
+        trial.settle()?;
+        let time = trial.cluster.delay(5000);
+        trial.run_for(time, 40, 0)?;
+        trial.replace(seat, later);
+        trial.cluster.mend()?;
+        trial.run_for(5 * SECOND, 40, 0)?;
+        let status = |at| trial.cluster.seat(at).expect("no seat ends").status();
+        assert!(matches!(status(seat).role, Role::Waiting(_)), "{:?}", status(seat));
+        assert!((0..SEATS).filter(|&it| it != seat).all(|it| status(it).foreign == [seat]));
+        assert!(trial.cluster.leader().is_some());
+        trial.replace(seat, SimDisk::new(0));
+        trial.settle()?;
+        trial.run_for(3 * SECOND, 0, 0)?;
+        trial.compare_seats()
+    });
+}
+
+#[test]
 fn the_best_seat_goes_on_alone_under_a_new_id_and_founds_another_group() {
     with_group(|trial, leader| {
         let id = trial.cluster.lead(leader).unwrap().0.id();
