@@ -67,7 +67,7 @@ impl Driver {
                     Some(claimant) => claimant.sift(via, packets),
                     None => packets,
                 };
-                self.hairpins.hear(packets);
+                self.hairpins.hear(via, &self.membership.member.topology.routers, packets);
                 let others = match self.directory.asks_elsewhere() {
                     true => asker::sift(packets, &mut answers),
                     false if self.relay.is_on() => packets.iter().map(|it| &**it).collect(),
