@@ -8,6 +8,8 @@ Control: the disk is replaced by Monday's backup.
 import shutil
 import time
 
+import pytest
+
 from harness.applications import Application
 from harness.commands import run
 from harness.gateways import Gateway, logged, start_network
@@ -41,6 +43,7 @@ def restart_each(group):
         group.wait_until_whole()
 
 
+@pytest.mark.long
 def test_backup_from_before_a_rollback_is_not_trusted() -> None:
     start_network()
     books, other_books, group = Application(), Application(), Group("alice").found()
@@ -78,6 +81,7 @@ def test_backup_from_before_a_rollback_is_not_trusted() -> None:
     judge_faults(faults, "the seat has the group's history")
 
 
+@pytest.mark.long
 def test_backup_from_before_a_rollback_ends_no_other_seat() -> None:
     start_network()
     group = Group("alice").found()

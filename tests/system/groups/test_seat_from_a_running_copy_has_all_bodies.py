@@ -11,6 +11,8 @@ import subprocess
 import time
 from collections import Counter
 
+import pytest
+
 from harness.applications import Application
 from harness.gateways import Gateway, start_network
 from harness.groups import Group
@@ -26,6 +28,7 @@ def store(seat, to, key, body):
     need(connection.getresponse().status == 202, f"{key} was not stored")
 
 
+@pytest.mark.long
 def test_seat_from_a_running_copy_has_all_bodies() -> None:
     start_network()
     books, group = Application(), Group("alice").found()

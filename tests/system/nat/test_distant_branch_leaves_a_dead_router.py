@@ -9,6 +9,8 @@ import queue
 import struct
 import time
 
+import pytest
+
 from harness.commands import ip, shell
 from harness.library import Flow
 from harness.machines import Network
@@ -48,6 +50,7 @@ def lengthen_line(nat: Nat, seconds: float) -> None:
     Later(take), Later(give)
 
 
+@pytest.mark.long
 def test_distant_branch_leaves_a_dead_router() -> None:
     net, nat = Network(), Nat(memory=30)
     house, bank = net.member("house"), net.member("bank", routers=2)

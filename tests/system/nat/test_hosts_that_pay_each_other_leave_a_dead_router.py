@@ -5,6 +5,8 @@ Every payment must be acknowledged within 1 s. Control: only one of them pays.
 
 import time
 
+import pytest
+
 from harness.library import Flow
 from harness.machines import Network
 from harness.nat import Nat
@@ -14,6 +16,7 @@ from harness.verdict import judge
 from .hosts import AliasHost
 
 
+@pytest.mark.long
 def test_hosts_that_pay_each_other_leave_a_dead_router() -> None:
     net = Network()
     house, bank = net.member("house"), net.member("bank", routers=2)

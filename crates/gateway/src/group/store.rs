@@ -18,7 +18,7 @@ use super::{SEATS, fill};
 use crate::log::disk::{Access, DiskFile, if_found};
 use crate::log::replica::epoch_after;
 use crate::log::seat::{self, Contents};
-use crate::log::{self, Disk, Log, LogError, LogId, Seq, Setup, Writer, outbox};
+use crate::log::{self, Disk, Log, LogError, LogId, Setup, Writer, outbox};
 
 const NAME: &str = "raft";
 
@@ -124,7 +124,7 @@ impl Store {
         if log.as_ref().is_none_or(|(log, _)| log.last() < entries.checkpoint.last) {
             (head.is_filled, head.is_founding, entries) = (false, false, Entries::default());
         }
-        let committed = committed(&entries, head.applied, log.as_ref().map_or(0, |it| it.0.last()));
+        let committed = committed(&entries, head.applied, log.as_ref().map(|it| &it.0));
         let lengths = outbox::list(&*store.disk).map_err(store.disk.failed(""))?;
         let files = entries.checkpoint.files.iter();
         let lacking = files.filter(|(file, len)| lengths.get(file).unwrap_or(&0) < len);
@@ -229,17 +229,19 @@ impl Store {
     }
 }
 
-/// The state after the entries up to `applied`, and after those whose records a log has that ends at `last`.
-fn committed(entries: &Entries, applied: u64, last: Seq) -> State {
-    let mut state = entries.checkpoint.clone();
+/// The state after the entries up to `applied`, or up to the one that has brought the log's last record.
+fn committed(entries: &Entries, applied: u64, log: Option<&Log>) -> State {
+    let (mut state, mut committed) = (entries.checkpoint.clone(), None);
     for entry in entries.from(state.end.index + 1) {
         let Ok(command) = Command::decode(entry.data.clone()) else { break };
-        if applied < entry.index && last <= state.last {
-            break;
-        }
         state.apply(end_of(entry), &command);
+        if entry.index == applied
+            || log.zip(command.batch).is_some_and(|(log, it)| log.ends_in(&it))
+        {
+            committed = Some(state.clone());
+        }
     }
-    state
+    committed.unwrap_or_else(|| entries.checkpoint.clone())
 }
 
 /// Has a log write all that waits, and nothing of its own.

@@ -97,6 +97,16 @@ impl Log {
         Ok((Batch { forgotten, ..Batch::new(table.last + 1, self.0.age) }, files))
     }
 
+    /// Whether its last record is one of this batch's. It waits for the disk if the batch has that number.
+    pub(crate) fn ends_in(&self, batch: &Batch) -> bool {
+        let last = self.last();
+        let is_same = || {
+            let (_, own) = History::after(self, last - 1).ok()?.read().ok()??;
+            Some(batch.stored().ok()?.contains(&own))
+        };
+        (batch.first..=batch.last()).contains(&last) && is_same() == Some(true)
+    }
+
     /// Some of the records after `after`, up to `until`, which its disk must have. It waits for that.
     /// With no record to follow, the other seat has no head yet.
     pub(crate) fn following(&self, after: Option<Seq>, until: Seq) -> Result<Following, LogError> {
