@@ -6,7 +6,8 @@
 - **The invariant.** No time of a group is shorter than the exchange that it waits for. `group/pace.rs` owns the measure: the slowest round trip between two seats, with the slower of their syncs.
   A heartbeat's period is one such exchange, and at least 60 ms. All other times are stretched by the same factor.
   - Pings wait for no disk, or a sync would count up to five times. So they are no sign that a seat can save.
-  - Only a delay that the last three samples all show counts. A sync that has stalled and an echo over 1 s late are faults, and are left out.
+  - Only a round trip that the last three samples all show counts, and a sync that three of the last twelve show. At first syncs had the former rule. A model tester then made every second sync take 400 ms, and the group had no leader (TA-2, `test_uneven_disks_keep_a_leader.py`).
+    What a seat has told is forgotten once it is silent. A sync that has stalled and an echo over 1 s late are faults, and are left out.
   - Each seat tells what it has measured, and all take the slowest. Otherwise their turns to stand would collide.
 - **A request is kept for its own `wait`.** A seat that is stranded, or has not joined, still refuses sooner, since its clients are better off elsewhere. But it does so only once a take-over should have ended.
 - **Options.**

@@ -33,32 +33,41 @@ impl Pace {
 /// One seat's measurements. Each seat also tells the others what it has measured, so that all go at one pace.
 #[derive(Default)]
 pub(super) struct Gauge {
-    syncs: Lasting,
+    /// An overloaded disk is uneven, and an election fails on its slow syncs.
+    syncs: Lasting<12, 3>,
     peers: [Peer; SEATS],
     ping_at: Mono,
 }
 
 #[derive(Default)]
 struct Peer {
-    round_trips: Lasting,
+    /// The end of a pause brings a row of late echoes, and then a prompt one.
+    round_trips: Lasting<3, 3>,
+    heard_at: Mono,
     /// The stamp of an echo that has come since the last poll.
     echoed: Option<Duration>,
     sync: Duration,
     exchange: Duration,
 }
 
-/// The last few samples. Only a delay that all of them show counts, so a pause or a hiccup slows nothing down.
-#[derive(Default)]
-struct Lasting([Duration; 3]);
+/// The last `N` samples. Only a delay that `K` of them show counts, so a hiccup slows nothing down.
+struct Lasting<const N: usize, const K: usize>([Duration; N]);
 
-impl Lasting {
+impl<const N: usize, const K: usize> Default for Lasting<N, K> {
+    fn default() -> Self {
+        Lasting([Duration::ZERO; N])
+    }
+}
+
+impl<const N: usize, const K: usize> Lasting<N, K> {
     fn add(&mut self, sample: Duration) {
-        self.0.rotate_left(1);
+        self.0.rotate_right(1);
         self.0[0] = sample;
     }
 
     fn get(&self) -> Duration {
-        self.0.into_iter().min().unwrap_or_default()
+        let mut samples = self.0;
+        *samples.select_nth_unstable(N - K).1
     }
 }
 
@@ -77,7 +86,13 @@ impl Gauge {
         let stamp = now - Mono::default();
         for peer in &mut self.peers {
             let took = peer.echoed.take().map(|it| stamp.saturating_sub(it));
-            took.filter(|it| *it <= MAX_ROUND_TRIP).inspect(|it| peer.round_trips.add(*it));
+            if let Some(took) = took.filter(|it| *it <= MAX_ROUND_TRIP) {
+                peer.round_trips.add(took);
+                peer.heard_at = now;
+            } else if peer.heard_at + PING_PERIOD + MAX_ROUND_TRIP < now {
+                // Nobody waits for a seat that is gone.
+                *peer = Peer::default();
+            }
         }
         (self.ping_at <= now).then(|| {
             self.ping_at = now + PING_PERIOD;
