@@ -267,9 +267,14 @@ impl<W> Sender<W> {
                 Err(why) => attempt.give_up(payment.record.bound, why.to_string(), now.mono),
             }
             if let Some(kept) = record.kept().filter(|_| is_lost) {
-                self.shared.outbox.bodies.note_damage(kept.place);
-                self.shared.leave_line(payment, Fate::Withdrawn, now);
-                self.shared.unstore(payment, now);
+                // Another seat's copy may be whole.
+                if self.shared.book.0.is_lead() {
+                    self.shared.book.0.note_damaged_file(kept.place.file);
+                } else {
+                    self.shared.outbox.bodies.note_damage(kept.place);
+                    self.shared.leave_line(payment, Fate::Withdrawn, now);
+                    self.shared.unstore(payment, now);
+                }
             }
             self.advance(&record.key, now);
         }
