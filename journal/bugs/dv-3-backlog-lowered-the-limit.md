@@ -17,5 +17,16 @@
 
   On four fresh seeds of the other 26 trials, the old rule and the chosen one each missed 2 of 104. The old one's misses were one late payment each. The new one's left 1 and 7 of about 2,000 unknown under overload.
 - **Wrong guess.** That growth alone would leave a ceiling of 50 open requests, and so fail at 25 a second. In the trials it did not. Only real processes with slow syncs told the two apart.
-- **Cost.** An overloaded application can be handed five too many a round, where it was two.
-- **Tests.** `idle_workers_get_a_steady_load_however_much_of_the_timeout_they_take` and `test_idle_workers_get_a_steady_load.py`.
+- **A regression, which a model tester found (TA-4).** An overloaded application with uneven times had 8.6% unknown, from 4.1%. Such times hide a queue, and what it had cleared too late was handed to it again.
+  So an answer that comes too late now brings back the former rule, for ten of its times. Unknown payments in six seeds each, with [these switches](../patches/pacing-after-a-late-answer.patch):
+
+  | After a late answer | 16 uneven workers, of 14,400 | 12 workers of 4.5 s, of 4,800 |
+  | --- | --- | --- |
+  | The former rule throughout | 431 | 52 |
+  | Nothing changes | 1,190 | 313 |
+  | Growth is 2 | 1,139 | 313 |
+  | What was cleared does not count | 521 | 57 |
+  | **Both** | **429** | **57** |
+
+- **Cost.** Until its first late answer, an overloaded application can be handed five too many a round, where it was two.
+- **Tests.** `idle_workers_get_a_steady_load_however_much_of_the_timeout_they_take` and `test_idle_workers_get_a_steady_load.py`; `an_overloaded_application_that_answers_late_is_not_handed_as_many_again` and, with `--full`, `test_uneven_overloaded_application_leaves_few_unknown.py`.

@@ -2,7 +2,7 @@
 //!
 //! **It has no more requests open than it has just finished in as much time as the next one has left,** but for
 //! a first window. That is a count of answers, and however quick one is, it vouches for [`ROUNDS`] at most. Signs
-//! of a queue lower it, and nothing else does. `journal/handing-over-in-time.md` has the figures.
+//! of a queue and late answers lower it, and nothing else does. `journal/handing-over-in-time.md` has the figures.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,6 +20,8 @@ pub(super) const FIRST_WINDOW: u32 = 10;
 /// With no queue it may have so many more than it has shown, or one that needs all of the time could never show more.
 /// Two rounds pass before too many show as a queue, so no more than a first window is ever at risk.
 const GROWTH: usize = FIRST_WINDOW as usize / 2;
+/// The same while it has lately been late.
+const WARY_GROWTH: usize = 2;
 /// One answer vouches for so many requests at most.
 const ROUNDS: u32 = 4;
 /// A queue within the application is not shared out by member, so it stays short enough for a message with
@@ -73,6 +75,8 @@ pub(super) struct Pace {
     longest: (Duration, f64),
     /// How long the open requests took when they showed a queue, and until when that counts.
     queued: (Duration, Mono),
+    /// Until when an answer that came too late counts. Uneven times can hide a queue, but not that.
+    wary_until: Mono,
 }
 
 impl Sample {
@@ -133,6 +137,9 @@ impl Pace {
             self.stalled_until = now;
         }
         if began >= self.stalled_until {
+            if took > had.mul_f64(1.0 + CHANCE) {
+                self.wary_until = self.wary_until.max(now + took.mul_f64(MEMORY));
+            }
             self.look_for_queue(took, served.min(now - self.stalled_until), weight, now);
             let least = self.own_time / TRIFLE;
             if took >= least {
@@ -168,6 +175,7 @@ impl Pace {
     fn admits(&self, left: Duration, now: Mono) -> bool {
         let (open, floor, usual) = (self.open(), self.floor, self.usual_time());
         let few = FIRST_WINDOW as usize;
+        let growth = if now < self.wary_until { WARY_GROWTH } else { GROWTH };
         if left < floor {
             false
         } else if self.shows_queue(now) {
@@ -175,7 +183,7 @@ impl Pace {
             let budget = ((left + floor) / 2).min(MOST_QUEUE.max(2 * floor));
             open < few && usual * (open as u32 + 1) <= budget
                 || self.has_finished(open + 1, budget, now)
-        } else if open < few || self.has_finished(open + 1 - GROWTH, left, now) {
+        } else if open < few || self.has_finished(open + 1 - growth, left, now) {
             true
         } else {
             // With no queue, those that have been overtaken are slow by themselves. They leave the first window
@@ -203,9 +211,13 @@ impl Pace {
             if now - at < surely {
                 shown += vouches_for;
             }
-            // That sum errs low. What has just been cleared within one answer's time can be cleared again.
-            let again =
-                if now - at < at_most { cleared as f64 * vouches_for.min(1.0) } else { 0.0 };
+            // That sum errs low. What has just been cleared within one answer's time can be cleared again,
+            // unless that has lately been too late.
+            let again = if now - at < at_most && self.wary_until <= now {
+                cleared as f64 * vouches_for.min(1.0)
+            } else {
+                0.0
+            };
             shown.max(again) >= count as f64
         })
     }

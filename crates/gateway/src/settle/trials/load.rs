@@ -191,6 +191,16 @@ fn idle_workers_get_a_steady_load_however_much_of_the_timeout_they_take() {
 }
 
 #[test]
+fn an_overloaded_application_that_answers_late_is_not_handed_as_many_again() {
+    let exponential: Application = (16, |random, _| -(1.0 - random).ln());
+    for (application, rate, most) in [(exponential, 30.0, 0.04), ((12, |_, _| 4.5), 10.0, 0.02)] {
+        let each = |seed| run_seed(seed, application, &[usual(rate)], 0.0..80.0, None)[0].unknown;
+        let unknown: usize = (1..=3).map(each).sum();
+        assert!(unknown as f64 <= most * rate * 3.0 * 80.0, "{unknown} are unknown");
+    }
+}
+
+#[test]
 fn and_all_of_a_batch_after_a_trickle() {
     let services: [fn(_, _) -> _; 4] = [|_, _| 0.1, |_, _| 0.3, |_, _| 0.45, |_, _| 1.0];
     for service in services {
