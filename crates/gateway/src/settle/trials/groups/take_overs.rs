@@ -92,9 +92,19 @@ fn far_seats_and_slow_disks_delay_a_take_over_but_cost_no_payment() {
         (trial.cluster(is_payer).round_trip, trial.cluster(is_payer).sync) =
             (Duration::from_millis(round_trip), Duration::from_millis(sync));
         trial.run_for(6 * SECOND);
-        let first = trial.cluster(is_payer).leader().ok_or("nobody leads")?;
-        trial.cluster(is_payer).machines[first].process.as_mut().unwrap().seat.hand_to(leader);
-        trial.run_for(4 * SECOND);
+        // A hand-over is dropped if its heir lacks the latest commit at that moment.
+        for _ in 0..5 {
+            let present = trial.cluster(is_payer).leader().ok_or("nobody leads")?;
+            if present != leader {
+                trial.cluster(is_payer).machines[present]
+                    .process
+                    .as_mut()
+                    .unwrap()
+                    .seat
+                    .hand_to(leader);
+                trial.run_for(4 * SECOND + SECOND / 3);
+            }
+        }
         assert_eq!(trial.cluster(is_payer).leader(), Some(leader));
         let mut paid = trial.pay_within(at, SECOND, 15 * SECOND);
         trial.cluster(is_payer).crash(leader, None, true);
