@@ -379,3 +379,36 @@ which the rule allows on purpose: a slow member holds up no other. The ten now s
 | Those on `failover/carrier.py` | Their gateways keep their logs in memory, since a stalled disk had payments refused | Load, limits and verdicts are the same. A reply with no `networks` still fails, and now shows its words |
 | `two_spares_share_the_load_of_a_trunk` | No longer expected to fail | Stricter |
 | `a_carrier_that_claims_a_queue_is_left_all_the_same` | Its body is a function that another test shares | The same cases and limit |
+
+# A second reading of all that changed between b8d33ca1 and c9315115
+
+A model that wrote none of it read each changed or removed test, in `tests/system`, the crates' `tests` and their sources, with the harness, the judges of `record/`, and the trials of groups.
+It only read the Rust ones. It did not read the other trials' changed helpers, or the tests that are new.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_bad_day` | Its mark came back, and excused any break of `failover_1s` | **Was weaker, and is mended.** It excuses one flow that uses a failed link again, which is what two runs have shown. A second break, a late message or another promise is WORSE. Five made-up reports got the right verdicts; the workload itself was not played |
+| `test_outcomes_stay_true_while_disks_go_back` | Its 90 s to settle began only once every key had been asked for | **Was weaker, and is mended.** They count from the start again. Six strained runs took 1 to 62 s |
+| `between_two_groups_no_outcome_is_false…` | Keys have 200 s to settle, and had 100. A stored message need not be delivered if it has an `after`, even when its lead was acknowledged, or if it goes to a peer without calls | **Weaker, and not mended.** Those two kinds are new, but the 200 s apply to all. Outcomes are judged as before |
+| `after_new_keys_a_route_has_enough_paths_before_its_own_refill` | Became `while_the_cores_refill_a_route_makes_up_its_paths…`, whose replicas answer where they were busy | **Weaker, and not mended.** No test now has a route reach 20 paths while its replicas are busy |
+| `after_new_keys_few_routes_are_looked_up_at_first…` | Became two, with no bound on the first second's lookups at busy replicas, where it was an eighth of the routes | Weaker, under a rule that has changed. Hung replicas keep their bound, and all routes still get paths within 2 s |
+| `however_much_is_offered…` in `backlog.rs` | [Above](#batches-that-wait) | **Weaker than its first form, and not mended.** b8d33ca1 had no batches. Its third case should also judge each member's share, since the sum passes if one is starved |
+| Those in `revocations.rs` | A warm lab in memory | Weaker only as the table above says |
+| The report's page, in `reports.rs` and `text_stays_text_on_the_page` | Two charts for three, and only the planted script is looked for | As strict. The map is now a script, which `tests/system/map` drives |
+| A full log, in `retention.rs` and `voids.rs` | The index is kept from the disk | As strict, since only then is there a bound on keys |
+| `a_stall_or_stolen_cores_harm_a_machine…` | Counts messages apart, and not whole flows | Stricter |
+| `a_host_that_wakes_after_seconds…`, `a_host_at_three_times_its_capacity…`, `a_sudden_load_is_met_quickly…`, `record/truth.py` | Lower limits, or more rules | Stricter |
+| NA-1, NA-2 and CO-3's stalls | New expected failures | Each has its line among the known issues |
+| All others | Follow a changed signature, or check more | As strict |
+
+## The marks of CO-3 and FL-1
+
+`test_claiming_a_queue_holds_no_flow` and `test_full_line_is_not_blamed` now expect their one symptom, and [rule out more](bugs/dv-6-tests-that-failed-by-chance.md) than before.
+The first excuses 60 payments of 1,200, where 1 to 5 have been seen. The second excuses its alarm in every run. Each has an unmarked twin in virtual time, `a_carrier_that_claims_a_queue_is_left_all_the_same` and `full_lines_are_not_taken_for_lossy_ones`.
+In six strained runs no payment crossed the carrier, and at least 59% passed the full lines, where a quarter must.
+One flaw was mended: two probes with `OPTIONS`, which have no key, would have counted as a payment that was booked twice.
+
+## Testers' scripts that changed as they were taken in
+
+Only their set-ups did, so that a busy machine cannot fail them. `test_probe_of_a_thin_line_refuses_no_payment` waits for 40 payments in a row to pass, where it demanded that of the first.
+`test_lab_check_passes_no_history_with_a_broken_promise` plays up to five runs to get a sound history. `test_many_small_payers_use_all_three_lines` is written from a tester's scenario.

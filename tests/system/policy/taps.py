@@ -103,8 +103,8 @@ def answering(size, booked=None):
         with suppress(OSError, EOFError, asyncio.CancelledError):
             while True:
                 _, headers, _ = await read_message(reader)
-                if booked is not None:
-                    booked[headers.get("idempotency-key")] += 1
+                if booked is not None and "idempotency-key" in headers:
+                    booked[headers["idempotency-key"]] += 1
                 writer.write(f"HTTP/1.1 200 X\r\nContent-Length: {size}\r\n\r\n{'a' * size}".encode())
 
     return converse

@@ -280,10 +280,13 @@ class Faults(load.Faults):
             await self.bank.resend(host)
 
 
-async def wind_up(payments, unledgered, phase, method):
-    """Asks until only those keys are open that `truth.py` expects to be. Where there is no ledger, bob's operator helps."""
+async def wind_up(payments, unledgered, phase, method, end=None):
+    """Asks until only those keys are open that `truth.py` expects to be. Where there is no ledger, bob's operator helps.
+
+    It gives up at `end`, or else `SETTLE_S` after it has asked for each key once.
+    """
     note("phase", name=phase)
-    end, left = None, list(payments)
+    left = list(payments)
 
     async def look(payment):
         await payment.ask(method, 0.2)
@@ -336,12 +339,12 @@ async def play():
     bank.is_over = True
     await asyncio.gather(faults, *bank.stories)
     say(f"{len(bank.payments)} keys")
-    await wind_up(bank.payments, hosts[-3:], "repeats", "POST")
+    await wind_up(bank.payments, hosts[-3:], "repeats", "POST", time.monotonic() + SETTLE_S)
     say("all were repeated")
     for host in hosts[:2] * (not CONTROL):
         await host.go_back(pick.randrange(len(host.snapshots)))
         await (host.start_unawares() if IS_WITNESSED else host.start())
-    await wind_up(bank.payments, hosts[-3:], "deletes", "DELETE")
+    await wind_up(bank.payments, hosts[-3:], "deletes", "DELETE", time.monotonic() + SETTLE_S)
     await asyncio.gather(*(it.stop(signal.SIGKILL) for it in hosts))
 
 

@@ -11,15 +11,15 @@ from collections.abc import Collection
 import pytest
 
 from harness.setting import FULL, TESSA, WORK
-from harness.verdict import Fault, judge, need, say
+from harness.verdict import Fault, judge, need, rule_out, say
 
 UNTIMED = {"listed_networks_only", "saved_segments_stay", "only_valid_segments", "delivered_once", "policy_respected"}
 
 pytestmark = [pytest.mark.long, pytest.mark.large_buffers]
 
 
-def play(name: str, known: Collection[str] = (), is_timed: bool = FULL) -> None:
-    """A known issue may break only the `known` promises."""
+def play(name: str, known: Collection[str] = (), is_timed: bool = FULL, once: str = "") -> None:
+    """A known issue may break only the `known` promises. With `once`, it may do so once, and in those words."""
     done = subprocess.run([TESSA, "lab", "run", name, "--report", "report.json"], capture_output=True, text=True)
     say(done.stdout + done.stderr)
     need(done.returncode in (0, 1), "the lab did not run")
@@ -27,7 +27,9 @@ def play(name: str, known: Collection[str] = (), is_timed: bool = FULL) -> None:
     need(report["messages"]["delivered"], "nothing was delivered")
     broken = {promise for promise, it in report["promises"].items() if it["broken"]}
     words = f"broken: {sorted(broken)}; {report['messages']}"
-    need(not known or broken.issubset(known), words)
+    rule_out(known and not broken.issubset(known) and words)
+    for tally in (report["promises"][it] for it in broken if once):
+        rule_out((tally["broken"] > 1 or once not in tally["examples"][0]) and f"{words}; {tally}")
     judge(broken if is_timed else broken & UNTIMED, words, words)
 
 
@@ -77,7 +79,7 @@ def test_trunk_stampede() -> None:
 @pytest.mark.full_only
 @pytest.mark.xfail(raises=Fault, reason="WL-3: now and then a flow returns to a failed link")
 def test_bad_day() -> None:
-    play("bad-day", ["failover_1s"])
+    play("bad-day", ["failover_1s"], once="used the link")
 
 
 @pytest.mark.full_only
