@@ -1,7 +1,24 @@
-# RB-1: A receiver with no ledger goes back to a snapshot (not fixed)
+# RB-1 and KW-2: A receiver with no ledger went back to a snapshot
 
-- **Shows as** `not_sent` for a booked key, or a second booking, if the receiver starts again without `--new-id`.
-- **Test.** `test_receiver_with_no_ledger_calls_no_booked_key_not_sent` is expected to fail. It is a known issue.
+- **Found by** model testers.
+- **Showed as** `not_sent` for a booked key, or a second booking, in 3 of 3 runs each.
+- **Cause.** The receiver took its log's silence for proof, also about offers from before its start.
+- **Fix.** Its silence counts only within an **epoch**, in which the log is known to be whole, and the arbiter's id is the epoch's. A note in `/dev/shm` of the last durable record carries an epoch across a restart of the process. A try in doubt at an earlier epoch gets its verdict if the log has one, and else stays `unknown`.
+- **Cost.** One write to memory for each commit, and a page of memory for each log until the next boot. After a machine's crash, the offers that were on their way need the operator.
+- **Tests.** `test_receiver_with_no_ledger_calls_no_booked_key_not_sent`, `test_receiver_that_went_far_back_books_no_key_twice`, and for the cost `test_rebooted_receiver_leaves_only_payments_in_doubt_unknown`. The first two reach no replica's mark.
+
+| Way | Verdict |
+| --- | --- |
+| The payer records the receiver's run, and its doubted calls name it | It needs a new field, so payers of earlier releases stay exposed. The arbiter's id is in every call already |
+| A new epoch at each start | Exact too, but every crash of a process would need the operator |
+| Let the replicas' marks vouch for a restart | They are written with no wait, so they can show a rollback, but not that there was none |
+
+A first version compared the note with the log's last *durable* record, which at a start lacks the last commit. Every restart then began an epoch, and only RE-2's test showed it. `test_receiver_whose_process_alone_has_died_settles_all_by_itself` now does.
+
+**What is left.** The receiver cannot know a key that it has lost. One that comes with no doubt, as from a second gateway or a payer that went back too, is booked again. A snapshot of memory brings the note back with the disk.
+A snapshot from before this release has no `epoch`, and after a reboot is taken for a first start.
+
+The rest was written before the fix.
 
 ## Why every fix has a price
 

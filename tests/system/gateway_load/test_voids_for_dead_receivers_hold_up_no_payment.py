@@ -60,6 +60,7 @@ def used(process):
 
 
 @pytest.mark.long
+@pytest.mark.full_only
 @pytest.mark.large_buffers
 def test_voids_for_dead_receivers_hold_up_no_payment() -> None:
     start_network()

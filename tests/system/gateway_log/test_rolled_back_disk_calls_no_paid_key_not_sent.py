@@ -126,7 +126,6 @@ def test_under_load_no_outcome_is_false_and_no_key_is_booked_twice() -> None:
     asyncio.run(pay_across_rollbacks())
 
 
-@pytest.mark.xfail(raises=Fault, reason="RB-1: nothing outside that disk knows of the hand-over")
 def test_receiver_with_no_ledger_calls_no_booked_key_not_sent() -> None:
     """It dies between the booking and its reply."""
     start_network()

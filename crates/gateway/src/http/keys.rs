@@ -23,6 +23,7 @@ pub(super) async fn get(call: &Call<'_>, key: &str) -> Result<Reply, Refusal> {
     let record =
         call.waiting(wait.unwrap_or_default(), |wait| call.gateway.read(&key, wait)).await?;
     call.client.check_sees(&record)?;
+    let record = call.gateway.latest(record, wait).await?;
     Ok(tell(call, &*with_answer(call, record, &[], wait).await))
 }
 

@@ -31,6 +31,7 @@ mod holds;
 mod keys;
 mod label;
 mod lapses;
+mod later;
 mod listing;
 mod meaning;
 mod names;

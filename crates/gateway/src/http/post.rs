@@ -97,6 +97,9 @@ pub(super) async fn post(call: &Call<'_>, body: &mut Payload<'_>) -> Result<Repl
         Err(NoOutcome::NotOwn) => return Err(of_another_client()),
         told => told?,
     };
+    if record.state == State::Void {
+        record = Box::pin(call.gateway.latest(record, wait)).await?;
+    }
     // The request that opened the try has just had its turn.
     let is_repeat = || system_time(record.time) < call.began.wall_at_most();
     begun.into_iter().for_each(|mut it| it.is_decided = record.state.is_verdict() && !is_repeat());

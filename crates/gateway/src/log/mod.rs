@@ -17,6 +17,7 @@ pub(crate) mod batch;
 pub(crate) mod disk;
 mod ended;
 mod entry;
+mod epoch;
 mod filter;
 mod head;
 mod history;
@@ -249,6 +250,8 @@ struct Shared {
     /// Wakes the writer.
     work: Condvar,
     waiters: Waiters,
+    /// A lone log has one from its start.
+    epoch: OnceLock<epoch::Epoch>,
     /// Those who are told of each commit.
     witnesses: OnceLock<Mutex<witness::Links>>,
     keeper_trouble: Mutex<Option<String>>,
@@ -321,6 +324,7 @@ impl Log {
             limits: setup.limits,
             age,
             waiters: Waiters::new(table.durable),
+            epoch: OnceLock::new(),
             witnesses: OnceLock::new(),
             table: Mutex::new(table),
             work: Condvar::new(),
@@ -335,6 +339,16 @@ impl Log {
 
     pub fn id(&self) -> LogId {
         self.0.id
+    }
+
+    /// The id under which it decides received keys. It changes whenever the log may have lost a record.
+    pub fn epoch(&self) -> [u8; 16] {
+        self.0.epoch.get().map_or(self.0.id.0, |it| it.id)
+    }
+
+    /// The records up to this one may have been followed by others, which are lost.
+    pub fn before_epoch(&self) -> Seq {
+        self.0.epoch.get().map_or(0, |it| it.before)
     }
 
     /// A random number for this start, which a disk that goes back cannot repeat. It is never zero.

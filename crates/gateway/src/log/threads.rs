@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::disk::is_full;
+use super::epoch::{Epoch, MEMORY};
 use super::keeper::Keeper;
 use super::writer::{Committer, RETRY};
 use super::{Log, LogError, Now, Shared, Writer};
@@ -36,6 +37,12 @@ impl Writer {
     /// Begins a segment, and goes on by itself until the log is [closed](Log::close).
     pub fn start(self) -> Result<(), LogError> {
         let Writer { shared, mut committer, keeper } = self;
+        if shared.table().replica.is_none() {
+            let last = shared.table().last;
+            shared
+                .epoch
+                .get_or_init(|| Epoch::begin(&*shared.disk, shared.id, last, MEMORY.as_ref()));
+        }
         // It does not count a suspend, during which nobody can ask for a key.
         let began = Instant::now();
         let now = move || Now { running: began.elapsed(), wall: SystemTime::now() };

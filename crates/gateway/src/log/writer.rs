@@ -93,6 +93,9 @@ impl Committer {
             self.ended = Some((active.header.number, active.len));
         }
         let shared = Arc::clone(&self.shared);
+        if let (Ok(_), Some(epoch), Some(last)) = (&result, shared.epoch.get(), self.group.last()) {
+            epoch.note(last.seq);
+        }
         let mut table = shared.table();
         table.failure = result.as_ref().err().map(io::Error::to_string);
         let offsets = result?;

@@ -9,7 +9,7 @@ use tessa_endpoint::IsdAs;
 use tessa_endpoint::courier::{Answer, Missing};
 
 use super::{
-    Arbiter, EVERY_TRY, Id, Key, MAX_OFFERING, NoOutcome, Record, deadline_at, system_time,
+    Arbiter, EVERY_TRY, Id, Key, MAX_OFFERING, NoOutcome, Record, State, deadline_at, system_time,
 };
 use crate::log::{self, Entry, Log, Seq, Stage};
 
@@ -24,8 +24,9 @@ pub(super) type Last = (Record, Seq);
 pub(crate) struct Book(pub Log);
 
 impl Book {
+    /// That of the log as an arbiter.
     pub(super) fn id(&self) -> Id {
-        self.0.id().0
+        self.0.epoch()
     }
 
     /// It need not be durable yet.
@@ -108,6 +109,15 @@ impl Book {
     /// Whether a disk that went back may have lost later records of this sent key.
     pub(super) fn has_gap(&self, record: &Record) -> bool {
         record.marks.run != self.run()
+    }
+
+    /// Whether a sent key has been "not sent" since before the log may have lost records, and so may have had a later try.
+    pub fn may_hide_a_try(&self, record: &Record) -> bool {
+        let is_earlier = |(_, seq): Last| seq <= self.0.before_epoch();
+        record.state == State::Void
+            && record.may_go_on()
+            && self.has_gap(record)
+            && self.get(&record.key).ok().flatten().is_some_and(is_earlier)
     }
 
     pub(super) fn durable(&self) -> Seq {

@@ -301,7 +301,7 @@ impl Record {
     }
 
     /// The call that voids its key at `arbiter`, up to the deadline `reach`.
-    pub(super) fn void_for(&self, arbiter: Arbiter, reach: Wall) -> Question {
+    pub fn void_for(&self, arbiter: Arbiter, reach: Wall) -> Question {
         let about = self.about(arbiter);
         let until = match reach {
             EVERY_TRY if self.marks.latest > Wall(0) => self.marks.latest,

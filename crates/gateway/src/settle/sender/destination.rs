@@ -66,7 +66,7 @@ impl Roll {
     }
 
     /// All that the key may have been offered to, and why there may be more that are not known yet.
-    pub(super) fn instances_of(&self, record: &Record) -> (Vec<Address>, Option<String>) {
+    pub fn instances_of(&self, record: &Record) -> (Vec<Address>, Option<String>) {
         let mut all = [&record.to, record.added(), record.others()].concat();
         let (Some(name), Some(names)) = (&record.name, self.names()) else { return (all, None) };
         let found = names.resolve(name);

@@ -295,3 +295,19 @@ fn no_round_of_a_message_that_is_forced_after_a_rollback_passes_the_void_of_a_lo
         world.books.judge().unwrap();
     }
 }
+
+#[test]
+fn keys_that_wait_for_a_dead_instance_cost_few_calls_and_settle_when_it_returns() {
+    let mut world = World::calm_with_ledger(false);
+    world.unreachable = Some(0);
+    world.store(0..2000, 70 * SECOND, false);
+    world.run_for(5 * SECOND);
+    world.restart_sender();
+    world.run_for(100 * SECOND);
+    let before = world.calls;
+    world.run_for(100 * SECOND);
+    assert!(world.calls - before <= 1000, "{} calls in 100 s", world.calls - before);
+    world.unreachable = None;
+    world.run_for(5 * SECOND);
+    assert_eq!(world.count(0..2000, State::Void), 2000);
+}
