@@ -11,4 +11,8 @@
 
 `acknowledged` and `rejected` are taken at once, since they report something that has happened. An operator who rejects a payment of their own accord must keep the application from booking it.
 
-Only offers that the log knows of count. One that the original of a restored log made after the copy is the operator's to wait for.
+## TB-2: offers that the log has lost
+
+The first version counted only offers that the log knew of. A model tester then had a held message settled or forced just after a rollback, and booked by the original's offer, in 5 of 5 runs.
+Now every key from before a start waits for a whole round's time if that start finds [records lost](rb-1-rolled-back-receiver.md), or cannot tell, as after a reboot or on another machine. It need not if the machine remembers that no key was open at the last commit.
+The test is `test_operators_not_sent_waits_for_the_originals_offer`. An original that still runs is the operator's to stop.

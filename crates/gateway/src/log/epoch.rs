@@ -9,8 +9,11 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::Duration;
 
+use bytes::Buf;
 use nix::fcntl::OFlag;
+use nix::time::ClockId;
 use nix::unistd::geteuid;
 
 use super::disk::if_found;
@@ -24,8 +27,18 @@ pub(super) struct Epoch {
     pub id: [u8; 16],
     /// The last record of earlier epochs.
     pub before: Seq,
-    /// The epoch's id and its last durable record.
-    note: Option<File>,
+    /// When a start last found that records of open keys may be lost, as time since the boot. Zero if none has.
+    lost_at: Duration,
+    file: Option<File>,
+}
+
+/// What the machine remembers of a log's last commit.
+#[derive(Clone, Copy)]
+struct Note {
+    epoch: [u8; 16],
+    durable: Seq,
+    has_open_keys: bool,
+    lost_at: Duration,
 }
 
 impl Epoch {
@@ -36,45 +49,71 @@ impl Epoch {
         let warn = |error: &io::Error| {
             tracing::warn!(%error, folder = %memory.display(), "the log's next start will not know that it is whole");
         };
-        let note = open_note(memory, log).inspect_err(warn).ok();
-        let noted = note.as_ref().and_then(read_note);
-        let stored = match if_found(disk.read_whole(FILE)).map(|it| it.map(|it| parse(&it))) {
-            Ok(None) => None,
-            // A copy has its original's file.
-            Ok(Some(Some((of, id, before)))) => (of == log).then_some(Some((id, before))),
-            Ok(Some(None)) | Err(_) => Some(None),
+        let stored = if_found(disk.read_whole(FILE)).unwrap_or(Some(Vec::new()));
+        let (of, id, before) = match &stored {
+            Some(bytes) => parse(bytes).unwrap_or((log, random(), last)),
+            None => (log, log.0, 0),
         };
-        let whole = stored.unwrap_or(Some((log.0, 0))).filter(|&(id, _)| match noted {
-            Some((its, durable)) => its == id && durable <= last,
-            None => stored.is_none(),
-        });
-        let (id, before) = whole.unwrap_or_else(|| {
-            tracing::info!("the log is not known to be whole, so it voids no try that was offered to it earlier");
-            (random(), last)
-        });
-        if stored.is_none() || whole.is_none() {
-            let bytes = [&log.0[..], &id, &before.to_be_bytes()].concat();
+        // A copy has its original's file.
+        let note = open_note(memory, of, false).ok().and_then(|file| Note::read(&file));
+        let is_whole = note.map_or(stored.is_none(), |it| it.epoch == id && it.durable <= last);
+        let lost_at = match is_whole || note.is_some_and(|it| !it.has_open_keys) {
+            true => note.map_or(Duration::ZERO, |it| it.lost_at),
+            false => uptime(),
+        };
+        let file = open_note(memory, log, true).inspect_err(warn).ok();
+        let is_new = of != log && file.as_ref().and_then(Note::read).is_none();
+        let (id, before) = match () {
+            () if is_whole && of == log => (id, before),
+            () if is_new => (log.0, 0),
+            () => {
+                tracing::info!(
+                    "the log is not known to be whole, so it voids no try that was offered to it earlier"
+                );
+                (random(), last)
+            }
+        };
+        let bytes = [&log.0[..], &id, &before.to_be_bytes()].concat();
+        if stored.as_ref() != Some(&bytes) {
             let _ = disk.replace(FILE, |_| Ok(bytes)).inspect_err(warn);
         }
-        let epoch = Epoch { id, before, note };
-        epoch.note(last);
+        let epoch = Epoch { id, before, lost_at, file };
+        epoch.note(last, true);
         epoch
     }
 
     /// It must come before anything is done on the strength of that record.
-    pub fn note(&self, durable: Seq) {
-        let bytes = [&self.id[..], &durable.to_be_bytes()].concat();
-        if let Some(file) = self.note.as_ref().filter(|it| it.write_all_at(&bytes, 0).is_err()) {
+    pub fn note(&self, durable: Seq, has_open_keys: bool) {
+        let (durable, lost_at) = (durable.to_be_bytes(), self.lost_at.as_millis() as u64);
+        let bytes = [&self.id[..], &durable, &[has_open_keys.into()], &lost_at.to_be_bytes()];
+        if let Some(file) =
+            self.file.as_ref().filter(|it| it.write_all_at(&bytes.concat(), 0).is_err())
+        {
             let _ = file.set_len(0);
         }
+    }
+
+    /// How long ago at least an offer has left that the log may have no record of.
+    pub fn age_of_loss(&self) -> Option<Duration> {
+        (!self.lost_at.is_zero()).then(|| uptime().saturating_sub(self.lost_at))
+    }
+}
+
+impl Note {
+    fn read(file: &File) -> Option<Note> {
+        let mut bytes = [0; 33];
+        file.read_exact_at(&mut bytes, 0).ok()?;
+        let (&epoch, mut rest) = bytes.split_first_chunk()?;
+        let (durable, has_open_keys) = (rest.get_u64(), rest.get_u8() != 0);
+        Some(Note { epoch, durable, has_open_keys, lost_at: Duration::from_millis(rest.get_u64()) })
     }
 }
 
 /// Anybody can make files in that folder.
-fn open_note(memory: &Path, log: LogId) -> io::Result<File> {
+fn open_note(memory: &Path, log: LogId, may_create: bool) -> io::Result<File> {
     let (path, mut options) = (memory.join(format!("tessa-{}-{log}", geteuid())), File::options());
-    options.read(true).write(true).create(true).mode(0o600).custom_flags(OFlag::O_NOFOLLOW.bits());
-    let file = options.open(path)?;
+    options.read(true).write(true).create(may_create).mode(0o600);
+    let file = options.custom_flags(OFlag::O_NOFOLLOW.bits()).open(path)?;
     let found = file.metadata()?;
     let is_own = found.is_file() && found.uid() == geteuid().as_raw() && found.nlink() == 1;
     is_own.then_some(file).ok_or_else(|| io::Error::other("another user has made its note"))
@@ -86,10 +125,8 @@ fn parse(bytes: &[u8]) -> Option<(LogId, [u8; 16], Seq)> {
     Some((LogId(*log), *id, Seq::from_be_bytes(before.try_into().ok()?)))
 }
 
-fn read_note(file: &File) -> Option<([u8; 16], Seq)> {
-    let (mut id, mut durable) = ([0; 16], [0; 8]);
-    file.read_exact_at(&mut id, 0).and_then(|()| file.read_exact_at(&mut durable, 16)).ok()?;
-    Some((id, Seq::from_be_bytes(durable)))
+fn uptime() -> Duration {
+    ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock").into()
 }
 
 fn random() -> [u8; 16] {
@@ -113,7 +150,7 @@ mod tests {
             Epoch::begin(disk, LOG, last, memory.path())
         };
         let (before_any, first) = (disk.snapshot(), start(&disk, 0, &memory));
-        first.note(5);
+        first.note(5, false);
         assert_eq!([first.id, start(&disk, 6, &memory).id], [LOG.0; 2]);
 
         let (of_first, after_reboot) = (disk.snapshot(), start(&disk, 6, &rebooted).id);

@@ -346,6 +346,11 @@ impl Log {
         self.0.epoch.get().map_or(self.0.id.0, |it| it.id)
     }
 
+    /// How long ago a start has found that it may have lost records of open keys, if one has since the boot.
+    pub fn age_of_loss(&self) -> Option<Duration> {
+        self.0.epoch.get()?.age_of_loss()
+    }
+
     /// The records up to this one may have been followed by others, which are lost.
     pub fn before_epoch(&self) -> Seq {
         self.0.epoch.get().map_or(0, |it| it.before)

@@ -94,7 +94,8 @@ impl Committer {
         }
         let shared = Arc::clone(&self.shared);
         if let (Ok(_), Some(epoch), Some(last)) = (&result, shared.epoch.get(), self.group.last()) {
-            epoch.note(last.seq);
+            let has_open_keys = shared.table().open.each().next().is_some();
+            epoch.note(last.seq, has_open_keys);
         }
         let mut table = shared.table();
         table.failure = result.as_ref().err().map(io::Error::to_string);

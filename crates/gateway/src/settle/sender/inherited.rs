@@ -14,7 +14,7 @@ use super::turn::Shared;
 use crate::log::Stage;
 use crate::settle::book::Last;
 use crate::settle::foreign::Inquiry;
-use crate::settle::{Arbiter, Key, NoOutcome, Record, Ruling, SETTLE_WAIT, State};
+use crate::settle::{Arbiter, Key, NoOutcome, Record, SETTLE_WAIT, State};
 
 /// What an inherited try waits for.
 pub(super) fn reason(record: &Record) -> String {
@@ -100,12 +100,7 @@ impl<W> Sender<W> {
         };
         let taken = payment.filter(|it| is_meant(it)).ok_or_else(not_held).and_then(|payment| {
             if is_forced || !payment.record.is_held() {
-                shared.check_ruling(
-                    payment,
-                    Ruling { state: State::Void, deadline: None },
-                    now.mono,
-                )?;
-                payment.check_at_rest(State::Void, now.mono)?;
+                shared.check_at_rest(payment, State::Void, now.mono)?;
             }
             if is_in_doubt(payment) && !payment.record.is_held() {
                 shared.void_round(payment, now);
