@@ -11,3 +11,8 @@
 | Refuse only bare slashes | `/a` arrives as `a` |
 | Look for `/a` at each DELETE of `a`, and refuse no key | The POST may still be on its way, or be in a log that is lost |
 | Have a DELETE repeat its key in a header | Every client would have to change |
+
+## TA-1: A proxy that passes the path on decoded
+
+A model tester showed that my fix had missed that, with nginx and Caddy: `INV#17` voided `INV`, and `urn%3Apay` voided `urn:pay`. Nothing in the request shows it, and a client that does not encode its path does the same.
+So a new key is also refused if it has `#` or `?`, or if decoding it gives another good key. The cost is that clients with such keys must change them. The test is `outcomes/test_void_through_a_decoding_proxy_is_of_the_paid_key.py`.

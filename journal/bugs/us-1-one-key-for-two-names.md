@@ -1,7 +1,29 @@
 # US-1: One key was acknowledged for two names, and delivered once
 
-- **Found by** a model tester.
-- **Showed** when a member's two gateways sent one key and body to two BICs of one receiver. One gateway alone gave 422.
-- **Cause.** Only the payer's log knew the name.
-- **Fix.** The receiver records and compares it, and gives it to a ledger. [terms.md](../terms.md) has the options, and what is left.
-- **Test.** `names/test_one_key_is_not_acknowledged_for_two_names.py`, with the manual's ledger and both examples. All five fail on 7ac72b3e. The three cases that are left are known issues, each with an expected failure there.
+- **Found by** a model tester. A model's random record then met what the first fix had left in every run.
+- **Showed** when a member's two gateways sent one key and body to two BICs of one receiver. Later, when the key had paid an address and was repeated with a name.
+- **Cause.** At first only the payer's log knew the name ([terms.md](../terms.md)). Then the receiver compared names, but a missing one matched every other.
+- **Fix.** Having no name is one more name.
+  - The payer gives a key a name only while no offer without one may have arrived, and says in its calls that it keeps to that.
+  - The receiver's log compares names and their absence.
+  - A ledger gets `Tessa-To: address`, which the manual's statements and both examples compare as they are. A missing header still matches any, so an instance of an earlier release gets no false conflict.
+- **Test.** `names/test_one_key_is_not_acknowledged_for_two_names.py`. It no longer demands 200 for an address through a second gateway, since that may lead to another service.
+- **Cost.** That 422, and a new value of `Tessa-To` for ledgers.
+
+## What failed: the name in the fingerprint
+
+A ledger that ignores `Tessa-To` still compares fingerprints. So I hashed the name into those, and the test of such a ledger held. The code is [a patch](../patches/name-in-the-fingerprint.patch).
+
+But an instance of an earlier release gives the bare fingerprint, and so gets `conflict` for a payment that is booked. Three rules were to keep that harmless: old callers get the bare one, a key keeps the one that it was handed over with, and a payer in doubt takes a conflict only from its first instance.
+I had guessed that the payer's outcome was all that mattered. Yet `record/test_upgrade_under_faults_keeps_every_outcome.py` failed 2 of 2, with a false verdict in the audit lines of three keys, and passed 2 of 2 without the patch.
+By reading, the second instance records its conflict as `rejected`, and one of an earlier release cannot be taught otherwise. So it would trade a wrong answer after misuse for one in a plain upgrade. It can be taken once no such instance may stand beside ours.
+
+| Other options | Why not |
+| --- | --- |
+| After a conflict, ask again with the bare fingerprint | It mends only the new instance |
+| Another ledger id for the new fingerprints | A payer on 0.4 would never again ask an upgraded instance about a key in doubt |
+| Against a receiver on 0.4, ask with a void before each offer | Two gateways that ask at once would both go on. Not built |
+
+## What is left
+
+A ledger that ignores `Tessa-To`, at another instance, and a receiver on 0.4. Each has an expected failure. A ledger's rows from before have no name, and still match any.

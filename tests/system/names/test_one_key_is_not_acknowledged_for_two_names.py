@@ -3,6 +3,7 @@
 bob serves two BICs. alice sends one key and body to each, through her two gateways. Control: through one.
 """
 
+import threading
 import time
 from types import SimpleNamespace
 
@@ -13,7 +14,7 @@ from harness.bank import Bank
 from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import BIN, CONTROL, LAST_RELEASE, PORTS, WORK
-from harness.timing import wait
+from harness.timing import Later, wait
 from harness.verdict import Fault, judge, need
 from names.stored import submit
 
@@ -55,7 +56,7 @@ def test_try_by_address_pays_the_name_of_its_key() -> None:
 
 
 def judge_ledger(ledger):
-    """Each name leads to an instance of its own. The name that was paid is still acknowledged, and so is an address."""
+    """Each name leads to an instance of its own. The name that was paid is still acknowledged. An address is not."""
     start_network()
     port = Bank(ledger=True).port if ledger == "sql" else next(PORTS)
     if ledger != "sql":
@@ -68,7 +69,7 @@ def judge_ledger(ledger):
     other = west.post(NAMES[1], "k", **terms)
     again = [Gateway("alice", state=WORK / f"c{n}").post(to, "k", **terms) for n, to in enumerate([second, NAMES[0]])]
     statuses = [it.status for it in [other, *again]]
-    judge(statuses != [422, 200, 200], f"the other name, an address and the first name get {statuses}")
+    judge(statuses != [422, 422, 200], f"the other name, an address and the first name get {statuses}")
 
 
 def test_ledger_of_the_manual_tells_the_names_apart() -> None:
@@ -110,9 +111,24 @@ def test_receiver_on_the_last_release_acknowledges_no_second_name() -> None:
     judge_second_name(payee, payee)
 
 
-@pytest.mark.xfail(not CONTROL, raises=Fault, reason="US-1: such a key is bound only to its member")
 def test_key_that_was_paid_by_address_is_not_acknowledged_for_a_name_that_leads_elsewhere() -> None:
     start_network()
     port = Bank(ledger=True).port
     first, second = (Gateway("bob", port, state=WORK / it, ledger=True) for it in "ab")
     judge_second_name(first, second, NAMES[0] if CONTROL else first)
+
+
+def test_key_that_was_paid_by_address_is_not_acknowledged_for_a_name_at_one_instance() -> None:
+    """The name is given while the application has the key, after its verdict, and through the other gateway."""
+    start_network()
+    release = threading.Event()
+    application = Application(lambda _: release.wait() and 204)
+    payee = Gateway("bob", application)
+    east, west = payers(payee, payee)
+    paying = Later(east.pay, NAMES[1] if CONTROL else payee, "k", timeout=30)
+    wait("the payment", lambda: application.has("k"), 20)
+    early = submit(east, NAMES[0], "k", time.time() + 20, wait="0")
+    release.set()
+    paying.result()
+    statuses = [it.status for it in (early, east.post(NAMES[0], "k"), west.post(NAMES[0], "k", timeout=20))]
+    judge(statuses != [422 if CONTROL else 500, 422, 422], f"the name gets {statuses}")

@@ -134,6 +134,7 @@ pub(super) async fn check_form(call: &Call<'_>, key: &Key) -> Result<(), Refusal
 ///
 /// The IETF's draft of `Idempotency-Key` makes the value a string of RFC 8941, whose quotes are no part of it. And a proxy
 /// may decode a path, merge or trim its slashes, and remove its dot segments. [`key_in`] notices that while a slash is left.
+/// It cannot notice a path that is passed on decoded, or that its client has not encoded.
 fn ambiguity(key: &str) -> Option<&'static str> {
     let rest = key.strip_prefix('"').unwrap_or_default();
     let segments = || key.split(['/', '\\']);
@@ -143,6 +144,13 @@ fn ambiguity(key: &str) -> Option<&'static str> {
         Some("the key has the segment . or .., which a proxy may remove from a path")
     } else if segments().count() > 1 && segments().filter(|it| !it.is_empty()).count() < 2 {
         Some("the key has slashes only at its ends, which a proxy may remove from a path")
+    } else if key.contains(['#', '?']) {
+        Some("the key has # or ?, at which a path ends once a proxy has decoded it")
+    } else if key.contains('%') && key_in(&key.replace('/', "%2F")).is_ok_and(|it| *it.name != *key)
+    {
+        Some(
+            "the key has an escape such as %20, so it is another once a proxy has decoded its path",
+        )
     } else {
         None
     }
@@ -205,12 +213,20 @@ mod tests {
 
     #[test]
     fn keys_with_slashes_or_dots_inside_them_are_taken() {
-        for key in ["INV/2031/17", "3q2+7w//AAEC==", "/payments/17", "a.b", "..a", "a\\b"] {
+        for key in
+            ["INV/2031/17", "3q2+7w//AAEC==", "/payments/17", "a.b", "..a", "a\\b", "5%", "5%x"]
+        {
             assert_eq!(ambiguity(key), None, "{key}");
         }
     }
 
     proptest! {
+        #[test]
+        fn no_decoded_path_names_another_key(key in "[a41%#?]{1,6}") {
+            let named = key.split(['#', '?']).next().and_then(|it| key_in(it).ok());
+            prop_assert!(ambiguity(&key).is_some() || named.is_none_or(|it| *it.name == key));
+        }
+
         #[test]
         fn no_tidied_path_names_another_key(key in "[ab./]{1,8}", ways in any::<[bool; 3]>()) {
             let path = tidied(&key, ways);

@@ -283,13 +283,14 @@ impl Record {
     }
 
     /// Whether a request is for the same payment. Any is, if only a DELETE has named the key. A name is the same
-    /// receiver wherever it leads by now.
+    /// receiver wherever it leads by now. What was decided by address has not reached any name, as far as anybody knows.
     pub fn matches(&self, to: &[Address], name: Option<&Name>, content: &Content) -> bool {
         let within = |these: &[Address], those: &[Address]| {
             these.iter().all(|this| those.iter().any(|that| that.isd_as == this.isd_as))
         };
         let is_same_receiver = match self.key_name().zip(name) {
             Some((own, named)) => own == named,
+            None if name.is_some() && self.state.is_verdict() => false,
             None => within(to, &self.to) && within(&self.to, to),
         };
         self.content.is_none_or(|own| own.fingerprint == content.fingerprint && is_same_receiver)

@@ -30,6 +30,7 @@ impl<W> Shared<W> {
         let is_barred = !payment.is_open() || record.voided == EVERY_TRY;
         let latest = waiting.max(Some(record.deadline)).max(is_barred.then_some(record.voided));
         let is_later = order.deadline > latest && !record.state.is_verdict();
+        check_name(payment, &order)?;
         if !is_barred {
             check_signed(payment, &order, is_later)?;
             self.amend(payment, &order, is_later, now)?;
@@ -150,6 +151,20 @@ impl<W> Shared<W> {
         self.open_tries.remove(payment.mark);
         payment.begin(None, now);
         self.open_tries.add(payment.mark);
+    }
+}
+
+/// Refuses a name for a try that may have arrived without one. Its verdict would pass for that name's.
+fn check_name<W>(payment: &Payment<W>, order: &Order) -> Result<(), NoOutcome> {
+    let record = &payment.record;
+    let is_new = order.name.is_some() && record.key_name().is_none() && record.content.is_some();
+    let may_have_arrived =
+        || payment.attempt.as_ref().map_or(record.bound.is_some(), |it| it.may_have_arrived());
+    match is_new && payment.is_open() && may_have_arrived() {
+        true => {
+            Err(NoOutcome::Unmet("it may have arrived by address, so it cannot go to a name yet"))
+        }
+        false => Ok(()),
     }
 }
 
