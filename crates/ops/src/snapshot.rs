@@ -1,7 +1,8 @@
 //! A daemon's state at one moment.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
+use std::fmt::{self, Write};
+use std::sync::Arc;
 
 use serde_json::{Map, Value};
 
@@ -16,6 +17,17 @@ pub struct Snapshot {
     families: BTreeMap<&'static str, Family>,
     alarms: Vec<String>,
     status: Map<String, Value>,
+    later: Vec<Later>,
+}
+
+/// A key of the status, and what makes its value.
+#[derive(Clone)]
+struct Later(&'static str, Arc<dyn Fn() -> Value + Send + Sync>);
+
+impl fmt::Debug for Later {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.0)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -50,6 +62,15 @@ impl Snapshot {
         self.status.insert(key.to_owned(), value.into());
     }
 
+    /// The same for a value that is dear. It is made only for `/status`, and on the thread that serves that.
+    pub fn status_later(
+        &mut self,
+        key: &'static str,
+        make: impl Fn() -> Value + Send + Sync + 'static,
+    ) {
+        self.later.push(Later(key, Arc::new(make)));
+    }
+
     /// Adds the version and commit of this process.
     pub(crate) fn with_build(mut self) -> Snapshot {
         let Build { version, commit } = Build::this();
@@ -82,6 +103,7 @@ impl Snapshot {
 
     /// The status object, with the alarms under `alarms`.
     pub fn into_status(mut self) -> Value {
+        self.status.extend(self.later.iter().map(|Later(key, make)| ((*key).to_owned(), make())));
         self.status.insert("alarms".to_owned(), self.alarms.into());
         Value::Object(self.status)
     }
@@ -123,6 +145,15 @@ pub fn metric_sum(metrics_text: &str, series: &str) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_dear_value_is_made_for_the_status_alone() {
+        let (mut snapshot, (made, count)) = (Snapshot::default(), std::sync::mpsc::channel());
+        snapshot.status_later("dear", move || made.send(()).is_ok().into());
+        snapshot.metrics_text();
+        assert_eq!(count.try_iter().count(), 0);
+        assert_eq!(snapshot.into_status()["dear"], true);
+    }
 
     #[test]
     fn samples_group_by_name_and_labels_stay_text() {

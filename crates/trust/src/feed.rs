@@ -18,15 +18,7 @@ const OTHERS_HOSTS: MaterialId = MaterialId(*b"no others' hosts");
 
 /// The first message on a connection to a replica. One digest stands for all the hosts that a key has revoked.
 pub fn subscribe(store: &TrustStore) -> TrustMessage {
-    subscription(store, None)
-}
-
-/// The same for a command, which checks no other member's hosts.
-pub fn subscribe_for_a_command(store: &TrustStore) -> TrustMessage {
-    subscription(store, Some(OTHERS_HOSTS))
-}
-
-fn subscription(store: &TrustStore, more: Option<MaterialId>) -> TrustMessage {
+    let more = store.forgoes_others_hosts.then_some(OTHERS_HOSTS);
     let single = store.since(0).filter(|(_, it)| revoker(it).is_none()).map(|(id, _)| id);
     let ids = single.chain(digests(store.since(0)).into_values()).chain(more);
     // A replica of release 0.4 ends the turns of a rollover for a host that leaves the mark out.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tessa_clock::MAX_SKEW;
 use tessa_ops::Snapshot;
-use tessa_trust::{BACKDATE, CHANGEOVER, Credentials, Decision, Material, Subject, Trc, Validity};
+use tessa_trust::{BACKDATE, CHANGEOVER, Credentials, Decision, PublicKey, Subject, Trc, Validity};
 
 use crate::context::Cx;
 
@@ -69,14 +69,18 @@ pub fn report(cx: &Cx, own: &Credentials, snapshot: &mut Snapshot) {
 }
 
 fn report_decisions(cx: &Cx, snapshot: &mut Snapshot) {
-    let revoked = cx.trust.since(0).filter_map(|(_, piece)| match piece {
-        Material::Decision(Decision {
-            subject: subject @ (Subject::Key(_, key) | Subject::Host(_, key)),
-            ..
-        }) => cx.trust.decision(piece.isd(), subject).map(|_| key.digest()),
+    let members = cx.trust.domains().flat_map(|isd| cx.trust.members(isd));
+    let hosts = members
+        .flat_map(|it| cx.trust.revoked_hosts(it))
+        .chain(cx.trust.lasting_revocations(cx.me));
+    let decisions = cx.trust.domains().flat_map(|isd| cx.trust.decisions(isd)).chain(hosts);
+    let revoked = Vec::from_iter(decisions.filter_map(|it| match &it.subject {
+        Subject::Key(_, key) | Subject::Host(_, key) => Some(key.clone()),
         _ => None,
+    }));
+    snapshot.status_later("revoked_keys", move || {
+        BTreeSet::from_iter(revoked.iter().map(PublicKey::digest)).into_iter().collect()
     });
-    snapshot.status("revoked_keys", Vec::from_iter(revoked.collect::<BTreeSet<_>>()));
     let own = cx.trust.lasting_revocations(cx.me);
     let addresses = own.filter_map(|it| Some(serde_json::json!([it.address?, it.decided_at.0])));
     snapshot.status("revoked_addresses", Vec::from_iter(addresses));

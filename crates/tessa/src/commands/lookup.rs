@@ -25,7 +25,8 @@ pub fn read_policy(file: Option<&Path>) -> Result<Policy> {
 
 /// A client of the member's replicas that looks for as many as `paths`.
 pub fn client(member: &Member, paths: u16, fresh: bool, clock: &Clock) -> Result<Client> {
-    let trust = Credentials::load(member.dir.root())?.trust_store(clock.now().wall)?;
+    let mut trust = Credentials::load(member.dir.root())?.trust_store(clock.now().wall)?;
+    trust.forgo_others_hosts();
     let options =
         Options { paths: paths.into(), enough: paths.into(), fresh, ..Options::default() };
     Ok(Client::open(&member.topology, trust, options, clock.now())?)

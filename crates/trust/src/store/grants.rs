@@ -6,6 +6,7 @@ use tessa_clock::Wall;
 use tessa_proto::proto::crypto::v1::SignedMessage;
 use tessa_wire::IsdAs;
 
+use crate::error::require;
 use crate::{Decision, Grant, Signed, TrustError, TrustStore, Validity};
 
 impl TrustStore {
@@ -44,6 +45,11 @@ impl TrustStore {
         Ok(grant.map_or(until, |grant| grant.until.min(until)))
     }
 
+    /// For a program that deals with no other host, and so need not verify their revocations. No grant counts from now on.
+    pub fn forgo_others_hosts(&mut self) {
+        self.forgoes_others_hosts = true;
+    }
+
     /// Whether a revocation ends this grant of the member's.
     pub fn is_grant_revoked(&self, member: IsdAs, grant: &Grant) -> bool {
         let is_meant = |it: &&Decision| it.signed_by() == member && it.ends(grant);
@@ -64,6 +70,7 @@ impl TrustStore {
         }
         let grant = Grant::parse(&signed.metadata)?;
         grant.covers(ip, now)?;
+        require(!self.forgoes_others_hosts, "this program has not asked which hosts are revoked")?;
         if self.is_grant_revoked(signed.isd_as, &grant) {
             return Err(TrustError::GrantRevoked(grant.ip));
         }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessa_clock::Wall;
 use tessa_wire::IsdAs;
 
+use super::revocations::Keys;
 use super::{Revocations, TrustStore};
 use crate::decision::hint;
 use crate::{Chain, Decision, Material, PublicKey, Subject, TrustError};
@@ -144,7 +145,21 @@ impl TrustStore {
     pub(super) fn review_revocations(&mut self, now: Wall) {
         let revoking = self.members.iter().filter(|(_, it)| !it.revocations.is_empty());
         for member in Vec::from_iter(revoking.map(|(&member, _)| member)) {
-            self.review_revocations_of(member, now);
+            let keys = Some(self.keys_of(member, now));
+            if self.revocations(member).is_some_and(|held| held.reviewed_with != keys) {
+                self.review_revocations_of(member, now);
+                self.members.entry(member).and_modify(|it| it.revocations.reviewed_with = keys);
+            }
+        }
+    }
+
+    fn keys_of(&self, member: IsdAs, now: Wall) -> Keys {
+        let revoking = self.revoking_keys(member, now);
+        Keys {
+            is_certified: self.is_certified(member, now),
+            chains: self.chains(member).iter().map(Chain::id).collect(),
+            revoking: revoking.map(|(key, name)| (key.clone(), name.map(<[u8]>::to_vec))).collect(),
+            revoked: self.domains.get(&member.isd()).map_or(0, |it| it.revoked.len()),
         }
     }
 

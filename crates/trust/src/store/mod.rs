@@ -56,6 +56,8 @@ pub struct TrustStore {
     said_hosts: BTreeSet<(IsdAs, PublicKey)>,
     /// Unchecked revocations of hosts by members of which no key was known, oldest first.
     unverifiable: VecDeque<Decision>,
+    /// Whether it asks for no other member's revocations of hosts.
+    pub(crate) forgoes_others_hosts: bool,
     log: Log,
     generation: u64,
     losses: u64,

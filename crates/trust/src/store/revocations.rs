@@ -29,6 +29,19 @@ pub struct Revocations {
     dormant: VecDeque<Decision>,
     /// Signatures that have failed, so that none costs a second check.
     refuted: BTreeSet<(MaterialId, PublicKey)>,
+    /// What the last review went by, unless one has been added since.
+    pub reviewed_with: Option<Keys>,
+}
+
+/// All that a review of one member's revocations goes by, beside those.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Keys {
+    pub is_certified: bool,
+    pub chains: Vec<MaterialId>,
+    /// The keys that may revoke, with their chains' names for them.
+    pub revoking: Vec<(PublicKey, Option<Vec<u8>>)>,
+    /// How many keys its domain has revoked. That only grows.
+    pub revoked: usize,
 }
 
 impl Revocations {
@@ -80,6 +93,7 @@ impl Revocations {
     /// Adds a verified one, in place of any with its id. Returns the id of the one that has made room for it.
     pub fn heed(&mut self, revocation: Decision, now: Wall) -> Option<MaterialId> {
         let id = revocation.id();
+        self.reviewed_with = None;
         self.remove(id);
         self.dormant.retain(|held| {
             held.key_id() != revocation.key_id() || held.subject != revocation.subject
@@ -115,6 +129,7 @@ impl Revocations {
 
     /// Keeps one that is not held yet as dormant. Returns the one that has made room for it.
     pub fn set_aside(&mut self, revocation: Decision) -> Option<Decision> {
+        self.reviewed_with = None;
         self.dormant.push_back(revocation);
         (self.dormant.len() > MAX_DORMANT).then(|| self.dormant.pop_front()).flatten()
     }

@@ -357,8 +357,9 @@ fn a_subscription_does_not_grow_with_the_revocations_and_brings_those_that_are_l
     let sizes = [100, 1_000].map(|count| {
         let mut scene = Scene::new(0);
         scene.revoke_others(count);
-        let (held, commands) =
-            (ids(feed::subscribe(&scene.store)), ids(feed::subscribe_for_a_command(&scene.store)));
+        let mut command = scene.store.clone();
+        command.forgo_others_hosts();
+        let (held, commands) = (ids(feed::subscribe(&scene.store)), ids(feed::subscribe(&command)));
         assert!(feed::lacking(&scene.store, CORES[0], &held, scene.now).is_empty());
         let news = Material::Decision(scene.revoke_host());
         let brings =

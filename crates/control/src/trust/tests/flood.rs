@@ -301,3 +301,17 @@ fn a_members_revocation_of_an_address_goes_unasked_to_a_neighbour_that_it_dials(
     let batch = Material::pack([&Material::Decision(revocation)]).remove(0);
     assert!(bench.sent_after(Duration::ZERO).contains(&(peer, Kind::Batch(batch))));
 }
+
+/// SV-9.
+#[test]
+#[should_panic(expected = "the rest waits for the next round")]
+fn known_issue_a_replica_asks_at_once_for_all_of_20_000_pieces_that_it_lacks() {
+    let mut bench = Bench::new();
+    let ids = (0..20_000u128).map(|number| MaterialId(number.to_be_bytes()));
+    bench.hear(3, Kind::Have(MaterialId::join(ids)));
+    let wanted = bench.sent_after(SECOND / 2).into_iter().map(|(_, kind)| match kind {
+        Kind::Want(ids) => MaterialId::split(&ids).count(),
+        _ => 0,
+    });
+    assert_eq!(wanted.sum::<usize>(), 20_000, "the rest waits for the next round");
+}

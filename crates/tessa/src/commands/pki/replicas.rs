@@ -54,7 +54,8 @@ impl Taken {
 /// Adds to `trust` what the replicas hold. A majority has every saved decision, so the rest are not
 /// waited for. Returns how many answered, and whether a majority told all.
 pub fn learn(net: &Net, trust: &mut TrustStore, now: Wall) -> Result<(usize, bool)> {
-    let (subscription, told) = ([feed::subscribe_for_a_command(trust)], AtomicUsize::new(0));
+    trust.forgo_others_hosts();
+    let (subscription, told) = ([feed::subscribe(trust)], AtomicUsize::new(0));
     let answers = ask_all(net, |replica, of| {
         let (mut answer, is_needless) = (Vec::new(), || 2 * told.load(Relaxed) > of);
         let has_told = open(replica, &subscription)
@@ -96,7 +97,9 @@ pub fn hand_over(net: &Net, pieces: &[Material]) -> Result<Taken> {
     let batches = batches.into_iter().map(Kind::Batch);
     let kinds = batches.chain([Kind::Save(ids.clone())]);
     let mut messages = Vec::from_iter(kinds.map(|kind| TrustMessage { kind: Some(kind) }));
-    messages.push(feed::subscribe_for_a_command(&TrustStore::new()));
+    let mut nothing = TrustStore::new();
+    nothing.forgo_others_hosts();
+    messages.push(feed::subscribe(&nothing));
     let is_saved = AtomicBool::new(false);
     let ask = |replica, _| {
         let (mut link, mut answer) = (open(replica, &messages)?, Vec::new());

@@ -66,7 +66,8 @@ impl<T> Answers<T> {
 }
 
 impl Held {
-    pub fn new(trust: TrustStore) -> Held {
+    pub fn new(mut trust: TrustStore) -> Held {
+        trust.forgo_others_hosts();
         Held { table: Table::default(), trust }
     }
 
@@ -178,7 +179,7 @@ impl Call<'_> {
             .follow((), Source::OwnMember, &held().table)
             .into_iter()
             .for_each(|it| self.send(it));
-        self.link.send(Body::Trust(feed::subscribe_for_a_command(&held().trust)));
+        self.link.send(Body::Trust(feed::subscribe(&held().trust)));
         let (mut has_answered, mut has_told_trust, mut unread) = (false, false, Vec::new());
         let mut due = Mono::NEVER;
         while !exchange.has_heard(()) {
