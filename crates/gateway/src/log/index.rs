@@ -2,6 +2,7 @@
 
 use aws_lc_rs::digest::{Context, SHA256};
 use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 
 use super::Key;
 
@@ -112,9 +113,13 @@ impl Index {
         self.0[id.shard()].find(wanted.hash(), |it| it.has_key_of(wanted)).map(|it| it.place())
     }
 
-    pub fn insert(&mut self, id: KeyId, place: Place) {
+    /// Returns the place that it replaces.
+    pub fn insert(&mut self, id: KeyId, place: Place) -> Option<Place> {
         let slot = id.slot(place);
-        self.0[id.shard()].entry(slot.hash(), |it| it.has_key_of(slot), Slot::hash).insert(slot);
+        let entry = self.0[id.shard()].entry(slot.hash(), |it| it.has_key_of(slot), Slot::hash);
+        let old = if let Entry::Occupied(it) = &entry { Some(it.get().place()) } else { None };
+        entry.insert(slot);
+        old
     }
 
     /// Forgets the key, if its last record is at `place`.

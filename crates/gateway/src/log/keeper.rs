@@ -12,7 +12,7 @@ use super::runs::{self, MERGE_STEP_BYTES, Merge, Runs, Spilled};
 use super::segment::{self, Header, Scan};
 use super::summary::{self, Summary};
 use super::table::Table;
-use super::{LogError, Now, Shared};
+use super::{Limits, LogError, Now, Seq, Shared};
 
 /// How often the head of a log in use is written.
 const HEAD_PERIOD: Duration = Duration::from_secs(5);
@@ -24,6 +24,10 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(2);
 const CHUNK: usize = 1024;
 /// From a run that could not be made to the next try, each of which may fill the disk again.
 const RUNS_RETRY: Duration = Duration::from_secs(60);
+/// So many new records pay for one that is written again.
+const NEW_PER_CARRIED: u64 = 8;
+/// So many are written again for nothing, so that a few keys hold up no segment of a quiet log.
+const FEW_CARRIED: u64 = 64;
 
 /// The segments whose keys are forgotten, and which are yet to be renamed.
 pub(super) type Forgotten = VecDeque<u64>;
@@ -40,6 +44,39 @@ pub(super) struct Keeper {
     merge: Option<Merge>,
     /// Why the last run could not be made, and when the next is tried.
     unindexed: Option<(String, Duration)>,
+    allowance: Allowance,
+}
+
+/// **What the log writes again is a small share of what it is given,** so an idle one does not grow. A segment
+/// whose keys it cannot afford is remembered for longer, and so are those after it.
+#[derive(Default)]
+struct Allowance {
+    /// New records that have yet to pay for any, and the last that has been counted.
+    new: u64,
+    counted: Seq,
+    /// How many keys the oldest segment waits to afford, and when they are counted again, since they expire.
+    wanted: Option<(u64, Duration)>,
+}
+
+impl Allowance {
+    /// Only records that are still remembered count: those from the `first` to the `last`.
+    fn earn(&mut self, first: Seq, last: Seq) {
+        self.new = (self.new + last.saturating_sub(self.counted)).min(last.saturating_sub(first));
+        self.counted = last;
+    }
+
+    fn affords(&self, keys: u64) -> bool {
+        keys <= FEW_CARRIED.max(self.new / NEW_PER_CARRIED)
+    }
+
+    fn spend(&mut self, keys: u64) {
+        self.new = self.new.saturating_sub(keys * NEW_PER_CARRIED);
+        self.counted += keys;
+    }
+
+    fn is_short(&self, running: Duration) -> bool {
+        self.wanted.is_some_and(|(keys, until)| running < until && !self.affords(keys))
+    }
 }
 
 impl Shared {
@@ -64,6 +101,7 @@ impl Keeper {
             forgotten,
             merge: None,
             unindexed: None,
+            allowance: Allowance::default(),
         }
     }
 
@@ -202,15 +240,19 @@ impl Keeper {
             let is_released =
                 table.replica.as_ref().is_some_and(|it| next.first <= it.forget_below);
             let (may_put, age) = (table.may_put(), table.age(self.shared.age + now.running));
+            self.allowance.earn(oldest.first, table.last);
             drop(table);
             let since = next.began.max(Duration::from_secs(self.head.kept_since));
-            if !is_released && (!may_put || self.is_kept(since, age)) {
+            let waits =
+                !may_put || self.is_kept(since, age) || self.allowance.is_short(now.running);
+            if !is_released && waits {
                 break;
             }
+            self.allowance.wanted = None;
             let summary = self.summary([oldest, next])?;
             let raised = match is_released {
                 true => Some(Horizons::new()),
-                false => self.carry(&summary, [oldest, next], age, now.wall)?,
+                false => self.carry(&summary, [oldest, next], age, now)?,
             };
             let Some(mut raised) = raised else { break };
             self.shared
@@ -273,27 +315,54 @@ impl Keeper {
         Ok(())
     }
 
-    /// Writes again the keys that are to outlast a segment. Once none needs it, returns the others' horizons.
+    /// Writes again the keys that are to outlast a segment, if it can afford them all. Once none needs the segment,
+    /// returns the others' horizons.
+    fn carry(
+        &mut self,
+        summary: &Summary,
+        pair: [Header; 2],
+        age: Duration,
+        now: Now,
+    ) -> Result<Option<Horizons>, LogError> {
+        let (mut needed, mut carried) = (0, 0);
+        let horizons = self.outlasting(summary, pair, age, now.wall, |_, _, _| needed += 1)?;
+        if needed == 0 {
+            return Ok(Some(horizons));
+        } else if !self.allowance.affords(needed) {
+            self.allowance.wanted = Some((needed, now.running + Limits::LEAST_KEEP));
+            return Ok(None);
+        }
+        let scanned = self.outlasting(summary, pair, age, now.wall, |table, id, entry| {
+            let before = table.last;
+            table.carry(id, entry);
+            carried += table.last - before;
+        });
+        self.allowance.spend(carried);
+        scanned.map(|_| None)
+    }
+
+    /// Hands `each` the keys that are to outlast a segment, and have their last record in it. Returns the others' horizons.
     ///
     /// A key goes only once both clocks allow it: running time, which no step of the wall clock shortens, and the
     /// wall clock, so that no horizon comes to lie in the future.
-    fn carry(
+    fn outlasting(
         &self,
         summary: &Summary,
         [segment, next]: [Header; 2],
         age: Duration,
         wall: SystemTime,
-    ) -> Result<Option<Horizons>, LogError> {
+        mut each: impl FnMut(&mut Table, KeyId, Entry),
+    ) -> Result<Horizons, LogError> {
         let shared = &self.shared;
         let is_ahead = |time| time > millis(wall + LONGEST_TRY);
         let has_any = summary.has_early_finals
             || summary.horizons.values().copied().any(is_ahead)
             || summary.places.iter().any(|(_, place)| place.is_open());
         if !has_any {
-            return Ok(Some(summary.horizons.clone()));
+            return Ok(summary.horizons.clone());
         }
         let mut scan = Scan::of(&*shared.disk, segment.number)?;
-        let (mut horizons, mut is_needed) = (Horizons::new(), false);
+        let mut horizons = Horizons::new();
         // Only the keeper changes them, and any later record of a key is in memory.
         let runs = shared.table().runs.clone();
         while scan.next < next.first {
@@ -316,14 +385,11 @@ impl Keeper {
             let in_runs = runs.find(&*shared.disk, id, segment.number)?.map(|it| it.place);
             shared.change(|table| {
                 if table.index.get(id).or(in_runs) == Some(place) {
-                    is_needed = true;
-                    table.carry(
-                        id,
-                        Entry { kept_since: Some(since).filter(|_| !is_open), ..entry.clone() },
-                    );
+                    let kept_since = Some(since).filter(|_| !is_open);
+                    each(table, id, Entry { kept_since, ..entry.clone() });
                 }
             });
         }
-        Ok(Some(horizons).filter(|_| !is_needed))
+        Ok(horizons)
     }
 }

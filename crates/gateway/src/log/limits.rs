@@ -22,7 +22,7 @@ pub struct Limits {
     pub spill_records: u64,
     /// The memory for telling without a read that a key is not among those.
     pub filter_bytes: u64,
-    /// If that fails until so many final records are in memory, new keys are refused. None is forgotten to make room.
+    /// If that fails until so many final keys are in memory, new keys are refused. None is forgotten to make room.
     pub max_kept: u64,
     /// And with so many open keys.
     pub max_open: u64,
@@ -113,6 +113,9 @@ impl Shares {
     }
 
     pub fn remove(&mut self, member: IsdAs, count: u64) {
+        if count == 0 {
+            return;
+        }
         let held = self.held.get_mut(&member).expect("only what was added is removed");
         (*held, self.total) = (*held - count, self.total - count);
         if *held == 0 {
@@ -130,6 +133,13 @@ impl Shares {
 
     pub fn has_room_for_a_void(&self, member: IsdAs, limit: u64) -> bool {
         self.is_within(SHARE_WITH_VOIDS, member, limit)
+    }
+
+    /// Whether a member that takes so much `more` still leaves as much free as it holds. It may always take its first.
+    pub fn can_spare(&self, member: IsdAs, more: u64, limit: u64) -> bool {
+        self.held
+            .get(&member)
+            .is_none_or(|held| held + more <= limit.saturating_sub(self.total + more))
     }
 
     fn is_within(&self, share: u64, member: IsdAs, limit: u64) -> bool {

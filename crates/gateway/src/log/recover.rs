@@ -254,7 +254,7 @@ fn sync_all(disk: &dyn Disk) -> Result<(), LogError> {
 }
 
 fn remember(table: &mut Table, summary: Summary) {
-    summary.places.into_iter().for_each(|(id, place)| table.index.insert(id, place));
+    summary.places.into_iter().for_each(|(id, place)| _ = table.index.insert(id, place));
     for (member, (count, bytes)) in summary.finals {
         table.kept.add(member, count);
         table.kept_bytes.add(member, bytes);

@@ -34,7 +34,7 @@ pub(super) struct Runs(Arc<[(Arc<Run>, Arc<Filter>)]>);
 pub(super) struct Spilled {
     pub run: (Run, Filter),
     pub found: Vec<Found>,
-    /// How many final records its segments have.
+    /// How many final keys its segments have.
     pub finals: Shares,
 }
 

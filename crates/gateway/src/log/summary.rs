@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, BufMut};
+use foldhash::HashSet;
 use tessa_endpoint::IsdAs;
 
 use super::disk::Disk;
@@ -13,7 +14,7 @@ use super::segment::Scan;
 use super::{LogError, Seq, Stage};
 
 /// A file with another is made again.
-const LAYOUT: u8 = 2;
+const LAYOUT: u8 = 3;
 
 pub(super) fn name(number: u64) -> String {
     format!("{number:010}.keys")
@@ -25,10 +26,12 @@ pub(super) struct Summary {
     pub has_early_finals: bool,
     /// Of the others.
     pub horizons: Horizons,
-    /// How many final records each member has in it, and what their keys take of the disk.
+    /// How many of each member's keys have a final record in it, and what those records take of the disk.
     pub finals: BTreeMap<IsdAs, (u64, u64)>,
     /// Each key's last record in it.
     pub places: Vec<(KeyId, Place)>,
+    /// While it is being made: the keys among its `finals`.
+    counted: HashSet<KeyId>,
 }
 
 impl Summary {
@@ -62,14 +65,16 @@ impl Summary {
     pub fn add(&mut self, segment: u64, at: u64, stored: &Stored, secret: &[u8; 16]) {
         let Item::Entry(entry, _) = &stored.item else { return };
         let place = Place::new(segment, at, entry.stage == Stage::Open);
-        self.places.push((KeyId::of(&entry.key, secret), place));
+        let id = KeyId::of(&entry.key, secret);
+        self.places.push((id, place));
         if !place.is_open() {
             match stored.early_final() {
                 Some(_) => self.has_early_finals = true,
                 None => raise(&mut self.horizons, entry.key.from, millis(entry.deadline)),
             }
             let (count, bytes) = self.finals.entry(entry.member).or_default();
-            (*count, *bytes) = (*count + 1, *bytes + entry.bytes_of_key());
+            *count += u64::from(self.counted.insert(id));
+            *bytes += entry.bytes_of_key();
         }
     }
 
@@ -116,6 +121,7 @@ impl Summary {
             horizons,
             finals,
             places: rest.as_chunks().0.iter().map(place).collect(),
+            counted: HashSet::default(),
         })
     }
 }

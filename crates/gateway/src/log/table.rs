@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, SystemTime};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tessa_endpoint::IsdAs;
 
 use super::ahead::Ahead;
@@ -91,8 +91,10 @@ pub(super) struct Table {
     pub horizons: Horizons,
     pub ahead: Ahead,
     pub open: Shares,
-    /// The final records of the segments that are in no run.
+    /// The final keys of the segments that are in no run, each once for a segment however often it has ended there.
     pub kept: Shares,
+    /// The last segment's number, and the keys that have ended in it and are open again.
+    reopened: (u64, HashSet<KeyId>),
     /// What all remembered keys take of the disk. Those in a run count until all of it is forgotten.
     pub kept_bytes: Shares,
     /// What the disk has set aside, if it has refused more.
@@ -128,6 +130,7 @@ impl Table {
             ahead: Ahead::default(),
             open: Shares::default(),
             kept: Shares::default(),
+            reopened: Default::default(),
             kept_bytes: Shares::default(),
             scarce_room: None,
             free_bytes: None,
@@ -330,9 +333,17 @@ impl Table {
         self.durable = *seq;
         let (Some(id), Item::Entry(entry, _)) = (id, item) else { return };
         let segment = self.segments.back().expect("it was written to one").number;
-        self.index.insert(*id, Place::new(segment, offset, entry.stage == Stage::Open));
-        if entry.stage != Stage::Open {
-            self.kept.add(entry.member, 1);
+        if self.reopened.0 != segment {
+            self.reopened = (segment, HashSet::default());
+        }
+        let old = self.index.insert(*id, Place::new(segment, offset, entry.stage == Stage::Open));
+        let had_ended = old.is_some_and(|it| !it.is_open() && it.segment(segment) == segment);
+        if entry.stage == Stage::Open {
+            self.reopened.1.extend(had_ended.then_some(*id));
+        } else {
+            if !had_ended && !self.reopened.1.remove(id) {
+                self.kept.add(entry.member, 1);
+            }
             self.kept_bytes.add(entry.member, entry.bytes_of_key());
             if self.recent.get(id).is_some_and(|live| live.seq == *seq) {
                 self.recent.remove(id);

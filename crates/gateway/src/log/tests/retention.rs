@@ -133,3 +133,59 @@ fn an_open_try_from_a_backup_stays_inherited_however_long_the_start_takes() {
     pass(&mut restored, 30);
     assert_eq!(restored.log.open_entries(), [(entry(0, Stage::Open), restored.log.inherited())]);
 }
+
+#[test]
+fn a_key_that_ends_many_times_takes_the_room_of_one() {
+    let (disk, limits) = (SimDisk::new(1), Limits { keep: 10 * MINUTE, ..Limits::default() });
+    let (mut rig, kept) =
+        (Rig::with(&disk, limits.clone()), |it: &Rig| it.log.0.table().kept.total);
+    for _ in 0..11 {
+        rig.pay(0..20);
+        rig.commit(entry(0, Stage::Noted));
+    }
+    assert_eq!(kept(&rig), 20);
+    rig.pay([20]);
+    pass(&mut rig, 100);
+    assert_eq!((rig.stage(0), kept(&rig)), (None, 0));
+    (0..11).for_each(|_| rig.pay(0..20));
+    let mut restarted = Rig::with(&disk, limits);
+    restarted.step();
+    // The last group is written again, into a new segment.
+    assert!((20..=21).contains(&kept(&restarted)), "{}", kept(&restarted));
+}
+
+/// One segment has so many keys that are final, and are kept until `minutes` from now.
+fn with_lasting_keys(keys: u32, minutes: u32) -> Rig {
+    let mut rig = Rig::with(&SimDisk::new(1), Limits { keep: 10 * MINUTE, ..Limits::default() });
+    for number in 0..keys {
+        rig.commit(Entry { deadline: epoch() + minutes * MINUTE, ..entry(number, Stage::Ended) });
+    }
+    rig
+}
+
+#[test]
+fn an_idle_log_writes_no_key_again_however_many_it_keeps() {
+    for keys in [100, 1000] {
+        let mut rig = with_lasting_keys(keys, 300);
+        pass(&mut rig, 300);
+        assert!((0..keys).all(|it| rig.stage(it).is_some()));
+        pass(&mut rig, 100);
+        assert!((0..keys).all(|it| rig.stage(it).is_none()));
+        assert_eq!(rig.log.0.table().last, u64::from(keys));
+    }
+}
+
+#[test]
+fn keys_that_last_for_years_hold_up_others_only_until_those_have_paid_for_them() {
+    let mut rig = with_lasting_keys(100, 1_000_000);
+    pass(&mut rig, 100);
+    rig.pay(100..300);
+    pass(&mut rig, 100);
+    assert!(rig.stage(100).is_some());
+    rig.pay(300..500);
+    let given = rig.log.0.table().last;
+    pass(&mut rig, 100);
+    assert_eq!([100, 299].map(|it| rig.stage(it)), [None, None]);
+    assert!((0..100).all(|it| rig.stage(it).is_some()));
+    assert!(rig.log.0.table().last <= given + 100);
+}
