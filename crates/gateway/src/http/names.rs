@@ -84,7 +84,7 @@ pub(super) async fn get(call: &Call<'_>, escaped: &str) -> Result<Reply, Refusal
     let senders = &call.gateway.senders;
     let instances = Vec::from_iter(service.instances().map(|(address, weight)| {
         let health = senders.roll.health_of(address);
-        let (standing, address) = (health.standing(senders.clock.mono()), address.to_string());
+        let (standing, address) = (senders.roll.standing(address, Some(&name), senders.clock.mono()), address.to_string());
         json!({ "address": address, "weight": weight, "standing": standing, "open_calls": health.open_calls })
     }));
     let shown =

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_endpoint::Address;
+use tessa_endpoint::{Address, Name};
 
 use super::roll::Roll;
 use crate::settle::Arbiter;
@@ -120,8 +120,8 @@ impl Instances {
     }
 
     /// Puts those last that are out, and otherwise keeps the order.
-    pub fn rank(&mut self, roll: &Roll, now: Mono) {
-        self.0.sort_by_cached_key(|it| roll.health_of(it.address).standing(now));
+    pub fn rank(&mut self, name: Option<&Name>, roll: &Roll, now: Mono) {
+        self.0.sort_by_cached_key(|it| roll.standing(it.address, name, now));
     }
 
     /// The others that could settle an offer to the `bound` instance, and whether each is known to.

@@ -48,6 +48,18 @@ struct Known {
     arbiters: RwLock<HashMap<Address, Arbiter>>,
     /// Only of instances that have an alternative, so other payments never take this lock.
     health: Mutex<foldhash::HashMap<Address, Health>>,
+    /// Until when an instance is taken to have no application for one name. It may have others that are well.
+    unserved: Mutex<foldhash::HashMap<(Address, Payee), Mono>>,
+}
+
+/// Stands for a payment's name, or for its having none.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Payee(u64);
+
+impl Payee {
+    fn of(name: Option<&Name>) -> Payee {
+        Payee(foldhash::fast::FixedState::default().hash_one(name))
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -57,7 +69,9 @@ pub(crate) struct Health {
     silent_since: Option<Mono>,
     /// When a word last came from it.
     pub heard_at: Mono,
+    /// Until when it is taken to decline all messages, and those to some name.
     shunned_until: Mono,
+    unserved_until: Mono,
     named_at: Mono,
     /// Whether some thread's [`Watch`] has a timer or a probe for it.
     is_watched: bool,
@@ -83,6 +97,7 @@ impl Health {
         self.silent_since.map(|since| since + PROBE_AFTER)
     }
 
+    /// That for all names.
     pub fn standing(&self, now: Mono) -> Standing {
         match self.out_at() {
             Some(at) if at <= now => Standing::Out,
@@ -101,9 +116,9 @@ impl Default for Roll {
 impl Roll {
     /// Gateways that start together differ in their `first_turn`.
     pub fn new(names: Option<Box<dyn Names>>, first_turn: u32) -> Roll {
-        let (arbiters, health) = Default::default();
+        let (arbiters, health, unserved) = Default::default();
         let turns = (0..TURN_COUNTS).map(|_| first_turn.into()).collect();
-        Roll(Arc::new(Known { names, turns, arbiters, health }))
+        Roll(Arc::new(Known { names, turns, arbiters, health, unserved }))
     }
 
     pub(super) fn names(&self) -> Option<&dyn Names> {
@@ -117,7 +132,7 @@ impl Roll {
         let loads = Vec::from_iter(service.instances().filter_map(|(address, weight)| {
             let health = self.health_of(address);
             let load = || f64::from(health.open_calls + 1) / f64::from(weight);
-            (weight > 0 && health.standing(now) == Standing::In)
+            (weight > 0 && self.judge(address, health, Some(name), now) == Standing::In)
                 .then(|| (address, health.open_calls, load()))
         }));
         let least = loads.iter().map(|it| it.2).fold(f64::INFINITY, f64::min);
@@ -149,6 +164,30 @@ impl Roll {
         self.health().get(&address).copied().unwrap_or_default()
     }
 
+    /// An instance's standing for the payments to a `name`, or for those by address.
+    pub fn standing(&self, address: Address, name: Option<&Name>, now: Mono) -> Standing {
+        self.judge(address, self.health_of(address), name, now)
+    }
+
+    fn judge(&self, address: Address, health: Health, name: Option<&Name>, now: Mono) -> Standing {
+        let is_unserved = now < health.unserved_until
+            && self.unserved().get(&(address, Payee::of(name))).is_some_and(|&until| now < until);
+        health.standing(now).max(if is_unserved { Standing::Declining } else { Standing::In })
+    }
+
+    fn unserved(&self) -> MutexGuard<'_, foldhash::HashMap<(Address, Payee), Mono>> {
+        self.0.unserved.lock().expect("nothing panics while it holds them")
+    }
+
+    fn note_unserved(&self, address: Address, payee: Payee, until: Mono) {
+        self.change(address, |it| it.unserved_until = until);
+        let mut all = self.unserved();
+        if all.len() >= MAX_KNOWN {
+            all.clear();
+        }
+        all.insert((address, payee), until);
+    }
+
     /// The instances that are out, and that payments still name.
     pub fn out(&self, now: Mono) -> Vec<Address> {
         let is_missed =
@@ -173,21 +212,22 @@ impl Roll {
 #[derive(Default)]
 pub(super) struct Watch {
     pub roll: Roll,
-    /// With whether each is a probe.
-    calls: foldhash::HashMap<u64, bool>,
+    /// With whom each is for, unless it is a probe.
+    calls: foldhash::HashMap<u64, Option<Payee>>,
     timers: BTreeSet<(Mono, Address)>,
 }
 
 impl Watch {
-    /// A try that may use all of `among` has the call `id` under way.
+    /// A try for this `name`, which may use all of `among`, has the call `id` under way.
     pub fn begin(
         &mut self,
         id: u64,
         to: Address,
+        name: Option<&Name>,
         among: impl ExactSizeIterator<Item = Address>,
         now: Mono,
     ) {
-        if among.len() < 2 || self.calls.insert(id, false).is_some() {
+        if among.len() < 2 || self.calls.insert(id, Some(Payee::of(name))).is_some() {
             return;
         }
         self.roll.change(to, |it| it.open_calls += 1);
@@ -205,19 +245,27 @@ impl Watch {
 
     /// Takes the end of any call.
     pub fn hear(&mut self, id: u64, from: Address, heard: &Heard, now: Mono) {
-        let Some(is_probe) = self.calls.remove(&id) else { return };
+        let Some(payee) = self.calls.remove(&id) else { return };
+        let (is_probe, until) = (payee.is_none(), now + SHUNNED_FOR);
         self.timers.extend(is_probe.then_some((now + PROBE_AFTER, from)));
         self.roll.change(from, |it| {
             it.open_calls = it.open_calls.saturating_sub(u32::from(!is_probe));
-            let Heard::Word(word) = heard else { return };
-            (it.silent_since, it.heard_at) = ((it.open_calls > 0).then_some(now), now);
-            if let Word::Declined(
-                Why::NoApplication | Why::NoRoom | Why::Unreachable | Why::NotNamed,
-            ) = word
-            {
-                it.shunned_until = now + SHUNNED_FOR;
+            if let Heard::Word(_) = heard {
+                (it.silent_since, it.heard_at) = ((it.open_calls > 0).then_some(now), now);
             }
         });
+        match (heard, payee) {
+            (
+                Heard::Word(Word::Declined(Why::NoApplication | Why::Unreachable | Why::NotNamed)),
+                Some(payee),
+            ) => {
+                self.roll.note_unserved(from, payee, until);
+            }
+            (Heard::Word(Word::Declined(Why::NoApplication | Why::NoRoom)), _) => {
+                self.roll.change(from, |it| it.shunned_until = until);
+            }
+            _ => {}
+        }
     }
 
     /// An instance that is to get a probe now, as the call `id`.
@@ -230,7 +278,7 @@ impl Watch {
                 since.map(|since| since + PROBE_AFTER)
             });
             if due.is_some_and(|due| due <= now) {
-                self.calls.insert(id, true);
+                self.calls.insert(id, None);
                 return Some(address);
             }
             self.timers.extend(due.map(|due| (due, address)));

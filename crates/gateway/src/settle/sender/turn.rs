@@ -164,7 +164,13 @@ impl<W> Shared<W> {
                 Step::Wait(until) => {
                     // Its instance may have had no alternative as it began.
                     if let Some((id, to)) = attempt.under_way() {
-                        self.watch.begin(id, to, attempt.addresses(), now.mono);
+                        self.watch.begin(
+                            id,
+                            to,
+                            payment.record.name.as_ref(),
+                            attempt.addresses(),
+                            now.mono,
+                        );
                         for deputy in attempt.to_probe(&payment.record, &self.watch.roll, now.mono)
                         {
                             self.watch.name(deputy, true, now.mono);
@@ -205,7 +211,7 @@ impl<W> Shared<W> {
                         payment.acted_on_until =
                             payment.acted_on_until.max(call.deadline + MAX_LATENESS);
                     }
-                    self.place(call, attempt, now.mono);
+                    self.place(call, &payment.record, attempt, now.mono);
                 }
                 Step::Void => {
                     let Some(to) = attempt.take_turn_to_void(&payment.record, &mut self.voids)
@@ -214,7 +220,7 @@ impl<W> Shared<W> {
                         return Some(swept.err().flatten().map_or(again_at, |at| at.min(again_at)));
                     };
                     let call = attempt.void(&payment.record, to, self.last_call, now.mono);
-                    self.place(Box::new(call), attempt, now.mono);
+                    self.place(Box::new(call), &payment.record, attempt, now.mono);
                     for other in attempt.to_ask_again(&payment.record, &self.voids, now.mono) {
                         self.watch.name(other, true, now.mono);
                     }
@@ -232,8 +238,8 @@ impl<W> Shared<W> {
         }
     }
 
-    fn place(&mut self, call: Box<Call>, attempt: &Attempt, now: Mono) {
-        self.watch.begin(call.id, call.to, attempt.addresses(), now);
+    fn place(&mut self, call: Box<Call>, record: &Record, attempt: &Attempt, now: Mono) {
+        self.watch.begin(call.id, call.to, record.name.as_ref(), attempt.addresses(), now);
         self.actions.push(Action::Call(call));
     }
 

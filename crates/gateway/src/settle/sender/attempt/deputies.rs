@@ -57,8 +57,9 @@ impl Attempt {
         // A deputy that has answered a later probe than this one's is better off, whatever the round trip.
         let overtaken_at = health.probed_at().map_or(Mono::NEVER, |at| at + PROBE_AFTER);
         let has_overtaken = |(deputy, is_known): (Address, bool)| {
-            let its = roll.health_of(deputy);
-            is_known && overtaken_at <= its.heard_at && its.standing(now) == Standing::In
+            is_known
+                && overtaken_at <= roll.health_of(deputy).heard_at
+                && roll.standing(deputy, record.name.as_ref(), now) == Standing::In
         };
         let takes_over = |it @ (deputy, is_known): (Address, bool)| {
             is_out

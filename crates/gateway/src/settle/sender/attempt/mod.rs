@@ -68,8 +68,9 @@ pub(super) enum Step {
 
 impl Attempt {
     pub fn new(order: Order, ends: Mono, roll: &Roll, now: Mono) -> Attempt {
+        let name = order.name.clone();
         let mut attempt = Attempt::of_order(order, ends, roll);
-        attempt.instances.rank(roll, now);
+        attempt.instances.rank(name.as_ref(), roll, now);
         attempt
     }
 
@@ -338,7 +339,7 @@ impl Attempt {
         roll: &Roll,
         now: Mono,
     ) -> Option<Step> {
-        self.instances.rank(roll, now);
+        self.instances.rank(record.name.as_ref(), roll, now);
         Some(match self.voids {
             Voids::UnderWay(..) => Step::Wait(Some(self.ends)),
             Voids::Paused(pause) if now < pause.until => {
@@ -373,7 +374,7 @@ impl Attempt {
             (.., Some((_, Arbiter::Nobody))) | (_, Voids::UnderWay(..), _) => Step::Wait(None),
             (_, Voids::Paused(pause), _) if now < pause.until => Step::Wait(Some(pause.until)),
             _ => {
-                self.instances.rank(roll, now);
+                self.instances.rank(record.name.as_ref(), roll, now);
                 record.bound.inspect(|&(_, arbiter)| self.instances.find(arbiter, roll));
                 self.to_void(record).next().map_or(Step::Wait(None), |_| Step::Void)
             }
@@ -409,7 +410,7 @@ impl Attempt {
     /// Whether another arbiter might take the message, once the bound one has voided it.
     fn has_other_site(&self, record: &Record, roll: &Roll, now: Mono) -> bool {
         let mut others = self.instances.elsewhere(record.bound, now, self.ends);
-        others.any(|it| roll.health_of(it).standing(now) == Standing::In)
+        others.any(|it| roll.standing(it, record.name.as_ref(), now) == Standing::In)
     }
 
     /// Nobody that it has called has the message, and it calls no more.
