@@ -85,10 +85,12 @@ impl Room {
         })?
     }
 
-    /// Room for a body that is to be read from the outbox.
+    /// Room for a body that is to be read from the outbox. It can wait there, so it leaves more than one that a client
+    /// is sending: receivers that hang on theirs then leave room for the others.
     pub fn for_stored(&self, member: IsdAs, bytes: u32) -> Result<Held, String> {
         let mut held = self.held(member, true);
-        if held.take(bytes.into()) { Ok(held) } else { Err(held.refusal()) }
+        let can_spare = self.shares().can_spare(member, bytes.into(), held.limit);
+        if can_spare && held.take(bytes.into()) { Ok(held) } else { Err(held.refusal()) }
     }
 
     fn held(&self, member: IsdAs, can_wait: bool) -> Held {

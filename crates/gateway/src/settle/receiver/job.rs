@@ -7,7 +7,7 @@ use tessa_clock::{Mono, Now};
 use tessa_endpoint::MAX_LATENESS;
 
 use super::pace::Sample;
-use super::pool::{Change, Turns};
+use super::pool::{Change, Line, Turns};
 use super::slots::{Slot, Turn};
 use super::{Action, Answer, Caller, JobId, Receiver, Request, rules};
 use crate::log::{Seq, Stage};
@@ -65,6 +65,10 @@ impl<C> Job<C> {
 impl<C: Caller> Receiver<C> {
     pub(super) fn add_job(&mut self, request: Arc<Request>, caller: C, now: Now) {
         let (id, mut expires, is_void) = (self.pool.next_job(), None, request.message.is_none());
+        if !self.pool.take_room(self.line(&request), id, bytes(&request), now.mono) {
+            let why = "the application has yet to answer this member's long messages".to_owned();
+            return self.refuse(&request, caller, Why::NoTime, why);
+        }
         // A plain message that is declined does not come again.
         let left = request.answer_by - now.mono;
         let wait = if request.key.is_plain() { left * 3 / 4 } else { MAX_WAIT.min(left / 2) };
@@ -76,10 +80,12 @@ impl<C: Caller> Receiver<C> {
         self.jobs.insert(id, job);
     }
 
+    fn line(&self, request: &Request) -> Line {
+        (request.application(&self.services), request.message.is_none(), request.holder())
+    }
+
     fn change_slots(&mut self, request: &Request, change: Change) {
-        let line =
-            (request.application(&self.services), request.message.is_none(), request.holder());
-        self.pool.note(line, change);
+        self.pool.note(self.line(request), change);
     }
 
     /// It must follow each event.
@@ -329,6 +335,7 @@ impl<C: Caller> Receiver<C> {
 
     fn remove(&mut self, id: JobId) -> Job<C> {
         let mut job = self.jobs.remove(&id).expect("a job ends once");
+        self.pool.free_room(self.line(&job.request), id, bytes(&job.request));
         self.agenda.move_time(&id, &mut job.expires, None);
         self.busy.remove(&(job.request.key.clone(), job.request.message.is_none()));
         job
@@ -337,4 +344,9 @@ impl<C: Caller> Receiver<C> {
     fn take_all(&mut self, parked: Vec<(Arc<Request>, C)>, now: Now) {
         parked.into_iter().for_each(|(request, caller)| self.take(request, caller, now));
     }
+}
+
+/// Those of its message, if it has one.
+fn bytes(request: &Request) -> u32 {
+    request.message.as_ref().map_or(0, |it| it.content.bytes)
 }

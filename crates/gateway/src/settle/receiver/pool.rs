@@ -3,19 +3,28 @@
 //! Each key belongs to one **side**, and so do its records and its jobs. But an application has one capacity, so
 //! **all sides take their turns from one set of slots.** A side notes its changes, and makes them all under one lock.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use tessa_clock::Mono;
-use tessa_endpoint::IsdAs;
+use tessa_endpoint::{IsdAs, MAX_MESSAGE};
 
 use super::pace::Sample;
 use super::slots::{Holder, Slot, Slots, Turn};
 use super::{JobId, MAX_REQUESTS};
 use crate::settle::Services;
+
+/// Longer messages share one room for each member, in its session and in the endpoint's inbox.
+const SHORT: u32 = 64 << 10;
+/// Half of that room.
+const SLOW_ROOM: u64 = MAX_MESSAGE as u64;
+/// An application that has had a message for longer is slow: a payer's line then goes on without it.
+const SLOW: Duration = Duration::from_secs(1);
 
 /// Says which side has a key, or a job.
 #[derive(Clone)]
@@ -64,7 +73,12 @@ struct Shared {
     jobs: AtomicU64,
     lacks_ledger: AtomicBool,
     state: Mutex<State>,
+    /// Unless there is only one application.
+    long: Option<Mutex<Long>>,
 }
+
+/// The jobs with long messages, by application and member, each with when it came and its bytes.
+type Long = BTreeMap<(usize, IsdAs, JobId), (Mono, u32)>;
 
 struct State {
     /// For each application: for POSTs, and for DELETEs.
@@ -91,7 +105,9 @@ impl Pool {
             services.0.iter().map(|it| [it.slots, MAX_REQUESTS[1]].map(Slots::new)).collect();
         let (count, turns) = (sides.count, (0..sides.count).map(|_| Vec::new()).collect());
         let state = Mutex::new(State { slots, turns, now: Mono::START });
-        let shared = Arc::new(Shared { sides, jobs: 1.into(), lacks_ledger: false.into(), state });
+        let long = (services.0.len() > 1).then(Mutex::default);
+        let shared =
+            Arc::new(Shared { sides, jobs: 1.into(), lacks_ledger: false.into(), state, long });
         (0..count)
             .map(|side| Pool { shared: Arc::clone(&shared), side, changes: Vec::new() })
             .collect()
@@ -109,6 +125,34 @@ impl Pool {
         if self.lacks_ledger() != lacks {
             self.shared.lacks_ledger.store(lacks, Relaxed);
         }
+    }
+
+    /// Counts a job's message of so many `bytes`, unless its application is slow and has half of its member's room.
+    /// The rest is for that member's messages to the other applications.
+    pub fn take_room(
+        &self,
+        (application, _, (member, _)): Line,
+        job: JobId,
+        bytes: u32,
+        now: Mono,
+    ) -> bool {
+        let Some(mut long) = self.long(bytes) else { return true };
+        let held = long.range((application, member, 0)..=(application, member, JobId::MAX));
+        let is_slow = held.clone().any(|(_, &(came, _))| now - came >= SLOW);
+        let all = held.map(|(_, &(_, bytes))| bytes).chain([bytes]).map(u64::from).sum::<u64>();
+        let has_room = !is_slow || all <= SLOW_ROOM;
+        long.extend(has_room.then_some(((application, member, job), (now, bytes))));
+        has_room
+    }
+
+    pub fn free_room(&self, (application, _, (member, _)): Line, job: JobId, bytes: u32) {
+        self.long(bytes).and_then(|mut long| long.remove(&(application, member, job)));
+    }
+
+    /// If a message of so many `bytes` counts there.
+    fn long(&self, bytes: u32) -> Option<MutexGuard<'_, Long>> {
+        let long = self.shared.long.as_ref().filter(|_| bytes > SHORT)?;
+        Some(long.lock().expect("nothing panics while it holds the jobs"))
     }
 
     pub fn note(&mut self, line: Line, change: Change) {
@@ -157,6 +201,19 @@ mod tests {
     use crate::settle::Service;
 
     const LINE: Line = (0, false, (IsdAs(1), false));
+
+    #[test]
+    fn a_slow_application_leaves_half_of_a_members_room_to_the_others() {
+        let services = Services([4, 4].map(|slots| Service { pattern: None, slots }).into());
+        let pool = Pool::for_each(Sides::new(1, 0), &services).remove(0);
+        let (file, later) = (4 << 20, Mono::START + SLOW);
+        assert!((0..5).all(|job| pool.take_room(LINE, job, file, Mono::START)));
+        assert!(!pool.take_room(LINE, 5, file, later) && pool.take_room(LINE, 6, SHORT, later));
+        assert!(pool.take_room((1, false, LINE.2), 7, file, later));
+        assert!(pool.take_room((0, false, (IsdAs(2), false)), 8, file, later));
+        (0..2).for_each(|job| pool.free_room(LINE, job, file));
+        assert_eq!([9, 10].map(|job| pool.take_room(LINE, job, file, later)), [true, false]);
+    }
 
     #[test]
     fn a_slot_that_one_side_frees_goes_to_another_and_on_if_that_job_has_left() {
