@@ -243,7 +243,7 @@ impl Pace {
     }
 
     /// The longest that an answer takes with no queue.
-    fn unqueued(&self) -> Duration {
+    pub fn unqueued(&self) -> Duration {
         self.own_time.mul_f64(1.0 + CHANCE)
     }
 

@@ -1,7 +1,7 @@
 //! The requests that are open at the application, shared out by member.
 //!
-//! Bulk waits for all others, and leaves them half of the slots. But a member's first takes its turn like any
-//! other, so none starves.
+//! Bulk waits for all others, leaves them half of the slots, and builds only a short queue within the application,
+//! which sorts nothing. But while no member has any open, the next takes its turn like any other, so it never starves.
 //!
 //! One member's quick queries say nothing of another's payments. So if a member has a first window open, or most of
 //! all that is open, its next must fit both the application's pace and that of its answers to this member.
@@ -18,6 +18,8 @@ use super::queue::Ticket;
 
 /// Time alone can give a message its turn, so those that wait are looked at this often.
 const GLANCE: Duration = Duration::from_millis(50);
+/// The queue that bulk may build beyond what one request takes: RFC 6817's greatest target.
+const BULK_QUEUE: Duration = Duration::from_millis(100);
 
 pub(super) struct Slots {
     /// One member gets a quarter.
@@ -27,9 +29,11 @@ pub(super) struct Slots {
     shown: BTreeMap<IsdAs, Shown>,
     /// For other messages, and for bulk.
     shares: BTreeMap<IsdAs, [Share; 2]>,
-    /// Those that wait and may have more: by whether they yield, by how many their member holds, and then by
-    /// who has waited longest.
-    turns: BTreeSet<(bool, usize, JobId, Holder)>,
+    /// Those that wait and may have more, in the same two kinds: by how many their member holds, and then by who has
+    /// waited longest.
+    turns: [BTreeSet<(usize, JobId, Holder)>; 2],
+    /// The slots that all members' bulk holds.
+    bulk: usize,
 }
 
 /// A member, and whether its message is bulk.
@@ -73,7 +77,7 @@ impl Turn {
 impl Slots {
     pub fn new(most: usize) -> Slots {
         let (pace, shown, shares, turns) = Default::default();
-        Slots { most, pace, shown, shares, turns }
+        Slots { most, pace, shown, shares, turns, bulk: 0 }
     }
 
     pub fn join(&mut self, holder: Holder, job: JobId, answer_by: Mono) {
@@ -86,9 +90,11 @@ impl Slots {
 
     /// The member that holds least goes first. Nobody passes it, unless it waits for answers of its own.
     pub fn next(&mut self, now: Mono) -> Option<Turn> {
-        let mut turns = self.turns.iter();
-        let &(yields, own, job, holder @ (member, is_bulk)) =
-            turns.find(|&&(_, own, _, (member, _))| !self.outruns_itself(member, own, now))?;
+        let firsts = self.turns.iter().filter_map(|turns| {
+            turns.iter().find(|&&(own, _, (member, _))| !self.outruns_itself(member, own, now))
+        });
+        let (yields, (own, job, holder @ (member, is_bulk))) =
+            firsts.map(|&turn @ (.., (_, is_bulk))| (is_bulk && self.bulk > 0, turn)).min()?;
         let answer_by = self.shares[&member][usize::from(is_bulk)].waiting[&job];
         let (pace, left) = (&self.pace, answer_by - now);
         // Only an answer can correct an estimate, so now and then a request goes whatever that says.
@@ -96,6 +102,8 @@ impl Slots {
             self.leave(holder, job);
             return Some(Turn::TooLate(job));
         }
+        // The pace lets a queue take half of a message's time.
+        let left = if yields { left.min(2 * (pace.unqueued() + BULK_QUEUE)) } else { left };
         let open = pace.open();
         // The application may hang on some members' messages only, which must not shut the others out.
         let last = self.shown.get(&member).and_then(|it| it.last_answer).filter(|_| own == 0);
@@ -105,6 +113,7 @@ impl Slots {
                 share.waiting.remove(&job);
                 share.held += 1;
             });
+            self.bulk += usize::from(is_bulk);
             let of_member = self.shown.entry(member).or_default().pace.begin(answer_by, now);
             Turn::Go(job, Slot { of_all: self.pace.begin(answer_by, now), of_member })
         })
@@ -122,7 +131,7 @@ impl Slots {
 
     /// When a job that waits may get its turn although nothing else has happened.
     pub fn wakes_at(&self, now: Mono) -> Option<Mono> {
-        (!self.turns.is_empty()).then_some(now + GLANCE)
+        self.turns.iter().any(|it| !it.is_empty()).then_some(now + GLANCE)
     }
 
     /// Its request has been made.
@@ -134,12 +143,13 @@ impl Slots {
     /// There is a `sample` if the application has worked on it.
     pub fn release(
         &mut self,
-        holder @ (member, _): Holder,
+        holder @ (member, is_bulk): Holder,
         slot: Slot,
         sample: Option<Sample>,
         now: Mono,
     ) {
         self.change(holder, |share| share.held -= 1);
+        self.bulk -= usize::from(is_bulk);
         let shown = self.shown.get_mut(&member).expect("it has had a slot");
         self.pace.end(slot.of_all, sample, now);
         shown.pace.end(
@@ -156,19 +166,15 @@ impl Slots {
             let own = shares[0].held + shares[1].held;
             let turn = |is_bulk: bool| {
                 let share = &shares[usize::from(is_bulk)];
-                let (yields, &job) = (is_bulk && share.held > 0, share.waiting.keys().next()?);
-                (own < if yields { most / 2 } else { most }).then_some((
-                    yields,
-                    own,
-                    job,
-                    (member, is_bulk),
-                ))
+                let &job = share.waiting.keys().next()?;
+                let most = if is_bulk && share.held > 0 { most / 2 } else { most };
+                (own < most).then_some((own, job, (member, is_bulk)))
             };
             [false, true].map(turn).into_iter().flatten()
         };
-        turns(shares).for_each(|turn| _ = self.turns.remove(&turn));
+        turns(shares).for_each(|turn| _ = self.turns[usize::from(turn.2.1)].remove(&turn));
         change(&mut shares[usize::from(is_bulk)]);
-        self.turns.extend(turns(shares));
+        turns(shares).for_each(|turn| _ = self.turns[usize::from(turn.2.1)].insert(turn));
         if shares.iter().all(|share| share.held == 0 && share.waiting.is_empty()) {
             self.shares.remove(&member);
         }
@@ -178,6 +184,17 @@ impl Slots {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_bulk_of_ten_times_the_members_takes_no_more_turns_from_payments() {
+        for members in [9, 90] {
+            let (mut slots, payer) = (Slots::new(1024), (IsdAs(1000), false));
+            (0..members).for_each(|it| slots.join((IsdAs(it), true), it, Mono::NEVER));
+            (100..105).for_each(|job| slots.join(payer, job, Mono::NEVER));
+            let first = std::iter::from_fn(|| slots.next(Mono::START)).take(6).map(|it| it.job());
+            assert_eq!(Vec::from_iter(first), [0, 100, 101, 102, 103, 104]);
+        }
+    }
 
     #[test]
     fn bulk_leaves_half_of_a_share_and_waits_for_others_but_always_gets_one() {
