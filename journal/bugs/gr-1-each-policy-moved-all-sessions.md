@@ -29,6 +29,17 @@ These stay:
 | An endpoint is removed with deliveries unanswered | All deliveries | Only after its application has hung for 5 s |
 | An endpoint opens with no number | The numbers below the first free one | It runs in the caller's thread |
 
+## At 25,500 sessions
+
+One library host had 17 endpoints, each with a session to 1,500 endpoints of another, and sent 10,000 messages a second in them. A further endpoint paid 200 a second.
+Each row is one run, on four cores of a busy machine. None of the further endpoint's payments failed.
+
+| Event | Its slowest payment | The event |
+| --- | --- | --- |
+| The receiver is killed, and the further endpoint pays a third host | 32 ms | |
+| All 17 get a policy of 420 entries | 36 ms | Took 0.10 s. No message failed |
+| The receiver closes its 1,500 endpoints | 157 ms | Took 0.30 s |
+
 ## The trials
 
 The changes of LM-1 to LM-3 and this one were played beside the old code on fresh seeds. Of 466 runs of all troubles and workloads, 459 had the same hash.

@@ -12,6 +12,9 @@
 | Case | Last payment that failed or took over 1 s, before | After |
 | --- | --- | --- |
 | 240 hosts in the lab, 2.5 s of outage | Due 18.3 s after the repair | Due 0.1 s before it |
+| 2,000 library hosts with 2 payments a second each, 10 s of outage | About 165 s, by the tester's estimate | Began 0.38 s after. All were paid again within 1.39 s |
+
+Each was one run, on four cores of a busy machine.
 
 ## Options
 

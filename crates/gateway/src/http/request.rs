@@ -209,3 +209,20 @@ pub(super) fn check_trailers(trailers: &HeaderMap) -> Result<(), String> {
         None => Ok(()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hung_receivers_leave_room_for_a_body_that_a_client_stores() {
+        for (hung, bytes) in [(4, 2_000_000), (40, 500_000)] {
+            let (room, mut loaded) = (Room::default(), Vec::new());
+            for member in (1..=hung).cycle().take(1000) {
+                loaded.extend(room.for_stored(IsdAs(member), bytes).ok());
+            }
+            let mut arriving = room.held(IsdAs(999), true);
+            assert!((0..200).all(|_| arriving.take(u64::from(bytes) / 50)), "{hung} hang");
+        }
+    }
+}
