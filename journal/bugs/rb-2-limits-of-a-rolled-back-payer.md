@@ -1,4 +1,4 @@
-# RB-2: A payer that went back to a snapshot can still be wrong in three ways (not fixed)
+# RB-2: A payer that went back to a snapshot can still be wrong in three ways (fixed where a witness is in reach)
 
 - **Found by** the author of [the fix for DS-2](../a-disk-that-went-back.md#what-is-left), who stated them among the promises' assumptions.
 - **A second reading,** by a model that had written none of it, found a fix for each. So they are known issues.
@@ -15,3 +15,7 @@
 Two further limits were found later, and are in [the design's entry](../a-disk-that-went-back.md#what-is-left): a stored message that the operator or a move has ended, and a held-up offer that its instance's log lacks. Each has an expected failure.
 
 A round could also pass the void of a lost early end. That is [RB-6](rb-6-a-round-passed-a-lost-void.md), which is fixed but for resent messages.
+
+## The witness
+
+The member's replicas now [find a rollback out](../a-witness-for-a-log.md), and the four expected failures pass. With no witness in reach all of the above stands, and `test_try_that_was_told_not_sent_with_no_witness_in_reach_is_not_paid` is expected to fail.

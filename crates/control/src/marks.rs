@@ -34,13 +34,29 @@ pub(crate) struct Marks {
 impl Marks {
     pub fn on_message(&mut self, cx: &mut Cx, host: Peer, message: WitnessMessage) {
         match message.kind {
-            Some(Kind::Ask(key)) => {
+            // One that is repeated gets the answer to the first.
+            Some(Kind::Ask(key)) if !self.asked.contains_key(&host) => {
+                self.take_told(cx);
                 send(cx, host, Kind::Held(newest(cx, &key)));
-                self.asked.entry(host).or_insert_with(|| (key, cx.store.sync(cx.now)));
+                self.asked.insert(host, (key, cx.store.sync(cx.now)));
             }
-            Some(Kind::Tell(mark)) => drop(self.told.insert((host, false), mark)),
+            Some(Kind::Tell(mark)) => self.on_told(host, mark),
             Some(Kind::Save(mark)) => drop(self.told.insert((host, true), mark)),
             _ => {}
+        }
+    }
+
+    /// Touches nothing else, so it needs no turn of its own.
+    pub fn on_told(&mut self, host: Peer, mark: Bytes) {
+        self.told.insert((host, false), mark);
+    }
+
+    fn take_told(&mut self, cx: &mut Cx) {
+        for ((host, is_to_save), mark) in std::mem::take(&mut self.told) {
+            match self.take(cx, host, &mark, is_to_save) {
+                Err(why) if is_to_save => send(cx, host, Kind::Refused(why)),
+                _ => {}
+            }
         }
     }
 
@@ -74,9 +90,11 @@ impl Module for Marks {
         match event {
             // What it has told still counts.
             Event::Gone(host) => drop((self.asked.remove(host), self.saving.remove(host))),
-            Event::Store(Synced { ticket, .. }) => {
+            Event::Store(Synced { ticket, partial }) => {
                 for (host, (key, _)) in self.asked.extract_if(.., |_, it| it.1 <= *ticket) {
-                    send(cx, host, Kind::Read(newest(cx, &key)));
+                    // The replica that is away may have a later one, so the gateway must ask again.
+                    let kind = if *partial { Kind::Held } else { Kind::Read };
+                    send(cx, host, kind(newest(cx, &key)));
                 }
             }
             Event::Store(ended @ (Saved { ticket, .. } | NotSaved(ticket))) => {
@@ -91,12 +109,7 @@ impl Module for Marks {
     }
 
     fn poll(&mut self, cx: &mut Cx) -> Mono {
-        for ((host, is_to_save), mark) in std::mem::take(&mut self.told) {
-            match self.take(cx, host, &mark, is_to_save) {
-                Err(why) if is_to_save => send(cx, host, Kind::Refused(why)),
-                _ => {}
-            }
-        }
+        self.take_told(cx);
         Mono::NEVER
     }
 

@@ -20,6 +20,7 @@ from harness.pages import fetch
 from harness.setting import CONTROL, LAST_RELEASE, WORK
 from harness.timing import wait, wait_for
 from harness.verdict import Unsure, fault, held, judge, need
+from names.stored import store
 
 
 def start_with_three_replicas():
@@ -178,6 +179,27 @@ def test_original_does_not_start_on_a_machine_that_has_no_note_of_its_copy() -> 
         need(not CONTROL and "replaced by its copy" in alice.log.read_text(), "it did not start, for another reason")
         held("the original is refused")
     judge(not CONTROL, "it has started")
+
+
+def test_original_pays_nothing_that_a_copy_at_other_addresses_has_settled() -> None:
+    """The log is moved to another machine, and the first starts its gateway again. Control: it does not."""
+    start_network()
+    books = Application()
+    original, bob = Gateway("alice", state=WORK / "old"), Gateway("bob", books, start=False)
+    store(original, bob, "k", time.time() + 3600)
+    original.stop()
+    shutil.copytree("old", "new")
+    copy = Gateway("alice", state=WORK / "new", start=False)
+    copy.command.append("--new-id")
+    copy.start()
+    wait("its witness", lambda: is_witnessed(copy), 30)
+    wait("the settling", lambda: copy.ask("PUT", "/v1/messages/k?outcome=not_sent").outcome == "not_sent", 90, gap=1)
+    bob.start()
+    if not CONTROL:
+        original.launch(*original.command, stderr=original.log)
+        wait("its end or its payment", lambda: books.has("k") or not original.is_running(), 60)
+        need(books.has("k") or "replaced by its copy" in original.log.read_text(), "it has ended for another reason")
+    judge(books.has("k"), "the original has paid a key that is not_sent", "nobody has paid it")
 
 
 def test_copy_that_is_tried_out_ends_no_original() -> None:

@@ -3,16 +3,13 @@
 Control: it has no --bind.
 """
 
-import pytest
-
 from harness.machines import start_house_and_bank
 from harness.nat import INSIDE_IP, Nat, grant
 from harness.process import Program
 from harness.setting import CONTROL
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 
 
-@pytest.mark.xfail(raises=Fault, strict=False, reason="CN-3: the bind's IP is compared with the alias")
 def test_gateway_keeps_its_port_when_it_binds_an_interface() -> None:
     (_, bank), nat, addresses = start_house_and_bank(), Nat(memory=30), []
     grant("branch", bank.dir)

@@ -11,6 +11,8 @@ use tessa_clock::{Clock, Mono};
 use tessa_config::Member;
 use tessa_ops::Snapshot;
 use tessa_proto::tessa::envelope::Body;
+use tessa_proto::tessa::witness::WitnessMessage;
+use tessa_proto::tessa::witness::witness_message::Kind::Tell;
 use tessa_rpc::Peer;
 use tessa_rpc::tls::SiblingTls;
 use tessa_store::{Disk, Lasting, Memo};
@@ -131,13 +133,18 @@ impl Desk {
         })
     }
 
-    /// Takes in news of links at once, and leaves all else for the worker.
+    /// Takes in news of links and gateways' marks at once, and leaves all else for the worker.
     ///
     /// Such news overtakes its sender's beacons and lookups, but not its trust material, nor the
     /// opening of its connection.
     pub fn hand_in(&mut self, input: Input) {
         let place = match &input {
             Input::Router(..) => return self.take(input),
+            Input::Message {
+                from: host @ Peer::Host(_),
+                body: Body::Witness(WitnessMessage { kind: Some(Tell(mark)) }),
+                ..
+            } => return self.replica.on_told(*host, mark.clone(), self.clock.mono()),
             Input::Message { from, body: Body::Trust(_), .. } => Some((*from, None)),
             Input::Message { from, body, .. } => {
                 let place = (*from, Some(discriminant(body)));

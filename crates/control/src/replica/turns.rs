@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tessa_clock::{Mono, Now};
 use tessa_path::set::Waits;
 use tessa_proto::tessa::envelope::Body;
@@ -18,6 +19,8 @@ use crate::context::{Action, Module};
 const SWEEP_GAP: Duration = Duration::from_secs(5);
 /// A sweep waits this long for a wake-up that happens anyway.
 const SWEEP_SLACK: Duration = Duration::from_secs(1);
+/// A gateway's mark waits this long for one, unless it is asked for.
+const TOLD_SLACK: Duration = Duration::from_millis(100);
 
 pub(super) struct Turns {
     /// When each kind was last asked for.
@@ -73,6 +76,12 @@ impl Replica {
     /// The driver has input for a full turn, and has asked for a processor to make it.
     pub fn on_worker_called(&mut self, now: Mono) {
         self.turns.stir(now);
+    }
+
+    /// A gateway has told of a commit. It may do so thousands of times a second, so many share a full turn.
+    pub(crate) fn on_told(&mut self, host: Peer, mark: Bytes, now: Mono) {
+        self.modules.marks.on_told(host, mark);
+        self.turns.stir(now + TOLD_SLACK);
     }
 
     /// When [`Replica::poll`] is due.

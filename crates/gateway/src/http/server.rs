@@ -148,11 +148,17 @@ async fn route(call: &Call<'_>, body: &mut Payload<'_>) -> Result<Reply, Refusal
         call.require_log()?;
     }
     if let (Some(key), &Method::DELETE) = (key, method) {
+        if call.client.operates && call.names_former_id() {
+            call.gateway.log().take_over();
+        }
         return Box::pin(keys::delete(call, key)).await;
     }
     call.check_log()?;
     let name = path.strip_prefix("/v1/names/");
     let held = path.strip_prefix("/v1/resend/");
+    if method == Method::PUT && call.client.operates && key.or(held).is_some() {
+        call.gateway.log().take_over();
+    }
     let refusal = match (path, key) {
         ("/v1/messages", _) if method == Method::POST => return post::post(call, body).await,
         ("/v1/messages", _) if is_get => return Box::pin(listing::get(call)).await,

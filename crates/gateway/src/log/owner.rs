@@ -70,12 +70,12 @@ impl Owner {
         }
     }
 
-    /// Whether this gateway takes the place of the `last`. One that only tries a copy out has addresses of its own.
+    /// Whether this gateway is known to take the place of the `last`. One that only tries a copy out has addresses of its own.
     pub fn succeeds(&self, last: Option<Owner>) -> bool {
         // `127.0.0.1:8001` on another machine is another address.
         let is_listening_at =
             |it: Owner| (it.listen, it.bind.ip()) == (self.listen, self.bind.ip());
-        last.is_none_or(|last| last.bind == self.bind || is_listening_at(last))
+        last.is_some_and(|last| last.bind == self.bind || is_listening_at(last))
     }
 }
 
@@ -119,6 +119,6 @@ mod tests {
         let succeeds = |listen, bind| owner(listen, bind).succeeds(Some(owner(1, 2)));
         assert!(succeeds(1, 2) && succeeds(1, 4) && succeeds(3, 2) && !succeeds(3, 4));
         let elsewhere = Owner { bind: ([10, 0, 0, 1], 2).into(), ..owner(1, 2) };
-        assert!(!elsewhere.succeeds(Some(owner(1, 2))));
+        assert!(!elsewhere.succeeds(Some(owner(1, 2))) && !elsewhere.succeeds(None));
     }
 }

@@ -69,13 +69,23 @@ pub(in crate::log) struct Word {
 }
 
 impl Links {
-    /// For the log `id`, which has come as far as `last`, and may have `replaced` its original.
-    pub fn new(secret: &[u8], id: LogId, last: Option<Position>, replaced: Option<LogId>) -> Links {
-        let (key_of, clock) = (|id: LogId| MarkKey::derive(secret, &id.name()), Clock::system());
-        let (key, now) = (key_of(id), clock.now().wall);
-        let mark = last.map(|it| key.sign(it.seq, it.digest, now));
-        let ending = replaced.map(|original| key_of(original).sign(REPLACED, id.name(), now));
-        Links { key, mark, ending, replicas: Vec::new(), saved: 0, clock }
+    /// For the log `id`, which has come as far as `last`.
+    pub fn new(secret: &[u8], id: LogId, last: Option<Position>) -> Links {
+        let (key, clock) = (MarkKey::derive(secret, &id.name()), Clock::system());
+        let mark = last.map(|it| key.sign(it.seq, it.digest, clock.now().wall));
+        Links { key, mark, ending: None, replicas: Vec::new(), saved: 0, clock }
+    }
+
+    /// Tells the replicas that this `copy` has replaced its `original`, unless they are being told so already.
+    pub fn end(&mut self, secret: &[u8], original: LogId, copy: LogId) {
+        if self.ending.is_none() {
+            let key = MarkKey::derive(secret, &original.name());
+            let ending = self.ending.insert(key.sign(REPLACED, copy.name(), self.clock.now().wall));
+            for replica in self.replicas.iter_mut().filter(|it| it.stage == Stage::Agreed) {
+                replica.owes_ending = true;
+                replica.send(Kind::Save(ending.bytes().clone()));
+            }
+        }
     }
 
     /// Writes a record's mark to the replicas' sockets, and waits for nothing.

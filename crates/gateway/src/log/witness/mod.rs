@@ -48,8 +48,11 @@ impl Witness {
     ) -> Result<Witness, LogError> {
         // Without it, the next commit is the first to be told.
         let last = log.position(log.durable()).unwrap_or_default();
-        let links = Links::new(&log.0.secret, log.id(), last, log.replaced());
+        let links = Links::new(&log.0.secret, log.id(), last);
         assert!(log.0.witnesses.set(Mutex::new(links)).is_ok(), "a log has one witness");
+        if log.replaced().is_some() {
+            log.take_over();
+        }
         let (its, (found, finding)) = (log.clone(), watch::channel(Finding::Awaited));
         let spawn = || {
             let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
@@ -139,6 +142,14 @@ fn listen(
 }
 
 impl Log {
+    /// If it is a copy, it is about to answer for its original's keys. So it is not only tried out, whatever its
+    /// addresses, and the original must not run again.
+    pub fn take_over(&self) {
+        if let Some((original, mut links)) = self.former_ids().last().zip(self.0.links()) {
+            links.end(&self.0.secret, *original, self.id());
+        }
+    }
+
     /// Whether it has the very record of the mark. One that it has forgotten counts.
     fn has(&self, mark: &Mark) -> Result<bool, LogError> {
         if mark.number() > self.last() {

@@ -267,12 +267,15 @@ impl Serve {
         let (host, options) = once_free(|| self.service.host(self.allow.clone())).await?;
         let options = EndpointOptions { answers_calls: true, ..options };
         let station = Station::open(host, options.clone()).await?;
+        // Behind NAT, its address is an alias, and not that of its socket.
+        let own = station.address().host;
         let is_wanted = |last: &SocketAddr| {
-            let is_allowed = |bind: SocketAddr| bind.port() == 0 && bind.ip() == last.ip();
-            *last != station.address().host && args.bind.is_none_or(is_allowed)
+            let is_allowed = |bind: SocketAddr| bind.port() == 0 && own.ip() == last.ip();
+            *last != own && args.bind.is_none_or(is_allowed)
         };
         let Some(last) = last.filter(is_wanted) else { return Ok(station) };
-        let at_last = || HostOptions { bind: Some(last), ..Default::default() };
+        let bind = SocketAddr::new(args.bind.unwrap_or(last).ip(), last.port());
+        let at_last = || HostOptions { bind: Some(bind), ..Default::default() };
         match once_free(|| Host::open_with(&args.net, at_last())).await {
             Ok(host) => Ok(Station::open(host, options).await?),
             Err(error) => {
