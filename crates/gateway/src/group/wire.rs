@@ -9,7 +9,7 @@ use raft::eraftpb::{self, MessageType as Kind};
 use super::SEATS;
 use super::lineage::Lineage;
 use super::state::State;
-use crate::log::batch::{Batch, OutboxChange};
+use crate::log::batch::{Batch, Change, OutboxChange};
 use crate::log::{LogId, Seq};
 
 /// The kinds that seats exchange. A proposal is not among them, since a follower would pass it on to a later leader.
@@ -201,6 +201,15 @@ pub(super) struct Entry {
     /// A [`Command`](super::state::Command), or nothing in a term's first.
     #[prost(bytes = "bytes", tag = "3")]
     pub data: Bytes,
+}
+
+impl Chunk {
+    /// The outbox file that its source has found to end too soon. That is damage, unless the file is spent.
+    pub fn short_file(&self) -> Option<u64> {
+        let Some(Part::Bodies(change)) = &self.part else { return None };
+        let is_short = matches!(&change.change, Some(Change::Piece(it)) if it.bytes.is_empty() && it.offset < self.asked.until);
+        is_short.then_some(change.file)
+    }
 }
 
 impl Packet {

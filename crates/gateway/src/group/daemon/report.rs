@@ -70,7 +70,8 @@ impl Group {
         if status.lacks_bodies {
             snapshot.alarm(
                 "this seat's outbox is damaged or incomplete, so it leaves the lead to the others; \
-                 start it on an empty folder before you touch another",
+                 start it on an empty folder once a fit seat leads, and touch no fit one; if none is fit, DELETE the \
+                 messages whose reason says so",
             );
         }
         status

@@ -4,6 +4,7 @@ mod consensus;
 mod leading;
 mod packets;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,7 +48,7 @@ pub struct Seat {
     /// What its files showed to be committed at its start. Raft applies that again from the checkpoint on.
     found: State,
     /// The outbox files that its own disk does not have whole. It leaves the lead to others while any is needed.
-    lacking: Vec<u64>,
+    lacking: BTreeSet<u64>,
     /// What was committed as it asked for the others' reports, the time before last and the last time.
     commits: [u64; 2],
     /// The run of each seat whose log is of another group, or of another history.
@@ -118,7 +119,7 @@ impl Seat {
             node: node(seat, entries, head.term),
             term: head.term,
             found: committed,
-            lacking,
+            lacking: lacking.into_iter().collect(),
             commits: [0; 2],
             foreign: [None; SEATS],
             lead: None,
@@ -222,7 +223,10 @@ impl Seat {
             Outcome::Read(chunk, to) => {
                 self.fills.end_serving(to.0);
                 match chunk {
-                    Ok(chunk) => self.say(to, Body::Chunk(chunk)),
+                    Ok(chunk) => {
+                        self.lacking.extend(chunk.short_file());
+                        self.say(to, Body::Chunk(chunk));
+                    }
                     Err(error) => tracing::error!(%error, seat = to.0, "cannot fill another seat"),
                 }
             }

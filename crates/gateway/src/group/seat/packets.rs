@@ -61,10 +61,13 @@ impl Seat {
                 self.actions.extend(job.map(Action::Work));
             }
             Body::Chunk(_) if self.lead.is_some() => {}
-            Body::Chunk(chunk) => match self.fills.take(from, chunk, &mut self.replica) {
-                Ok(job) => self.actions.extend(job.map(Action::Work)),
-                Err(error) => self.end(error.into()),
-            },
+            Body::Chunk(chunk) => {
+                self.lacking.extend(chunk.short_file());
+                match self.fills.take(from, chunk, &mut self.replica) {
+                    Ok(job) => self.actions.extend(job.map(Action::Work)),
+                    Err(error) => self.end(error.into()),
+                }
+            }
         }
     }
 
