@@ -412,3 +412,21 @@ One flaw was mended: two probes with `OPTIONS`, which have no key, would have co
 
 Only their set-ups did, so that a busy machine cannot fail them. `test_probe_of_a_thin_line_refuses_no_payment` waits for 40 payments in a row to pass, where it demanded that of the first.
 `test_lab_check_passes_no_history_with_a_broken_promise` plays up to five runs to get a sound history. `test_many_small_payers_use_all_three_lines` is written from a tester's scenario.
+
+# Tests that changed with the fixes after c9315115
+
+The same model read these, and held the testers' scripts against the forms in which they were taken in.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_redirect_leaves_no_payment_unknown`, which is gone; the 301 of `test_outage_behind_a_real_proxy_costs_time`; 405, 407 and 426 in `gateway_tls`; `each_answer_means_what_its_arbiter_lets_it` and the network tests of statuses | They demanded `not_sent`, and now demand `unknown` | As strict, under a safer rule. It costs those payments their outcome, as the changelog says. A 307 has only the unit test now, and a 308 none |
+| Those that `settle` a key `not_sent`, or force one | They repeat the command for up to 75 s, or wait first | As strict, since it is now refused while an offer may be alive |
+| Those on `Machine`, and the record with snapshots | Their logs cannot reach a witness | As strict: they still test the rule for a rollback that nobody notices |
+| Four of RB-2's, which were expected to fail | They have witnesses, and no mark | Stricter. Of the four cases, only one is still played without a witness, and is expected to fail |
+| Those that delete a log, or run a lost one | They also delete `had-log`, or keep the folder from noting a log's end | As strict. The new refusals would otherwise end them before their verdict |
+| `judge_ledger`, for one key and two names | An address gets 422 after a name, where it got 200 | As strict, under a rule that the changelog gives |
+| `test_root_holder_counts_after_its_certificate_ends` | Both other holders vote before the cut | As strict. [Refusing is right](bugs/mv-1-a-move-fails-behind-a-cut.md) in the case that it leaves out (MV-1) |
+| `a_stored_message_outlasts_the_void_of_a_lost_later_try` | A directed case for a pinned seed | As strict |
+| `test_tables_work_at_their_full_size`, which is new | Expected to fail in its payments, with all else ruled out | Its limit on a revocation fell from 8 s to 5. **It no longer runs `doctor`** |
+| The testers' scripts for GA-3, DV-3, OA-6, PX-2 and SV-6 | They check more | Stricter |
+| Twelve heavy ones of theirs | They run only with `--full` | Their sizes and limits are unchanged |
