@@ -7,7 +7,7 @@
 | `name show`, `publish`, `withdraw`, `pki pull` | 2.9 to 5.1 s | 2.9 to 4.7 s |
 | `host grant`, `paths` | 0.1 and 0.6 s | 0.1 and 0.8 s |
 | `send` by address, and by name | 0.6 and 3.2 s | **Both miss their 5 s** (SV-8) |
-| Payments refused for a new root, of 120 | 0 | **15** (SV-10) |
+| Payments refused for a new root, of 120 | 0 | **15**, and 0 after one more change (SV-10) |
 | Payments refused without replicas | 0 | 0 |
 | A revocation binds a host without replicas | In time | In time |
 
@@ -23,5 +23,6 @@
   Holding them unverified until a grant matches was thought through and not built: a forged copy would keep the real one out under the same id. Asking for one member's revocations when its first grant is seen would do, and changes the handshake.
 - **SV-9: a replica takes 16,384 pieces from a neighbour in one comparison,** and the rest a round later, which is up to 25 s. So a member with no disks left, or a new one, lacks some of 100,000 revocations for minutes, and tells its hosts that it has all.
   Comparing again at once would spend the link's budget on lists, which have 1.6 MB each. The flood needs the spans of [SV-1](sv-1-revocations-among-many.md). Not tried. `known_issue_a_replica_asks_at_once_for_all_of_20_000_pieces_that_it_lacks` shows the limit.
-- **SV-10: a new root stopped payments by name for about 7 s** when there were 100,000 revocations too. The cause is not known. A replica lists all its pieces again after each change, and that may have been too much for four cores.
+- **SV-10: a new root stopped payments by name for about 7 s** in one run with 100,000 revocations. The first tick after they had come reviewed them all, in every process at once.
+  A revocation that has just been verified no longer calls for a review, and the one run since refused nothing. One run each does not prove that this was the cause, so it stays listed.
 - The digests of spans are XORs, like the flood's. A member that signs about 130 chosen revocations in the moment when a host loses its replicas could make them cancel another's. That was only reasoned.

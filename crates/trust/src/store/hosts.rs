@@ -107,7 +107,12 @@ impl TrustStore {
         }
         let is_new = self.decision(member.isd(), &it.subject).is_none();
         let floor = self.grants_end_up_to(member);
-        let dropped = self.member(member)?.revocations.heed(it.clone(), now);
+        let keys = Some(self.keys_of(member, now));
+        let held = &mut self.member(member)?.revocations;
+        // It has just been checked against these keys, so it calls for no review by them.
+        let is_reviewed = held.is_empty() || held.reviewed_with == keys;
+        let dropped = held.heed(it.clone(), now);
+        held.reviewed_with = keys.filter(|_| is_reviewed);
         dropped.inspect(|&id| self.log.remove(id));
         self.log.remove(it.id());
         self.record(Material::Decision(it));

@@ -29,7 +29,7 @@ pub struct Revocations {
     dormant: VecDeque<Decision>,
     /// Signatures that have failed, so that none costs a second check.
     refuted: BTreeSet<(MaterialId, PublicKey)>,
-    /// What the last review went by, unless one has been added since.
+    /// What the last review went by, unless one has been added since that needs another.
     pub reviewed_with: Option<Keys>,
 }
 
@@ -93,7 +93,6 @@ impl Revocations {
     /// Adds a verified one, in place of any with its id. Returns the id of the one that has made room for it.
     pub fn heed(&mut self, revocation: Decision, now: Wall) -> Option<MaterialId> {
         let id = revocation.id();
-        self.reviewed_with = None;
         self.remove(id);
         self.dormant.retain(|held| {
             held.key_id() != revocation.key_id() || held.subject != revocation.subject
