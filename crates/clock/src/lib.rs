@@ -5,6 +5,7 @@
 mod budget;
 mod deadline;
 mod remote;
+mod stops;
 mod text;
 
 use std::fmt;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 pub use budget::Budget;
 pub use deadline::Deadline;
 pub use remote::RemoteClock;
+pub use stops::Stops;
 pub use text::{BadDuration, parse_duration};
 
 /// How far two members' wall clocks may differ.
@@ -121,6 +123,11 @@ fn nanos(duration: Duration) -> u64 {
 impl Mono {
     /// What a process's clock shows at its start, which leaves room to date what happened before.
     pub const START: Mono = Mono(86_400_000_000_000);
+
+    /// Makes what this dates older.
+    pub fn backdate(&mut self, by: Duration) {
+        *self = *self - by;
+    }
 }
 
 impl Wall {

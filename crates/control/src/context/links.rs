@@ -158,6 +158,16 @@ impl LinkView {
         self.clock_ok() && std::mem::take(&mut self.clock_was_off)
     }
 
+    /// Ages all that vouches for a link. Doubts keep their dates, and so last no less.
+    pub fn on_stopped(&mut self, length: Duration) {
+        let reports = (self.as_of.iter_mut().map(|it| &mut it.1))
+            .chain(self.some_up.values_mut().map(|it| &mut it.0))
+            .chain(self.ahead.values_mut().map(|it| &mut it.1));
+        let spells = self.spells.values_mut().flat_map(|it| [&mut it.since, &mut it.as_of]);
+        let ends = [&mut self.gathered_until, &mut self.in_touch_until];
+        reports.chain(spells).chain(ends).for_each(|date| date.backdate(length));
+    }
+
     /// Says that lookups are waiting. Call it until they are answered.
     pub fn want(&mut self) {
         self.wanted = true;

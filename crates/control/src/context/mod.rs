@@ -5,8 +5,9 @@ pub mod rounds;
 pub mod sessions;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use tessa_clock::{Mono, Now};
+use tessa_clock::{Mono, Now, Stops};
 use tessa_config::{Member, Secret};
 use tessa_ops::Snapshot;
 use tessa_path::set::{HANDSHAKE, Waits, Work};
@@ -37,6 +38,8 @@ pub(crate) trait Module {
 /// The state that every module may use.
 pub(crate) struct Cx {
     pub now: Now,
+    /// A reading of the monotonic clock that comes back in a message is older than it says, by the stops since.
+    pub stops: Stops,
     /// This member.
     pub me: IsdAs,
     /// This replica's place in the topology's list.
@@ -210,6 +213,9 @@ pub(crate) enum Event {
     SpeakerChanged,
     /// [`Cx::member`] and the keys were read again.
     Reloaded,
+    /// The machine may have been stopped for so long, unseen by the monotonic clock. Whatever answers rest
+    /// on and that clock has dated is older by as much. Told at once, before anything else is dated.
+    Stopped(Duration),
 }
 
 /// What a replica asks of its driver.

@@ -100,9 +100,9 @@ impl ClockGuard {
             ClockAnswer { token: question.token, wall: cx.now.wall.0, ..ClockAnswer::default() };
         let mut way_back = Some(from.peer);
         if let Peer::Sibling(_) = from.peer {
-            for (&witness, reading) in
-                self.readings.iter().filter(|(_, reading)| reading.first_hand)
-            {
+            // One from before a stop lags by its length, and the sibling would doubt its own clock.
+            let holds = |it: &Reading| it.first_hand && cx.stops.since(it.taken_at) <= JUMP;
+            for (&witness, reading) in self.readings.iter().filter(|(_, it)| holds(it)) {
                 if let Witness::Neighbour(IsdAs(isd_as)) = witness {
                     let [Wall(earliest), Wall(latest)] = reading.clock.shows(cx.now.mono);
                     answer.neighbours.push(Clock { isd_as, earliest, latest });

@@ -86,6 +86,16 @@ impl Exchange {
         self.others.values_mut().for_each(|domain| domain.delegates.on_gone(peer));
     }
 
+    pub fn on_stopped(&mut self, length: Duration) {
+        self.round.on_stopped(length);
+        self.choose_at.backdate(length);
+        for domain in self.others.values_mut() {
+            domain.delegates.on_stopped(length);
+            domain.settled_until.backdate(length);
+            domain.turn_at.backdate(length);
+        }
+    }
+
     /// Asks the own domain's cores. Returns until when nobody need wait, and when to look again.
     pub fn ask_own(&mut self, cx: &mut Cx, sides: &Sides, is_asked: bool) -> (Mono, Mono) {
         let is_delegate = self.delegated.lasts(is_asked, &CORES, cx.now.mono);

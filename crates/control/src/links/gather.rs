@@ -88,6 +88,15 @@ impl Gather {
         self.told.on_gone(peer);
     }
 
+    pub fn on_stopped(&mut self, length: Duration) {
+        for round in [&mut self.siblings, &mut self.upstream, &mut self.second] {
+            round.on_stopped(length);
+        }
+        self.cores.on_stopped(length);
+        self.standing.on_stopped(length);
+        self.whole_until.backdate(length);
+    }
+
     pub fn report(&self, snapshot: &mut Snapshot) {
         snapshot.counter("tessa_cores_asked_total", &[], self.cores_asked);
     }
@@ -118,7 +127,9 @@ impl Gather {
         };
         let Some(round) = round.filter(|round| round.knows(from.peer)) else { return };
         self.cores_asked += u64::from(matches!(answer.scope(), Scope::Member | Scope::Domain));
-        let answered_at = (Mono(answer.token) + ms(answer.held_ms.into())).min(cx.now.mono);
+        let asked_at = Mono(answer.token);
+        let answered_at =
+            (asked_at + ms(answer.held_ms.into()) - cx.stops.since(asked_at)).min(cx.now.mono);
         let members = answer.members.iter().scan(0, |member: &mut u64, step| {
             *member = member.wrapping_add(*step);
             Some(IsdAs(*member))

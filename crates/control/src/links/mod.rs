@@ -203,6 +203,12 @@ impl Module for Links {
             }
             Event::SpeakerChanged => self.own.on_speaker_changed(cx),
             Event::Reloaded => self.own.on_reloaded(cx),
+            Event::Stopped(length) => {
+                cx.links.on_stopped(length);
+                self.own.on_stopped(length);
+                self.reports.on_stopped(length);
+                self.gather.on_stopped(length);
+            }
             _ => {}
         }
     }

@@ -152,6 +152,14 @@ impl OwnLinks {
         self.judge_at = cx.now.mono;
     }
 
+    /// What the routers have said, and the probes have shown, is older by `length`.
+    pub fn on_stopped(&mut self, length: Duration) {
+        self.routers.on_stopped(length);
+        let probed = self.links.values_mut().flat_map(|link| &mut link.probed_at);
+        let confirmed = self.confirmed.iter_mut().map(|it| &mut it.as_of);
+        probed.chain(confirmed).for_each(|date| date.backdate(length));
+    }
+
     /// A stored segment may name an interface that was removed while no replica ran.
     pub fn on_segment(&mut self, cx: &Cx, segment: &Segment) {
         for (at, hop) in segment.hops().iter().enumerate().filter(|it| it.1.isd_as == cx.me) {
@@ -221,6 +229,7 @@ impl OwnLinks {
     }
 
     fn on_crossed(&mut self, cx: &Cx, interface: IfId, asked_at: Mono) {
+        let asked_at = asked_at - cx.stops.since(asked_at);
         if let Some(link) = self.links.get_mut(&interface).filter(|_| cx.links.is_probed(interface))
         {
             link.probed_at = link.probed_at.max(Some(asked_at));

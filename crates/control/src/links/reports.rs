@@ -63,6 +63,11 @@ impl Reports {
         self.apart.remove(&peer);
     }
 
+    /// The stop is a break in our reports.
+    pub fn on_stopped(&mut self, length: Duration) {
+        self.sent = self.sent.map(|(number, as_of)| (number, as_of - length));
+    }
+
     pub fn on_apart(&mut self, cx: &Cx, from: Sender, apart: &Apart) {
         if let Peer::Member(_) = from.peer {
             let cores = cx.trust.cores(cx.me.isd(), cx.now.wall).iter().copied();
@@ -191,14 +196,13 @@ impl Reports {
 pub(super) fn on_report(cx: &mut Cx, from: Sender, report: Report) {
     let now = cx.now.mono;
     let dated = report.token.or(report.token_for_some).map(|token| {
-        (
-            Mono(token),
-            Mono(token.saturating_add_signed(report.after_token_ms.saturating_mul(1_000_000)))
-                .min(now),
-        )
+        let as_of = token.saturating_add_signed(report.after_token_ms.saturating_mul(1_000_000));
+        (Mono(token), (Mono(as_of) - cx.stops.since(Mono(token))).min(now))
     });
     if dated.is_none_or(|(token, as_of)| {
-        now - token > TOKEN_LIFETIME || now - as_of > SUSPECT_AGE + cx.work.allowance(now)
+        now - token > TOKEN_LIFETIME
+            || !cx.stops.since(token).is_zero()
+            || now - as_of > SUSPECT_AGE + cx.work.allowance(now)
     }) {
         send(cx, from.peer, Kind::Token(Token { token: now.0 }));
     }

@@ -142,6 +142,14 @@ impl Round {
             .and_modify(|source| (source.ask_at, source.asked_at) = (Mono(0), Mono(0)));
     }
 
+    /// Answers are older by `length`, and questions due sooner. No source has been silent for any longer.
+    pub fn on_stopped(&mut self, length: Duration) {
+        for it in self.sources.values_mut() {
+            let asking = [&mut it.ask_at, &mut it.usual_at, &mut it.asked_at, &mut it.wanted_at];
+            asking.into_iter().chain(&mut it.answered_at).for_each(|at| at.backdate(length));
+        }
+    }
+
     /// An answer has come. If it is not `complete`, it named link states that we have now asked
     /// for, and one more question follows them at once.
     pub fn on_answer(&mut self, peer: Peer, answered_at: Mono, complete: bool, now: Mono) {

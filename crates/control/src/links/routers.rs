@@ -102,6 +102,18 @@ impl Routers {
         self.contact.is_some_and(|contact| now < contact + CONTACT_FOR)
     }
 
+    /// What they have said is older by `length`, and so is what they will say to the open asks.
+    pub fn on_stopped(&mut self, length: Duration) {
+        for router in &mut self.routers {
+            let asked = router.asks.iter_mut().map(|it| &mut it.1);
+            asked
+                .chain(router.heard.iter_mut().map(|it| &mut it.0))
+                .for_each(|at| at.backdate(length));
+        }
+        self.contact = self.contact.map(|at| at - length);
+        self.next_round.backdate(length);
+    }
+
     /// Something sent at `asked_at` has been answered.
     pub fn on_contact(&mut self, asked_at: Mono, now: Mono) {
         if !self.in_contact(now) {

@@ -33,6 +33,10 @@ impl Standing {
         self.whole_until = whole_until;
     }
 
+    pub fn on_stopped(&mut self, length: Duration) {
+        self.whole_until.backdate(length);
+    }
+
     /// Until when the answers of these two spare lookups waiting.
     pub fn until(&self, first: &Round, second: &Round) -> Mono {
         let second = if self.has_second { second.answered_at() } else { Mono::NEVER };

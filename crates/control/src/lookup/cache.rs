@@ -60,6 +60,10 @@ impl Cache {
         }
     }
 
+    pub fn on_stopped(&mut self, length: Duration) {
+        self.entries.values_mut().for_each(|entry| entry.on_stopped(length));
+    }
+
     pub fn sets(&self) -> usize {
         self.entries.len()
     }

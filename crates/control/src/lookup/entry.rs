@@ -77,6 +77,14 @@ impl Entry {
         self.turned_away.filter(|(_, told)| now - *told <= RETRY_WITHIN).map(|(first, _)| first)
     }
 
+    /// Its parts are older by `length`.
+    pub fn on_stopped(&mut self, length: Duration) {
+        for part in self.parts.values_mut() {
+            part.received.backdate(length);
+            part.fetched.iter_mut().for_each(|fetched| fetched.asked.backdate(length));
+        }
+    }
+
     /// Takes the requests that are to be told "busy".
     pub fn turn_away(&mut self, now: Mono, is_late: impl Fn(&Request) -> bool) -> Vec<Request> {
         let late = Vec::from_iter(self.waiting.extract_if(.., |it| is_late(it)));

@@ -196,7 +196,8 @@ impl Lookup {
                 self.upstreams.on_heard(server);
             }
             let pause = match reply {
-                Reply::Fetched(fetched) => {
+                Reply::Fetched(mut fetched) => {
+                    fetched.asked.backdate(cx.stops.since(fetched.asked));
                     if fetched.forged > 0 {
                         tracing::warn!(%server, count = fetched.forged, "a core sent forged segments");
                         self.upstreams.shun(server, now);
@@ -276,6 +277,17 @@ impl Lookup {
             self.stir_unparked();
         }
         self.unsynced_since = self.syncs.front().map_or(Mono::NEVER, |(_, began)| *began);
+    }
+
+    /// Cached parts and rounds with a majority are older by `length`, and no verdict on a link stands.
+    fn on_stopped(&mut self, length: Duration) {
+        self.cache.on_stopped(length);
+        let began = self.syncs.iter_mut().map(|it| &mut it.1);
+        began
+            .chain(self.conditions.synced.iter_mut().map(|it| &mut it.0))
+            .for_each(|at| at.backdate(length));
+        self.conditions.link_changes += 1;
+        self.wants_sync |= self.admission.open() > 0;
     }
 
     fn stir_unparked(&mut self) {
@@ -401,6 +413,7 @@ impl Module for Lookup {
                 (self.warnings, self.conditions.trust_shrank) = (cx.trust.warnings(), Some(now));
                 (self.upstreams.near.until, self.next_round) = (now, now);
             }
+            Event::Stopped(length) => self.on_stopped(*length),
             Event::LinksChanged => {
                 self.conditions.link_changes += 1;
                 self.conditions.links_changed = now;

@@ -13,7 +13,7 @@ mod turns;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 
-use tessa_clock::{Mono, Now};
+use tessa_clock::{Mono, Now, Stops};
 use tessa_config::{Member, Secret};
 use tessa_ops::Snapshot;
 use tessa_path::set::{SetKind, Work};
@@ -115,6 +115,7 @@ impl Replica {
         let store = Store::new(config, log, checks, now);
         let mut cx = Cx {
             now,
+            stops: Stops::new(now),
             me: member.topology.isd_as,
             index,
             hop_key: HopKey::derive(master_key.as_bytes()),
@@ -164,7 +165,7 @@ impl Replica {
 
     /// Takes up a member's folder that was read again. Its network and replicas are the same.
     pub fn on_reload(&mut self, setup: Setup, now: Now) {
-        self.cx.now = now;
+        self.set_time(now);
         self.cx.member = setup.member;
         self.cx.hop_key = HopKey::derive(setup.master_key.as_bytes());
         self.cx.internal_key = setup.internal_key;
@@ -180,7 +181,7 @@ impl Replica {
 
     /// The member has had these interfaces lately. Those that it no longer has are listed as down.
     pub fn on_former_interfaces(&mut self, ids: impl IntoIterator<Item = IfId>, now: Now) {
-        self.cx.now = now;
+        self.set_time(now);
         ids.into_iter().for_each(|id| self.modules.links.on_former_interface(&self.cx, id));
     }
 
@@ -235,14 +236,14 @@ impl Replica {
 
     /// The far end of an open connection has shown another chain, and holds its key.
     pub fn on_new_key(&mut self, peer: Peer, chain: Chain, now: Now) {
-        self.cx.now = now;
+        self.set_time(now);
         self.cx.sessions.set_chain(peer, chain);
         self.judge_session(peer);
     }
 
     /// A connection has ended.
     pub fn on_closed(&mut self, peer: Peer, now: Now) {
-        self.cx.now = now;
+        self.set_time(now);
         if !self.cx.sessions.close(peer) {
             return;
         }
@@ -262,7 +263,7 @@ impl Replica {
 
     /// The same for one that was `read` earlier. A question's time runs from then.
     pub fn on_message_read(&mut self, peer: Peer, body: Body, read: Mono, now: Now) {
-        self.cx.now = now;
+        self.set_time(now);
         let is_link_news = Replica::is_link_news(peer, &body);
         match self.cx.sessions.admit(peer, body) {
             Admission::Deliver(sender, body) => self.deliver(sender, body, read),
@@ -282,7 +283,7 @@ impl Replica {
 
     /// A status datagram or an SCMP message has come from the router at this place in the topology.
     pub fn on_router(&mut self, router: usize, datagram: &[u8], now: Now) {
-        self.cx.now = now;
+        self.set_time(now);
         self.modules.links.on_router(&mut self.cx, router, datagram);
         self.turns.has_link_news = true;
         self.pass_on_link_news();
@@ -296,7 +297,7 @@ impl Replica {
         question: &[u8],
         now: Now,
     ) -> Option<Vec<u8>> {
-        self.cx.now = now;
+        self.set_time(now);
         self.modules.trust.guests.answer(
             (&self.cx, &self.modules.trust.names),
             from,
@@ -307,7 +308,7 @@ impl Replica {
 
     /// The oldest outstanding [`Action::Disk`] has ended.
     pub fn on_written(&mut self, result: std::io::Result<()>, now: Now) {
-        self.cx.now = now;
+        self.set_time(now);
         self.cx.store.on_written(result, now);
         self.settle();
     }
@@ -355,7 +356,7 @@ impl Replica {
 
     /// Metrics, alarms and status.
     pub fn snapshot(&mut self, now: Now) -> Snapshot {
-        self.cx.now = now;
+        self.set_time(now);
         let mut snapshot = Snapshot::default();
         snapshot.status("isd_as", self.cx.me.to_string());
         snapshot.status("forwarding_keys", [self.cx.hop_key.fingerprint()].as_slice());
@@ -384,13 +385,27 @@ impl Replica {
 
     /// These segments of a set as a stock client gets them. After `None`, ask again in a moment.
     pub fn trim(&mut self, kind: SetKind, segments: &[Segment], now: Now) -> Option<Trimmed> {
-        self.cx.now = now;
+        self.set_time(now);
         self.modules.beaconing.trim(&mut self.cx, kind, segments)
     }
 
     /// Whether it may not have heard of everybody yet.
     pub(crate) fn is_starting(&self, now: Mono) -> bool {
         self.modules.lookup.is_starting(now)
+    }
+
+    /// Every reading of the clocks enters here, so a stop is known before anything is judged by its age.
+    fn set_time(&mut self, now: Now) {
+        self.cx.now = now;
+        if let Some(length) = self.cx.stops.read(now) {
+            tracing::info!(
+                ?length,
+                "the wall clock was set forward, as after a stop of the machine"
+            );
+            self.tell_modules(&Event::Stopped(length));
+            self.turns.has_link_news = true;
+            self.turns.stir(now.mono);
+        }
     }
 
     /// Whether the link that a connection runs over, if any, leads to that member.

@@ -172,7 +172,7 @@ impl Replica {
     }
 
     fn begin_turn(&mut self, due: Mono, now: Now) {
-        self.cx.now = now;
+        self.set_time(now);
         self.cx.work.on_late(now.mono - due, now.mono);
         if self.cx.work.is_starved(now.mono) {
             self.speaker.on_starved(now.mono);

@@ -321,6 +321,7 @@ impl Chaos {
         match fault {
             Fault::Kill(node, disk) => format!("kill {} (disk: {disk:?})", name(node)),
             Fault::Pause(node) => format!("pause {}", name(node)),
+            Fault::Stop(node) => format!("stop the machine of {}", name(node)),
             Fault::Starve(node) => format!("starve {}", name(node)),
             Fault::Isolate(node) => format!("isolate {}", name(node)),
             Fault::Block(from, to) => format!("drop what {} sends to {}", name(from), name(to)),

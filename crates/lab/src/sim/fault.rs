@@ -14,6 +14,8 @@ pub enum Fault {
     Kill(NodeId, DiskAfter),
     /// The process is stopped.
     Pause(NodeId),
+    /// The replica's machine is stopped, and its monotonic clock leaves that time out.
+    Stop(NodeId),
     /// The replica's worker is not run, in the middle of a turn. Its door is.
     Starve(NodeId),
     /// The replica reaches no router and no other replica, but hosts reach it.
@@ -103,6 +105,13 @@ impl World {
                     .for_each(|input| self.give(node, input));
                 self.wake(node, Mono(0));
             }
+            Fault::Stop(node) => {
+                let (now, machine) = (self.elapsed(), &mut self.nodes[node]);
+                if let Some(since) = std::mem::replace(&mut machine.stopped_at, on.then_some(now)) {
+                    machine.started_at += now - since;
+                }
+                self.set(Fault::Pause(node), on);
+            }
             Fault::Starve(node) => {
                 self.nodes[node].door_runs = on;
                 self.set(Fault::Pause(node), on);
@@ -148,7 +157,7 @@ impl World {
         let anywhere = self.trace() as usize;
         let dead = &mut self.nodes[node];
         (dead.process, dead.backlog, dead.wake_at) = (Process::Dead, None, Duration::MAX);
-        dead.life += 1;
+        (dead.life, dead.stopped_at) = (dead.life + 1, None);
         let disk = &mut dead.disk;
         disk.on_killed(reached);
         disk.has_lost |= after.loses_data();

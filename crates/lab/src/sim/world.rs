@@ -79,6 +79,8 @@ pub(super) struct Node {
     /// Counts its starts, so that nothing meant for an earlier one reaches it.
     pub life: u32,
     pub started_at: Duration,
+    /// When a [`Fault::Stop`](super::Fault::Stop) began.
+    pub stopped_at: Option<Duration>,
     pub clock_offset_ns: i64,
     pub isolated: bool,
     pub withholds: bool,
@@ -270,6 +272,7 @@ impl World {
             process: Process::Dead,
             life: 0,
             started_at: self.elapsed,
+            stopped_at: None,
             clock_offset_ns: self.rng.i64(-5_000_000..5_000_000),
             isolated: false,
             withholds: false,

@@ -23,6 +23,7 @@ mod speakers;
 mod spreading;
 mod starvation;
 mod stock_chains;
+mod stops;
 mod stuck_beacons;
 
 use std::collections::BTreeSet;
