@@ -294,6 +294,9 @@ impl Collector {
         if self.withdraw_at <= cx.now.mono && mem::take(&mut self.may_withdraw) {
             for void in [false, true] {
                 let displaced = self.pools.values().flat_map(Pool::displaced);
+                // Its link may have come back since the choice.
+                let displaced =
+                    displaced.filter(|it| it.is_blocked(cx) || !it.must_stay(cx, local));
                 let displaced = displaced.filter(|entry| entry.is_void(cx, local) == void);
                 let held = displaced.filter_map(|entry| entry.held.as_ref());
                 let segments = Vec::from_iter(held.map(|held| Segment::clone(&held.segment)));

@@ -111,6 +111,15 @@ impl Entry {
         self.held.as_deref().is_some_and(lasts) && !self.is_blocked(cx)
     }
 
+    /// Whether a segment is held that must stay retrievable, if its links are up. One under a key that
+    /// is being replaced ends when its turn for the new key has passed, or hosts would use it until the key ends.
+    pub fn must_stay(&self, cx: &Cx, local: &Local) -> bool {
+        let now = cx.now.wall;
+        let lasts = |it: &Held| it.terms.servable(now) && now < local.rekeyed_by(cx, &it.segment);
+        self.held.as_deref().is_some_and(|it| it.is_good(cx) && lasts(it))
+            && self.standing(cx, local) != Standing::Useless
+    }
+
     /// When its [`Job`] may be done. What has lost its keys need not wait out its last replacement.
     pub fn due_at(&self, cx: &Cx) -> Mono {
         match !self.failed && self.held.as_deref().is_none_or(|held| !held.is_good(cx)) {

@@ -244,10 +244,16 @@ impl Core {
             return 0;
         }
         let mut expected = self.held.clone().unwrap_or_default();
-        let segments = self.held.as_ref().map(|held| lacking(cx, isd_as, held)).unwrap_or_default();
-        expected.extend(segments.iter().map(|segment| (segment.id(), Held::of(segment))));
+        let mut segments =
+            self.held.as_ref().map(|held| lacking(cx, isd_as, held)).unwrap_or_default();
         let withdrawals =
             withdraw_unwanted(cx, &mut expected, self.crowded && !segments.is_empty());
+        // What is saved there stays, so a new route waits for room.
+        segments.retain(|segment| {
+            let fits = expected.len() < QUOTA || expected.contains_key(&segment.id());
+            expected.extend(fits.then(|| (segment.id(), Held::of(segment))));
+            fits
+        });
         let only_compares = segments.is_empty() && withdrawals.is_empty();
         if only_compares && self.held.is_some() && !compare {
             return 0;
@@ -333,17 +339,16 @@ fn lacking(cx: &Cx, core: IsdAs, held: &BTreeMap<SegmentId, Held>) -> Vec<Segmen
 
 /// Takes out of `expected` what we have displaced, and signs its withdrawal.
 ///
-/// A segment that we merely lack stays unless it is in the way: we may have lost our disks, and it
-/// is the only copy.
+/// A segment that we merely lack stays: we may have lost our disks, and it is the only copy. But if the core
+/// refuses new ones beside it, it is taken to name a link that has been renumbered.
 fn withdraw_unwanted(
     cx: &mut Cx,
     expected: &mut BTreeMap<SegmentId, Held>,
     crowded: bool,
 ) -> Vec<Withdrawal> {
-    let in_the_way = crowded || expected.len() > QUOTA;
     let unwanted = |id: &SegmentId, held: &mut Held| {
         cx.store.segment(Shelf::Up, cx.me, *id).is_none()
-            && (in_the_way || cx.store.withdrawn(cx.me, *id) >= Some(held.version))
+            && (crowded || cx.store.withdrawn(cx.me, *id) >= Some(held.version))
     };
     let unwanted: Vec<_> = expected.extract_if(.., unwanted).collect();
     let expiry = unwanted.iter().map(|(_, held)| held.expiry).max().unwrap_or_default();

@@ -458,12 +458,22 @@ fn fall_to_two_core_links(paths: &[Path], host: &Host, now: Wall) -> bool {
 
 /// How long until the first of these paths needs newer segments. Origins refresh a segment by 70%
 /// of the time that it can be served; if that has not happened, each try waits a part of what life is left.
+///
+/// But members let displaced segments expire. So while some path is not overdue, the others are only replaced as they end.
 pub(super) fn renew_in(paths: &[Path], rng: &mut fastrand::Rng, now: Wall) -> Duration {
     let share = 0.74 + 0.06 * rng.f32();
-    let segments = paths.iter().flat_map(Path::segments);
-    let waits = segments.map(|segment| {
+    let due = |segment: &Verified<Segment>| {
         let (born, end) = (segment.originated_at(), segment.expiry() - MAX_SKEW);
-        ((born + (end - born).mul_f32(share)) - now).max((end - now) / 3)
+        born + (end - born).mul_f32(share)
+    };
+    let some_are_renewed = paths.iter().any(|path| path.segments().all(|it| now < due(it)));
+    let waits = paths.iter().flat_map(Path::segments).map(|segment| {
+        let left = segment.expiry() - MAX_SKEW - now;
+        if some_are_renewed && due(segment) <= now {
+            left
+        } else {
+            (due(segment) - now).max(left / 3)
+        }
     });
     waits.min().map_or(Duration::MAX, |wait| wait.max(RECENT))
 }

@@ -5,18 +5,23 @@
 //! A pool does not know why a segment is missing. A start, new keys, a ban and a cut all leave it
 //! with fewer good ones than it has chosen, and the need for each of the others follows from what
 //! it would add to those.
+//!
+//! A saved segment stays until it expires or is revoked. So one that is left out of a choice is only
+//! **retired**: it is not renewed. Where those leave no [`room`], new routes wait.
 
 mod plan;
+mod room;
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tessa_clock::{Mono, Wall};
+use tessa_clock::{MAX_SKEW, Mono, Wall};
 use tessa_path::set::Need;
 use tessa_path::{Segment, SegmentId, Verified};
 use tessa_wire::IfId;
 
+use self::room::Room;
 use super::entry::{Entry, Job, REPLACE_GAP, Standing, Urgency};
 use super::held::Held;
 use super::local::{Local, wake_for};
@@ -26,7 +31,7 @@ use super::select::{Candidate, select};
 use super::share::ENOUGH;
 use crate::context::Cx;
 
-/// The most segments that a pool holds, those that wait for a link or a key included.
+/// The most segments that a pool renews, those that wait for a link or a key included.
 pub(crate) const MAX_HELD: usize = 64;
 
 /// How long changes settle before the pool is chosen anew, by the need for that. Offers of one
@@ -50,8 +55,14 @@ pub(super) struct Pool {
     cover: Cover,
     /// Held, and unusable for now.
     parked: Vec<SegmentId>,
-    /// Held, and left out of the last choice.
+    /// Held, left out of the last choice, and still good.
+    retired: Vec<SegmentId>,
+    /// When to see whether they still are.
+    retired_due: Mono,
+    /// Held, left out of the last choice, and to be withdrawn: expired, void, behind a dead link, or under a key that has ended or been replaced.
     displaced: Vec<SegmentId>,
+    /// Whether the last choice passed over a route for want of room.
+    is_full: bool,
     /// What the choice still lacks, by need and in its order.
     pub tasks: [Vec<Task>; Need::ALL.len()],
     /// Whether link states or trust have changed since its last review.
@@ -94,7 +105,10 @@ impl Pool {
             chosen: Vec::new(),
             cover: Cover::default(),
             parked: Vec::new(),
+            retired: Vec::new(),
+            retired_due: Mono::NEVER,
             displaced: Vec::new(),
+            is_full: false,
             tasks: Default::default(),
             has_news: false,
             hindered: false,
@@ -116,7 +130,9 @@ impl Pool {
 
     pub fn due_at(&self) -> Mono {
         let news_at = if self.has_news { Mono(0) } else { Mono::NEVER };
-        self.select_at.into_iter().fold(self.review_at.min(self.retry_at).min(news_at), Mono::min)
+        self.select_at
+            .into_iter()
+            .fold(self.review_at.min(self.retry_at).min(self.retired_due).min(news_at), Mono::min)
     }
 
     /// The present offer for a route.
@@ -343,6 +359,7 @@ impl Pool {
         let (now, mut judged) = (cx.now, self.chosen.len());
         if std::mem::take(&mut self.has_news) {
             self.take_news(cx, local);
+            self.retired_due = Mono(0);
         }
         let went_stale = |entry: &Entry| (self.stale_at..=now.wall).contains(&entry.stale_at());
         if self.retry_at <= now.mono || self.stale_at <= now.wall && self.kept().any(went_stale) {
@@ -371,7 +388,18 @@ impl Pool {
                 judged += self.entries.len();
             }
         }
+        if self.retired_due <= now.mono {
+            self.review_retired(cx, local);
+        }
         judged
+    }
+
+    fn review_retired(&mut self, cx: &Cx, local: &Local) {
+        let stays = |id: &SegmentId| self.entries.get(id).is_some_and(|it| it.must_stay(cx, local));
+        self.displaced.extend(self.retired.extract_if(.., |id| !stays(id)));
+        let held = self.retired.iter().filter_map(|id| self.entries.get(id)?.held.as_deref());
+        let ends = held.map(|it| local.rekeyed_by(cx, &it.segment).min(it.terms.expiry - MAX_SKEW));
+        self.retired_due = wake_for(ends.min().unwrap_or(Wall::NEVER), cx.now);
     }
 
     /// Returns when a grace period next calls for a review.
@@ -390,7 +418,7 @@ impl Pool {
         self.displaced.iter().any(|id| self.entries.get(id).is_some_and(|it| it.held.is_some()))
     }
 
-    /// The entries whose segments' places others have taken. One goes only once the one that displaces it is
+    /// The entries whose segments are to be withdrawn. One goes only once the one that displaces it is
     /// verified and stored.
     pub fn displaced(&self) -> impl Iterator<Item = &Entry> {
         let held = |id: &SegmentId| self.entries.get(id).filter(|entry| entry.held.is_some());
@@ -432,6 +460,8 @@ impl Pool {
         if self.is_chosen(id) || self.parked.contains(&id) {
             self.select_for(cx, self.need_of_any(cx));
             self.review_at = cx.now.mono;
+        } else if self.is_full && self.displaced.contains(&id) && !self.holds(id) {
+            self.select_for(cx, Need::Refresh);
         }
         if self.entries.get(&id).is_some_and(|entry| entry.terms().next().is_none()) {
             self.entries.remove(&id);
@@ -442,8 +472,8 @@ impl Pool {
         let judged = self.entries.iter().map(|(&id, entry)| (id, entry, entry.standing(cx, local)));
         let judged: Vec<_> = judged.collect();
         let with = |wanted| judged.iter().filter(move |(.., standing)| *standing == wanted);
-        let choose = |standing, count| {
-            let entries: Vec<_> = with(standing).collect();
+        let choose = |standing, count, is_open: &dyn Fn(SegmentId) -> bool| {
+            let entries: Vec<_> = with(standing).filter(|it| is_open(it.0)).collect();
             let candidates = entries.iter().map(|&&(id, entry, _)| Candidate {
                 route: &entry.route,
                 latency_us: entry.latency_us(),
@@ -459,16 +489,31 @@ impl Pool {
         parked.sort_by_key(|(_, entry, _)| Reverse(entry.stale_at()));
         let waiting = parked.iter().filter(|(_, entry, _)| cx.now.wall < entry.stale_at()).count();
         let places = self.share.saturating_sub(waiting);
-        let mut chosen = choose(Standing::Usable, places.max(self.floor()));
-        chosen.extend(choose(Standing::Stale, places.saturating_sub(chosen.len())));
+        let choose_among = |is_open: &dyn Fn(SegmentId) -> bool| {
+            let mut chosen = choose(Standing::Usable, places.max(self.floor()), is_open);
+            chosen.extend(choose(Standing::Stale, places.saturating_sub(chosen.len()), is_open));
+            chosen
+        };
+        let mut chosen = choose_among(&|_| true);
+        let unhindered = with(Standing::Usable).chain(with(Standing::Stale));
+        let staying = unhindered.filter(|it| it.1.must_stay(cx, local));
+        let staying = BTreeMap::from_iter(staying.map(|&(id, entry, _)| (id, entry)));
+        let mut room = Room::beside(staying.values().copied(), self.share);
+        let (fitting, left_out): (Vec<_>, Vec<_>) = (chosen.iter().copied())
+            .filter(|id| !staying.contains_key(id))
+            .partition(|id| room.take(&self.entries[id]));
+        if !left_out.is_empty() {
+            chosen = choose_among(&|id| staying.contains_key(&id) || fitting.contains(&id));
+        }
 
         // One that no neighbour will replace gives way, or those downstream would wait for it.
         parked.extend(superseded.into_iter().take(places.saturating_sub(chosen.len())));
-        let room = MAX_HELD.min(2 * self.share).saturating_sub(chosen.len());
+        let room = MAX_HELD.min(2 * self.share).saturating_sub(chosen.len()).min(room.left());
         self.parked = parked.iter().take(room).map(|(id, ..)| *id).collect();
         let held = judged.iter().filter(|(_, entry, _)| entry.held.is_some()).map(|(id, ..)| *id);
-        self.displaced =
-            held.filter(|id| !chosen.contains(id) && !self.parked.contains(id)).collect();
+        let others = held.filter(|id| !chosen.contains(id) && !self.parked.contains(id));
+        (self.retired, self.displaced) = others.partition(|id| staying.contains_key(id));
+        (self.is_full, self.retired_due) = (!left_out.is_empty(), Mono(0));
         self.hindered = with(Standing::Hindered).next().is_some();
         self.cover = cover_of(chosen.iter().filter_map(|id| self.entries.get(id)));
         (self.chosen, self.offered_since) = (chosen, None);

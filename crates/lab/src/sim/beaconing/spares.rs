@@ -61,7 +61,11 @@ impl Spares {
             match self.0.get(pool) {
                 None => shortfall.no_path += 1,
                 Some((common, _)) if !common.is_subset(was_common) => shortfall.no_spare += 1,
-                Some((_, count)) => shortfall.too_few += usize::from(count < was_count),
+                Some((_, count)) => {
+                    // What was held beyond a share was only waiting to expire.
+                    let share = if pool.1.is_some() { super::CACHED_PATHS } else { 32 };
+                    shortfall.too_few += usize::from(*count < share.min(*was_count));
+                }
             }
         }
         shortfall

@@ -243,9 +243,8 @@ fn a_neighbour_that_offers_wonders_and_delivers_nothing_displaces_no_path() {
     assert!(world.metric_sum(MADE) - made < 500.0, "{} signatures", world.metric_sum(MADE) - made);
 }
 
-#[test]
-fn a_member_left_with_too_few_usable_segments_fetches_more_and_keeps_the_rest() {
-    // Two providers with 30 up segments each, of which the bank keeps 32.
+/// Two providers with 30 up segments each, of which the bank 1-4 keeps 32.
+fn two_providers(lifetime: Duration) -> World {
     let mut text =
         "ASes:\n  1-1: {core: true}\n  1-2: {}\n  1-3: {}\n  1-4: {}\nlinks:\n".to_owned();
     for (a, b, count) in
@@ -253,11 +252,38 @@ fn a_member_left_with_too_few_usable_segments_fetches_more_and_keeps_the_rest() 
     {
         text += &format!("  - {{a: {a}, b: {b}, linkAtoB: CHILD}}\n").repeat(count);
     }
-    let mut world = settled(Topology::parse("two providers", &text).unwrap(), SIX_HOURS);
-    let by_provider = |world: &World| {
-        let kept = Census::of(world).kept.remove(&IsdAs::new(1, 4)).unwrap();
-        [2, 3].map(|provider| kept.iter().filter(|s| s.hops()[1].isd_as.asn() == provider).count())
-    };
+    settled(Topology::parse("two providers", &text).unwrap(), lifetime)
+}
+
+fn by_provider(world: &World) -> [usize; 2] {
+    let kept = Census::of(world).kept.remove(&IsdAs::new(1, 4)).unwrap();
+    [2, 3].map(|provider| kept.iter().filter(|s| s.hops()[1].isd_as.asn() == provider).count())
+}
+
+#[test]
+fn segments_that_stood_in_are_not_renewed_and_a_host_does_not_ask_for_that() {
+    let mut world = two_providers(secs(600));
+    world.begin(Fault::Cut(0));
+    world.run_for(secs(4));
+    world.end(Fault::Cut(0));
+    world.run_for(secs(40));
+    assert!(by_provider(&world).iter().sum::<usize>() > 32);
+    let host = world.add_host(IsdAs::new(1, 4));
+    let (directory, now) = world.directory(host);
+    let route = directory.want(IsdAs::new(1, 1), &tessa_path::Policy::default(), now);
+    for _ in 0..600 {
+        world.run_for(secs(1));
+        assert!(world.directory(host).0.paths(route).len() >= 20);
+    }
+    assert_eq!(by_provider(&world).iter().sum::<usize>(), 32);
+    let lookups = world.directory(host).0.stats().route_lookups;
+    assert!(lookups <= 6, "{lookups}");
+    assert_sound(&world);
+}
+
+#[test]
+fn a_member_left_with_too_few_usable_segments_fetches_more_and_keeps_the_rest() {
+    let mut world = two_providers(SIX_HOURS);
     let [first, second] = by_provider(&world);
     assert!(first + second == 32 && first.min(second) >= 10, "{first} and {second}");
     world.begin(Fault::Cut(0));
@@ -265,6 +291,6 @@ fn a_member_left_with_too_few_usable_segments_fetches_more_and_keeps_the_rest() 
     assert_eq!(by_provider(&world), [first, 24]);
     world.end(Fault::Cut(0));
     world.run_for(secs(40));
-    assert_eq!(by_provider(&world).iter().sum::<usize>(), 32);
+    assert_eq!(by_provider(&world), [first, 24]);
     assert_sound(&world);
 }

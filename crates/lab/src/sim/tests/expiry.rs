@@ -108,8 +108,7 @@ fn a_cached_part_that_has_expired_unused_is_fetched_anew_for_the_next_asker() {
 
 /// D has 36 ways up and keeps 32. Then it gets another link.
 #[test]
-#[should_panic(expected = "a saved segment is gone")]
-fn known_issue_a_saved_segment_stays_when_a_better_one_takes_its_place() {
+fn a_saved_segment_stays_when_a_better_one_takes_its_place() {
     let above = (1..=6).map(|id| (A, id, C, id, "CHILD"));
     let links = Vec::from_iter(above.chain((1..=7).map(|id| (C, 10 + id, D, id, "CHILD"))));
     let mut script = Script::small_and_cold(&[A], &links);
