@@ -70,10 +70,6 @@ impl Group {
         self.views[usize::from(replica)].state
     }
 
-    pub fn incarnation(&self, replica: u8) -> u64 {
-        self.views[usize::from(replica)].incarnation
-    }
-
     pub fn set_own_state(&mut self, state: State) {
         assert!(state >= self.state(self.me), "siblings rely on a state until the next start");
         self.views[usize::from(self.me)].state = state;

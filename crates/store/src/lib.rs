@@ -4,7 +4,6 @@
 //!
 //! - [`Store::put`] pushes records to the siblings; they are saved once a majority has them on disk.
 //! - [`Store::sync`] reads what a majority has, and so sees everything that was saved before.
-//! - [`Store::is_current`] says when leases from the siblings make that needless.
 //! - A starting replica cannot tell a kept disk from an old one, so it catches up before it counts
 //!   in either majority.
 //!

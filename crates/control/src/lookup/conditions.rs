@@ -27,8 +27,7 @@ pub(super) struct Conditions {
     pub records: u64,
     /// When keys were last replaced or lost their trust, if ever.
     pub trust_shrank: Option<Mono>,
-    /// When the last completed round with a majority began, or leases last stood in for one, and
-    /// whether a replica was missing.
+    /// When the last completed round with a majority began, and whether a replica was missing.
     pub synced: Option<(Mono, bool)>,
     /// No such round is to be had, so the shelves are served as they are, marked partial.
     pub is_alone: bool,

@@ -1,7 +1,7 @@
 //! Answers questions for sets of segments, from the shelves and from a cache of other members'.
 //!
-//! A question passes [`admission`], then waits at its set's [`entry`] until this replica holds
-//! leases or has synced with a majority, if it has one, and each [`part`] of the set is recent enough. Missing parts are asked for
+//! A question passes [`admission`], then waits at its set's [`entry`] until this replica has
+//! synced with a majority, if it has one, and each [`part`] of the set is recent enough. Missing parts are asked for
 //! once, however many wait ([`sources`], [`upstream`]). The answer comes from a [`view`]. Every
 //! question gets one reply, and within [`DEADLINE`] unless it asks to be parked: segments, busy or
 //! refused.
@@ -174,11 +174,8 @@ impl Lookup {
         if readiness(cx) == Freshness::Stale {
             return Err(busy(Cause::Stale));
         }
-        let uses_shelf = sources::uses_shelf(cx, request.name);
-        if uses_shelf && cx.store.is_current(cx.now) {
-            self.conditions.synced = Some((cx.now.mono, false));
-        }
-        let wants_sync = uses_shelf && self.conditions.synced_for(&request).is_none();
+        let wants_sync =
+            sources::uses_shelf(cx, request.name) && self.conditions.synced_for(&request).is_none();
         if !self.admission.offer(request) {
             return Err(busy(Cause::Overloaded));
         }
@@ -271,9 +268,7 @@ impl Lookup {
 
     fn on_synced(&mut self, ticket: Ticket, partial: bool) {
         while let Some((_, began)) = self.syncs.pop_front_if(|(own, _)| *own <= ticket) {
-            if self.conditions.synced.is_none_or(|(last, _)| last <= began) {
-                self.conditions.synced = Some((began, partial));
-            }
+            self.conditions.synced = Some((began, partial));
             self.stir_unparked();
         }
         self.unsynced_since = self.syncs.front().map_or(Mono::NEVER, |(_, began)| *began);

@@ -436,13 +436,7 @@ impl Replica {
                 // Even link states that it has already may show that the sibling must be read.
                 self.turns.stir(now.mono);
             }
-            (
-                Body::Heartbeat(mut beat @ Heartbeat { able, speaking, .. }),
-                Peer::Sibling(sibling),
-            ) => {
-                if let Some(lease) = beat.lease.take() {
-                    cx.store.on_lease(sibling, &lease, cx.now.mono);
-                }
+            (Body::Heartbeat(beat @ Heartbeat { able, speaking, .. }), Peer::Sibling(sibling)) => {
                 self.speaker.on_beat(sibling, Beat { able, speaking }, cx.now.mono);
                 self.outdated.on_heartbeat(sibling, &beat);
                 modules.links.on_heartbeat(cx, sibling, beat);
@@ -504,32 +498,15 @@ impl Replica {
             (self.cx.watches_links, self.cx.speaker) = roles;
             self.cx.raise(Event::SpeakerChanged);
         }
-        if self.cx.store.take_lease_news() {
-            self.speaker.beat_at_once();
-        }
         if self.speaker.beat_due(Beat { able, speaking }, self.cx.domain_time()) {
             let (hearing, steady) = (Some(self.cx.links.hearing.clone()), self.cx.links.is_steady);
             let called =
                 std::mem::take(&mut self.cx.links.called).into_iter().map(u32::from).collect();
             let (changes, ailing) = (self.outdated.changes, self.cx.links.is_ailing);
-            let lease = None;
-            let beat = Heartbeat {
-                able,
-                speaking,
-                hearing,
-                steady,
-                called,
-                changes,
-                can_sign,
-                ailing,
-                lease,
-            };
+            let beat =
+                Heartbeat { able, speaking, hearing, steady, called, changes, can_sign, ailing };
             for sibling in 0..self.cx.member.topology.replicas.len() as u8 {
-                let lease = self.cx.store.lease_for(sibling, self.cx.now);
-                self.cx.send(
-                    Peer::Sibling(sibling),
-                    Body::Heartbeat(Heartbeat { lease, ..beat.clone() }),
-                );
+                self.cx.send(Peer::Sibling(sibling), Body::Heartbeat(beat.clone()));
             }
         }
     }

@@ -104,7 +104,7 @@ impl Checker {
         }
     }
 
-    fn ask(&mut self, world: &mut World, host: NodeId, lookup: Lookup) {
+    pub(super) fn ask(&mut self, world: &mut World, host: NodeId, lookup: Lookup) {
         let (directory, now) = world.directory(host);
         let id = directory.lookup(lookup, now);
         self.asked.insert((host, id), (lookup, world.elapsed()));

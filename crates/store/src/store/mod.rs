@@ -1,6 +1,5 @@
 //! One replica's store: its reads, and the loop that drives it.
 
-mod lease;
 pub(crate) mod pull;
 pub(crate) mod write;
 
@@ -18,7 +17,6 @@ use crate::format::Soundness;
 use crate::group::{Group, State};
 use crate::log::{DiskWrite, Log};
 use crate::record::{Checks, Key, Record, Shelf};
-use crate::store::lease::Leases;
 use crate::store::pull::Pulls;
 use crate::store::write::Writes;
 use crate::table::{Quotas, Table};
@@ -44,7 +42,6 @@ pub struct Store {
     pub(crate) log: Log,
     pub(crate) writes: Writes,
     pub(crate) pulls: Pulls,
-    leases: Leases,
     pub(crate) quotas: Quotas,
     member: Option<IsdAs>,
     pub(crate) last_ticket: Ticket,
@@ -136,7 +133,6 @@ impl Store {
             log: Log::new(0, 0, &config),
             writes: Writes::default(),
             pulls: Pulls::new(config.replicas.into(), config.seed, now.mono),
-            leases: Leases::new(config.replicas.into(), now),
             quotas: config.quotas,
             member: config.member,
             last_ticket: Ticket(0),
@@ -273,7 +269,6 @@ impl Store {
             } else {
                 self.pulls.on_restarted(replica);
                 self.writes.on_restarted(replica);
-                self.leases.on_restarted(replica, self.table.changes());
             }
         }
         if news.advanced {
@@ -292,7 +287,6 @@ impl Store {
             // Our header tells it to take a greater number.
             _ if news.superseded => self.send(from, None),
             Some(Kind::Confirmed(confirmed)) => self.writes.on_confirmed(from, confirmed.id),
-            Some(Kind::Held(held)) => self.writes.on_held(from, held.id),
             Some(Kind::Listing(listing)) => self.on_listing(from, &listing, now.mono),
             Some(Kind::Fetched(fetched)) => self.on_fetched(from, fetched, checks, now),
             None => {}

@@ -19,6 +19,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const PARTIAL_AFTER: Duration = Duration::from_secs(1);
 /// How long a sync that could end as partial waits for a better answer.
 const WAIT_FOR_COMPLETE: Duration = Duration::from_millis(100);
+/// How long a lease of release b8d33ca1 lasts.
+const FORMER_LEASE: Duration = Duration::from_millis(2_450);
 const HEADS_PER_LISTING: usize = 8_192;
 /// A fetched page is verified as one batch, and a small one would leave the verifier's threads idle.
 const HEADS_PER_FETCH: usize = 1_024;
@@ -81,9 +83,11 @@ impl Pulls {
         self.earned.is_some()
     }
 
-    /// We hold all changes of `sibling` up to this one.
-    pub fn cursor(&self, sibling: u8) -> u64 {
-        self.sources[usize::from(sibling)].cursor
+    /// Until when a sibling may answer without a sync, by a lease that an earlier run has granted as
+    /// release b8d33ca1. One that we have read knows of our start, and has dropped it.
+    pub fn leased_until(&self) -> Mono {
+        let unread = self.sources.len() - 1 - self.count_read(State::CatchingUp, Ticket::default());
+        if unread == 0 { Mono(0) } else { self.started_at + FORMER_LEASE }
     }
 
     /// Reads from `sibling` as soon as possible.
@@ -303,8 +307,6 @@ impl Store {
             self.counters.catch_up = now - self.pulls.started_at;
             self.emit(Event::State(state));
             for sibling in self.group.siblings() {
-                // What we have caught up on holds all that our earlier runs have saved.
-                self.leases.must_read(sibling, self.table.changes());
                 self.send(sibling, None);
             }
         }

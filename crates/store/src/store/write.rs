@@ -1,4 +1,4 @@
-//! Saving: push the records, then count the replicas that confirm them. Those with a lease must hold them too.
+//! Saving: push the records, then count the replicas that confirm them.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
@@ -38,8 +38,6 @@ struct Round {
     /// The change that must be on our own disk before we count.
     change: u64,
     confirmed_by: BTreeSet<u8>,
-    /// The siblings at which they can be read, on disk or not.
-    held_by: BTreeSet<u8>,
     ask_at: Mono,
     give_up_at: Mono,
 }
@@ -51,8 +49,6 @@ struct Owed {
     missing: Vec<Head>,
     /// The change by which nothing was missing.
     change: u64,
-    /// It also waits to hear when nothing is.
-    wants_held: bool,
     forget_at: Mono,
 }
 
@@ -66,7 +62,6 @@ impl Writes {
     pub fn on_restarted(&mut self, replica: u8) {
         for round in &mut self.rounds {
             round.confirmed_by.remove(&replica);
-            round.held_by.remove(&replica);
         }
         self.ask_again();
     }
@@ -85,19 +80,7 @@ impl Writes {
     pub fn on_confirmed(&mut self, from: u8, id: u64) {
         if let Some(round) = self.rounds.iter_mut().find(|round| round.id == id) {
             round.confirmed_by.insert(from);
-            round.held_by.insert(from);
         }
-    }
-
-    pub fn on_held(&mut self, from: u8, id: u64) {
-        if let Some(round) = self.rounds.iter_mut().find(|round| round.id == id) {
-            round.held_by.insert(from);
-        }
-    }
-
-    /// Whether `sibling` has yet to say that it holds some put.
-    pub fn awaits(&self, sibling: u8) -> bool {
-        self.rounds.iter().any(|round| !round.held_by.contains(&sibling))
     }
 }
 
@@ -146,13 +129,11 @@ impl Store {
         }
         let owed = &mut self.writes.owed;
         let forget_at = now + GIVE_UP_AFTER;
-        let (change, wants_held) = (self.table.changes(), confirm.leased);
-        let new = Owed { to: from, id: confirm.id, missing, change, wants_held, forget_at };
+        let change = self.table.changes();
+        let new = Owed { to: from, id: confirm.id, missing, change, forget_at };
         match owed.iter_mut().find(|owed| (owed.to, owed.id) == (from, confirm.id)) {
             // Raising the change of one that only waits for a slow disk would put it off again.
-            Some(earlier) if earlier.missing.is_empty() => {
-                (earlier.wants_held, earlier.forget_at) = (wants_held, forget_at)
-            }
+            Some(earlier) if earlier.missing.is_empty() => earlier.forget_at = forget_at,
             Some(earlier) => *earlier = new,
             None => owed.push_back(new),
         }
@@ -169,7 +150,6 @@ impl Store {
                 puts: mem::take(&mut self.writes.gathering),
                 change: self.table.changes(),
                 confirmed_by: BTreeSet::new(),
-                held_by: BTreeSet::new(),
                 ask_at: now,
                 give_up_at: now + GIVE_UP_AFTER,
             };
@@ -183,17 +163,10 @@ impl Store {
         let mut owed = mem::take(&mut self.writes.owed);
         owed.retain_mut(|owed| now < owed.forget_at && !self.pay(owed));
         self.writes.owed = owed;
-        let due = |round: &Round| {
-            let lapse = Some(self.leased_until(round)).filter(|&until| now < until);
-            round.ask_at.min(round.give_up_at).min(lapse.unwrap_or(Mono::NEVER))
-        };
+        let lapse =
+            Some(self.pulls.leased_until()).filter(|&until| now < until).unwrap_or(Mono::NEVER);
+        let due = |round: &Round| round.ask_at.min(round.give_up_at).min(lapse);
         self.writes.rounds.iter().map(due).min().unwrap_or(Mono::NEVER)
-    }
-
-    /// Until when a sibling that may lack the round's records takes itself for current.
-    fn leased_until(&self, round: &Round) -> Mono {
-        let lacking = self.group.siblings().filter(|sibling| !round.held_by.contains(sibling));
-        lacking.map(|sibling| self.leases.granted_until(sibling)).max().unwrap_or_default()
     }
 
     /// Sends new records to the siblings, in key order: trust material precedes what it verifies.
@@ -218,11 +191,8 @@ impl Store {
             "only the member's replicas count towards a majority"
         );
         let saved =
-            round.confirmed_by.len() >= self.group.majority() && self.leased_until(round) <= now;
+            round.confirmed_by.len() >= self.group.majority() && self.pulls.leased_until() <= now;
         if saved || now >= round.give_up_at {
-            for sibling in self.group.siblings().filter(|it| !round.held_by.contains(it)) {
-                self.leases.must_read(sibling, round.change);
-            }
             for (ticket, records) in mem::take(&mut round.puts) {
                 self.writes.waiting_records -= records.len() + 1;
                 let replicas = round.confirmed_by.iter().copied().collect();
@@ -243,8 +213,7 @@ impl Store {
             for sibling in
                 self.group.siblings().filter(|sibling| !round.confirmed_by.contains(sibling))
             {
-                let leased = now < self.leases.granted_until(sibling);
-                let confirm = Confirm { id: round.id, heads: heads.clone(), leased };
+                let confirm = Confirm { id: round.id, heads: heads.clone() };
                 self.send(sibling, Some(Kind::Confirm(confirm)));
             }
         }
@@ -260,8 +229,6 @@ impl Store {
         let due = owed.missing.is_empty() && self.may_acknowledge(owed.change);
         if due {
             self.send(owed.to, Some(Kind::Confirmed(Confirmed { id: owed.id })));
-        } else if owed.missing.is_empty() && mem::take(&mut owed.wants_held) {
-            self.send(owed.to, Some(Kind::Held(Confirmed { id: owed.id })));
         }
         due
     }

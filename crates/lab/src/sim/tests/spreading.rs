@@ -228,15 +228,18 @@ fn heartbeats_and_reports_leave_an_idle_standbys_worker_asleep() {
 }
 
 #[test]
-fn more_lookups_ask_nothing_more_of_siblings_or_cores_and_judge_no_set_again() {
+fn more_lookups_ask_nothing_more_of_cores_and_judge_no_set_again() {
     let mut network = Network::new();
     network.run_ms(60_000);
     let hosts = network.hosts.len() as u64;
     for lookups in [1, 5] {
         let effort = network.effort_under(lookups);
-        // A question and an answer a tick, and the stores' comparison now and then.
+        // A question and an answer a tick. The same with each of two siblings for a lookup, a few at its core, and the stores' comparison now and then.
         assert!(effort.sent(&["freshness"]) <= 21 * hosts, "{lookups}: {effort:?}");
-        assert!(effort.sent(&["store"]) <= 20 * hosts, "{lookups}: {effort:?}");
+        assert!(
+            effort.sent(&["store"]) <= (20 + 10 * 5 * lookups) * hosts,
+            "{lookups}: {effort:?}"
+        );
     }
     let judged = network.world.metric_sum("tessa_lookup_sets_judged_total");
     network.effort_under(1);

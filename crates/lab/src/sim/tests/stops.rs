@@ -1,6 +1,7 @@
 //! Machines that are stopped while their monotonic clocks stand still.
 
 use tessa_control::Action;
+use tessa_endpoint::directory::Lookup;
 use tessa_path::testing::ia;
 use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{ClockQuestion, LinksMessage, links_message::Kind};
@@ -91,5 +92,41 @@ fn a_clock_that_is_set_forward_revokes_no_link_and_leaves_answers_whole() {
         let answers = script.answers();
         assert!(answers.len() == 80 && answers.iter().all(is_complete), "{member}");
         assert_eq!(script.world.metric_sum("tessa_link_states_signed_total"), 0.0);
+    }
+}
+
+/// Whatever its clocks say, a replica has asked a majority since the question came, or says that it could not.
+#[test]
+fn after_a_stop_that_both_clocks_hide_no_whole_answer_lacks_a_saved_segment() {
+    let ask_often = |script: &mut Script, tenths| {
+        for _ in 0..tenths {
+            let (host, lookup) =
+                (script.host(E), Lookup { dst: ia(A), replica: Some(2), ..Lookup::default() });
+            script.checker.ask(&mut script.world, host, lookup);
+            script.run_ms(100);
+        }
+        script.answers()
+    };
+    for tenths in (30..48).step_by(3) {
+        let mut script = Script::cold(21_600);
+        let cut = Fault::Cut(script.slot(B, 3));
+        script.world.begin(cut);
+        script.run_ms(10_000);
+        assert!(ask_often(&mut script, tenths).last().is_some_and(is_complete));
+
+        let replica = script.replica(E, 2);
+        script.world.end(cut);
+        script.world.begin(Fault::Stop(replica));
+        script.world.begin(Fault::Isolate(replica));
+        script.run_ms(9_000);
+        assert!(script.look_up(E, Some(0), A).is_some_and(|it| crosses(&it, B, 3)));
+        // Its kernel was stopped too, and has given up no connection.
+        script.world.nodes[replica].backlog = Some(Vec::new());
+        script.world.begin(Fault::Skew(replica, -11_000));
+        script.world.end(Fault::Stop(replica));
+        script.hosts[script.world.blueprint.member_index(ia(E))] = script.world.add_host(ia(E));
+        let answers = ask_often(&mut script, 20);
+        assert!(answers.iter().any(|it| it.segments().next().is_some()), "after {tenths}");
+        assert!(answers.iter().all(|it| !is_complete(it) || crosses(it, B, 3)), "after {tenths}");
     }
 }

@@ -30,7 +30,6 @@ const BEAT: Body = Body::Heartbeat(Heartbeat {
     hearing: None,
     steady: true,
     ailing: false,
-    lease: None,
     called: Vec::new(),
 });
 
