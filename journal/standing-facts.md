@@ -1,5 +1,7 @@
 # Freshness and the majority as standing facts
 
+**Rule 1 was [taken back](bugs/leases-after-a-hidden-stop.md):** it weakened a promise.
+
 ## The problem
 
 In `trunk-stampede` replicas took 8 to 12 cores, and sent [23 messages for each lookup](storms-by-cause.md). Half of those only asked whether the replica was up to date: a round with its siblings,

@@ -44,3 +44,23 @@ A model that had written none of this tried to refute it, by argument only.
   That timer is 30 s on Linux and not the gateway's to set, and on one machine it stops too.
 - **The assumption is hardly new.** A machine whose clocks all miss a stop of over 2 s has already broken the first one, that clocks differ by at most 2 s.
 - No code changed with it, so nothing that works on 0.4 is lost.
+
+## A real hypervisor
+
+The proof covers a stop just before the last instruction. The assumption also excuses a payment that waits in a socket or a queue. A model looked for a clock that would cover those. **It is still open, and no change to the gateway was built.**
+
+QEMU 7.2 ran Debian's kernel 6.1 by software emulation, and was stopped three times for 10 s. A process without privileges read each clock:
+
+| Clock | Counted the stops |
+| --- | --- |
+| `CLOCK_BOOTTIME`, `CLOCK_REALTIME` and the TSC | None. So a check of the wall clock at the gate would miss them |
+| The RTC, in `/sys/class/rtc/rtc0/since_epoch`, with QEMU's default `clock=host` | All three, to the second. A reading took 140 µs |
+| The same with `clock=vm` | None |
+| A PTP device | Not tried. Neither that guest nor the Firecracker machine of the tests had one, and the latter has no RTC. The units hide such devices with `PrivateDevices` |
+
+So the RTC could narrow the assumption on some hypervisors, and no clock can remove it. What stands in the way:
+
+- **It must be read before each write.** A reading that is kept for a while is just what a stop hides behind. At that price one reader allows 7,000 a second; under hardware virtualisation it was not measured.
+- **It cannot go into `Deadline::now`.** An RTC is also set, as at the first synchronisation. A sender would then take the receiver's clock to be further on than it is, and allow a late hand-over itself.
+
+**The next try** is at receivers alone: `Stops` on the RTC, which moves back each session's `born` and each permit's `hand_over_by`. By reading, that would mend more: a sender keeps its best bound on the session clock, so after a hidden stop all that session's messages may wait longer by its length.

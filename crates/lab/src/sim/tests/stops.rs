@@ -7,7 +7,7 @@ use tessa_proto::tessa::envelope::Body;
 use tessa_proto::tessa::links::{ClockQuestion, LinksMessage, links_message::Kind};
 use tessa_rpc::Peer;
 
-use super::{B, C, D, E, Script, X, Y, crosses, is_complete};
+use super::{A, B, C, D, E, Script, X, Y, crosses, is_complete};
 use crate::sim::Fault;
 
 impl Script {
