@@ -430,3 +430,4 @@ The same model read these, and held the testers' scripts against the forms in wh
 | `test_tables_work_at_their_full_size`, which is new | Expected to fail in its payments, with all else ruled out | Its limit on a revocation fell from 8 s to 5. **It no longer runs `doctor`** |
 | The testers' scripts for GA-3, DV-3, OA-6, PX-2 and SV-6 | They check more | Stricter |
 | Twelve heavy ones of theirs | They run only with `--full` | Their sizes and limits are unchanged |
+| `test_restart_keeps_stored_messages_oldest_first` | CI stores 1,500 messages, and `--full` the 5,000 | The limit of 1,024 is unchanged, and the old fault would still exceed it |

@@ -42,4 +42,4 @@ def test_large_stored_message_stops_no_group() -> None:
     statuses = [it.result().status for it in small]
     elections = wait_for(lambda: seat.ask("GET", "/v1/group").body.get("term"), 30, "a leader") - term
     words = f"the large one got {large.result()}, the small ones {tally(statuses)}, with {elections} elections"
-    judge(202 not in large.result() or set(statuses) != {200}, words)
+    judge(202 not in large.result() or set(statuses) != {200} or elections, words)
