@@ -36,6 +36,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Every request names its log](naming-the-log.md)
 - [Splitting the sender's state, with no change of behaviour](splitting-the-sender.md)
 - [A disk that went back](a-disk-that-went-back.md)
+- [A witness for a log](a-witness-for-a-log.md)
 - [A record with snapshots, restores and two payers](a-record-with-snapshots.md)
 - [One default place for a log, and no guessing](one-place-for-a-log.md)
 - [CI in half the time](quick-ci.md)
