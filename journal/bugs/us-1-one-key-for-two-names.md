@@ -3,12 +3,20 @@
 - **Found by** a model tester. A model's random record then met what the first fix had left in every run.
 - **Showed** when a member's two gateways sent one key and body to two BICs of one receiver. Later, when the key had paid an address and was repeated with a name.
 - **Cause.** At first only the payer's log knew the name ([terms.md](../terms.md)). Then the receiver compared names, but a missing one matched every other.
-- **Fix.** Having no name is one more name.
-  - The payer gives a key a name only while no offer without one may have arrived, and says in its calls that it keeps to that.
-  - The receiver's log compares names and their absence.
-  - A ledger gets `Tessa-To: address`, which the manual's statements and both examples compare as they are. A missing header still matches any, so an instance of an earlier release gets no false conflict.
-- **Test.** `names/test_one_key_is_not_acknowledged_for_two_names.py`. It no longer demands 200 for an address through a second gateway, since that may lead to another service.
-- **Cost.** That 422, and a new value of `Tessa-To` for ledgers.
+- **Fix.** A payer's log gives a key a name only while no offer without one may have arrived, and refuses a name for a key that was decided by address.
+- **Test.** `names/test_one_key_is_not_acknowledged_for_two_names.py`.
+
+## What failed: no name as one more name, at the receiver
+
+The payer said in its calls that a missing name means none. The receiver's log then compared names and their absence, and a ledger got `Tessa-To: address`. That mended a key by address through a second gateway.
+A model tester found two false outcomes that it caused, so it was taken back, and is [a patch](../patches/no-name-is-a-name.patch).
+
+| Find | What happened | Why | Test |
+| --- | --- | --- | --- |
+| TC-1 | A key that a receiver on 0.4 had booked by name was `rejected` after its upgrade | Its record has no name, which passed for "by address" | `test_repeat_by_name_outlasts_the_receivers_upgrade.py` |
+| TC-4 | A key that was tried by address and then booked by name was `not_sent` after its payer's rollback | The old record said "by address", and the conflict passed for another message's | `test_key_that_took_a_name_outlasts_a_rollback.py` |
+
+The next attempt must record that the lack of a name was stated, and must not state it from a record that may lack its successors.
 
 ## What failed: the name in the fingerprint
 
@@ -26,4 +34,4 @@ By reading, the second instance records its conflict as `rejected`, and one of a
 
 ## What is left
 
-A ledger that ignores `Tessa-To`, at another instance, and a receiver on 0.4. Each has an expected failure. A ledger's rows from before have no name, and still match any.
+A ledger that ignores `Tessa-To`, at another instance, a receiver on 0.4, and a key by address through a second gateway. Each has an expected failure.

@@ -81,10 +81,8 @@ fn read(front: &Front, pending: &Pending) -> Result<Option<Unhashed>, String> {
         let request = arrival(body.clone()).plain(key, kind, now, deadline);
         return Ok(Some(request.sent_to(pending.name().cloned())));
     }
-    let (question, body, abilities) =
-        head::read_call(label, body).ok_or("its label is not a gateway's")?;
-    let request = arrival(body).call(question, |name, to| super::names::check(front, name, to));
-    Ok(request.map(|it| it.fixing_name(abilities.fixes_name)))
+    let (question, body, _) = head::read_call(label, body).ok_or("its label is not a gateway's")?;
+    Ok(arrival(body).call(question, |name, to| super::names::check(front, name, to)))
 }
 
 pub(super) fn reply(front: &Arc<Front>, pending: Pending, word: Word, enclosed: Enclosed) {
@@ -93,7 +91,7 @@ pub(super) fn reply(front: &Arc<Front>, pending: Pending, word: Word, enclosed: 
     };
     let (its, reply) = (Arc::clone(front), to_reply(word, &enclosed.networks));
     let Message { label, body, .. } = &pending.message;
-    let is_earlier = |_: &_| head::read_call(label, body).is_some_and(|it| !it.2.knows_heads);
+    let is_earlier = |_: &_| head::read_call(label, body).is_some_and(|it| !it.2);
     let answer = head::bare_answer(&answer).filter(is_earlier).map_or(answer, Arc::new);
     let (_, here) = front.threads.pick(Threads::current().unwrap_or(0) as u64);
     here.spawn(async move { its.courier.answer(pending, reply, &answer).await });

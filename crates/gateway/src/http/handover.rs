@@ -43,9 +43,6 @@ const LEAST_WAIT: Duration = Duration::from_millis(100);
 /// time to fetch it before the client is told "unknown", and the most is a payment's usual timeout.
 const BODY_WAIT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
 
-/// A ledger's `Tessa-To` for a key that has gone only to addresses. No name lacks an `@`.
-const NO_NAME: &str = "address";
-
 pub(super) const FROM: HeaderName = HeaderName::from_static("tessa-from");
 const TO: HeaderName = HeaderName::from_static("tessa-to");
 pub(super) const DEADLINE: HeaderName = HeaderName::from_static("tessa-deadline");
@@ -134,9 +131,8 @@ struct Admitted {
     pass: Option<Pass>,
 }
 
-/// Asks the application at `at`. A void that does not tell whom its key has paid may be of any service's, so it first
-/// goes to each URL that is not known to share that one's table. One that does not answer holds up no void, unless it
-/// has shown another table.
+/// Asks the application at `at`. A void that names no message may be of any service's key, so it first goes to each URL
+/// that is not known to share that one's table. One that does not answer holds up no void, unless it has shown another table.
 async fn ask_all<Id>(
     front: &Front,
     at: usize,
@@ -146,8 +142,7 @@ async fn ask_all<Id>(
 ) {
     if let [(_, request, permit)] = &asks[..]
         && request.message.is_none()
-        && request.name.is_none()
-        && !request.is_by_address()
+        && request.fingerprint.is_none()
     {
         for other in table::strangers(front, at) {
             let patience = permit.answer_by.left() / 2;
@@ -347,11 +342,9 @@ impl Admitted {
         let travelled = head::headers_of(given).map(|(name, value)| {
             (name.parse().expect("names are checked"), Some(value.to_owned()))
         });
-        // To a ledger, a missing name is one that is not known, and so matches any.
-        let no_name = (self.has_ledger && request.is_by_address()).then(|| NO_NAME.to_owned());
         let values = [
             (FROM, Some(request.from.to_string())),
-            (TO, request.name.as_ref().map(ToString::to_string).or(no_name)),
+            (TO, request.name.as_ref().map(ToString::to_string)),
             (DEADLINE, Some(deadline_text(deadline))),
             (ACT_BY, request.message.as_ref().map(|_| deadline_text(limit))),
             (CONTENT_TYPE, kind.map(str::to_owned)),

@@ -44,7 +44,9 @@ impl Gateway {
                     return self.void(&client, key, &deletion, by.left().max(PATIENCE)).await;
                 }
                 Some(Word::Open) => {
-                    let reason = Some(format!("{to}: it has a later try, which this log has lost"));
+                    let reason = Some(format!(
+                        "{to}: it has not settled the key, so this log may have lost a later try"
+                    ));
                     told =
                         Arc::new(Record { state: State::Bound, reason, ..Record::clone(&record) });
                 }

@@ -89,7 +89,6 @@ pub(crate) fn write_call(question: &Question, body: Bytes) -> (Bytes, Bytes) {
     let mut label = Vec::from(question.to_bytes());
     label.put_u8(1);
     put_text(&mut label, trace);
-    label.put_u8(1);
     if needed.is_empty() {
         return (label.into(), body);
     }
@@ -97,35 +96,24 @@ pub(crate) fn write_call(question: &Question, body: Bytes) -> (Bytes, Bytes) {
     (label.into(), with_lines(needed, &body))
 }
 
-/// What the end of a call's label says of its sender. An earlier release's ends sooner.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Abilities {
-    /// It takes an answer's headers.
-    pub knows_heads: bool,
-    /// All its calls for a try have the same name, or none.
-    pub fixes_name: bool,
-}
-
-/// A call's question and message. Its sender may be any member.
-pub(crate) fn read_call(label: &[u8], body: &Bytes) -> Option<(Question, Bytes, Abilities)> {
+/// A call's question and message, and whether its sender takes an answer's headers. That may be any member.
+pub(crate) fn read_call(label: &[u8], body: &Bytes) -> Option<(Question, Bytes, bool)> {
     let (as_offer, mut body) = (label.get(1) == Some(&OFFER_WITH_HEADERS), body.clone());
     let patched = as_offer.then(|| [&[label[0], OFFER], &label[2..]].concat());
     let rest = &mut patched.as_deref().unwrap_or(label);
     let mut question = Question::take(rest)?;
     let knows_heads = rest.try_get_u8() == Ok(1);
-    let trace = text(rest).filter(|_| knows_heads);
-    let fixes_name = trace.is_some() && rest.try_get_u8() == Ok(1);
     if let Question::Offer { kind, .. } = &mut question {
         if as_offer {
             *kind += &take_lines(&mut body)?;
         }
-        if let Some(trace) = trace.filter(|it| is_good(TRACE, it))
+        if let Some(trace) = text(rest).filter(|it| knows_heads && is_good(TRACE, it))
             && split(kind).1.is_empty()
         {
             kind.extend(["\n", TRACE, ":", trace]);
         }
     }
-    Some((question, body, Abilities { knows_heads, fixes_name }))
+    Some((question, body, knows_heads))
 }
 
 fn with_lines(lines: &str, body: &[u8]) -> Bytes {
@@ -206,18 +194,11 @@ mod tests {
             let (label, body) = write_call(&offer(head), "pay".into());
             assert!(label.len() <= tessa_endpoint::MAX_LABEL);
             assert_eq!(body.len(), 3 + overhead(head));
-            for (len, fixes_name) in [(label.len(), true), (label.len() - 1, false)] {
-                let abilities = Abilities { knows_heads: true, fixes_name };
-                assert_eq!(
-                    read_call(&label[..len], &body),
-                    Some((offer(head), "pay".into(), abilities))
-                );
-            }
+            assert_eq!(read_call(&label, &body), Some((offer(head), "pay".into(), true)));
             assert_eq!(Question::parse(&label), is_taken.then(|| offer(type_of(head))));
             assert_eq!(Content::of(head, b""), Content::of(type_of(head), b""));
         }
-        let none = Abilities { knows_heads: false, fixes_name: false };
-        assert_eq!(read_call(&offer("").to_bytes(), &Bytes::new()).map(|it| it.2), Some(none));
+        assert_eq!(read_call(&offer("").to_bytes(), &Bytes::new()).map(|it| it.2), Some(false));
     }
 
     #[test]

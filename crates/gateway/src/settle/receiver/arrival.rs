@@ -50,7 +50,6 @@ impl Arrival<'_> {
             answer_by,
             fingerprint,
             name,
-            fixes_name: true,
             message,
         }))
     }
@@ -67,7 +66,6 @@ impl Arrival<'_> {
             answer_by: self.answer_by,
             fingerprint: None,
             name: None,
-            fixes_name: false,
             message: Some(self.offered(kind)),
         })
     }
@@ -86,11 +84,6 @@ impl Arrival<'_> {
 }
 
 impl Unhashed {
-    /// A call whose sender says whether it [fixes its key's name](Request::fixes_name).
-    pub fn fixing_name(self, fixes_name: bool) -> Unhashed {
-        Unhashed(Request { fixes_name, ..self.0 })
-    }
-
     /// A plain message that was sent to this `name`, if to any.
     pub fn sent_to(self, name: Option<Name>) -> Unhashed {
         Unhashed(Request { name, ..self.0 })

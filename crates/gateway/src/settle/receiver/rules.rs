@@ -29,8 +29,6 @@ pub(crate) struct Request {
     pub fingerprint: Option<Fingerprint>,
     /// The one that its sender has bound the key to.
     pub name: Option<Name>,
-    /// Whether its sender gives that name, or none, in every call for the key. An earlier release may leave it out.
-    pub fixes_name: bool,
     /// `None` for a void.
     pub message: Option<Offered>,
 }
@@ -88,20 +86,9 @@ impl Request {
         (record.from, record.opened, record.deadline) == (self.from, self.opened, self.deadline)
     }
 
-    /// To have no name is one more name. But an earlier release may have recorded this very try without its own.
+    /// A call by address may be for any name, and so may a key that came by address.
     fn has_other_name(&self, record: &Record) -> bool {
-        match self.name.as_ref().zip(record.name.as_ref()) {
-            Some((own, its)) => own != its,
-            None => {
-                let is_stated = self.fixes_name && self.fingerprint.is_some();
-                is_stated && self.name != record.name && self.opened != record.opened
-            }
-        }
-    }
-
-    /// Whether its sender says that the key has gone to no name, and to nothing but addresses.
-    pub fn is_by_address(&self) -> bool {
-        self.name.is_none() && self.fixes_name && self.fingerprint.is_some()
+        self.name.as_ref().zip(record.name.as_ref()).is_some_and(|(own, its)| own != its)
     }
 
     /// Whether the application may have the key, and no ledger would know a repeat.

@@ -54,8 +54,6 @@ struct Call {
     name: Option<String>,
     #[prost(message, optional, tag = "10")]
     offer: Option<Offer>,
-    #[prost(bool, tag = "11")]
-    fixes_name: bool,
 }
 
 /// All that the lead needs of a message, which is neither its body nor its type.
@@ -166,7 +164,6 @@ impl Call {
             left_micros: (request.answer_by - now).as_micros() as u64,
             fingerprint: request.fingerprint.map(Vec::from),
             name: request.name.as_ref().map(ToString::to_string),
-            fixes_name: request.fixes_name,
             offer: request.message.as_ref().map(offer),
         }
     }
@@ -199,7 +196,6 @@ impl Call {
             answer_by: now + Duration::from_micros(self.left_micros),
             fingerprint,
             name: self.name.map(|it| it.parse()).transpose().ok()?,
-            fixes_name: self.fixes_name,
             message: self.offer.map_or(Some(None), |it| offered(it).map(Some))?,
         })
     }
@@ -240,7 +236,6 @@ mod tests {
             until: Wall(3),
             answer_by: now + Duration::from_secs(5),
             fingerprint: Some(content.fingerprint),
-            fixes_name: true,
             name: "payments@BANKDEFF".parse().ok(),
             message: Some(message.clone()),
         };

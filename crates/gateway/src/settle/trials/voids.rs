@@ -30,7 +30,6 @@ fn set_up() -> (Node<Receiver<CallId>>, [Request; 2]) {
         answer_by: start.mono + second,
         fingerprint: Some(content.fingerprint),
         name: None,
-        fixes_name: true,
         until: start.wall + second,
         message: Some(Offered {
             stray: None,
