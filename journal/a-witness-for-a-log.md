@@ -62,6 +62,7 @@ A snapshot from before a new id does not start without `--new-id`, since it cann
 
 ## Wrong guesses
 
+- A replica that babbles was first read for as long as it sent, with the lock that each commit needs. On two cores `test_host_leaves_a_replica_that_babbles` then hung. Such a connection is now closed.
 - A replica first took each mark in a full turn, which was half of its cost.
 - A copy with the same `--listen` first replaced its original on any machine. A clone of a virtual machine would have stopped the live gateway.
 - Tests let logs run that have been declared lost, to show that a ledger's void holds even so. Their host's folder now takes no notes.

@@ -16,6 +16,7 @@ A model tester found two false outcomes that it caused, so it was taken back, an
 | TC-1 | A key that a receiver on 0.4 had booked by name was `rejected` after its upgrade | Its record has no name, which passed for "by address" | `test_repeat_by_name_outlasts_the_receivers_upgrade.py` |
 | TC-4 | A key that was tried by address and then booked by name was `not_sent` after its payer's rollback | The old record said "by address", and the conflict passed for another message's | `test_key_that_took_a_name_outlasts_a_rollback.py` |
 
+In TC-4's case the payer's own check still gives the repeat 422, since its log knows of no name. GET and DELETE are right again.
 The next attempt must record that the lack of a name was stated, and must not state it from a record that may lack its successors.
 
 ## What failed: the name in the fingerprint

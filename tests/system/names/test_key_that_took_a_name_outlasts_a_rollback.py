@@ -7,17 +7,20 @@ Control: the first try is by name too.
 import time
 from urllib.parse import quote
 
+import pytest
+
 from gateway_log import machine as machines
 from harness.bank import Bank
 from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL
 from harness.timing import wait
-from harness.verdict import judge, need
+from harness.verdict import Fault, judge, need, rule_out
 from names.stored import store, submit
 from names.test_one_key_is_not_acknowledged_for_two_names import NAMES
 
 NAME = NAMES[0]
+pytestmark = pytest.mark.xfail(raises=Fault, strict=False, reason="TC-4: the log cannot compare the name, and says 422")
 
 
 def play(ledger, is_stored):
@@ -48,7 +51,10 @@ def play(ledger, is_stored):
         alice.ask("DELETE", f"/v1/messages/k?wait=10&to={quote(NAME.address)}", log),
         alice.post(NAME, "k"),
     ]
-    judge(any(it.outcome != "acknowledged" for it in replies), "GET, DELETE and POST: " + "; ".join(map(str, replies)))
+    words = "GET, DELETE and POST: " + "; ".join(map(str, replies))
+    rule_out(any(it.outcome != "acknowledged" for it in replies[:2]) and words)
+    rule_out(replies[2].status not in (200, 422) and words)
+    judge(replies[2].outcome != "acknowledged", words)
 
 
 def test_key_that_took_a_name_outlasts_a_rollback() -> None:

@@ -100,7 +100,7 @@ def judge_key(world, of):
             yield "a ledger books a try that was not_sent"
         if told["deadline"] < it.get("deadline", ""):
             yield "not_sent does not cover the request's deadline"
-        is_stored = any(was["told"].get("stored") and was["told"]["deadline"] == told["deadline"] for was in asked)
+        is_stored = any(was["told"].get("stored") and was["told"].get("deadline") == told["deadline"] for was in asked)
         is_deleted = any(was["method"] == "DELETE" and was["began"] < it["at"] for was in asked)
         is_ended = is_deleted or of["settle"] or "after" in key
         if is_stored and it["at"] < unix(told["deadline"]) - 5 and not is_ended:

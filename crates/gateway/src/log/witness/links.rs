@@ -16,6 +16,8 @@ use tessa_store::{Mark, MarkKey};
 
 use crate::log::{LogId, Position, Seq};
 
+/// A replica that sends so many other messages in a row is left, since each commit waits while they are read.
+const MAX_UNASKED: usize = 1024;
 /// The number in the mark of a log that has been replaced. Its digest is the start of the copy's id.
 pub(super) const REPLACED: Seq = Seq::MAX;
 /// From one question, or one mark that is to be saved, to the next on the same connection.
@@ -174,7 +176,10 @@ impl Links {
                         (replica.owes_own, replica.owes_ending) = (false, false);
                         continue;
                     }
-                    _ => continue,
+                    _ => {
+                        replica.close();
+                        continue;
+                    }
                 };
                 match mark {
                     Some(mark) if mark.key() != self.key.public() => {
@@ -252,7 +257,7 @@ impl Replica {
     }
 
     fn receive(&mut self) -> Option<Kind> {
-        loop {
+        for _ in 0..MAX_UNASKED {
             let link = self.link.as_mut()?;
             match link.flush().and_then(|()| link.receive()) {
                 Ok(Some(Body::Witness(WitnessMessage { kind: Some(kind) }))) => return Some(kind),
@@ -262,6 +267,8 @@ impl Replica {
                 Err(_) => self.close(),
             }
         }
+        self.close();
+        None
     }
 
     fn close(&mut self) {
