@@ -424,7 +424,7 @@ The same model read these, and held the testers' scripts against the forms in wh
 | Those on `Machine`, and the record with snapshots | Their logs cannot reach a witness | As strict: they still test the rule for a rollback that nobody notices |
 | Four of RB-2's, which were expected to fail | They have witnesses, and no mark | Stricter. Of the four cases, only one is still played without a witness, and is expected to fail |
 | Those that delete a log, or run a lost one | They also delete `had-log`, or keep the folder from noting a log's end | As strict. The new refusals would otherwise end them before their verdict |
-| `judge_ledger`, for one key and two names | An address gets 422 after a name, where it got 200 | As strict, under a rule that the changelog gives |
+| `judge_ledger`, for one key and two names | An address got 422 after a name. That was taken back with its rule | As at b8d33ca1 |
 | `test_root_holder_counts_after_its_certificate_ends` | Both other holders vote before the cut | As strict. [Refusing is right](bugs/mv-1-a-move-fails-behind-a-cut.md) in the case that it leaves out (MV-1) |
 | `a_stored_message_outlasts_the_void_of_a_lost_later_try` | A directed case for a pinned seed | As strict |
 | `test_tables_work_at_their_full_size`, which is new | Expected to fail in its payments, with all else ruled out | Its limit on a revocation fell from 8 s to 5. **It no longer runs `doctor`** |
@@ -433,3 +433,6 @@ The same model read these, and held the testers' scripts against the forms in wh
 | `test_restart_keeps_stored_messages_oldest_first` | CI stores 1,500 messages, and `--full` the 5,000 | The limit of 1,024 is unchanged, and the old fault would still exceed it |
 
 `a_members_only_link_is_used_two_seconds_after_it_stops_flapping` failed 3 runs of 48. Its limit is now 3 s, which is weaker, and the 2 s are an expected failure among the system tests ([OP-6](bugs/op-6-needed-link-held.md#still-open-22-s)).
+
+A model that had written none of them read the last changes. With the leases gone, `spreading.rs` allows 70 and 270 store messages for each host, where it allowed 20. `spares.rs` counts no loss above the share. Both follow the new rules.
+US-1's case of a key by address through a second gateway, at one instance with no ledger, has no test of its own. TC-4's tests excuse the repeat's 422, and nothing else.

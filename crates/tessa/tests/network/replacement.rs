@@ -75,12 +75,12 @@ fn a_dead_replica_is_replaced_under_a_name_that_moves_its_siblings() {
     replace("control-4", 202);
 }
 
-/// A hold would take 3 s or more. It should take under 2 s, which is a known issue with a system test of its own (OP-6).
+/// After the fifth cut a hold would take 4 s. It should take under 2 s, which is a known issue with a system test of its own (OP-6).
 #[test]
 fn a_members_only_link_is_not_held_down_after_it_stops_flapping() {
     let lab = Lab::up(PAIR);
     let receiver = lab.receiver("1-1");
-    for _ in 0..4 {
+    for _ in 0..5 {
         lab.fault("{do: cut, link: 1-1#1, for_s: 2.5}");
         sleep(Duration::from_millis(2_500));
         let repaired = Instant::now();
