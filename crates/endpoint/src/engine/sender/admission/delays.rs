@@ -48,9 +48,19 @@ impl Delays {
 
     /// The longest queue that has shown on one of these `parts` in the last second.
     pub fn on(&self, parts: &[PartId], now: Mono) -> Duration {
+        self.each_on(parts, now).max().unwrap_or_default()
+    }
+
+    /// Whether any has.
+    pub fn is_on(&self, parts: &[PartId], now: Mono) -> bool {
+        self.each_on(parts, now).next().is_some()
+    }
+
+    fn each_on(&self, parts: &[PartId], now: Mono) -> impl Iterator<Item = Duration> {
         let known = parts.iter().filter_map(|&id| self.latest.get(id as usize));
-        let recent = known.filter(|&&(sent, queued)| now < sent + queued + PROMISE);
-        recent.map(|it| it.1).filter(|&it| it > SLOW).max().unwrap_or_default()
+        known
+            .filter(move |&&(sent, queued)| queued > SLOW && now < sent + queued + PROMISE)
+            .map(|it| it.1)
     }
 }
 

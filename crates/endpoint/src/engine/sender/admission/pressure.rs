@@ -140,9 +140,9 @@ impl Pressure<'_> {
         self.host.delays.has_any(now)
     }
 
-    /// The queue that acks have lately shown on a candidate.
-    pub fn delay(self, place: usize, paths: Paths) -> Duration {
-        self.host.delays.on(paths.route().parts(place), paths.now)
+    /// Whether acks have lately shown a queue on a candidate.
+    pub fn has_delay(self, place: usize, paths: Paths) -> bool {
+        self.host.delays.is_on(paths.route().parts(place), paths.now)
     }
 
     /// Whether the peer's own acks have lately been slow, or have lain in its socket.

@@ -4,15 +4,14 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessa_clock::Mono;
-use tessa_underlay::prefetch;
 
-use super::estimate::Estimate;
+use super::charges::Charges;
 use super::{HostHealth, PathHealth};
-use crate::engine::sender::paths::{PartId, PathKey, PathState, Paths, Route, entry};
+use crate::engine::sender::paths::{PathKey, PathState, Paths};
 use crate::engine::sender::recovery::{HostRtt, Search};
 use crate::engine::sender::tuning::{
-    AFTERMATH, BREACH, EXCESS_COST, GRACE, HEAVY, HEAVY_SCORE, ONSET, PROMISE, RETRY, SETBACK,
-    TOGETHER, TRIAL, UNCONFIRMED,
+    AFTERMATH, BREACH, EXCESS_COST, GRACE, HEAVY, ONSET, PROMISE, RETRY, SETBACK, TOGETHER, TRIAL,
+    UNCONFIRMED,
 };
 use crate::spread;
 
@@ -64,37 +63,8 @@ pub struct Rating {
     pub used_at: Mono,
 }
 
-/// A part's share of a [`Rating`].
-#[derive(Clone, Copy, Default)]
-struct Charge {
-    guilt: f32,
-    exposure: f32,
-    excess: f32,
-    owed: u32,
-    owed_as_suspect: u32,
-    is_untried: bool,
-}
-
-/// The charges of the comparison that is under way. Most parts are on many of a peer's paths.
-#[derive(Default)]
-pub(super) struct Charges {
-    comparison: u64,
-    by_part: Vec<(u64, Charge)>,
-}
-
-impl Charges {
-    #[inline]
-    fn get(&mut self, id: PartId, work_out: impl FnOnce() -> Charge) -> Charge {
-        let known = entry(&mut self.by_part, id);
-        if known.0 != self.comparison {
-            *known = (self.comparison, work_out());
-        }
-        known.1
-    }
-}
-
 /// The exposure that bars a path.
-const BARRED: f32 = ONSET / 4.0;
+pub(super) const BARRED: f32 = ONSET / 4.0;
 
 pub type Ratings = SmallVec<[Rating; 32]>;
 
@@ -153,24 +123,12 @@ pub fn in_turn(ratings: &mut [Rating]) {
     ratings.sort_by_key(|it| (it.used_at, order(it.cost())));
 }
 
-impl HostHealth {
-    /// Starts loading all that a comparison reads, which would wait for each part in turn.
-    fn prefetch_to_compare(&self, route: &Route) {
-        let candidates = (0..route.candidates.len()).map(|place| route.parts(place));
-        prefetch(&route.candidates[..]);
-        candidates.clone().for_each(prefetch);
-        for &id in candidates.flatten().filter(|&&id| self.estimate.is_watched(id)) {
-            self.estimate.prefetch(id);
-            self.charges.by_part.get(id as usize).into_iter().for_each(prefetch);
-        }
-    }
-}
-
 impl PathHealth {
-    /// Rates each usable candidate.
+    /// Rates each usable candidate. A peer that `is_limited` needs even a full line's room.
     pub fn costs(
         &mut self,
         search: &Search,
+        is_limited: bool,
         host: &mut HostHealth,
         rtt: &HostRtt,
         paths: Paths,
@@ -178,12 +136,12 @@ impl PathHealth {
         let now = paths.now;
         host.estimate.weigh(now);
         self.suspects.refresh(&host.estimate, now);
-        host.charges.comparison += 1;
+        paths.route().prefetch_to_compare();
         let mut keys: SmallVec<[_; 64]> = smallvec::smallvec![None; paths.route().candidates.len()];
         for (key, state) in paths.known() {
             state.place.into_iter().for_each(|place| keys[place] = Some(key));
         }
-        host.prefetch_to_compare(paths.route());
+        host.charges.work_out(&host.estimate, &self.suspects, paths);
         let cut_at = cuts(paths).max();
         let barred_by = cuts(paths).filter(|&at| now - at >= GRACE).max();
         let node_delay = node_delay(rtt, paths);
@@ -191,7 +149,7 @@ impl PathHealth {
             record.has_passed_lately(now) && !record.has_lost_at_a_queue(now)
         });
         let rate = |(place, key): (usize, Option<PathKey>)| {
-            let mut it = self.rate_parts(place, node_delay, host, paths)?;
+            let mut it = self.rate_parts(place, node_delay, &host.charges, paths)?;
             let state = key.map(|key| &paths[key]);
             let acked = state.map(|it| it.timing.acked());
             it.is_unheard = acked < cut_at;
@@ -217,7 +175,7 @@ impl PathHealth {
                 is_untried: (it.is_untried || record.overflow > 0 && key != paths.current())
                     && !(is_acked && record.run >= TRIAL),
                 overflows: record.overflow > 0,
-                is_last_resort: has_sound_path && record.has_lost_at_a_queue(now),
+                is_last_resort: !is_limited && has_sound_path && record.has_lost_at_a_queue(now),
                 owed: it.owed.max(record.overflow.into()),
                 is_lossy: record.lossy_since().is_some(),
                 used_at: timing.used_at(),
@@ -228,57 +186,39 @@ impl PathHealth {
     }
 
     /// Rates a candidate by its parts alone.
+    #[inline]
     fn rate_parts(
         &self,
         place: usize,
         node_delay: Duration,
-        host: &mut HostHealth,
+        charges: &Charges,
         paths: Paths,
     ) -> Option<Rating> {
-        let (route, links) = (paths.route(), paths.links());
-        let candidate = Some(&route.candidates[place]).filter(|_| !paths.is_expired(place))?;
-        let (nodes, is_shared) = (candidate.nodes, candidate.is_shared);
-        let (mut it, mut hash) =
-            (Rating { place, nodes, is_shared, ..Rating::default() }, self.salt);
-        it.is_noticed = links.is_any_reported(route.links(place));
-        if it.is_noticed && route.links(place).iter().any(|&id| links[id].down) {
+        let route = paths.route();
+        let candidate = &route.candidates[place];
+        let (sum, hash) = charges.sum(route.parts_in_all(place), self.salt);
+        if sum.is_down || paths.is_expired(place) {
             return None;
-        }
-        for &id in route.parts(place) {
-            hash = (hash ^ id).wrapping_mul(0x9e37_79b1);
-            if host.estimate.is_watched(id) {
-                let part = host.charges.get(id, || self.charge(id, &host.estimate, paths));
-                (it.guilt, it.exposure) = (it.guilt + part.guilt, it.exposure + part.exposure);
-                (it.excess, it.owed) = (it.excess.max(part.excess), it.owed.max(part.owed));
-                it.owed_by_suspects = it.owed_by_suspects.max(part.owed_as_suspect);
-                it.is_untried |= part.is_untried;
-            }
         }
         // Ordinary batching is left out, so that a calm network's paths can be forecast.
         let usual = candidate.announced + TOGETHER * candidate.nodes.into();
         let batching = node_delay.saturating_sub(4 * TOGETHER) * candidate.nodes.into();
         let delay = (usual + spread(usual, (hash >> 24) as u8) + batching + candidate.in_routers)
             .as_secs_f32();
-        Some(Rating { delay, owed: it.owed.max(it.owed_by_suspects), ..it })
-    }
-
-    /// What one part adds to the rating of each path over it.
-    fn charge(&self, id: PartId, estimate: &Estimate, paths: Paths) -> Charge {
-        let (exposure, owed_as_suspect) = self.suspects.get(id);
-        let mut it = Charge { exposure, owed_as_suspect, ..Charge::default() };
-        let is_avoidable = !paths.route().unavoidable.contains(&id);
-        if estimate.guilt(id) > 0.0 && is_avoidable {
-            (it.guilt, it.owed) = (estimate.guilt(id), estimate.owed(id));
-        }
-        // Only a part that has lost this peer's messages can cost it the promise, whoever is blamed.
-        let (score, is_suspect) = (estimate.loss_score(id), self.suspects.has(id));
-        let lost = score.lasting(paths.now) * if is_suspect { 1.0 } else { estimate.guilt(id) };
-        if lost > HEAVY_SCORE.into() && is_avoidable {
-            (it.excess, it.owed) = (lost - f32::from(HEAVY_SCORE), it.owed.max(score.owed()));
-        }
-        let is_left = || paths.current().is_some_and(|key| !paths[key].parts.contains(&id));
-        it.is_untried = (exposure > BARRED || is_suspect && lost > HEAVY_SCORE.into()) && is_left();
-        it
+        Some(Rating {
+            place,
+            nodes: candidate.nodes,
+            is_shared: candidate.is_shared,
+            delay,
+            guilt: sum.guilt,
+            exposure: sum.exposure,
+            excess: sum.excess,
+            owed: sum.owed.max(sum.owed_as_suspect),
+            owed_by_suspects: sum.owed_as_suspect,
+            is_untried: sum.is_untried,
+            is_noticed: sum.is_reported,
+            ..Rating::default()
+        })
     }
 
     /// When the costs may have changed with no event, for a peer that has chosen the `best`.

@@ -6,21 +6,17 @@
 //! in hindsight, by its acks elsewhere. Shiryaev's test then turns a part's record into the odds that
 //! it has turned hostile.
 
-use smallvec::SmallVec;
 use tessa_clock::{Budget, Mono};
+use tessa_underlay::prefetch;
 
 use super::loss_score::LossScore;
+use super::weighing::{Weighed, Weighing};
 use crate::engine::sender::paths::{PartId, PathKey, entry};
 use crate::engine::sender::recovery::slot;
 use crate::engine::sender::tuning::{
     AFTERMATH, CLEARED, FORGOTTEN, HEAVY, HEAVY_SCORE, ONSET, PROOF, STRAY, TOGETHER, WEIGHED,
     WEIGHINGS,
 };
-
-/// The chance that a hostile part passes so many packets in a row.
-pub(super) fn luck(acks: u32) -> f32 {
-    if acks < PROOF { (1.0 - HEAVY).powi(acks as i32) } else { 0.0 }
-}
 
 /// Whether a packet of `size` shows that one as large as `lost` would pass. The same piece is up to
 /// eight hops' fields smaller on another path.
@@ -64,25 +60,39 @@ impl Acks {
     }
 }
 
-/// What is known of one part.
+/// What acks change of one part, in one cache line.
 #[derive(Clone, Copy, Default)]
+#[repr(align(64))]
 struct Account {
     acks: Acks,
     loss_score: LossScore,
-    /// The smallest of its lost packets, and when the latest left.
+    /// The smallest of its lost packets.
     size: u16,
-    lost_at: Mono,
+    /// Its place among the accused.
+    accused: Option<u16>,
+    /// It stands for several links, and fails whole or not at all. So each ack counts eight times.
+    is_whole: bool,
+}
+
+const _: () = assert!(size_of::<Account>() == 64);
+
+/// A part that had losses at the last weighing.
+struct Accused {
+    part: PartId,
     /// That it is hostile, or some part that no packet has told from it.
     odds: f32,
-    owed: u32,
     /// Its largest share of any loss.
     share: f32,
     convicted_at: Option<Mono>,
-    /// It stands for several links, and fails whole or not at all. So each ack counts eight times.
-    is_whole: bool,
-    /// While the losses are gone through: a running sum, and its acks before the last of them.
-    sum: f32,
-    mark: u32,
+}
+
+/// What the last weighing has found of a part.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Verdict {
+    /// The chance that it is hostile. Those that no packet has told apart share it.
+    pub guilt: f32,
+    /// How many more acks it takes until nothing speaks against it.
+    pub owed: u32,
 }
 
 struct Loss {
@@ -91,32 +101,34 @@ struct Loss {
     size: u16,
     /// What it has added to the strays.
     surprise: f32,
-    blames: SmallVec<[Blame; 12]>,
+    /// The part with the largest share of it.
+    culprit: Option<PartId>,
+    blames: Vec<Blame>,
 }
 
 struct Blame {
     part: PartId,
     /// The part's acks before the loss.
     acks: u32,
-    share: f32,
     /// The odds that it has been hostile ever since.
     odds: f32,
-    weight: f32,
 }
 
 /// One host's estimate.
 pub(super) struct Estimate {
     /// In the order in which they left. Neither one path nor one culprit can crowd out the rest.
     losses: Vec<Loss>,
-    /// Both by part. Acks are counted only for those that are watched, since they have had a loss.
+    /// All by part. Acks are counted only for those that are watched, since they have had a loss.
     accounts: Vec<Account>,
     is_watched: Vec<bool>,
+    verdicts: Vec<Verdict>,
+    /// When the latest packet left that it may have lost.
+    lost_at: Vec<Mono>,
     /// The share of the latest packets that were lost with no known cause.
     strays: f32,
     /// When the blame was last shared out, unless the losses have changed since.
     weighed_at: Option<Mono>,
-    /// The parts that had losses then.
-    accused: Vec<PartId>,
+    accused: Vec<Accused>,
     work: Budget,
     swept_at: Mono,
     /// How often a part has been convicted. A peer that has not seen the latest looks at its path.
@@ -125,18 +137,18 @@ pub(super) struct Estimate {
 
 impl Default for Estimate {
     fn default() -> Estimate {
-        let (losses, accounts, is_watched, strays, weighed_at, accused, swept_at, convictions) =
-            Default::default();
         Estimate {
-            losses,
-            accounts,
-            is_watched,
-            strays,
-            weighed_at,
-            accused,
+            losses: Vec::new(),
+            accounts: Vec::new(),
+            is_watched: Vec::new(),
+            verdicts: Vec::new(),
+            lost_at: Vec::new(),
+            strays: 0.0,
+            weighed_at: None,
+            accused: Vec::new(),
             work: WEIGHINGS,
-            swept_at,
-            convictions,
+            swept_at: Mono(0),
+            convictions: 0,
         }
     }
 }
@@ -163,11 +175,12 @@ impl Estimate {
             account
                 .loss_score
                 .miss(sent, misses.saturating_sub(account.loss_score.misses) >= HEAVY_SCORE);
-            account.lost_at = account.lost_at.max(sent);
-            account.convicted_at.take_if(|_| account.odds < ONSET);
-            Blame { part, acks: account.acks.before(sent), share: 0.0, odds: ONSET, weight: 1.0 }
+            let acks = account.acks.before(sent);
+            self.lost_at[part as usize] = self.lost_at[part as usize].max(sent);
+            Blame { part, acks, odds: ONSET }
         };
-        let loss = Loss { path, sent, size, surprise, blames: parts.iter().map(blame).collect() };
+        let (culprit, blames) = (parts.last().copied(), parts.iter().map(blame).collect());
+        let loss = Loss { path, sent, size, surprise, culprit, blames };
         self.losses.insert(self.losses.partition_point(|it| it.sent <= sent), loss);
         self.weighed_at = None;
         true
@@ -184,9 +197,7 @@ impl Estimate {
         if self.losses.len() < WEIGHED {
             return None;
         }
-        let culprit =
-            |loss: &Loss| loss.blames.iter().max_by_key(|it| it.share.to_bits()).map(|it| it.part);
-        let mut culprits = Vec::from_iter(self.losses.iter().map(culprit).zip(0..));
+        let mut culprits = Vec::from_iter(self.losses.iter().map(|it| it.culprit).zip(0..));
         culprits.sort_unstable();
         let groups = culprits.chunk_by(|a, b| a.0 == b.0);
         groups.min_by_key(|it| (WEIGHED - it.len(), it[0].1)).map(|it| it[0].1)
@@ -194,6 +205,8 @@ impl Estimate {
 
     fn watch(&mut self, part: PartId) -> &mut Account {
         *entry(&mut self.is_watched, part) = true;
+        entry(&mut self.verdicts, part);
+        entry(&mut self.lost_at, part);
         entry(&mut self.accounts, part)
     }
 
@@ -217,6 +230,7 @@ impl Estimate {
             let others = loss.blames.iter().filter(|it| it.part != part);
             others.for_each(|it| self.accounts[it.part as usize].loss_score.remit());
             loss.blames.retain(|it| it.part == part);
+            loss.culprit = Some(part);
             self.weighed_at = None;
         }
     }
@@ -258,7 +272,7 @@ impl Estimate {
     /// Starts loading the account of a part, if it has one.
     #[inline]
     pub fn prefetch(&self, part: PartId) {
-        self.account(part).into_iter().for_each(tessa_underlay::prefetch);
+        self.account(part).into_iter().for_each(prefetch);
     }
 
     /// Forgets what is old.
@@ -270,9 +284,10 @@ impl Estimate {
         while self.losses.first().is_some_and(|it| now - it.sent > FORGOTTEN) {
             self.remove(0);
         }
-        for (is_watched, account) in self.is_watched.iter_mut().zip(&mut self.accounts) {
-            if *is_watched && now - account.lost_at > FORGOTTEN {
-                (*is_watched, *account) = Default::default();
+        for (id, is_watched) in self.is_watched.iter_mut().enumerate() {
+            if *is_watched && now - self.lost_at[id] > FORGOTTEN {
+                (*is_watched, self.accounts[id], self.verdicts[id], self.lost_at[id]) =
+                    Default::default();
             }
         }
     }
@@ -285,50 +300,73 @@ impl Estimate {
             return;
         }
         self.work.spend(self.losses.len(), now);
-        let is_cleared = |it: &Blame, all: &[Account]| all[it.part as usize].since(it) >= PROOF;
-        while let Some(place) = (self.losses.iter())
-            .position(|loss| loss.blames.iter().all(|it| is_cleared(it, &self.accounts)))
-        {
-            self.remove(place);
-        }
         self.weighed_at = Some(now);
-        self.accused.iter().for_each(|&id| self.accounts[id as usize].reset());
-        self.accused.clear();
-        for blame in self.losses.iter().flat_map(|it| &it.blames) {
-            if std::mem::replace(&mut self.accounts[blame.part as usize].size, u16::MAX) == 0 {
-                self.accused.push(blame.part);
+        self.losses.iter().for_each(|it| prefetch(&it.blames[..]));
+        let convicted = self.dismiss();
+        let is_cleared = |it: &Blame| self.accounts[it.part as usize].since(it) >= PROOF;
+        self.losses.retain(|loss| !loss.blames.iter().all(is_cleared));
+        let weighed = self.accuse().finish(self.weight());
+        for (part, at) in convicted {
+            if let Some(place) = self.accounts[part as usize].accused {
+                self.accused[usize::from(place)].convicted_at = Some(at);
             }
         }
-        for loss in &mut self.losses {
-            let equal = 1.0 / loss.blames.len() as f32;
-            loss.blames.iter_mut().for_each(|it| it.share = equal);
-        }
-        // So many rounds acquit a part about as fast as Bayes's rule would (journal/link-health.md).
-        (0..4).for_each(|_| self.share_out());
-        self.test(now);
+        self.judge(weighed, now);
     }
 
-    /// Shares out each loss by its parts' rates of loss. Nobody knows when a part turned hostile, so its
-    /// rate is the highest over any time from this loss or an earlier one until now.
-    fn share_out(&mut self) {
-        let Estimate { losses, accounts, accused, .. } = self;
-        for blame in losses.iter_mut().rev().flat_map(|it| &mut it.blames) {
-            let account = &mut accounts[blame.part as usize];
-            account.sum += blame.share;
-            let acks = account.since(blame) as f32 * if account.is_whole { 8.0 } else { 1.0 };
-            blame.share = account.sum / (acks + 1.0 / HEAVY);
-        }
-        accused.iter().for_each(|&id| accounts[id as usize].sum = 0.0);
-        for loss in losses.iter_mut() {
-            let mut all = f32::MIN_POSITIVE;
-            for blame in &mut loss.blames {
-                let highest = &mut accounts[blame.part as usize].sum;
-                *highest = highest.max(blame.share);
-                (blame.share, all) = (*highest, all + *highest);
+    /// Takes back what the last weighing has found. Returns the parts that were convicted, and since when.
+    fn dismiss(&mut self) -> Vec<(PartId, Mono)> {
+        let dismiss = |it: Accused| {
+            let account = &mut self.accounts[it.part as usize];
+            (account.size, self.verdicts[it.part as usize]) = Default::default();
+            account.accused.take().and(it.convicted_at).map(|at| (it.part, at))
+        };
+        self.accused.drain(..).filter_map(dismiss).collect()
+    }
+
+    /// Accuses each part that has a loss.
+    fn accuse(&mut self) -> Weighing {
+        let blames = self.losses.iter().map(|it| it.blames.len()).sum();
+        let mut weighing = Weighing::with_room_for(self.losses.len(), blames);
+        for loss in &self.losses {
+            for blame @ &Blame { part, .. } in &loss.blames {
+                let account = &mut self.accounts[part as usize];
+                let place = *account.accused.get_or_insert_with(|| {
+                    self.accused.push(Accused { part, odds: 0.0, share: 0.0, convicted_at: None });
+                    account.size = u16::MAX;
+                    weighing.accuse(1.0 - account.acks.skipped)
+                });
+                account.size = account.size.min(loss.size);
+                weighing.blame(
+                    place,
+                    account.since(blame),
+                    if account.is_whole { 8.0 } else { 1.0 },
+                );
             }
-            loss.blames.iter_mut().for_each(|it| it.share /= all);
+            weighing.end_loss();
         }
-        accused.iter().for_each(|&id| accounts[id as usize].sum = 0.0);
+        weighing
+    }
+
+    /// Notes what a weighing has found, and convicts by it.
+    fn judge(&mut self, weighed: Weighed, now: Mono) {
+        for (it, tally) in self.accused.iter_mut().zip(weighed.parts) {
+            (it.odds, it.share) = (tally.odds, tally.share);
+            self.verdicts[it.part as usize] = it.verdict(it.odds);
+            if it.odds > 1.0 / HEAVY && it.convicted_at.is_none() {
+                (it.convicted_at, self.convictions) = (Some(now), self.convictions.wrapping_add(1));
+            }
+            it.convicted_at.take_if(|_| it.odds < ONSET);
+        }
+        let mut found = weighed.shares.into_iter().zip(weighed.odds);
+        for loss in &mut self.losses {
+            let note = |(blame, (share, odds)): (&mut Blame, (f32, f32))| {
+                blame.odds = odds;
+                (share.to_bits(), blame.part)
+            };
+            let shares = loss.blames.iter_mut().zip(&mut found).map(note);
+            loss.culprit = shares.max_by_key(|it| it.0).map(|it| it.1);
+        }
     }
 
     /// Whether packets are lost by chance so often that one loss says little.
@@ -339,40 +377,6 @@ impl Estimate {
     /// How much likelier a loss is on a hostile part than by chance.
     pub fn weight(&self) -> f32 {
         HEAVY / self.strays.clamp(STRAY.0, STRAY.1)
-    }
-
-    /// Works out each part's odds. A loss counts in full against those with the largest share of it.
-    fn test(&mut self, now: Mono) {
-        let weight = self.weight();
-        let Estimate { losses, accounts, accused, convictions, .. } = self;
-        for loss in losses.iter_mut() {
-            let largest = loss.blames.iter().map(|it| it.share).fold(f32::MIN_POSITIVE, f32::max);
-            for blame in &mut loss.blames {
-                let (it, part) = (&mut accounts[blame.part as usize], blame.share / largest);
-                let weight = weight.powf(part * (1.0 - it.acks.skipped));
-                blame.weight = weight * luck(blame.acks.saturating_sub(it.mark));
-                // No odds are so long that a proof would leave them standing.
-                it.odds = (it.odds * blame.weight + ONSET * part * weight).min(1.0 / CLEARED);
-                blame.odds = it.odds;
-                (it.mark, it.share) = (blame.acks, it.share.max(blame.share));
-                it.size = it.size.min(loss.size);
-            }
-        }
-        for &id in accused.iter() {
-            let it = &mut accounts[id as usize];
-            it.sum = luck(it.acks.count - it.mark);
-            it.odds *= it.sum;
-            it.owed = owed(it.odds);
-            if it.odds > 1.0 / HEAVY && it.convicted_at.is_none() {
-                (it.convicted_at, *convictions) = (Some(now), convictions.wrapping_add(1));
-            }
-            it.convicted_at.take_if(|_| it.odds < ONSET);
-        }
-        for blame in losses.iter_mut().rev().flat_map(|it| &mut it.blames) {
-            let it = &mut accounts[blame.part as usize];
-            blame.odds = (blame.odds * it.sum).min(it.odds);
-            it.sum = (it.sum * blame.weight).min(1.0 / f32::EPSILON);
-        }
     }
 
     #[inline]
@@ -386,26 +390,29 @@ impl Estimate {
         self.account(part).is_some()
     }
 
-    /// The chance that a part is hostile. Those that no packet has told apart share it.
+    fn accused(&self, part: PartId) -> Option<&Accused> {
+        Some(&self.accused[usize::from(self.account(part)?.accused?)])
+    }
+
+    #[inline]
+    pub fn verdict(&self, part: PartId) -> Verdict {
+        self.verdicts.get(part as usize).copied().unwrap_or_default()
+    }
+
+    /// The chance that a part is hostile.
     #[inline]
     pub fn guilt(&self, part: PartId) -> f32 {
-        self.account(part).map_or(0.0, |it| it.share * it.odds / (1.0 + it.odds))
+        self.verdict(part).guilt
     }
 
-    /// How many more acks it takes until nothing speaks against a part.
-    #[inline]
-    pub fn owed(&self, part: PartId) -> u32 {
-        self.account(part).map_or(0, |it| it.owed)
-    }
-
-    /// A part's guilt and owed acks, for its having been hostile ever since it lost a packet that left at `sent`.
-    pub fn since(&self, part: PartId, sent: Mono) -> (f32, u32) {
-        let Some(account) = self.account(part).filter(|it| it.odds > CLEARED) else {
-            return (0.0, 0);
+    /// The verdict on a part, for its having been hostile ever since it lost a packet that left at `sent`.
+    pub fn since(&self, part: PartId, sent: Mono) -> Verdict {
+        let Some(accused) = self.accused(part).filter(|it| it.odds > CLEARED) else {
+            return Verdict::default();
         };
         let later = &self.losses[self.losses.partition_point(|it| slot(it.sent) < slot(sent))..];
         let blame = later.iter().flat_map(|it| &it.blames).find(|it| it.part == part);
-        blame.map_or((0.0, 0), |it| (account.share * it.odds / (1.0 + it.odds), owed(it.odds)))
+        blame.map(|it| accused.verdict(it.odds)).unwrap_or_default()
     }
 
     pub fn loss_score(&self, part: PartId) -> LossScore {
@@ -424,7 +431,7 @@ impl Estimate {
 
     /// Since when a part has been taken for hostile. One loss is not enough for that.
     pub fn convicted_at(&self, part: PartId) -> Option<Mono> {
-        self.account(part).filter(|it| it.odds >= ONSET)?.convicted_at
+        self.accused(part)?.convicted_at
     }
 }
 
@@ -432,9 +439,11 @@ impl Account {
     fn since(&self, blame: &Blame) -> u32 {
         self.acks.count - blame.acks
     }
+}
 
-    fn reset(&mut self) {
-        (self.odds, self.owed, self.share, self.size, self.sum) = Default::default();
+impl Accused {
+    fn verdict(&self, odds: f32) -> Verdict {
+        Verdict { guilt: self.share * odds / (1.0 + odds), owed: owed(odds) }
     }
 }
 

@@ -10,19 +10,21 @@
 //!
 //! Acks, losses and link reports come in, and ratings go out. Path health sends nothing and chooses no path.
 
+mod charges;
 mod cost;
 mod estimate;
 mod loss_score;
 mod record;
 mod suspects;
 mod trial;
+mod weighing;
 
 use std::ops::Range;
 
 use smallvec::SmallVec;
 use tessa_clock::Mono;
 
-use self::cost::Charges;
+use self::charges::Charges;
 pub use self::cost::{Rating, Ratings, in_turn, order};
 use self::estimate::{Estimate, speaks_for};
 pub use self::record::Record;

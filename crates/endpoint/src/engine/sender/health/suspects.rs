@@ -6,7 +6,8 @@
 
 use tessa_clock::Mono;
 
-use super::estimate::{Estimate, luck};
+use super::estimate::{Estimate, Verdict};
+use super::weighing::luck;
 use crate::engine::sender::paths::PartId;
 use crate::engine::sender::tuning::{AFTERMATH, FEW, FORGOTTEN, GRACE, ONSET, PROOF};
 
@@ -36,8 +37,9 @@ impl Suspects {
         all.fold((0.0, 0), |most, it| (it.exposure.max(most.0), it.owed.max(most.1)))
     }
 
-    pub fn has(&self, part: PartId) -> bool {
-        self.0.iter().any(|it| it.part == part)
+    /// Each part with an exposure, and the acks that it owes. One that comes up again has the most of each.
+    pub fn iter(&self) -> impl Iterator<Item = (PartId, f32, u32)> {
+        self.0.iter().map(|it| (it.part, it.exposure, it.owed))
     }
 
     /// A message that left at `sent` over these `parts` is overdue.
@@ -84,7 +86,7 @@ impl Suspects {
     /// Judges them afresh, and drops those that are cleared or forgotten.
     pub fn refresh(&mut self, estimate: &Estimate, now: Mono) {
         self.0.retain_mut(|it| {
-            let (guilt, owed) = estimate.since(it.part, it.last);
+            let Verdict { guilt, owed } = estimate.since(it.part, it.last);
             let acks = estimate.acks(it.part).saturating_sub(it.acks);
             let acks = if now - it.last < FORGOTTEN { acks } else { PROOF };
             // The estimate may be wrong.

@@ -87,10 +87,10 @@ impl Trials {
 
     /// The path whose trial for a return goes on. One that is no longer `wanted` has passed, and one that is
     /// cleared and still not taken has failed.
-    fn review(&mut self, ratings: &[Rating], wanted: &[Rating], paths: Paths) -> Option<Rating> {
+    fn review(&mut self, ratings: &[Rating], wanted: &Wanted, paths: Paths) -> Option<Rating> {
         let it = ratings.iter().find(|it| it.key.is_some_and(|key| self.has(key)))?;
         let key = it.key?;
-        if wanted.iter().all(|other| other.place != it.place) {
+        if !wanted.has(it) {
             self.passed = Some((key, paths.now, std::mem::take(&mut self.held_for)));
             return None;
         }
@@ -132,63 +132,90 @@ fn urgent(own: &Rating, ratings: &[Rating], has_rivals: bool) -> Ratings {
     picked
 }
 
-/// The paths that a peer would like to have cleared, when there is time.
-struct Wanted {
-    all: Ratings,
-    first: Option<Rating>,
-    /// One is a better spare or a shared path. Those are wanted back at once, however often they have failed.
-    is_pressing: bool,
-    /// Nothing calls for a trial, now or later.
-    is_content: bool,
+/// The paths that a peer would like to have cleared, when there is time. Most plans ask about few of them.
+struct Wanted<'a> {
+    own: &'a Rating,
+    ratings: &'a [Rating],
+    host: &'a HostHealth,
+    paths: Paths<'a>,
+    pressure: Pressure<'a>,
+    own_toll: f32,
+    /// The peer has left the shared paths.
+    has_left: bool,
 }
 
-impl Wanted {
+impl<'a> Wanted<'a> {
     fn beside(
-        own: &Rating,
-        ratings: &[Rating],
-        host: &HostHealth,
-        paths: Paths,
-        pressure: Pressure,
-    ) -> Wanted {
-        let route = paths.route();
-        let toll = |it: &Rating| pressure.toll(it.place, paths).as_secs_f32();
-        let (present, own_toll) = (own.delay + own.surplus, toll(own));
-        let shared = |place| route.shared(own.place, place, paths.links());
-        let twin = paths.own.spares.first().and_then(|&key| paths[key].place);
-        let is_spare = |it: &Rating| {
-            paths.own.is_protected
-                && twin.is_none_or(|twin| {
-                    shared(it.place) < shared(twin) || it.place == twin && it.is_unheard
-                })
-        };
-        let is_detour = |it: &Rating| {
-            own_toll > 0.0 && !it.is_fit() && it.delay + toll(it) < present + own_toll
-        };
+        own: &'a Rating,
+        ratings: &'a [Rating],
+        host: &'a HostHealth,
+        paths: Paths<'a>,
+        pressure: Pressure<'a>,
+    ) -> Wanted<'a> {
+        let own_toll = pressure.toll(own.place, paths).as_secs_f32();
         let has_left = ratings.iter().any(|it| !it.is_shared);
-        // An alarm must not outlast its cause, even where no message misses the link.
-        let is_accused = |it: &Rating| {
-            let is_convicted = |&id: &_| host.convicted_at(id).is_some();
-            host.diagnoses && it.owed > 0 && route.links(it.place).iter().any(is_convicted)
+        Wanted { own, ratings, host, paths, pressure, own_toll, has_left }
+    }
+
+    fn has(&self, it: &Rating) -> bool {
+        let &Wanted { own, host, paths, pressure, own_toll, .. } = self;
+        let present = own.delay + own.surplus;
+        let is_faster = || it.delay < present && !pressure.has_delay(it.place, paths);
+        let is_detour = || {
+            own_toll > 0.0
+                && !it.is_fit()
+                && it.delay + pressure.toll(it.place, paths).as_secs_f32() < present + own_toll
         };
-        let is_wanted = |it: &&Rating| {
-            // The operator is told which link it is, so a path that has only some of the suspects is tried.
-            let is_telling =
-                host.diagnoses && it.lost == 0 && it.owed_by_suspects > 0 && it.guilt > ONSET;
-            let is_telling = is_telling || !it.is_noticed && is_accused(it);
-            let is_faster = it.delay < present && pressure.delay(it.place, paths).is_zero();
-            let is_better = is_faster || it.is_shared && has_left;
-            it.place != own.place && (is_better || is_detour(it) || is_spare(it) || is_telling)
-        };
-        let all = Ratings::from_iter(ratings.iter().filter(is_wanted).copied());
-        let rank =
-            |it: &&Rating| (!is_spare(it), it.is_noticed, !it.is_shared, it.lost, order(it.cost()));
-        Wanted {
-            first: all.iter().min_by_key(rank).copied(),
-            is_pressing: all.iter().any(|it| is_spare(it) || it.is_shared && has_left),
-            // A notice ends without a new plan, and the trial of what it has covered is then due.
-            is_content: all.is_empty() && own.owed == 0 && !ratings.iter().any(is_accused),
-            all,
+        // The operator is told which link it is, so a path that has only some of the suspects is tried.
+        let is_telling =
+            host.diagnoses && it.lost == 0 && it.owed_by_suspects > 0 && it.guilt > ONSET;
+        let is_telling = is_telling || !it.is_noticed && self.is_accused(it);
+        it.place != own.place && (is_telling || self.presses(it) || is_faster() || is_detour())
+    }
+
+    /// The one that is wanted most.
+    fn first(&self) -> Option<Rating> {
+        let mut first = None;
+        for it in self.ratings {
+            let rank =
+                (!self.is_spare(it), it.is_noticed, !it.is_shared, it.lost, order(it.cost()));
+            if first.is_none_or(|(best, _)| rank < best) && self.has(it) {
+                first = Some((rank, it));
+            }
         }
+        first.map(|it| *it.1)
+    }
+
+    /// Whether one is a better spare or a shared path. Those are wanted back at once, however often they have failed.
+    fn is_pressing(&self) -> bool {
+        self.ratings.iter().any(|it| it.place != self.own.place && self.presses(it))
+    }
+
+    /// Whether nothing calls for a trial, now or later.
+    fn is_content(&self) -> bool {
+        // A notice ends without a new plan, and the trial of what it has covered is then due.
+        self.own.owed == 0 && !self.ratings.iter().any(|it| self.has(it) || self.is_accused(it))
+    }
+
+    fn presses(&self, it: &Rating) -> bool {
+        self.is_spare(it) || it.is_shared && self.has_left
+    }
+
+    fn is_spare(&self, it: &Rating) -> bool {
+        let paths = self.paths;
+        let shared = |place| paths.route().shared(self.own.place, place, paths.links());
+        paths.own.is_protected
+            && paths.own.spares.first().and_then(|&key| paths[key].place).is_none_or(|twin| {
+                shared(it.place) < shared(twin) || it.place == twin && it.is_unheard
+            })
+    }
+
+    /// An alarm must not outlast its cause, even where no message misses the link.
+    fn is_accused(&self, it: &Rating) -> bool {
+        let is_convicted = |&id: &_| self.host.convicted_at(id).is_some();
+        self.host.diagnoses
+            && it.owed > 0
+            && self.paths.route().links(it.place).iter().any(is_convicted)
     }
 }
 
@@ -213,9 +240,10 @@ impl PathHealth {
     ) -> (OnTrial<usize>, Mono) {
         let (now, view, trials) = (paths.now, paths.read(), &mut self.trials);
         let wanted = Wanted::beside(own, ratings, host, view, pressure);
+        let is_content = wanted.is_content();
         if activity.is_idle {
             // An idle peer is sent nothing. Its next message brings a new plan.
-            return (OnTrial::new(), if wanted.is_content { Mono::NEVER } else { now });
+            return (OnTrial::new(), if is_content { Mono::NEVER } else { now });
         }
         let is_noisy = host.estimate.is_noisy();
         let has_rivals = !pressure.has_met_queue(now)
@@ -229,14 +257,16 @@ impl PathHealth {
         let takes =
             Duration::from_secs_f32(own.delay + own.surplus) + 2 * TOGETHER * own.owed_by_suspects;
         if trials.is_leisurely && is_leisurely {
-            picked.extend(trials.review(ratings, &wanted.all, view));
+            picked.extend(trials.review(ratings, &wanted, view));
         }
-        let longest = if wanted.is_pressing { PROMISE } else { FORGOTTEN };
+        let longest = if wanted.is_pressing() { PROMISE } else { FORGOTTEN };
         let held_until = trials.failed_at + trials.held_for.min(longest);
         if picked.is_empty()
             && now >= held_until
             && !activity.is_searching
-            && let Some(next) = wanted.first.filter(|it| !it.is_noticed || paths.may_try(it.place))
+            && !is_content
+            && let Some(next) =
+                wanted.first().filter(|it| !it.is_noticed || paths.may_try(it.place))
         {
             picked.push(next);
             trials.failed_at = now;
@@ -247,7 +277,7 @@ impl PathHealth {
         trials.next_at = trials.next_at.min(now + gap(rtt));
         let owed = |it: &Rating| if it.place == own.place { it.owed_by_suspects } else { it.owed };
         let pick_again_at = match held_until {
-            _ if wanted.is_content => Mono::NEVER,
+            _ if is_content => Mono::NEVER,
             until if until > now => until,
             _ => now + PROMISE,
         };

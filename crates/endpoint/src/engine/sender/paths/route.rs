@@ -11,6 +11,7 @@ use slotmap::{SlotMap, new_key_type};
 use smallvec::SmallVec;
 use tessa_clock::{Mono, Wall};
 use tessa_path::{Path, Policy, Risk};
+use tessa_underlay::prefetch;
 use tessa_wire::{IfId, IsdAs};
 
 use super::PathState;
@@ -27,6 +28,10 @@ use crate::packet::SAFE_MTU;
 /// A route is kept this long after its last session, since one that ends early, as at a change of
 /// keys, is soon followed by another, which must not need a path server.
 const LINGER: Duration = Duration::from_secs(60);
+
+/// A route takes no more paths once they have so many parts between them, so that 16 bits number those. The directory
+/// gives it a few hundred.
+const MOST_PARTS: usize = 1 << 15;
 
 new_key_type! { /// Names the paths to one network under one policy.
     pub struct RouteKey;
@@ -91,6 +96,9 @@ pub struct Route {
     /// Those of `paths` that can be used, laid out so that all can be compared in one sweep.
     pub candidates: Vec<Candidate>,
     parts: Vec<PartId>,
+    /// Each of their parts once, in order, and the place there of each of `parts`. Most are on many candidates.
+    pub all_parts: Vec<PartId>,
+    parts_in_all: Vec<u16>,
     /// The parts that all candidates have.
     pub unavoidable: Vec<PartId>,
 }
@@ -226,6 +234,9 @@ impl Routes {
                 continue;
             }
             let (first, hops) = (route.parts.len(), path.hops());
+            if first > MOST_PARTS {
+                break;
+            }
             let links = hops.array_windows().map(|[near, far]| {
                 let mut ends = [(near.isd_as, near.egress), (far.isd_as, far.ingress)];
                 ends.sort_unstable();
@@ -271,6 +282,7 @@ impl Routes {
         let all = || (0..route.candidates.len()).map(|place| route.parts(place));
         let first = all().next().unwrap_or_default().iter().copied();
         route.unavoidable = first.filter(|id| all().all(|parts| parts.contains(id))).collect();
+        route.index_parts();
         if std::mem::replace(&mut route.paths, paths).is_empty() {
             route.found_at = now;
         }
@@ -331,6 +343,32 @@ impl Route {
     pub fn parts(&self, place: usize) -> &[PartId] {
         let range = &self.candidates[place].parts;
         &self.parts[range.start as usize..range.end as usize]
+    }
+
+    /// The same, as places among [`all_parts`](Self::all_parts).
+    #[inline]
+    pub fn parts_in_all(&self, place: usize) -> &[u16] {
+        let range = &self.candidates[place].parts;
+        &self.parts_in_all[range.start as usize..range.end as usize]
+    }
+
+    fn index_parts(&mut self) {
+        let parts = (0..self.candidates.len()).flat_map(|place| self.parts(place));
+        let mut all = Vec::from_iter(parts.copied());
+        all.sort_unstable();
+        all.dedup();
+        all.shrink_to_fit();
+        // The routers that count only for their queues have no place, and are never asked for one.
+        let place = |id| all.binary_search(id).unwrap_or(0) as u16;
+        self.parts_in_all = self.parts.iter().map(place).collect();
+        self.all_parts = all;
+    }
+
+    /// Starts loading what a comparison reads of it.
+    pub fn prefetch_to_compare(&self) {
+        prefetch(&self.all_parts[..]);
+        prefetch(&self.parts_in_all[..]);
+        prefetch(&self.candidates[..]);
     }
 
     /// Every part of a candidate.

@@ -93,12 +93,9 @@ impl Peer {
     pub(super) fn rate(&mut self, shared: &mut Shared) -> Ratings {
         let Shared { now, paths: table, recovery: host, health, admission, .. } = shared;
         let paths = table.of(self.steering.paths(), *now);
-        let mut ratings = self.health.costs(self.recovery.search(), health, host.rtt(), paths);
-        let pressure = self.admission.pressure(admission);
-        if pressure.is_limited(paths) {
-            // Such a peer needs even a full line's room.
-            ratings.iter_mut().for_each(|it| it.is_last_resort = false);
-        }
+        let (search, pressure) = (self.recovery.search(), self.admission.pressure(admission));
+        let mut ratings =
+            self.health.costs(search, pressure.is_limited(paths), health, host.rtt(), paths);
         let outlook = Outlook { recovery: &self.recovery, host, pressure };
         self.preference.keep_shared(&mut ratings, outlook, paths);
         if pressure.sees_queues(now.mono) {

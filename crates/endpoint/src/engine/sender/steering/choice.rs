@@ -70,30 +70,35 @@ pub(super) fn cover<'a>(
     let (mut cover, mut used) = (Ratings::new(), PartSet::default());
     used.extend(&common);
     common.retain(|id| parts(lost).contains(id));
+    let others = paths.iter().filter(|it| !it.is_noticed && it.place != base);
+    let mut others =
+        SmallVec::<[_; 32]>::from_iter(others.map(|it| (it, it.cost(), parts(it.place))));
+    let length = parts(base).len().max(1) as f32;
     while !common.is_empty() || cover.len() < width {
-        let key = |it: &Rating| {
-            let shared = parts(it.place).iter().filter(|&&id| used.has(id)).count() as f32;
-            let is_idle = common.iter().all(|id| parts(it.place).contains(id));
-            (is_idle, order(it.cost() + SETBACK * shared / parts(base).len().max(1) as f32))
-        };
-        let is_new = |it: &&Rating| {
-            !it.is_noticed && it.place != base && cover.iter().all(|other| other.place != it.place)
-        };
-        match paths.iter().filter(is_new).map(|it| (key(it), it)).min_by_key(|it| it.0) {
-            Some(((is_idle, _), next)) if !is_idle || cover.len() < width => {
-                common.retain(|id| parts(next.place).contains(id));
-                used.extend(parts(next.place));
-                cover.push(*next);
+        // A path is idle if it has all that is common. That is asked only of one that can win.
+        let mut best: Option<((bool, u32), usize)> = None;
+        for (index, &(_, cost, parts)) in others.iter().enumerate() {
+            let price = order(cost + SETBACK * used.count(parts) as f32 / length);
+            let beats = |key| best.is_none_or(|best| key < best.0);
+            if beats((common.is_empty(), price))
+                && let key = (common.iter().all(|id| parts.contains(id)), price)
+                && beats(key)
+            {
+                best = Some((key, index));
             }
-            _ => break,
         }
+        let Some((_, index)) = best.filter(|it| !it.0.0 || cover.len() < width) else { break };
+        let (next, _, parts) = others.remove(index);
+        common.retain(|id| parts.contains(id));
+        used.extend(parts);
+        cover.push(*next);
     }
     cover
 }
 
 /// A bit for each part.
 #[derive(Default)]
-struct PartSet(SmallVec<[u64; 64]>);
+struct PartSet(SmallVec<[u64; 128]>);
 
 impl PartSet {
     fn extend(&mut self, ids: &[PartId]) {
@@ -104,8 +109,11 @@ impl PartSet {
         }
     }
 
-    fn has(&self, id: PartId) -> bool {
-        self.0.get((id / u64::BITS) as usize).is_some_and(|word| word >> (id % u64::BITS) & 1 == 1)
+    /// How many of these it has.
+    fn count(&self, ids: &[PartId]) -> u32 {
+        let words = &self.0[..];
+        let word = |id: PartId| words.get((id / u64::BITS) as usize).copied().unwrap_or(0);
+        ids.iter().map(|&id| (word(id) >> (id % u64::BITS) & 1) as u32).sum()
     }
 }
 

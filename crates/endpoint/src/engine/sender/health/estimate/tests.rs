@@ -82,9 +82,9 @@ fn only_a_proof_of_the_lost_size_clears_a_link() {
     host.send(&[1], 1400, "xxxxxxxx");
     host.send(&[1], 300, &".".repeat(200));
     host.send(&[1], 1400, &".".repeat(PROOF as usize - 1));
-    assert!(host.estimate.owed(1) > 0);
+    assert!(host.estimate.verdict(1).owed > 0);
     host.send(&[1], 1400, ".");
-    assert_eq!((host.estimate.owed(1), host.estimate.losses.len()), (0, 0));
+    assert_eq!((host.estimate.verdict(1).owed, host.estimate.losses.len()), (0, 0));
 }
 
 #[test]
