@@ -42,14 +42,16 @@ pub(crate) fn prefetch_ahead(buffer: &Vec<u8>, before: usize) {
     prefetch_bytes(buffer.as_ptr().wrapping_add(from).cast(), len);
 }
 
+/// It loads into the second cache, which has room for twice as many misses at a time as the first, and does not take
+/// that room from ordinary loads. See `journal/a-calm-message.md`.
 #[inline(always)]
 fn prefetch_bytes(start: *const i8, len: usize) {
     #[cfg(target_arch = "x86_64")]
     {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
         const LINE: usize = 64;
         // SAFETY: every x86-64 processor has the instruction, which reads nothing and never faults.
-        let fetch = |at| unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(at)) };
+        let fetch = |at| unsafe { _mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(at)) };
         // The count depends on the length alone, so for one type there is no branch to mispredict.
         (0..len.div_ceil(LINE)).for_each(|line| fetch(line * LINE));
         len.checked_sub(1).into_iter().for_each(fetch);
