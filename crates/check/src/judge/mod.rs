@@ -157,15 +157,12 @@ impl Judge {
         &self.segments.trust
     }
 
-    /// Has `load` ask for the memory that [`observe`](Self::observe) will need for this line. With many flows each
-    /// place is a miss in the cache, and the processor waits for a series of them all at once.
+    /// Has `load` ask for the memory that [`observe`](Self::observe) will need for a line on a message of `flow`, which
+    /// may tell of it `arriving`. With many flows each place is a miss in the cache, and the processor waits for a series
+    /// of them all at once.
     #[inline]
-    pub fn warm(&self, fact: &Fact, load: impl Fn(*const u8)) {
-        let (flow, arriving) = match *fact {
-            Fact::Send { flow, .. } | Fact::Ack { flow, .. } => (flow as usize, false),
-            Fact::Deliver { flow, .. } => (flow as usize, true),
-            _ => return,
-        };
+    pub fn warm(&self, flow: u32, arriving: bool, load: impl Fn(*const u8)) {
+        let flow = flow as usize;
         let Some(Flow { latest, ledger, .. }) = self.traffic.flows.get(flow) else { return };
         load(if arriving {
             (&raw const ledger.delivered).cast()
@@ -176,7 +173,7 @@ impl Judge {
     }
 
     /// Takes the next line.
-    #[inline]
+    #[inline(always)]
     pub fn observe(&mut self, Record { t, fact }: &Record) -> Result<(), BadRecord> {
         let t = Some(*t).filter(|t| *t < LATEST).ok_or(BadRecord::Time)?;
         self.now = self.now.max(t);

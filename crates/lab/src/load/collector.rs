@@ -30,6 +30,8 @@ pub struct Collector {
     flows: Flows,
     schedule: Schedule,
     sources: Vec<Source>,
+    /// Their queues. Lent out while they are read.
+    readers: Vec<Reader>,
     pub judge: Judge,
     pub figures: Figures,
     pub watchlist: Watchlist,
@@ -44,8 +46,6 @@ pub struct Collector {
     /// See [`tap::replica_keys`].
     replicas: foldhash::HashSet<u64>,
     pace: Pace,
-    /// Empty between calls.
-    notes: Vec<(Nanos, Note)>,
     /// The first thing that went wrong with the measuring itself.
     error: Option<anyhow::Error>,
 }
@@ -53,7 +53,6 @@ pub struct Collector {
 /// One node on this machine.
 struct Source {
     node: usize,
-    reader: Reader,
     host: Option<Host>,
 }
 
@@ -109,7 +108,7 @@ impl Collector {
         if machines > 1 {
             figures.among_many(share.machine);
         }
-        let mut sources = Vec::new();
+        let (mut sources, mut readers) = (Vec::new(), Vec::new());
         for (index, node) in
             layout.nodes.iter().enumerate().filter(|(_, n)| n.machine == options.machine)
         {
@@ -131,7 +130,8 @@ impl Collector {
             };
             let ring = ring.with_context(|| format!("cannot make the queue of {}", node.name))?;
             ring.sampling().store(one_in as u64, Relaxed);
-            sources.push(Source { node: index, reader: Reader::new(ring), host });
+            sources.push(Source { node: index, host });
+            readers.push(Reader::new(ring));
         }
         let create = |path: &std::path::PathBuf| {
             File::create(path).with_context(|| format!("cannot write {}", path.display()))
@@ -141,6 +141,7 @@ impl Collector {
             dir: dir.clone(),
             schedule: Schedule::new(scenario, flows.listed()),
             sources,
+            readers,
             judge: Judge::new(&flows.setup)?,
             figures,
             watchlist: Watchlist::new(Arc::clone(&layout), options.machine),
@@ -153,7 +154,6 @@ impl Collector {
             start: 0,
             replicas: tap::replica_keys(&layout),
             pace: Pace::new(now()),
-            notes: Vec::new(),
             error: None,
             layout,
             flows,
@@ -192,21 +192,29 @@ impl Collector {
         }
     }
 
-    #[inline]
     fn take(&mut self, t: Nanos, fact: Fact) {
-        let record = Record { t, fact };
-        if let Err(error) = self.judge.observe(&record) {
-            self.error
-                .get_or_insert_with(|| anyhow::anyhow!("the checker refused {record:?}: {error}"));
-        }
-        if matches!(record.fact, Fact::Start) {
+        if matches!(fact, Fact::Start) {
             self.start = t;
         }
-        self.figures.observe(&record);
-        self.write(&record);
+        self.observe(&Record { t, fact });
     }
 
-    #[inline]
+    #[inline(always)]
+    fn observe(&mut self, record: &Record) {
+        self.figures.observe(record);
+        if let Err(error) = self.judge.observe(record) {
+            self.fail(|| anyhow::anyhow!("the checker refused {record:?}: {error}"));
+        }
+        if self.history.is_some() {
+            self.write(record);
+        }
+    }
+
+    #[cold]
+    fn fail(&mut self, error: impl FnOnce() -> anyhow::Error) {
+        self.error.get_or_insert_with(error);
+    }
+
     fn write(&mut self, record: &Record) {
         let Some(file) = &mut self.history else { return };
         let written = serde_json::to_writer(&mut *file, record)
@@ -223,33 +231,35 @@ impl Collector {
         if let Some(held) = self.pace.begin_round(now()) {
             held.into_iter().for_each(|(t, fact)| self.take(t, fact));
         }
-        let (mut taken, mut notes) = (0, std::mem::take(&mut self.notes));
-        while taken < AT_ONCE && self.next_source < self.sources.len() {
+        let (mut taken, mut readers) = (0, std::mem::take(&mut self.readers));
+        while taken < AT_ONCE
+            && let Some(reader) = readers.get_mut(self.next_source)
+        {
             let source = self.next_source;
-            let reader = &mut self.sources[source].reader;
-            let more = reader.read(self.pace.horizon(), BATCH, &mut notes);
-            let dropped = !more && reader.ring().take_dropped();
-            self.next_source += usize::from(!more);
-            taken += notes.len();
-            for (_, note) in &notes {
-                if let Note::Fact(fact) = note {
-                    self.judge.warm(fact, prefetch_at);
+            let notes = reader.read(self.pace.horizon(), BATCH, |note| {
+                taken += 1;
+                if let Some((flow, is_arrival)) = note.flow() {
+                    self.judge.warm(flow, is_arrival, prefetch_at);
                 }
-            }
-            for (t, note) in notes.drain(..) {
-                match note {
-                    Note::Fact(fact) => self.take_fact(source, t, fact),
-                    Note::Packet { source, .. } if self.replicas.contains(&source) => {}
-                    Note::Packet { crossing, .. } => self.take(t, Fact::Crossing(crossing)),
-                    Note::Unnumbered { flow, size } => self.arrivals.push((source, t, flow, size)),
-                    note => self.take_note(source, t, note),
+            });
+            let Some(notes) = notes else {
+                if reader.ring().take_dropped() {
+                    self.dropped(source);
                 }
-            }
-            if dropped {
-                self.dropped(source);
+                self.next_source += 1;
+                continue;
+            };
+            for note in notes {
+                let other = note.unpack(
+                    #[inline(always)]
+                    |fact| self.take_fact(source, note.t, fact),
+                );
+                if let Some(other) = other {
+                    self.take_other(source, note.t, other);
+                }
             }
         }
-        self.notes = notes;
+        self.readers = readers;
         if self.next_source < self.sources.len() {
             return false;
         }
@@ -285,7 +295,23 @@ impl Collector {
         }
     }
 
-    #[inline]
+    /// Takes a note that not each message has.
+    #[inline(never)]
+    fn take_other(&mut self, source: usize, t: Nanos, note: serde_json::Result<Note>) {
+        match note {
+            Ok(Note::Fact(fact)) => {
+                self.watchlist.observe(t, &fact);
+                self.take_fact(source, t, fact)
+            }
+            Ok(Note::Packet { source, .. }) if self.replicas.contains(&source) => {}
+            Ok(Note::Packet { crossing, .. }) => self.take(t, Fact::Crossing(crossing)),
+            Ok(Note::Unnumbered { flow, size }) => self.arrivals.push((source, t, flow, size)),
+            Ok(note) => self.take_note(source, t, note),
+            Err(error) => self.fail(|| anyhow::Error::new(error).context("cannot read a note")),
+        }
+    }
+
+    #[inline(always)]
     fn take_fact(&mut self, source: usize, t: Nanos, mut fact: Fact) {
         match (&mut fact, &mut self.sources[source].host) {
             (Fact::Transmit { path, lost, .. }, Some(host)) => {
@@ -299,8 +325,7 @@ impl Collector {
             }
             _ => {}
         }
-        self.watchlist.observe(t, &fact);
-        self.take(t, fact);
+        self.observe(&Record { t, fact });
     }
 
     fn take_note(&mut self, source: usize, t: Nanos, note: Note) {
@@ -417,7 +442,7 @@ impl Collector {
         }
         owed.into_iter().chain([Fact::End]).for_each(|fact| self.record(end, fact));
         remarks.into_iter().for_each(|remark| self.figures.remark(remark));
-        self.sources.iter().for_each(|source| source.reader.ring().sampling().store(0, Relaxed));
+        self.readers.iter().for_each(|reader| reader.ring().sampling().store(0, Relaxed));
         for (node, _) in self.hosts() {
             std::fs::remove_file(tap::ring_path(&self.dir, &self.layout.nodes[node]))?;
         }

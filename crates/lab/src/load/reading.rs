@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use tessa_check::history::{Fact, Nanos, SECOND};
 
-use super::note::Note;
+use super::note::{Notes, PackedNote};
 use super::ring::Ring;
 
 /// The collector's end of one node's queue.
@@ -55,30 +55,37 @@ impl Reader {
         &self.ring
     }
 
-    /// Adds notes up to the time `horizon` to `notes`, until it has `most`. False if that is all for
-    /// this round.
+    /// The next notes up to the time `horizon`, at `most` so many, each of which is first shown to `glance`. `None` if
+    /// that was all for this round.
     #[inline]
-    pub fn read(&mut self, horizon: Nanos, most: usize, notes: &mut Vec<(Nanos, Note)>) -> bool {
-        while notes.len() < most {
-            let mut rest = &self.words[self.read..];
-            match Note::unpack(&mut rest, self.latest) {
-                Some(note) if note.0 <= horizon => {
-                    (self.read, self.latest) = (self.words.len() - rest.len(), note.0);
-                    notes.push(note);
+    pub fn read(
+        &mut self,
+        horizon: Nanos,
+        most: usize,
+        mut glance: impl FnMut(PackedNote),
+    ) -> Option<Notes<'_>> {
+        loop {
+            let (from, latest) = (self.read, self.latest);
+            let (mut notes, mut is_past) = (Notes { words: &self.words[from..], latest }, false);
+            for _ in 0..most {
+                let Some(note) = notes.next() else { break };
+                is_past = note.t > horizon;
+                if is_past {
+                    break;
                 }
-                None if !self.is_all => {
-                    self.forget_read();
-                    let seen = self.words.len();
-                    self.is_all = self.ring.peek(seen, &mut self.words, PIECE.max(seen));
-                }
-                _ => {
-                    self.forget_read();
-                    self.is_all = false;
-                    return false;
-                }
+                glance(note);
+                (self.read, self.latest) = (self.words.len() - notes.words.len(), note.t);
             }
+            if self.read > from {
+                return Some(Notes { words: &self.words[from..self.read], latest });
+            }
+            self.forget_read();
+            if std::mem::take(&mut self.is_all) || is_past {
+                return None;
+            }
+            let seen = self.words.len();
+            self.is_all = self.ring.peek(seen, &mut self.words, PIECE.max(seen));
         }
-        true
     }
 
     #[inline]
@@ -145,7 +152,17 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::load::note::Packed;
+    use crate::load::note::{Note, Packed};
+
+    /// The times of all that a round reads, seven at a time.
+    fn round(reader: &mut Reader, horizon: Nanos) -> Vec<Nanos> {
+        let (mut shown, mut times) = (Vec::new(), Vec::new());
+        while let Some(notes) = reader.read(horizon, 7, |it| shown.push(it.t)) {
+            times.extend(notes.map(|it| it.t));
+        }
+        assert_eq!(shown, times);
+        times
+    }
 
     #[test]
     fn no_line_is_read_ahead_of_the_faults_from_outside_or_past_the_end() {
@@ -164,11 +181,8 @@ mod tests {
         let note = Note::Fact(Fact::Refuse { flow: 0, seq: 0, due: 0 });
         (0..2000).for_each(|t| words.add(t, &note));
         assert!(Ring::create(&path, words.words().len()).unwrap().push(words.words()));
-        let mut notes = Vec::new();
-        for end in [10, Nanos::MAX] {
-            assert!(!Reader::new(Ring::open(&path).unwrap()).read(end, usize::MAX, &mut notes));
-        }
-        assert!(notes.iter().map(|(t, _)| *t).eq(0..2000));
+        let run = |end| round(&mut Reader::new(Ring::open(&path).unwrap()), end);
+        assert!([10, Nanos::MAX].into_iter().flat_map(run).eq(0..2000));
     }
 
     #[test]
@@ -184,16 +198,15 @@ mod tests {
             assert!(ring.push(words.words()));
             Reader::new(ring)
         });
-        let (mut pace, mut times, mut notes) = (Pace::new(0), Vec::new(), Vec::new());
+        let (mut pace, mut times) = (Pace::new(0), Vec::new());
         loop {
             times.extend(pace.begin_round(60 * SECOND).unwrap().into_iter().map(|(t, _)| t));
             if times.is_empty() {
                 assert!(pace.pass_or_hold(50 * SECOND, Fact::End).is_none());
             }
             for reader in &mut readers {
-                while reader.read(pace.horizon(), notes.len() + 7, &mut notes) {}
+                times.extend(round(reader, pace.horizon()));
             }
-            times.extend(notes.drain(..).map(|(t, _)| t));
             if pace.end_round() {
                 break;
             }
@@ -207,14 +220,14 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("notes");
         let mut reader = Reader::new(Ring::create(&path, 1 << 16).unwrap());
-        let mut notes = Vec::new();
+        let mut times = Vec::new();
         for t in 0..10_000 {
             let mut words = Packed::default();
             words.add(t + 5, &Note::Fact(Fact::Ack { flow: 1, seq: 2 }));
             assert!(reader.ring().push(words.words()));
-            reader.read(t, usize::MAX, &mut notes);
+            times.extend(round(&mut reader, t));
         }
-        assert!(notes.iter().map(|note| note.0).eq(5..10_000));
+        assert!(times.into_iter().eq(5..10_000));
         assert!(std::fs::read(path).unwrap()[3 * 4096..].iter().all(|&byte| byte == 0));
     }
 }

@@ -158,6 +158,7 @@ mod tests {
     use super::*;
     use crate::Scenario;
     use crate::layout::Underlay;
+    use crate::load::note::Notes;
 
     #[test]
     fn a_replicas_packet_is_told_from_a_hosts_without_its_class() {
@@ -173,7 +174,8 @@ mod tests {
             tap.crossed((node.network, 1), &packet, 0, None);
             tap.ring.peek(0, &mut words, 256);
             tap.ring.remove(words.len());
-            let Some((_, Note::Packet { source, .. })) = Note::unpack(&mut &words[..], 0) else {
+            let first = Notes { words: &words, latest: 0 }.next();
+            let Some(Note::Packet { source, .. }) = first.map(|it| it.to_note()) else {
                 panic!("the packet was not noted")
             };
             assert_eq!(replica_keys(&layout).contains(&source), role == Role::Control);

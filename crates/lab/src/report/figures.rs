@@ -135,7 +135,7 @@ impl Figures {
     }
 
     /// Takes in a line of the history.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn observe(&mut self, &Record { t, ref fact }: &Record) {
         self.followed.observe(t, fact);
         self.pairs.observe(t, fact);

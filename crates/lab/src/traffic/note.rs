@@ -192,58 +192,106 @@ impl Packed {
 /// A note's kind, flow and number.
 type Head = (u64, u32, u32);
 
-impl Note {
-    /// Takes the first note off `words`. The one before it was of the time `latest`.
-    #[inline]
-    pub fn unpack(words: &mut &[u64], latest: Nanos) -> Option<(Nanos, Note)> {
-        let mut next = || words.split_off_first().copied();
-        let head = next()?;
-        let t = if head >> 56 & SAME_TIME == 0 { next()? } else { latest };
-        let (flow, seq) = ((head << 8 >> 40) as u32, head as u32);
-        let fact = match head >> 56 & !SAME_TIME {
-            SEND => {
-                let word = next()?;
+/// Whole notes, as they were packed.
+#[derive(Clone)]
+pub struct Notes<'a> {
+    pub words: &'a [u64],
+    /// The time of the note before them.
+    pub latest: Nanos,
+}
+
+/// One of them.
+#[derive(Clone, Copy)]
+pub struct PackedNote<'a> {
+    pub t: Nanos,
+    head: Head,
+    rest: &'a [u64],
+}
+
+impl<'a> Iterator for Notes<'a> {
+    type Item = PackedNote<'a>;
+
+    /// Leaves a last note that is not whole.
+    #[inline(always)]
+    fn next(&mut self) -> Option<PackedNote<'a>> {
+        let mut words = self.words;
+        let head = *words.split_off_first()?;
+        let t = if head >> 56 & SAME_TIME == 0 { *words.split_off_first()? } else { self.latest };
+        let (kind, flow, number) = (head >> 56 & !SAME_TIME, (head << 8 >> 40) as u32, head as u32);
+        let len = match kind {
+            ACK | SEND | TRANSMIT | DELIVER | REFUSE | UNKNOWN => usize::from(kind != ACK),
+            RESEND => 3,
+            PATH => 2 * flow as usize,
+            CROSSING => 4 + (number as usize).div_ceil(8),
+            _ => (number as usize).div_ceil(8),
+        };
+        let rest = words.split_off(..len)?;
+        (self.words, self.latest) = (words, t);
+        Some(PackedNote { t, head: (kind, flow, number), rest })
+    }
+}
+
+impl PackedNote<'_> {
+    /// If it is about a message: its flow, and whether it tells of an arrival.
+    #[inline(always)]
+    pub fn flow(self) -> Option<(u32, bool)> {
+        let (kind, flow, _) = self.head;
+        (kind <= UNKNOWN).then_some((flow, kind == DELIVER))
+    }
+
+    /// Hands `take` the fact of one of the four notes that each message has, and returns any other note.
+    ///
+    /// It is compiled once for each of the four, so whatever it asks about the fact's kind costs nothing.
+    #[inline(always)]
+    pub fn unpack(self, take: impl FnOnce(Fact)) -> Option<serde_json::Result<Note>> {
+        let (kind, flow, seq) = self.head;
+        match (kind, self.rest) {
+            (SEND, &[word]) => {
                 let size = (word % (1 << SIZE_BITS)) as u32;
-                Fact::Send { flow, seq, due: t.wrapping_sub(word >> SIZE_BITS), size }
+                take(Fact::Send { flow, seq, due: self.t.wrapping_sub(word >> SIZE_BITS), size })
             }
-            TRANSMIT => Fact::Transmit { flow, seq, path: next()? as u32, lost: None },
-            RESEND => {
-                let path = next()? as u32;
-                Fact::Transmit {
-                    flow,
-                    seq,
-                    path,
-                    lost: Some(Attempt { t: next()?, path: next()? as u32 }),
-                }
+            (TRANSMIT, &[path]) => {
+                take(Fact::Transmit { flow, seq, path: path as u32, lost: None })
             }
-            DELIVER => Fact::Deliver { flow, seq, due: next()?, asked: None },
-            ACK => Fact::Ack { flow, seq },
-            REFUSE => Fact::Refuse { flow, seq, due: next()? },
-            UNKNOWN => Fact::Unknown { flow, seq, due: next()? },
-            PATH => {
-                let exits = (0..flow).map(|_| Some(End(Name(next()?), next()? as u16)));
-                Fact::Path { path: seq, exits: exits.collect::<Option<_>>()? }
+            (DELIVER, &[due]) => take(Fact::Deliver { flow, seq, due, asked: None }),
+            (ACK, _) => take(Fact::Ack { flow, seq }),
+            _ => return Some(self.unpack_rare()),
+        }
+        None
+    }
+
+    fn unpack_rare(self) -> serde_json::Result<Note> {
+        let (kind, flow, seq) = self.head;
+        Ok(Note::Fact(match (kind, self.rest) {
+            (RESEND, &[path, t, lost_on]) => {
+                let lost = Some(Attempt { t, path: lost_on as u32 });
+                Fact::Transmit { flow, seq, path: path as u32, lost }
             }
-            CROSSING => {
-                let (network, flags, digest) = (next()?, next()?, next()?);
-                let source = next()?;
+            (REFUSE, &[due]) => Fact::Refuse { flow, seq, due },
+            (UNKNOWN, &[due]) => Fact::Unknown { flow, seq, due },
+            (PATH, ends) => {
+                let end = |&[network, id]: &[u64; 2]| End(Name(network), id as u16);
+                Fact::Path { path: seq, exits: ends.as_chunks().0.iter().map(end).collect() }
+            }
+            (CROSSING, &[network, flags, digest, source, ref header @ ..]) => {
                 let crossing = Box::new(Crossing {
                     from: End(Name(network), flags as u16),
                     digest,
-                    header: unpack_bytes(words, seq as usize)?,
+                    header: unpack_bytes(header, seq as usize),
                     returning: flags >> 16 & 1 == 1,
                     bad_hop: (flags >> 17).checked_sub(1).map(|hop| hop as u8),
                 });
-                return Some((t, Note::Packet { source, crossing }));
+                return Ok(Note::Packet { source, crossing });
             }
-            _ => {
-                return Some((
-                    t,
-                    serde_json::from_slice(&unpack_bytes(words, seq as usize)?).ok()?,
-                ));
-            }
-        };
-        Some((t, Note::Fact(fact)))
+            (_, json) => return serde_json::from_slice(&unpack_bytes(json, seq as usize)),
+        }))
+    }
+
+    #[cfg(test)]
+    pub fn to_note(self) -> Note {
+        let mut fact = None;
+        let other = self.unpack(|it| fact = Some(it));
+        other.map_or_else(|| Note::Fact(fact.unwrap()), Result::unwrap)
     }
 }
 
@@ -255,11 +303,10 @@ fn pack_bytes(bytes: &[u8], words: &mut Vec<u64>) {
     }));
 }
 
-fn unpack_bytes(words: &mut &[u64], length: usize) -> Option<Vec<u8>> {
-    let mut bytes: Vec<u8> =
-        words.split_off(..length.div_ceil(8))?.iter().flat_map(|word| word.to_le_bytes()).collect();
+fn unpack_bytes(words: &[u64], length: usize) -> Vec<u8> {
+    let mut bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
     bytes.truncate(length);
-    Some(bytes)
+    bytes
 }
 
 #[cfg(test)]
@@ -291,9 +338,8 @@ mod tests {
         let notes = Vec::from_iter((6..).map(|it| it / 3).zip(notes));
         let mut packed = Packed::default();
         notes.iter().for_each(|(t, note)| packed.add(*t, note));
-        let (mut rest, mut latest) = (packed.words(), 0);
-        let next = || Note::unpack(&mut rest, latest).inspect(|it| latest = it.0);
-        let read = Vec::from_iter(std::iter::from_fn(next));
+        let read = Notes { words: packed.words(), latest: 0 };
+        let read = Vec::from_iter(read.map(|it| (it.t, it.to_note())));
         assert_eq!(format!("{read:?}"), format!("{notes:?}"));
     }
 }
