@@ -33,6 +33,26 @@ pub enum Kind {
 }
 
 impl Kind {
+    const fn by_code() -> [Option<Kind>; 16] {
+        use Kind::*;
+        let mut kinds = &[
+            Hello,
+            Data,
+            Renewal,
+            Inquiry,
+            Welcome,
+            Receipt,
+            Refusal,
+            ReturningRenewal,
+            LinkStates,
+        ] as &[Kind];
+        let mut by_code = [None; 16];
+        while let [kind, rest @ ..] = kinds {
+            (by_code[*kind as usize], kinds) = (Some(*kind), rest);
+        }
+        by_code
+    }
+
     /// Whether such packets return on a reversed path, not on one that their sender chose.
     pub fn is_returning(self) -> bool {
         self as u8 & 0x8 != 0
@@ -54,28 +74,17 @@ impl Prefix {
     pub(crate) const LEN: usize = 13;
 
     /// Splits a UDP payload into its prefix and the rest.
+    #[inline]
     pub fn parse(payload: &[u8]) -> Option<(Prefix, &[u8])> {
         let (version, prefix, rest) = Prefix::parse_any(payload)?;
         (version == VERSION).then_some((prefix, rest))
     }
 
     /// The same for any version, which comes first. The prefix is what all versions share.
+    #[inline]
     pub(crate) fn parse_any(mut payload: &[u8]) -> Option<(u8, Prefix, &[u8])> {
         let first = payload.try_get_u8().ok()?;
-        use Kind::*;
-        let kind = [
-            Data,
-            Receipt,
-            Hello,
-            Welcome,
-            Refusal,
-            Renewal,
-            ReturningRenewal,
-            Inquiry,
-            LinkStates,
-        ]
-        .into_iter()
-        .find(|&kind| first & 0xf == kind as u8)?;
+        let kind = const { Kind::by_code() }[usize::from(first & 0xf)]?;
         let session = payload.try_get_u64().ok()?;
         let number = payload.try_get_u32().ok()?;
         Some((first >> 4, Prefix { kind, session, number }, payload))

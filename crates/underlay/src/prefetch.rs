@@ -35,7 +35,7 @@ pub fn prefetch_room<T>(list: &[T], count: usize) {
 /// The same for a buffer that has just grown from `before` bytes. It keeps more than the longest usual packet loaded
 /// beyond the end, and asks for each line once.
 #[inline(always)]
-pub(crate) fn prefetch_ahead(buffer: &Vec<u8>, before: usize) {
+pub fn prefetch_ahead(buffer: &Vec<u8>, before: usize) {
     const AHEAD: usize = 2048;
     let from = if before == 0 { buffer.len() } else { before + AHEAD };
     let len = buffer.capacity().min(buffer.len() + AHEAD).saturating_sub(from);

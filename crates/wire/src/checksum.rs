@@ -16,8 +16,32 @@ pub(crate) fn checksum(addresses: &[u8], protocol: u8, transport: &[u8]) -> u16 
 
 #[inline]
 fn sum(bytes: &[u8]) -> u64 {
-    let (words, rest) = bytes.as_chunks::<4>();
+    // The sum of whole long words, less that of their upper halves, leaves that of the lower. No lane is widened.
+    let (longs, rest) = bytes.as_chunks::<8>();
+    let (whole, upper) = longs.iter().fold((0u64, 0), |(whole, upper), long| {
+        let long = u64::from_ne_bytes(*long);
+        (whole.wrapping_add(long), upper + (long >> 32))
+    });
+    let (words, rest) = rest.as_chunks::<4>();
     let last = std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0));
     let word = |word: &[u8; 4]| u64::from(u32::from_ne_bytes(*word));
-    words.iter().map(word).sum::<u64>() + word(&last)
+    whole.wrapping_sub(upper << 32) + upper + words.first().map_or(0, word) + word(&last)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_sum_is_that_of_all_words(
+            bytes in prop::collection::vec(prop_oneof![Just(0xff), any::<u8>()], 0..200),
+        ) {
+            let padded = [&bytes[..], &[0; 3]].concat();
+            let words = padded.as_chunks().0.iter().map(|it| u64::from(u32::from_ne_bytes(*it)));
+            prop_assert_eq!(sum(&bytes), words.sum::<u64>());
+        }
+    }
 }

@@ -297,7 +297,6 @@ impl Channel {
         }
         let prefix = Prefix { kind: Kind::Data, session: self.id, number };
         out.send(way, prefix, Some(&self.keys.sealing), |out| {
-            tessa_underlay::prefetch_room(out, more.len());
             frame.write(out);
             out.extend_from_slice(more);
         })

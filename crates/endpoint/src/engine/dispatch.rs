@@ -12,12 +12,14 @@ use tessa_wire::{Packet, Scmp, protocol};
 use super::ahead::look_ahead;
 use super::receive::Arrival;
 use super::sender::{Sender, SessionKey, Work};
-use super::{Engine, FETCHED_TOGETHER, context};
+use super::{Engine, context};
 use crate::Refusal;
 use crate::packet::{Kind, Prefix, VERSION};
 
 /// The most hellos and welcomes that wait for the host to catch up.
 const MAX_HELD: usize = 1024;
+/// So many packets have their sessions looked up together, which is most trains. The first waits for all of its loads.
+const READ_TOGETHER: usize = 128;
 
 impl Engine {
     /// While `may_open` is false, hellos and welcomes wait unread. Open sessions go on.
@@ -51,52 +53,77 @@ impl Engine {
         self.follow_trust(trust, now);
         self.sender.set_now(now);
         self.receiver.addressed_at = self.receiver.addressed_at.min(now.mono);
-        for packets in packets.chunks(FETCHED_TOGETHER) {
-            let mut parsed = SmallVec::<[_; FETCHED_TOGETHER]>::new();
-            for packet in packets {
-                parsed.push(Parsed::new(via, packet.as_ref()));
-            }
-            let sessions: SmallVec<[_; FETCHED_TOGETHER]> =
-                parsed.iter().map(|it| self.session_of(it.as_ref()?.prefix()?)).collect();
-            for (turn, (packet, bytes)) in parsed.iter().zip(packets).enumerate() {
+        for packets in packets.chunks(READ_TOGETHER) {
+            let sessions = self.sessions_of(packets);
+            for (turn, bytes) in packets.iter().map(AsRef::as_ref).enumerate() {
                 look_ahead::<{ Sender::STEPS }, _>(
                     &sessions,
                     turn,
                     |step, session| match *session {
-                        Some(Session::In(id)) => self.receiver.load_for_data(step, id),
-                        Some(Session::Out(key)) => _ = self.sender.load(step, key, Work::Receipt),
-                        None => {}
+                        Session::In(id) => self.receiver.load_for_data(step, id),
+                        Session::Out(key) => _ = self.sender.load(step, key, Work::Receipt),
+                        Session::Named(_) | Session::None => {}
                     },
                 );
-                let kind = packet.as_ref().and_then(Parsed::prefix).map(|prefix| prefix.kind);
-                if let (Some(held), Some(Kind::Hello | Kind::Welcome)) = (&mut self.held, kind) {
-                    // Past the limit, it is sent again as if it had been lost.
-                    held.extend((held.len() < MAX_HELD).then(|| (via, bytes.as_ref().into())));
-                } else if packet.as_ref().and_then(|packet| self.dispatch(packet, trust)).is_none()
-                {
+                if self.hold_or_dispatch(via, bytes, trust).is_none() {
                     self.sender.out_mut().stats.rejected += 1;
                 }
             }
         }
     }
 
-    /// The session that a packet will need. Looked up together, they wait for their tables only once.
+    /// The session that each packet will need. Looked up together, they wait for their tables only once.
     #[inline]
-    fn session_of(&self, Prefix { kind, session, .. }: Prefix) -> Option<Session> {
-        match kind {
-            Kind::Data => self.receiver.knows(session).then_some(Session::In(session)),
-            Kind::Receipt => self.sender.session_named(session).map(Session::Out),
-            _ => None,
+    fn sessions_of(&self, packets: &[impl AsRef<[u8]>]) -> SmallVec<[Session; READ_TOGETHER]> {
+        let mut sessions = SmallVec::new();
+        for packet in packets {
+            sessions.push(match prefix_of(packet.as_ref()) {
+                Some(Prefix { kind: Kind::Data, session, .. }) => {
+                    self.receiver.load_name(session);
+                    Session::In(session)
+                }
+                Some(Prefix { kind: Kind::Receipt, session, .. }) => {
+                    self.sender.load_name(session);
+                    Session::Named(session)
+                }
+                _ => Session::None,
+            });
         }
+        for session in &mut sessions {
+            if let Session::Named(id) = *session {
+                *session = self.sender.session_named(id).map_or(Session::None, Session::Out);
+            }
+        }
+        sessions
     }
 
     /// `None` means that the packet is malformed, damaged or forged.
-    fn dispatch(&mut self, packet: &Parsed, trust: &TrustStore) -> Option<()> {
-        let (version, arrival @ Arrival { prefix, body, .. }) = match packet {
-            Parsed::Message(version, arrival) => (*version, arrival),
-            Parsed::Other(packet) if is_from_router(packet) => return self.on_notice(packet),
-            Parsed::Other(packet) => return self.on_scmp(packet.scmp().ok()?),
+    fn hold_or_dispatch(
+        &mut self,
+        via: SocketAddr,
+        bytes: &[u8],
+        trust: &TrustStore,
+    ) -> Option<()> {
+        let packet = Packet::parse(bytes).ok()?;
+        let Some(udp) = packet.udp().ok().filter(|it| it.src.port != 0) else {
+            return match is_from_router(&packet) {
+                true => self.on_notice(&packet),
+                false => self.on_scmp(packet.scmp().ok()?),
+            };
         };
+        let (version, prefix, body) = Prefix::parse_any(udp.payload)?;
+        if let (Some(held), Kind::Hello | Kind::Welcome) = (&mut self.held, prefix.kind) {
+            // Past the limit, it is sent again as if it had been lost.
+            held.extend((held.len() < MAX_HELD).then(|| (via, bytes.into())));
+            return Some(());
+        }
+        self.dispatch(version, &Arrival { packet, via, src: udp.src, prefix, body }, trust)
+    }
+
+    /// Takes a packet of the message protocol, in some `version`.
+    #[inline]
+    fn dispatch(&mut self, version: u8, arrival: &Arrival, trust: &TrustStore) -> Option<()> {
+        let Arrival { prefix, body, .. } = arrival;
         let Engine { sender, receiver, authorities, scratch, .. } = self;
         if version != VERSION {
             sender.out_mut().stats.other_version += u64::from(!body.is_empty());
@@ -145,34 +172,15 @@ impl Engine {
 
 #[derive(Clone, Copy)]
 enum Session {
+    None,
     In(u64),
+    /// An outgoing one, before and after it has been looked up.
+    Named(u64),
     Out(SessionKey),
 }
 
-/// A received packet, with its headers read.
-enum Parsed<'a> {
-    /// With its version of the protocol.
-    Message(u8, Arrival<'a>),
-    Other(Packet<&'a [u8]>),
-}
-
-impl<'a> Parsed<'a> {
-    #[inline(always)]
-    fn new(via: SocketAddr, bytes: &'a [u8]) -> Option<Parsed<'a>> {
-        let packet = Packet::parse(bytes).ok()?;
-        let Some(udp) = packet.udp().ok().filter(|it| it.src.port != 0) else {
-            return Some(Parsed::Other(packet));
-        };
-        let (version, prefix, body) = Prefix::parse_any(udp.payload)?;
-        Some(Parsed::Message(version, Arrival { packet, via, src: udp.src, prefix, body }))
-    }
-
-    fn prefix(&self) -> Option<Prefix> {
-        if let Parsed::Message(_, arrival) = self { Some(arrival.prefix) } else { None }
-    }
-}
-
 /// The prefix of a packet, which may be cut short.
+#[inline]
 pub(super) fn prefix_of(packet: &[u8]) -> Option<Prefix> {
     const UDP_HEADER: usize = 8;
     let packet = Packet::parse(packet).ok()?;

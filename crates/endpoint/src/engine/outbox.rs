@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use tessa_underlay::prefetch_room;
+use tessa_underlay::{prefetch_ahead, prefetch_at};
 use tessa_wire::notice::WANTS_NOTICES;
 use tessa_wire::{Header, RawPath, ScionAddr};
 
@@ -11,8 +11,8 @@ use crate::packet::{Kind, Prefix};
 use crate::session::Key;
 use crate::{EndpointId, Event, Stats};
 
-/// The mean length of a data packet at the peak. So much room is loaded ahead of the next.
-const USUAL_PACKET: usize = 768;
+/// The place of an event or a packet is loaded so many before its own.
+const AHEAD: usize = 4;
 
 /// Where a packet goes.
 #[derive(Clone, Copy)]
@@ -43,12 +43,12 @@ impl Outbox {
         Outbox { local, events, stats, renewal, spare_path, bytes, packets, peaks }
     }
 
-    /// Queues one of the events that each message has, and starts loading the place of the next.
+    /// Queues one of the events that each message has, and starts loading the place of a later one.
     #[inline(always)]
     pub fn tell(&mut self, event: Event) {
         self.events.push_back(event);
         self.peaks[2] = self.peaks[2].max(self.events.len());
-        prefetch_room(self.events.as_slices().0, 2);
+        prefetch_at(self.events.as_slices().0.as_ptr_range().end.wrapping_add(AHEAD));
     }
 
     #[inline]
@@ -108,8 +108,8 @@ impl Outbox {
         header.write_udp_with(&mut self.bytes, fill);
         let size = self.bytes.len() - before;
         self.packets.push((way.next_hop, size, None));
-        prefetch_room(&self.bytes, USUAL_PACKET);
-        prefetch_room(&self.packets, 2);
+        prefetch_ahead(&self.bytes, before);
+        prefetch_at(self.packets.as_ptr_range().end.wrapping_add(AHEAD));
         self.stats.packets_sent += 1;
         self.stats.bytes_sent += size as u64;
         size as u16

@@ -178,8 +178,8 @@ mod tests {
     fn the_next_run_goes_on_at_the_first_note_that_this_one_did_not_read() {
         let folder = tempfile::tempdir().unwrap();
         let (path, mut words) = (folder.path().join("notes"), Packed::default());
-        let note = Note::Fact(Fact::Refuse { flow: 0, seq: 0, due: 0 });
-        (0..2000).for_each(|t| words.add(t, &note));
+        let note = || Note::Fact(Fact::Refuse { flow: 0, seq: 0, due: 0 });
+        (0..2000).for_each(|t| words.add(t, note()));
         assert!(Ring::create(&path, words.words().len()).unwrap().push(words.words()));
         let run = |end| round(&mut Reader::new(Ring::open(&path).unwrap()), end);
         assert!([10, Nanos::MAX].into_iter().flat_map(run).eq(0..2000));
@@ -193,8 +193,8 @@ mod tests {
             let ring = Ring::create(&folder.path().join(name), 1 << 16).unwrap();
             let mut words = Packed::default();
             let send = |seq| Note::Fact(Fact::Send { flow: 0, seq, due: 0, size: 0 });
-            words.add(0, &Note::Fact(Fact::Paths { counts: vec![(1, 2); 9000] }));
-            (1..6000).for_each(|seq| words.add(Nanos::from(seq) * STEP, &send(seq)));
+            words.add(0, Note::Fact(Fact::Paths { counts: vec![(1, 2); 9000] }));
+            (1..6000).for_each(|seq| words.add(Nanos::from(seq) * STEP, send(seq)));
             assert!(ring.push(words.words()));
             Reader::new(ring)
         });
@@ -223,7 +223,7 @@ mod tests {
         let mut times = Vec::new();
         for t in 0..10_000 {
             let mut words = Packed::default();
-            words.add(t + 5, &Note::Fact(Fact::Ack { flow: 1, seq: 2 }));
+            words.add(t + 5, Note::Fact(Fact::Ack { flow: 1, seq: 2 }));
             assert!(reader.ring().push(words.words()));
             times.extend(round(&mut reader, t));
         }

@@ -77,19 +77,19 @@ impl Tap {
     /// The `replica` has replied at `t`. Only a run wants to know.
     pub fn replied(&self, t: Nanos, replica: &str, question: Question) {
         if self.sample_one_in() > 0 {
-            self.note_at(t, &Note::Fact(Fact::Reply { replica: replica.to_owned(), question }));
+            self.note_at(t, Note::Fact(Fact::Reply { replica: replica.to_owned(), question }));
         }
     }
 
     fn tell(&self, fact: Fact) {
-        self.note(&Note::Fact(fact));
+        self.note(Note::Fact(fact));
     }
 
-    fn note(&self, note: &Note) {
+    fn note(&self, note: Note) {
         self.note_at(now(), note);
     }
 
-    fn note_at(&self, t: Nanos, note: &Note) {
+    fn note_at(&self, t: Nanos, note: Note) {
         let mut packed = Packed::default();
         packed.add(t, note);
         self.ring.push_or_drop(packed.words());
@@ -116,7 +116,7 @@ impl Witness for Tap {
             returning: is_returning(udp.payload),
             bad_hop,
         });
-        self.note(&Note::Packet { source, crossing });
+        self.note(Note::Packet { source, crossing });
     }
 
     fn sample_one_in(&self) -> u64 {

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use bytes::{Bytes, BytesMut};
 use tessa_check::history::Nanos;
 use tessa_check::mix;
+use tessa_underlay::prefetch;
 
 use super::schedule::{Due, Schedule};
 
@@ -18,8 +19,8 @@ pub const HEADER: u32 = crate::scenario::NUMBERED_FROM;
 const BLOCK: usize = 16 << 10;
 /// The most blocks that wait to be used again.
 const KEPT: usize = 256;
-/// The mean length of a message. So much room is loaded ahead of the next.
-const USUAL: usize = 600;
+/// So much room is kept loaded ahead of the next. Making a message takes less time than one load.
+const AHEAD: usize = 3 << 10;
 
 /// What arrived.
 #[derive(Debug, PartialEq, Eq)]
@@ -52,6 +53,7 @@ impl Blocks {
         }
         let next = next.unwrap_or_else(|| BytesMut::with_capacity(room));
         self.used.push_back(std::mem::replace(&mut self.present, next));
+        prefetch(&self.present.spare_capacity_mut()[..AHEAD]);
     }
 }
 
@@ -63,7 +65,8 @@ pub fn make(schedule: &Schedule, flow: u32, due: Due, size: u32, blocks: &mut Bl
         blocks.turn(room);
     }
     let block = &mut blocks.present;
-    tessa_underlay::prefetch_room(block, (room + USUAL).min(BLOCK));
+    let later = block.spare_capacity_mut().get(AHEAD..).unwrap_or_default();
+    prefetch(&later[..later.len().min(room).min(BLOCK)]);
     block.resize(room, 0);
     let contents = Contents::new(schedule, flow, Some(due).filter(|_| size >= HEADER));
     if let Some((head, rest)) = block.as_chunks_mut().0.split_first_mut() {

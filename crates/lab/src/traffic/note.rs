@@ -1,5 +1,7 @@
 //! What nodes tell the collector, and how that is packed into words.
 
+use std::mem::ManuallyDrop;
+
 use serde::{Deserialize, Serialize};
 use tessa_check::history::{Attempt, Crossing, Fact, Nanos};
 use tessa_check::{End, Name};
@@ -140,7 +142,9 @@ impl Packed {
     }
 
     #[inline(always)]
-    pub fn add(&mut self, t: Nanos, note: &Note) {
+    pub fn add(&mut self, t: Nanos, note: Note) {
+        // The frequent kinds own nothing, which a call to drop one would have to find out.
+        let note = ManuallyDrop::new(note);
         match *note {
             Note::Fact(Fact::Send { flow, seq, due, size })
                 if t.wrapping_sub(due) >> (64 - SIZE_BITS) == 0 && size >> SIZE_BITS == 0 =>
@@ -161,7 +165,7 @@ impl Packed {
             Note::Fact(Fact::Unknown { flow, seq, due }) => {
                 self.put(t, (UNKNOWN, flow, seq), [due])
             }
-            _ => self.add_rare(t, note),
+            _ => self.add_rare(t, &ManuallyDrop::into_inner(note)),
         }
     }
 
@@ -337,9 +341,10 @@ mod tests {
         let notes = facts.map(Note::Fact).into_iter().chain([packet, Note::Done]);
         let notes = Vec::from_iter((6..).map(|it| it / 3).zip(notes));
         let mut packed = Packed::default();
-        notes.iter().for_each(|(t, note)| packed.add(*t, note));
+        let written = format!("{notes:?}");
+        notes.into_iter().for_each(|(t, note)| packed.add(t, note));
         let read = Notes { words: packed.words(), latest: 0 };
         let read = Vec::from_iter(read.map(|it| (it.t, it.to_note())));
-        assert_eq!(format!("{read:?}"), format!("{notes:?}"));
+        assert_eq!(format!("{read:?}"), written);
     }
 }

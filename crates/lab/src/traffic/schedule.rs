@@ -57,6 +57,7 @@ impl Schedule {
     }
 
     /// The seed of everything about one flow.
+    #[inline]
     pub fn key(&self, flow: u32) -> u64 {
         mix(mix(self.seed, 0), flow.into())
     }
@@ -78,16 +79,18 @@ impl Schedule {
     }
 
     /// The length of a message.
+    #[inline]
     pub fn size(&self, flow: u32, seq: u32) -> u32 {
         if let Some(size) = self.fixed_size(flow) {
             return size;
         }
         let mut point = unit(mix(self.key(flow), 2 * u64::from(seq) + 1));
-        let drawn = self.sizes.iter().find(|(_, share)| {
+        // Counted, and not searched for: no processor can guess where a search would end.
+        let passed = self.sizes.iter().filter(|(_, share)| {
             point -= share;
-            point < 0.0
+            point >= 0.0
         });
-        drawn.or(self.sizes.last()).map_or(0, |(size, _)| *size)
+        self.sizes.get(passed.count()).or(self.sizes.last()).map_or(0, |(size, _)| *size)
     }
 
     /// Whether any message of a flow may be so long.

@@ -153,7 +153,7 @@ impl Receiver {
         }
         self.close_endpoint(endpoint, Mono(0), cx);
         for id in self.register.to(endpoint) {
-            self.sessions.entry(id).and_modify(|it| it.is_over = true);
+            self.sessions.get_mut(&id).into_iter().for_each(|it| it.is_over = true);
         }
     }
 

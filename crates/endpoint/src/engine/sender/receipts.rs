@@ -14,12 +14,13 @@ use crate::packet::{Answer, Verdict};
 impl Sender {
     /// Takes a receipt packet. `None` means that it is not genuine.
     pub fn on_receipt(&mut self, it: &Arrival, scratch: &mut Vec<u8>) -> Option<()> {
-        let Sender { shared, sessions, peers, .. } = self;
+        let Sender { shared, sessions, peers, records, .. } = self;
         let (key, now) = (*sessions.by_id.get(&it.prefix.session)?, shared.now.mono);
         let session = &mut sessions.all[key];
         let Phase::Open(channel) = &mut session.phase else { return None };
         let receipt = channel.open_receipt(it.prefix, it.body, scratch, now)?;
         session.heard = now;
+        records.load_acknowledged(session, receipt.below, &sessions.messages);
         let (peer_key, mut completed, mut returned) = (session.peer, false, Vec::new());
         let peer = &mut peers[peer_key];
         // A packet that has arrived says nothing for a message that comes back with it.
@@ -75,7 +76,7 @@ impl Sender {
         if receipt.renew {
             peer.on_parting();
         }
-        let returned = self.take_back(returned);
+        let returned = if returned.is_empty() { Vec::new() } else { self.take_back(returned) };
         let (sessions, peer) = (&mut self.sessions, &mut self.peers[peer_key]);
         let mut next = 0;
         while let Some((number, message)) = sessions.all[key].messages.first_in(next..receipt.below)
@@ -88,7 +89,9 @@ impl Sender {
             sessions.wake_by(key, now + RETRY);
         }
         peer.schedule(&mut self.timers, &mut sessions.out.stats);
-        self.start_again(key, returned);
+        if !returned.is_empty() {
+            self.start_again(key, returned);
+        }
         let session = &self.sessions.all[key];
         if receipt.renew && !session.is_retired && !session.messages.is_empty() {
             self.flow(session.from, session.to);

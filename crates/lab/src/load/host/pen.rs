@@ -70,7 +70,7 @@ impl Pen {
     }
 
     #[inline(always)]
-    pub fn note(&mut self, t: Nanos, note: &Note) {
+    pub fn note(&mut self, t: Nanos, note: Note) {
         self.packed.add(t, note);
         if self.packed.words().len() >= TOGETHER {
             self.flush();
@@ -89,7 +89,7 @@ impl Pen {
 
     #[inline(always)]
     pub fn fact(&mut self, t: Nanos, fact: Fact) {
-        self.note(t, &Note::Fact(fact));
+        self.note(t, Note::Fact(fact));
     }
 
     /// Touches the memory for the notes of so many `messages`, each way.

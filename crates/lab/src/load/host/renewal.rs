@@ -65,7 +65,7 @@ impl Renewal {
             for Rollover { index, .. } in
                 self.watched.extract_if(.., |r| r.renewed == duty.outgoing.len())
             {
-                pen.note(t, &Note::Renewed { index });
+                pen.note(t, Note::Renewed { index });
             }
         }
         if self.watched.is_empty() { Nanos::MAX } else { self.next }

@@ -69,7 +69,7 @@ impl<'a> Sessions<'a> {
         if ready || t >= tell_at {
             let wider = || connected.then(|| "some flows still look for more paths".to_owned());
             let waiting = wider().or(self.last_failure.clone()).filter(|_| !ready);
-            pen.note(t, &Note::Connected { flows: self.connected, ready, waiting });
+            pen.note(t, Note::Connected { flows: self.connected, ready, waiting });
             self.tell_at = (!ready).then_some(t + PAUSE);
         }
     }

@@ -58,7 +58,7 @@ impl Trails {
 
     /// Tells of the slowest, and returns how many have failed since the last call, by reason.
     pub fn tell(&mut self, t: Nanos, pen: &mut Pen) -> Vec<(String, u64)> {
-        self.slow.drain(..).for_each(|trail| pen.note(t, &Note::Trail(Box::new(trail))));
+        self.slow.drain(..).for_each(|trail| pen.note(t, Note::Trail(Box::new(trail))));
         self.to_beat = 0;
         std::mem::take(&mut self.failures).into_iter().collect()
     }

@@ -19,6 +19,7 @@ use foldhash::HashMap;
 use slotmap::{SlotMap, new_key_type};
 use smallvec::SmallVec;
 use tessa_clock::Mono;
+use tessa_underlay::Table;
 
 use self::chores::Chores;
 pub use self::fate::End;
@@ -53,7 +54,7 @@ pub struct Sessions {
     pub witnesses: HashMap<u64, Arc<dyn Witness>>,
     pub all: SlotMap<SessionKey, Session>,
     /// By their names on the wire.
-    pub by_id: HashMap<u64, SessionKey>,
+    pub by_id: Table<u64, SessionKey>,
     pairs: Pairs,
     pub messages: Messages,
     /// What all messages count for.
@@ -163,7 +164,7 @@ impl Sessions {
 
     /// Gives a message its number in a session, and returns the whole of it as a piece. The caller adds its
     /// charge to the peer.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, key: SessionKey, mut message: Message) -> Piece {
         let (session, charge) = (&mut self.all[key], charge(message.content.len()));
         let number = session.next_message;
@@ -234,8 +235,7 @@ impl Sessions {
     /// The unsettled messages that a receipt's note is about.
     pub fn named_by(&self, key: SessionKey, note: Note) -> SmallVec<[MessageKey; 8]> {
         let end = if note.verdict == Verdict::Closed { u32::MAX } else { note.numbers().end };
-        let next = |first| self.all[key].messages.first_in(first..end);
-        std::iter::successors(next(note.first), |it| next(it.0 + 1)).map(|it| it.1).collect()
+        self.all[key].messages.within(note.first..end).map(|it| it.1).collect()
     }
 
     /// Answers the calls of `connect` that wait for a session, and whose time runs out `by` then.

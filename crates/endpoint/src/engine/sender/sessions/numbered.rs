@@ -68,8 +68,14 @@ impl<T: Copy> Numbered<T> {
 
     #[inline]
     pub fn first_in(&self, numbers: Range<u32>) -> Option<(u32, T)> {
+        self.within(numbers).next()
+    }
+
+    #[inline]
+    pub fn within(&self, numbers: Range<u32>) -> impl Iterator<Item = (u32, T)> {
         let later = self.entries[self.place_of(numbers.start)..].iter();
-        later.take_while(|it| it.0 < numbers.end).find_map(|&(number, it)| Some((number, it?)))
+        let these = later.take_while(move |it| it.0 < numbers.end);
+        these.filter_map(|&(number, it)| Some((number, it?)))
     }
 
     pub fn values(&self) -> impl Iterator<Item = &T> {
