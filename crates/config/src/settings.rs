@@ -113,6 +113,10 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The most that `batch_wait_ms` may be. Small machines whose network takes their own cores gain from 20
+    /// (journal/a-fleet-for-the-peak.md).
+    pub const MOST_BATCH_WAIT_MS: u8 = 24;
+
     /// `batch_wait_ms` as a duration.
     pub fn batch_wait(&self) -> Duration {
         Duration::from_secs_f64(self.batch_wait_ms / 1e3)
@@ -121,8 +125,8 @@ impl Settings {
     /// The batching wait on a full machine.
     pub fn longest_batch_wait(&self) -> Duration {
         let grows = self.batch_wait_grows && self.batch_wait_ms > 0.0;
-        let ms = if grows { self.longest_batch_wait_ms } else { self.batch_wait_ms };
-        Duration::from_secs_f64(ms / 1e3)
+        let ms = if grows { self.longest_batch_wait_ms } else { 0.0 };
+        Duration::from_secs_f64(ms / 1e3).max(self.batch_wait())
     }
 
     /// What a host takes each router to add to a round trip, when it chooses a path. Routers are expected to wait as the
@@ -152,8 +156,9 @@ impl Settings {
         if self.version != VERSION {
             return Err(format!("has version {}; this release reads {VERSION}", self.version));
         }
-        if self.batch_wait_ms != 0.0 && !(0.2..=12.0).contains(&self.batch_wait_ms) {
-            return Err("batch_wait_ms must be 0, or from 0.2 to 12".to_owned());
+        let most = f64::from(Settings::MOST_BATCH_WAIT_MS);
+        if self.batch_wait_ms != 0.0 && !(0.2..=most).contains(&self.batch_wait_ms) {
+            return Err(format!("batch_wait_ms must be 0, or from 0.2 to {most}"));
         }
         if !(12.0..=48.0).contains(&self.longest_batch_wait_ms) {
             return Err("longest_batch_wait_ms must be from 12 to 48".to_owned());

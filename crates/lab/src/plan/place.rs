@@ -62,7 +62,8 @@ pub(super) fn between_machines(layout: &Layout, traffic: &Traffic) -> Traffic {
 
 struct Search {
     demands: Vec<Demand>,
-    /// The nodes that should not fail with it: its network's other routers, or other replicas.
+    /// Its network's other nodes of its role. Routers and replicas should not fail together. Hosts meet trouble
+    /// together, which triples their work (journal/a-fleet-for-the-peak.md).
     kin: Vec<Vec<usize>>,
     machine_of: Vec<Option<usize>>,
     /// The load that fills each machine.
@@ -83,7 +84,7 @@ impl Search {
         }
         let kin = (layout.nodes.iter().enumerate()).map(|(index, node)| {
             let group = groups[&(node.network, node.role)].iter().copied();
-            group.filter(|other| *other != index && node.role != Role::Host).collect()
+            group.filter(|other| *other != index).collect()
         });
         let (machines, capacities) = (layout.machines.len(), fleet.capacities());
         Search {
@@ -214,7 +215,15 @@ mod tests {
 
     /// The same with these cores. The loads are in cores.
     fn placed_with(cores: &[u16], speeds: &[f64], sites: &[&str]) -> (Layout, Traffic, Vec<f64>) {
-        let mut scenario = Scenario::built_in();
+        placed_in(Scenario::built_in(), cores, speeds, sites)
+    }
+
+    fn placed_in(
+        mut scenario: Scenario,
+        cores: &[u16],
+        speeds: &[f64],
+        sites: &[&str],
+    ) -> (Layout, Traffic, Vec<f64>) {
         scenario.load.messages_per_s = 200_000.0;
         let machines = vec![Machine { name: String::new(), ip: [0; 4].into() }; speeds.len()];
         let mut layout = Layout::unplaced(&scenario, machines, Underlay::default());
@@ -246,6 +255,16 @@ mod tests {
         // By chance it would be three in four.
         let crossing = between_machines(&layout, &traffic).values().sum::<f64>();
         assert!(crossing < 0.65 * traffic.values().sum::<f64>());
+    }
+
+    #[test]
+    fn a_members_hosts_are_on_different_machines() {
+        let mut scenario = Scenario::built_in();
+        scenario.topology.networks[0].endpoints = 400;
+        let (layout, ..) = placed_in(scenario, &[8], &[1.0; 4], &[]);
+        let member = layout.topology.networks[0].isd_as;
+        let hosts = layout.nodes.iter().filter(|n| (n.network, n.role) == (member, Role::Host));
+        assert_eq!(BTreeSet::from_iter(hosts.map(|node| node.machine)).len(), 4);
     }
 
     #[test]

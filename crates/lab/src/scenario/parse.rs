@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use tessa_config::Settings;
 use tessa_path::Policy;
 use tessa_wire::IsdAs;
 
@@ -114,7 +115,12 @@ pub(super) fn scenario(
         load: self::load(source, file.load.unwrap_or_default(), load, &topology, duration_s)?,
         policies: policies.collect::<Result<_, _>>()?,
         events: events.collect::<Result<_, _>>()?,
-        batch_wait_ms: source.optional("batch_wait_ms", &file.batch_wait_ms, 1, 12)?,
+        batch_wait_ms: source.optional(
+            "batch_wait_ms",
+            &file.batch_wait_ms,
+            1,
+            Settings::MOST_BATCH_WAIT_MS,
+        )?,
         machines,
         topology,
     })
@@ -349,7 +355,7 @@ mod tests {
             ("events: [{at_s: 1, do: noise, links: 2, burst_ms: 30}]", "needs `every_s`"),
             ("events: [{at_s: 1, do: noise, link: any}]", "which takes links, burst_ms"),
             ("events: [{at_s: 1, do: rollover, isd: 1}]", "needs `grace_s`"),
-            ("batch_wait_ms: 13", "from 1 to 12"),
+            ("batch_wait_ms: 25", "from 1 to 24"),
             ("machines: [{name: a, nodes: ['1-*/hots-1']}]", "matches no node"),
             ("machines: [{name: a, nodes: busiest-router}]", "matches no node"),
             ("machines: [{name: all, nodes: '1-*'}]", "choose another name"),

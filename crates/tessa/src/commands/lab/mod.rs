@@ -124,7 +124,7 @@ struct UnderlayArgs {
     #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(1500..))]
     underlay_mtu: Option<u16>,
     /// How long busy nodes let packets gather. Longer means fewer datagrams, and more delay.
-    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u8).range(1..=12))]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u8).range(1..=i64::from(tessa_config::Settings::MOST_BATCH_WAIT_MS)))]
     batch_wait_ms: Option<u8>,
 }
 
