@@ -12,6 +12,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [False warnings of dead links fed the collapse](routers-under-delay.md)
 - [Counting a path's routers](counting-routers.md)
 - [The release build](the-release-build.md)
+- [A fleet that carries the peak](a-fleet-for-the-peak.md)
 - [Release 0.5 on many machines](the-release-on-many-machines.md)
 - [The full peak on many machines, with witnesses](the-peak-with-witnesses.md)
 - [Many machines from one command, each with a witness](one-command.md)
