@@ -11,7 +11,7 @@ use tessa_underlay::prefetch;
 
 use super::loss_score::LossScore;
 use super::weighing::{Weighed, Weighing};
-use crate::engine::sender::paths::{PartId, PathKey, entry};
+use crate::engine::sender::paths::{PartId, PathKey, Sketch, entry};
 use crate::engine::sender::recovery::slot;
 use crate::engine::sender::tuning::{
     AFTERMATH, CLEARED, FORGOTTEN, HEAVY, HEAVY_SCORE, ONSET, PROOF, STRAY, TOGETHER, WEIGHED,
@@ -104,6 +104,8 @@ struct Loss {
     /// The part with the largest share of it.
     culprit: Option<PartId>,
     blames: Vec<Blame>,
+    /// Their parts, and those that it has been cleared of.
+    parts: Sketch,
 }
 
 struct Blame {
@@ -180,7 +182,8 @@ impl Estimate {
             Blame { part, acks, odds: ONSET }
         };
         let (culprit, blames) = (parts.last().copied(), parts.iter().map(blame).collect());
-        let loss = Loss { path, sent, size, surprise, culprit, blames };
+        let loss =
+            Loss { path, sent, size, surprise, culprit, blames, parts: parts.iter().collect() };
         self.losses.insert(self.losses.partition_point(|it| it.sent <= sent), loss);
         self.weighed_at = None;
         true
@@ -226,7 +229,11 @@ impl Estimate {
 
     /// A part has been reported down, so it alone takes the blame for what it has lately lost.
     pub fn explain(&mut self, part: PartId, now: Mono) {
-        for loss in self.losses.iter_mut().filter(|it| now - it.sent < AFTERMATH && it.has(part)) {
+        for loss in self
+            .losses
+            .iter_mut()
+            .filter(|it| now - it.sent < AFTERMATH && it.blame_of(part).is_some())
+        {
             let others = loss.blames.iter().filter(|it| it.part != part);
             others.for_each(|it| self.accounts[it.part as usize].loss_score.remit());
             loss.blames.retain(|it| it.part == part);
@@ -411,7 +418,7 @@ impl Estimate {
             return Verdict::default();
         };
         let later = &self.losses[self.losses.partition_point(|it| slot(it.sent) < slot(sent))..];
-        let blame = later.iter().flat_map(|it| &it.blames).find(|it| it.part == part);
+        let blame = later.iter().find_map(|it| it.blame_of(part));
         blame.map(|it| accused.verdict(it.odds)).unwrap_or_default()
     }
 
@@ -448,8 +455,8 @@ impl Accused {
 }
 
 impl Loss {
-    fn has(&self, part: PartId) -> bool {
-        self.blames.iter().any(|it| it.part == part)
+    fn blame_of(&self, part: PartId) -> Option<&Blame> {
+        self.parts.may_have(part).then(|| self.blames.iter().find(|it| it.part == part))?
     }
 }
 

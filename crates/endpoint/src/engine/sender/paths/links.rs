@@ -51,6 +51,14 @@ impl Sketch {
     }
 }
 
+impl<'a> FromIterator<&'a PartId> for Sketch {
+    fn from_iter<T: IntoIterator<Item = &'a PartId>>(ids: T) -> Sketch {
+        let mut sketch = Sketch::default();
+        ids.into_iter().for_each(|&id| sketch.add(id));
+        sketch
+    }
+}
+
 /// Something that several paths may have in common, and so lose together.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Name {
