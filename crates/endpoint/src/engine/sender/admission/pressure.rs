@@ -68,7 +68,8 @@ impl Pressure<'_> {
         if !self.has_limits() {
             return Duration::ZERO;
         }
-        let (route, path, congestion) = (paths.route(), paths.find(place), &self.host.congestion);
+        let (route, congestion) = (paths.route(), &self.host.congestion);
+        let path = congestion.knows_paths().then(|| paths.find(place)).flatten();
         let guessed = match self.own.symptoms.are_shown() {
             true => Places::guessed(route.links(place), path),
             false => Places::default(),

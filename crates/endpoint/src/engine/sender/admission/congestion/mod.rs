@@ -12,19 +12,20 @@
 mod gaps;
 mod guess;
 mod limit;
+mod records;
 mod reported;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
-use foldhash::HashMap;
 use tessa_clock::Mono;
 use tessa_wire::notice::Load;
 
 use self::guess::Guess;
 pub use self::guess::Sample;
 pub use self::limit::{Bucket, seconds};
+use self::records::Records;
 pub use self::reported::QueueReport;
 use self::reported::ReportedQueue;
 use super::backlog::Piece;
@@ -34,8 +35,8 @@ use crate::engine::sender::tuning::{GROWS_IN, PACKET, PROMISE, ROUND, SAMPLE, TO
 /// The limits of one host. It has two records at most for each part and each path of the host.
 #[derive(Default)]
 pub(super) struct Congestion {
-    reported: HashMap<Place, ReportedQueue>,
-    guesses: HashMap<Place, Guess>,
+    reported: Records<ReportedQueue>,
+    guesses: Records<Guess>,
     /// One of those may have a limit.
     has_limits: bool,
     /// How much longer than usual the host lets work gather.
@@ -159,30 +160,33 @@ impl Congestion {
         self.has_limits
     }
 
+    /// Whether any record is for a whole path.
+    #[inline]
+    pub fn knows_paths(&self) -> bool {
+        self.reported.has_paths() || self.guesses.has_paths()
+    }
+
     /// Whether a report could change anything.
     pub fn is_news(&self, place: Place, report: QueueReport, now: Mono) -> bool {
-        self.reported.get(&place).map_or(report.is_full(), |it| it.is_news(report, now))
+        self.reported.get(place).map_or(report.is_full(), |it| it.is_news(report, now))
     }
 
     /// Takes a report that has been checked.
     pub fn hear(&mut self, place: Place, report: QueueReport, now: Mono) {
         if self.is_news(place, report, now) {
             let reported =
-                self.reported.entry(place).or_insert_with(|| ReportedQueue::new(report, now));
+                self.reported.get_or_insert_with(place, || ReportedQueue::new(report, now));
             reported.hear(report, now);
             self.has_limits |= reported.limit.is_some();
         }
     }
 
     pub fn hold(&self, queues: Queues) -> Hold {
-        let reported = queues
-            .reported
-            .iter()
-            .filter_map(|it| Some((self.reported.get(&it)?.limit.as_ref()?, 1, true)));
-        let guessed = queues
-            .guessed
-            .iter()
-            .filter_map(|it| self.guesses.get(&it))
+        let reported =
+            self.reported.at(queues.reported).filter_map(|it| Some((it.limit.as_ref()?, 1, true)));
+        let guessed = self
+            .guesses
+            .at(queues.guessed)
             .filter_map(|it| Some((it.limit.as_ref()?, 0, it.is_severe)));
         reported.chain(guessed).fold(Hold::NONE, |hold, (limit, reported, is_severe)| Hold {
             is_for_bulk: hold.is_for_bulk && !is_severe,
@@ -194,35 +198,30 @@ impl Congestion {
 
     /// Whether a queue on this way was reported when a packet was `sent`.
     pub fn was_full(&self, queues: Queues, sent: Mono) -> bool {
-        queues.reported.iter().filter_map(|it| self.reported.get(&it)).any(|it| it.was_full(sent))
+        self.reported.at(queues.reported).any(|it| it.was_full(sent))
     }
 
     /// The longest queue of those at `places` that a guess limits.
     pub fn guessed_wait(&self, places: Places) -> Option<Duration> {
-        let guesses = places.iter().filter_map(|it| self.guesses.get(&it));
+        let guesses = self.guesses.at(places);
         guesses.filter(|it| it.limit.is_some()).map(Guess::wait).max()
     }
 
     /// The longest delay that a packet is guessed to meet at one of `places`.
     pub fn expected(&self, places: Places) -> Duration {
-        places
-            .iter()
-            .filter_map(|it| self.guesses.get(&it))
-            .map(Guess::expected)
-            .max()
-            .unwrap_or_default()
+        self.guesses.at(places).map(Guess::expected).max().unwrap_or_default()
     }
 
     /// Takes tokens for a packet, whether or not there are any.
     pub fn on_sent(&mut self, queues: Queues, bytes: f32, now: Mono) {
         for place in queues.reported.iter() {
-            if let Some(reported) = self.reported.get_mut(&place) {
+            if let Some(reported) = self.reported.get_mut(place) {
                 reported.pay(bytes, self.batching, now);
                 self.has_limits |= reported.limit.is_some();
             }
         }
         for place in queues.guessed.iter() {
-            let limit = self.guesses.get_mut(&place).and_then(|it| it.limit.as_mut());
+            let limit = self.guesses.get_mut(place).and_then(|it| it.limit.as_mut());
             limit.into_iter().for_each(|it| it.pay(bytes, self.batching, now));
         }
     }
@@ -230,7 +229,7 @@ impl Congestion {
     /// Takes so many losses, the last of which left at `sent`.
     pub fn on_lost(&mut self, places: Places, (count, sent): (u8, Mono), now: Mono) {
         for place in places.iter() {
-            self.guesses.entry(place).or_insert_with(|| Guess::new(now)).on_lost(count, sent);
+            self.guesses.get_or_insert_with(place, || Guess::new(now)).on_lost(count, sent);
         }
     }
 
@@ -244,15 +243,15 @@ impl Congestion {
     ) -> Symptoms {
         for place in queues.reported.iter() {
             self.reported
-                .get_mut(&place)
+                .get_mut(place)
                 .into_iter()
                 .for_each(|it| it.on_ack(sample.sent, sample.bytes, now));
         }
-        let seen = queues.guessed.iter().filter_map(|it| self.guesses.get(&it)?.seen(now));
+        let seen = self.guesses.at(queues.guessed).filter_map(|it| it.seen(now));
         let widest = seen.max_by(|a, b| a.rate.total_cmp(&b.rate)).unwrap_or_default();
         let mut is_clear = sample.queued <= TOLERATED;
         for place in queues.guessed.iter() {
-            let guess = self.guesses.entry(place).or_insert_with(|| Guess::new(now));
+            let guess = self.guesses.get_or_insert_with(place, || Guess::new(now));
             guess.on_ack(sample, widest, now);
             self.has_limits |= guess.limit.is_some();
             is_clear &= guess.is_clear(sample.sent);
@@ -264,7 +263,7 @@ impl Congestion {
     /// that others meet must then be elsewhere.
     pub fn on_bystander(&mut self, links: &[PartId], queued: Duration) {
         for place in Places::guessed(links, None).iter() {
-            self.guesses.get_mut(&place).into_iter().for_each(|it| it.bound_delay(queued));
+            self.guesses.get_mut(place).into_iter().for_each(|it| it.bound_delay(queued));
         }
     }
 
@@ -273,8 +272,8 @@ impl Congestion {
     pub fn age(&mut self, now: Mono) {
         if now - self.aged_at >= ROUND {
             self.aged_at = now;
-            self.reported.retain(|_, it| !it.has_ended(now));
-            self.guesses.retain(|_, it| !it.age(now));
+            self.reported.drop_where(|it| it.has_ended(now));
+            self.guesses.drop_where(|it| it.age(now));
             self.has_limits = self.reported.values().any(|it| it.limit.is_some())
                 || self.guesses.values().any(|it| it.limit.is_some());
         }
