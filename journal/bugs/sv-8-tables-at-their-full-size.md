@@ -21,7 +21,7 @@
 
 - **SV-8: a host's start verifies every revocation,** at about 0.1 ms each. It answers nothing wrongly meanwhile, but a short `tessa send` runs out of time from about 35,000 on.
   Holding them unverified until a grant matches was thought through and not built: a forged copy would keep the real one out under the same id. Asking for one member's revocations when its first grant is seen would do, and changes the handshake.
-- **SV-9: a replica takes 16,384 pieces from a neighbour in one comparison,** and the rest a round later, which is up to 25 s. So a member with no disks left, or a new one, lacks some of 100,000 revocations for minutes, and tells its hosts that it has all.
+- **SV-9: a replica took 16,384 pieces from a neighbour in each round.** It now [takes all at once](sv-9-many-revocations-came-in-rounds.md), but its hosts do not wait for that.
   Comparing again at once would spend the link's budget on lists, which have 1.6 MB each. The flood needs the spans of [SV-1](sv-1-revocations-among-many.md). Not tried. `known_issue_a_replica_asks_at_once_for_all_of_20_000_pieces_that_it_lacks` shows the limit.
 - **SV-10: a new root stopped payments by name for about 7 s** in one run with 100,000 revocations. The first tick after they had come reviewed them all, in every process at once.
   A revocation that has just been verified no longer calls for a review, and the one run since refused nothing. One run each does not prove that this was the cause, so it stays listed.

@@ -9,21 +9,23 @@
 //! between two parents. There are many such *spare* ways, so each carries one late offer, of urgent
 //! news. Whoever needed that asks for the rest.
 
+mod account;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use prost::Message;
-use tessa_clock::{Budget, Mono};
-use tessa_proto::tessa::trust::TrustMessage;
+use tessa_clock::Mono;
 use tessa_proto::tessa::trust::trust_message::Kind;
+use tessa_proto::tessa::trust::{Batch, TrustMessage};
 use tessa_rpc::Peer;
 use tessa_store::State;
 use tessa_trust::news::is_urgent;
 use tessa_trust::{Material, MaterialId};
 use tessa_wire::{IfId, Isd, IsdAs, LinkTo};
 
+use self::account::Account;
 use self::turns::Turns;
 use super::{live, send, send_batches};
 use crate::context::{Cx, Sender};
@@ -46,13 +48,10 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PUSHED_BYTES: usize = 12_000;
 /// How soon holdings are compared when a neighbour sent what we cannot place.
 const COMPARE_SOON: Duration = Duration::from_secs(1);
-/// How many offers are remembered per connection. The next comparison brings the rest.
+/// How many offered pieces are asked for at a time on one connection.
 const MAX_OFFERS: usize = 16_384;
-/// The bytes that one link, one far member, or all hosts together, may cost per second and at once, counting
-/// what they send and what they ask for. Past that, their messages are dropped and counted.
-const BUDGET: Budget = Budget::new(512 << 10, 16 << 20);
-/// What a message costs beyond its size.
-const MESSAGE_BYTES: usize = 256;
+/// How many more are remembered on a link: all that one message can offer.
+const MAX_BACKLOG: usize = tessa_rpc::frame::MAX_FRAME_BYTES / size_of::<MaterialId>();
 /// Every deposit costs as much as the largest, since a small one is held against a whole register too.
 const DEPOSIT_BYTES: usize = 16 << 10;
 /// The digest of no pieces. A neighbour of any release answers it by offering all that it holds.
@@ -73,7 +72,7 @@ pub struct Flood {
     next_compare: Mono,
     holdings: Holdings,
     /// By link, or else by member. Hosts share the own member's.
-    budgets: BTreeMap<(Option<IfId>, IsdAs), Budget>,
+    accounts: BTreeMap<(Option<IfId>, IsdAs), Account>,
     /// Whether any neighbour has said what it holds, and whether all of that has since come.
     offered: bool,
     caught_up: bool,
@@ -105,6 +104,8 @@ struct Neighbour {
     link_to: Option<LinkTo>,
     /// What it holds, among the pieces that we lack or have not yet offered around.
     holds: BTreeSet<MaterialId>,
+    /// What it has offered beyond those. The last is asked for first.
+    backlog: Vec<MaterialId>,
     /// What it has sent of domains that we do not trust. That is not asked for again.
     declined: BTreeSet<MaterialId>,
     compare_at: Mono,
@@ -115,9 +116,9 @@ struct Neighbour {
 
 impl Neighbour {
     fn new(isd_as: IsdAs, link_to: Option<LinkTo>) -> Neighbour {
-        let (holds, declined, owed) = Default::default();
+        let (holds, backlog, declined, owed) = Default::default();
         let (compare_at, owed) = (Mono::NEVER, (owed, Mono::NEVER));
-        Neighbour { isd_as, link_to, holds, declined, compare_at, owed, follow_ups: 0 }
+        Neighbour { isd_as, link_to, holds, backlog, declined, compare_at, owed, follow_ups: 0 }
     }
 
     fn is_core_of(&self, cx: &Cx, isd: Isd) -> bool {
@@ -147,7 +148,7 @@ impl Flood {
             turns: Turns::default(),
             next_compare: Mono::NEVER,
             holdings: Holdings::default(),
-            budgets: BTreeMap::new(),
+            accounts: BTreeMap::new(),
             offered: false,
             caught_up: false,
             over_budget: 0,
@@ -215,13 +216,13 @@ impl Flood {
     }
 
     fn charge(&mut self, cx: &Cx, from: Sender, bytes: usize) -> bool {
-        let budget = self.budgets.entry((from.interface, from.isd_as)).or_insert(BUDGET);
-        let within = bytes + MESSAGE_BYTES <= budget.available(cx.now.mono);
-        match within {
-            true => budget.spend(bytes + MESSAGE_BYTES, cx.now.mono),
-            false => self.over_budget += 1,
-        }
+        let within = self.account(from).charge(bytes, cx.now.mono);
+        self.over_budget += u64::from(!within);
         within
+    }
+
+    fn account(&mut self, of: Sender) -> &mut Account {
+        self.accounts.entry((of.interface, of.isd_as)).or_default()
     }
 
     pub fn on_have(&mut self, cx: &mut Cx, from: Sender, ids: &[u8]) {
@@ -231,8 +232,16 @@ impl Flood {
             (!cx.trust.holds(*id) || unoffered.contains(id)) && !neighbour.declined.contains(id)
         };
         self.offered = true;
+        let mut offers = Vec::from_iter(MaterialId::split(ids).filter(relevant));
+        // A chain that has been renewed is offered after the revocations that it verifies.
+        offers.sort_by_key(|id| id.is_of_revocation());
         let room = MAX_OFFERS.saturating_sub(neighbour.holds.len());
-        neighbour.holds.extend(MaterialId::split(ids).filter(relevant).take(room));
+        neighbour.holds.extend(offers.drain(..room.min(offers.len())));
+        if from.interface.is_some() {
+            let backlog = &mut neighbour.backlog;
+            backlog.extend(offers.into_iter().rev());
+            backlog.drain(..backlog.len().saturating_sub(MAX_BACKLOG));
+        }
         let is_owed = |it: &&mut Neighbour| it.isd_as == from.isd_as && !it.owed.0.is_empty();
         for same in self.neighbours.values_mut().filter(is_owed) {
             MaterialId::split(ids).for_each(|id| _ = same.owed.0.remove(&id));
@@ -244,11 +253,36 @@ impl Flood {
     pub fn on_want(&mut self, cx: &mut Cx, from: Sender, ids: &[u8]) {
         self.on_list(cx, ids);
         for batch in Material::pack(cx.trust.select(MaterialId::split(ids).take(MAX_OFFERS))) {
-            if !self.charge(cx, from, batch.encoded_len()) {
+            let (revocations, held) = (batch.revoked_hosts.len(), cx.trust.piece_count());
+            let is_free = from.interface.is_some()
+                && self.account(from).copies(revocations, held, cx.now.mono);
+            let free = batch.revoked_hosts.iter().filter(|_| is_free).map(|it| it.len());
+            if !self.charge(cx, from, batch.encoded_len() - free.sum::<usize>()) {
                 return;
             }
             send(cx, from.peer, Kind::Batch(batch));
         }
+    }
+
+    /// A `batch` of so many `pieces` has made the store hold `more`. As many are asked for from the sender's backlog,
+    /// so that those under way never grow in number.
+    pub fn on_growth(
+        &mut self,
+        cx: &mut Cx,
+        from: Sender,
+        batch: &Batch,
+        [pieces, more]: [usize; 2],
+    ) {
+        let sizes = batch.revoked_hosts.iter().map(|it| it.len());
+        let refund = sizes.min().unwrap_or(0) * more.min(batch.revoked_hosts.len());
+        self.account(from).refund(refund);
+        let Some(Neighbour { backlog, .. }) = self.neighbours.get_mut(&from.peer) else { return };
+        let open = |id: &MaterialId| !self.asked.contains_key(id) && !cx.trust.holds(*id);
+        let ids = Vec::from_iter(std::iter::from_fn(|| backlog.pop()).filter(open).take(pieces));
+        if backlog.is_empty() {
+            backlog.shrink_to_fit();
+        }
+        self.want(cx, from.peer, ids);
     }
 
     pub fn on_digest(&mut self, cx: &mut Cx, from: Sender, theirs: &[u8]) {
@@ -569,7 +603,11 @@ impl Flood {
     fn ask(&mut self, cx: &mut Cx, peer: Peer) {
         let Some(neighbour) = self.neighbours.get(&peer) else { return };
         let open = |id: &MaterialId| !self.asked.contains_key(id) && !cx.trust.holds(*id);
-        let ids: Vec<MaterialId> = neighbour.holds.iter().copied().filter(open).collect();
+        let ids = neighbour.holds.iter().copied().filter(open).collect();
+        self.want(cx, peer, ids);
+    }
+
+    fn want(&mut self, cx: &mut Cx, peer: Peer, ids: Vec<MaterialId>) {
         if !ids.is_empty() {
             let until = cx.now.mono + ANSWER_TIMEOUT + cx.work.allowance(cx.now.mono);
             let asked = || Asked { peer, until, has_come: false, is_hurried: false };

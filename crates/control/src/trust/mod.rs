@@ -271,8 +271,9 @@ impl Trust {
     }
 
     fn receive(&mut self, cx: &mut Cx, from: Sender, batch: &Batch) {
-        let before = cx.trust.generation();
+        let (before, held, mut pieces) = (cx.trust.generation(), cx.trust.piece_count(), 0);
         for piece in Material::unpack(batch, &cx.trust) {
+            pieces += 1;
             let piece = match piece {
                 Ok(piece) => piece,
                 Err(error) => return self.refuse(from.peer, error.into()),
@@ -311,6 +312,9 @@ impl Trust {
                     self.refuse(from.peer, error);
                 }
             }
+        }
+        if cx.trust.piece_count() > held {
+            self.flood.on_growth(cx, from, batch, [pieces, cx.trust.piece_count() - held]);
         }
         // A TRC may wait for an admission, that for a TRC, and a host's revocation for a chain.
         let mut waiting = self.waiting.values().flat_map(|waiting| &waiting.pieces);

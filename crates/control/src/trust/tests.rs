@@ -41,7 +41,13 @@ impl Bench {
     }
 
     fn set_up(change: impl FnOnce(&Domain, &mut Setup)) -> Bench {
-        let domain = Domain::with_members(&NEIGHBOURS[..2], &[ME, NEIGHBOURS[2]], START);
+        Bench::among(&[], change)
+    }
+
+    /// In a domain that has these `others` too.
+    fn among(others: &[IsdAs], change: impl FnOnce(&Domain, &mut Setup)) -> Bench {
+        let members = [&[ME, NEIGHBOURS[2]], others].concat();
+        let domain = Domain::with_members(&NEIGHBOURS[..2], &members, START);
         let link = |at: usize, link_to| {
             let underlay = serde_json::json!({"local": "127.0.0.1:3", "remote": "127.0.0.1:4"});
             serde_json::json!({"isd_as": NEIGHBOURS[at], "link_to": link_to, "mtu": 1472, "underlay": underlay})

@@ -162,9 +162,7 @@ impl Decision {
 
     /// The same whichever replica signs it, and in a store after the chain that verifies it.
     pub(crate) fn id_of_revocation(member: IsdAs, host: &PublicKey, key_id: &[u8]) -> MaterialId {
-        let mut id = MaterialId::of([HOST_CONTEXT, &member.0.to_be_bytes(), &host.spki(), key_id]);
-        id.0[..4].fill(u8::MAX);
-        id
+        MaterialId::of_revocation([HOST_CONTEXT, &member.0.to_be_bytes(), &host.spki(), key_id])
     }
 
     /// The TRC whose root signed it.

@@ -27,6 +27,10 @@ impl Log {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.pieces.len()
+    }
+
     pub fn position(&self, id: MaterialId) -> Option<u64> {
         self.positions.get(&id).copied()
     }

@@ -301,6 +301,11 @@ impl TrustStore {
         self.log.removed
     }
 
+    /// How many pieces it holds.
+    pub fn piece_count(&self) -> usize {
+        self.log.count()
+    }
+
     /// How many signatures adding material has cost.
     pub fn signatures_checked(&self) -> u64 {
         self.signatures_checked

@@ -302,16 +302,72 @@ fn a_members_revocation_of_an_address_goes_unasked_to_a_neighbour_that_it_dials(
     assert!(bench.sent_after(Duration::ZERO).contains(&(peer, Kind::Batch(batch))));
 }
 
-/// SV-9.
+/// Has a neighbour offer `pieces` in this order, and answer each `want`. No time passes.
+fn serve(bench: &mut Bench, pieces: &[Material]) {
+    let by_id = BTreeMap::from_iter(pieces.iter().map(|it| (it.id(), it)));
+    bench.hear(1, Kind::Have(MaterialId::join(pieces.iter().map(Material::id))));
+    loop {
+        let sent = bench.sent_after(Duration::ZERO);
+        let wanted = Vec::from_iter(sent.iter().flat_map(|(_, kind)| match kind {
+            Kind::Want(ids) => Vec::from_iter(MaterialId::split(ids).map(|id| by_id[&id])),
+            _ => Vec::new(),
+        }));
+        assert!(wanted.len() <= 16_384);
+        if wanted.is_empty() {
+            return;
+        }
+        Material::pack(wanted).into_iter().for_each(|batch| bench.hear(1, Kind::Batch(batch)));
+    }
+}
+
+/// SV-9. They are more than a link's burst, and the chains that verify them are offered last.
 #[test]
-#[should_panic(expected = "the rest waits for the next round")]
-fn known_issue_a_replica_asks_at_once_for_all_of_20_000_pieces_that_it_lacks() {
+fn one_offer_brings_all_revocations_and_each_link_gets_one_free_copy() {
+    let members = Vec::from_iter((100..180).map(|it| IsdAs::new(1, it)));
+    let mut bench = Bench::among(&members, |_, _| ());
+    let hosts = [(); 1000].map(|()| PrivateKey::generate().public().clone());
+    let mut pieces = Vec::new();
+    for signer in members.iter().map(|&it| bench.domain.signer(it)) {
+        let revoke =
+            |host| Material::Decision(Decision::revoke_host(host, &signer, START).unwrap());
+        pieces.extend(hosts.iter().map(revoke));
+    }
+    let ids = Vec::from_iter(pieces.iter().map(Material::id));
+    assert!(pieces.iter().map(|it| it.encode().len()).sum::<usize>() > 16 << 20);
+    pieces.extend(members.iter().map(|&it| Material::Chain(bench.chain(it))));
+    serve(&mut bench, &pieces);
+    assert_eq!(bench.replica.trust().select(ids.iter().copied()).len(), ids.len());
+
+    let mut fetch_all = || {
+        let wants = ids.chunks(16_384).map(|it| Kind::Want(MaterialId::join(it.iter().copied())));
+        wants.for_each(|want| bench.hear(3, want));
+        let sent = bench.sent_after(Duration::ZERO).into_iter().map(|(_, kind)| match kind {
+            Kind::Batch(batch) => batch.revoked_hosts.len(),
+            _ => 0,
+        });
+        sent.sum::<usize>()
+    };
+    assert_eq!(fetch_all(), ids.len());
+    assert!(fetch_all() < ids.len());
+    assert!(fetch_all() < 1000);
+}
+
+#[test]
+fn a_neighbour_that_brings_nothing_new_is_asked_for_none_of_its_backlog() {
     let mut bench = Bench::new();
+    let chain = Material::Chain(bench.chain(NEIGHBOURS[0]));
     let ids = (0..20_000u128).map(|number| MaterialId(number.to_be_bytes()));
     bench.hear(3, Kind::Have(MaterialId::join(ids)));
-    let wanted = bench.sent_after(SECOND / 2).into_iter().map(|(_, kind)| match kind {
-        Kind::Want(ids) => MaterialId::split(&ids).count(),
-        _ => 0,
-    });
-    assert_eq!(wanted.sum::<usize>(), 20_000, "the rest waits for the next round");
+    let wanted = |bench: &mut Bench| {
+        let wanted = bench.sent_after(SECOND / 10).into_iter().map(|(_, kind)| match kind {
+            Kind::Want(ids) => MaterialId::split(&ids).count(),
+            _ => 0,
+        });
+        wanted.sum::<usize>()
+    };
+    assert_eq!(wanted(&mut bench), 16_384);
+    for more in [1, 0] {
+        bench.give(3, chain.clone());
+        assert_eq!(wanted(&mut bench), more);
+    }
 }
