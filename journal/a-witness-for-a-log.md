@@ -77,7 +77,7 @@ A snapshot from before a new id does not start without `--new-id`, since it cann
 | `--lost-log` has no secret to sign with, so only the host's folder notes it | A second kind of mark, filed under the log's id and signed with the host's grant |
 | A copy at other addresses ends its original only at its first `settle`, `resend` or DELETE for the former id, and only at the replicas | Have the keeper set `has_taken_over` then |
 | Of two copies of one backup on two machines, the later does not end the earlier | `ask` for the original's key before its ending is sent, and end the copy that the answer names |
-| A group's log has no marks, so a founder that goes back to before its group runs alone (TB-3) | Have each seat send the ending of its log's own id, which only a lone gateway asks for. Then let the leader tell of committed positions |
+| A group's log has no marks but [the one that ends its founder's](bugs/tb-3-founder-runs-alone-again.md), and `--found` asks for none | Check the lone log before the founding. Then let the leader tell of committed positions |
 | Any host of the member can fill the 16,384 places. Logs that have one keep it | Share them out by address |
 | No alarm says that a log has no witness, since replicas of an earlier release would raise it | Add one on `tessa_gateway_log_unwitnessed` in the next release |
 

@@ -17,12 +17,11 @@ from harness.gateways import Gateway, start_network
 from harness.groups import Group
 from harness.setting import CONTROL, TESSA, WORK
 from harness.timing import wait_for
-from harness.verdict import Fault, Unsure, held, judge, need, say
+from harness.verdict import Unsure, held, judge, need, say
 from names.stored import store
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=Fault, strict=False, reason="TB-3: a seat tells no witness that the lone log has ended")
 def test_founder_from_before_its_group_pays_nothing() -> None:
     start_network()
     books, volume = Application(), Volume(128)

@@ -8,6 +8,7 @@
 
 mod links;
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::{Mutex, MutexGuard};
 use std::thread;
@@ -41,26 +42,39 @@ enum Finding {
 }
 
 impl Witness {
-    /// For a log whose writer has yet to start. `replicas` tells where those are now, if it can.
+    /// For a log whose writer has yet to start. `replicas` tells where those are now, if that is news.
     pub fn start(
         log: &Log,
-        replicas: impl Fn() -> Option<Vec<SocketAddr>> + Send + 'static,
+        replicas: impl FnMut() -> Option<Vec<SocketAddr>> + Send + 'static,
     ) -> Result<Witness, LogError> {
         // Without it, the next commit is the first to be told.
         let last = log.position(log.durable()).unwrap_or_default();
-        let links = Links::new(&log.0.secret, log.id(), last);
+        let links = Links::new(&log.0.secret, log.id(), last.map(|it| (it.seq, it.digest)));
         assert!(log.0.witnesses.set(Mutex::new(links)).is_ok(), "a log has one witness");
         if log.replaced().is_some() {
             log.take_over();
         }
         let (its, (found, finding)) = (log.clone(), watch::channel(Finding::Awaited));
-        let spawn = || {
-            let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-            let work = move || listen(&its, &epoll, replicas, &found);
-            thread::Builder::new().name("log witness".into()).spawn(work)
+        let work = move |epoll: &Epoll| {
+            let links = its.0.witnesses.get().expect("they were set before this began");
+            listen(links, |mark| its.has(mark), epoll, replicas, &found)
         };
-        spawn().map_err(log.disk().failed(""))?;
+        spawn(work).map_err(log.disk().failed(""))?;
         Ok(Witness { log: log.clone(), finding })
+    }
+
+    /// Tells the replicas, for as long as the process runs, that a group goes on under the id of this seat's `log`.
+    /// So a snapshot of the lone log that it was founded on does not run.
+    pub fn tell_of_group(
+        log: &Log,
+        replicas: impl FnMut() -> Option<Vec<SocketAddr>> + Send + 'static,
+    ) -> Result<(), LogError> {
+        let links = Links::new(&log.0.secret, log.id(), Some((REPLACED, log.id().name())));
+        let work = move |epoll: &Epoll| {
+            let (found, _finding) = watch::channel(Finding::Awaited);
+            listen(&Mutex::new(links), |_| Ok(true), epoll, replicas, &found)
+        };
+        spawn(work).map_err(log.disk().failed(""))
     }
 
     /// Fails if the replicas that are in reach now know that the log has gone back, or was replaced.
@@ -86,6 +100,9 @@ impl Witness {
         let Finding::Lacks(mark) = &*self.finding.borrow() else { return None };
         let folder = self.log.disk().path().to_owned();
         Some(match mark.number() {
+            REPLACED if mark.digest() == self.log.id().name() => {
+                LogError::Ended { folder, why: "is from before a group was founded on it".into() }
+            }
             REPLACED => {
                 let copy = hex::encode(mark.digest());
                 let why = format!("was replaced by its copy, whose id begins with {copy}");
@@ -102,14 +119,24 @@ impl Drop for Witness {
     }
 }
 
-/// The thread's work.
+fn spawn(work: impl FnOnce(&Epoll) + Send + 'static) -> io::Result<()> {
+    let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+    thread::Builder::new().name("log witness".into()).spawn(move || work(&epoll)).map(drop)
+}
+
+fn lock(links: &Mutex<Links>) -> MutexGuard<'_, Links> {
+    links.lock().expect("nothing panics while it holds the links")
+}
+
+/// The thread's work, until a replica knows of a record that the log does not have.
 fn listen(
-    log: &Log,
+    links: &Mutex<Links>,
+    has: impl Fn(&Mark) -> Result<bool, LogError>,
     epoll: &Epoll,
-    replicas: impl Fn() -> Option<Vec<SocketAddr>>,
+    mut replicas: impl FnMut() -> Option<Vec<SocketAddr>>,
     found: &watch::Sender<Finding>,
 ) {
-    let links = || log.0.links().expect("they were set before this began");
+    let links = || lock(links);
     while !found.is_closed() {
         // The writer needs the links for each commit, so no disk is read while they are held.
         while let Some(word) = { links().hear() } {
@@ -117,7 +144,7 @@ fn listen(
                 links().agree(word);
                 continue;
             };
-            match log.has(&mark) {
+            match has(&mark) {
                 Ok(true) => links().agree(word),
                 Ok(false) => return drop(found.send(Finding::Lacks(mark))),
                 // The replica is asked again.
@@ -127,7 +154,7 @@ fn listen(
             }
         }
         let is_to_connect = links().is_to_connect();
-        if let Some(addrs) = is_to_connect.then(&replicas).flatten() {
+        if let Some(addrs) = is_to_connect.then(&mut replicas).flatten() {
             links().set_replicas(&addrs);
         }
         let pause = links().ask(epoll) + Duration::from_millis(1);
@@ -178,6 +205,6 @@ impl Log {
 
 impl Shared {
     pub(super) fn links(&self) -> Option<MutexGuard<'_, Links>> {
-        Some(self.witnesses.get()?.lock().expect("nothing panics while it holds the links"))
+        self.witnesses.get().map(lock)
     }
 }

@@ -177,6 +177,7 @@ impl Serve {
             let (gateway, witness) = if let Some(joining) = joining {
                 let seat = joining.start(disk, setup)?;
                 claim(None)?;
+                tokio::spawn(lone::end(seat.view(), service.host.net.clone()));
                 tracing::info!(folder = %place.folder().display(), "opened the seat's folder");
                 (Daemon::seated(station, options, seat).await?, None)
             } else {
