@@ -16,7 +16,7 @@
 A first version compared the note with the log's last *durable* record, which at a start lacks the last commit. Every restart then began an epoch, and only RE-2's test showed it. `test_receiver_whose_process_alone_has_died_settles_all_by_itself` now does.
 
 **What is left.** The receiver cannot know a key that it has lost. One that comes with no doubt, as from a second gateway or a payer that went back too, is booked again. A snapshot of memory brings the note back with the disk.
-A snapshot from before this release has no `epoch`, and after a reboot is taken for a first start.
+A snapshot from before this release has no `epoch`, and after a reboot was taken for a first start ([TC-5](tc-5-rollback-past-the-upgrade.md)).
 
 The rest was written before the fix.
 

@@ -6,7 +6,6 @@ after the upgrade.
 
 import shutil
 import time
-from pathlib import Path
 from threading import Event
 
 import pytest
@@ -18,13 +17,12 @@ from harness.disks import Volume
 from harness.gateways import Gateway, start_network
 from harness.setting import CONTROL, LAST_RELEASE, TESSA, WORK
 from harness.timing import wait
-from harness.verdict import Fault, judge
+from harness.verdict import judge
 from names.stored import submit
 
 pytestmark = pytest.mark.upgrade
 
 
-@pytest.mark.xfail(raises=Fault, strict=False, reason="TC-5: a log of an earlier release has no epoch")
 def test_receiver_that_went_back_past_its_upgrade_voids_no_booked_key() -> None:
     start_network()
     keep_from_witnesses()
@@ -50,8 +48,7 @@ def test_receiver_that_went_back_past_its_upgrade_voids_no_booked_key() -> None:
     volume.unmount()
     shutil.copyfile(WORK / "snapshot", volume.image)
     run("mount", "-o", "loop", volume.image, volume.path)
-    for note in Path("/dev/shm").glob("tessa-*"):
-        note.unlink()
+    run("mount", "-t", "tmpfs", "none", "/dev/shm")
     bob.start()
     told = alice.outcome("k", 10)
     judge(told == "not_sent", f"the key is booked, and is {told}")

@@ -9,7 +9,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Buf;
 use nix::fcntl::OFlag;
@@ -17,7 +17,8 @@ use nix::time::ClockId;
 use nix::unistd::geteuid;
 
 use super::disk::if_found;
-use super::{Disk, LogId, Seq};
+use super::head::Head;
+use super::{Disk, History, Log, LogId, Seq};
 
 pub(super) const MEMORY: &str = "/dev/shm";
 /// The log's id, its epoch's, and the last record before that.
@@ -44,8 +45,14 @@ struct Note {
 impl Epoch {
     /// That of a `log` which ends with the record `last`, and has written nothing since it was opened.
     ///
-    /// Its first has the log's own id, which is the arbiter's in earlier releases.
-    pub fn begin(disk: &dyn Disk, log: LogId, last: Seq, memory: &Path) -> Epoch {
+    /// Its first has the log's own id, which is the arbiter's in earlier releases. Those leave no note, so their log
+    /// goes on in it only if the `memory` is older than its last write: any later run would have left one there.
+    pub fn begin(
+        disk: &dyn Disk,
+        log: LogId,
+        (last, written): (Seq, impl FnOnce() -> Option<SystemTime>),
+        memory: &Path,
+    ) -> Epoch {
         let warn = |error: &io::Error| {
             tracing::warn!(%error, folder = %memory.display(), "the log's next start will not know that it is whole");
         };
@@ -56,7 +63,8 @@ impl Epoch {
         };
         // A copy has its original's file.
         let note = open_note(memory, of, false).ok().and_then(|file| Note::read(&file));
-        let is_whole = note.map_or(stored.is_none(), |it| it.epoch == id && it.durable <= last);
+        let is_first = || stored.is_none() && written() >= Some(remembers_from(memory));
+        let is_whole = note.map_or_else(is_first, |it| it.epoch == id && it.durable <= last);
         let lost_at = match is_whole || note.is_some_and(|it| !it.has_open_keys) {
             true => note.map_or(Duration::ZERO, |it| it.lost_at),
             false => uptime(),
@@ -99,6 +107,17 @@ impl Epoch {
     }
 }
 
+impl Log {
+    /// When its last record was written, or it was begun if it has none.
+    pub(super) fn last_written(&self) -> Option<SystemTime> {
+        if self.last() == 0 {
+            let since = Head::read(self.disk()).ok()??.since;
+            return Some(SystemTime::UNIX_EPOCH + Duration::from_millis(since));
+        }
+        Some(History::on_disk(self, self.last()).ok()?.read().ok()??.1.written)
+    }
+}
+
 impl Note {
     fn read(file: &File) -> Option<Note> {
         let mut bytes = [0; 33];
@@ -125,6 +144,12 @@ fn parse(bytes: &[u8]) -> Option<(LogId, [u8; 16], Seq)> {
     Some((LogId(*log), *id, Seq::from_be_bytes(before.try_into().ok()?)))
 }
 
+/// The boot, or later if the folder was mounted later, as in a container.
+fn remembers_from(memory: &Path) -> SystemTime {
+    let boot = SystemTime::now() - uptime();
+    memory.metadata().and_then(|it| it.created()).map_or(boot, |it| it.max(boot))
+}
+
 fn uptime() -> Duration {
     ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock").into()
 }
@@ -142,12 +167,28 @@ mod tests {
 
     const LOG: LogId = LogId([1; 16]);
 
+    fn just_now() -> Option<SystemTime> {
+        Some(SystemTime::now())
+    }
+
+    /// TC-5.
+    #[test]
+    fn an_earlier_releases_log_goes_on_only_if_it_was_written_since_the_boot() {
+        let before_boot = SystemTime::now() - uptime() - Duration::from_secs(60);
+        for (written, goes_on) in [(None, false), (Some(before_boot), false), (None, true)] {
+            let memory = tempfile::tempdir().unwrap();
+            let written = || if goes_on { just_now() } else { written };
+            let epoch = Epoch::begin(&SimDisk::new(0), LOG, (5, written), memory.path());
+            assert_eq!((epoch.id == LOG.0, epoch.before == 0), (goes_on, goes_on));
+        }
+    }
+
     #[test]
     fn it_goes_on_only_while_the_machine_remembers_no_record_that_the_log_lacks() {
         let ([memory, rebooted], disk) =
             ([(); 2].map(|()| tempfile::tempdir().unwrap()), SimDisk::new(0));
         let start = |disk: &SimDisk, last, memory: &tempfile::TempDir| {
-            Epoch::begin(disk, LOG, last, memory.path())
+            Epoch::begin(disk, LOG, (last, just_now), memory.path())
         };
         let (before_any, first) = (disk.snapshot(), start(&disk, 0, &memory));
         first.note(5, false);
@@ -167,7 +208,8 @@ mod tests {
     #[test]
     fn each_start_begins_one_where_no_note_can_be_kept() {
         let disk = SimDisk::new(0);
-        let ids = [(); 3].map(|()| Epoch::begin(&disk, LOG, 0, Path::new("/nonexistent")).id);
+        let ids =
+            [(); 3].map(|()| Epoch::begin(&disk, LOG, (0, just_now), Path::new("/nonexistent")).id);
         assert!(ids[0] != ids[1] && ids[1] != ids[2] && ids[0] != ids[2]);
     }
 }

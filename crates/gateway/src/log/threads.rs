@@ -38,10 +38,9 @@ impl Writer {
     pub fn start(self) -> Result<(), LogError> {
         let Writer { shared, mut committer, keeper } = self;
         if shared.table().replica.is_none() {
-            let last = shared.table().last;
-            shared
-                .epoch
-                .get_or_init(|| Epoch::begin(&*shared.disk, shared.id, last, MEMORY.as_ref()));
+            let log = Log(Arc::clone(&shared), None);
+            let last = (log.last(), || log.last_written());
+            shared.epoch.get_or_init(|| Epoch::begin(log.disk(), log.id(), last, MEMORY.as_ref()));
         }
         // It does not count a suspend, during which nobody can ask for a key.
         let began = Instant::now();
