@@ -7,6 +7,7 @@ from harness.applications import Application
 from harness.commands import tessa
 from harness.gateways import MEMBERS, Gateway, start_network
 from harness.setting import CONTROL
+from harness.timing import wait
 from harness.verdict import judge, need
 
 
@@ -17,7 +18,8 @@ def test_operators_rejection_names_the_operator() -> None:
     alice.warm(bob)
     alice.post(bob, "bad", timeout=2)
     if not CONTROL:
-        tessa(f"gateway settle --at 127.0.0.1:{bob.port} --from {MEMBERS['alice']} bad rejected")
+        settle = f"gateway settle --at 127.0.0.1:{bob.port} --from {MEMBERS['alice']} bad rejected"
+        wait("the operator's word", lambda: tessa(settle, check=False).returncode == 0, 15, 0.5)
     reply = alice.ask("GET", "/v1/messages/bad?wait=30")
     need(reply.outcome == "rejected", f"the payer learns {reply}")
     is_false = status != 422 and "the application refused" in reply.body["reason"]

@@ -94,7 +94,7 @@ pub(crate) enum NoOutcome {
 }
 
 impl NoOutcome {
-    /// Refuses the operator's word that nobody has a message, while an offer of it can be acted on.
+    /// Refuses the operator's word that nobody has booked a message, while an offer of it can be acted on.
     pub(super) fn check_run_out(acted_on_until: Mono, now: Mono) -> Result<(), NoOutcome> {
         let why = || {
             let left = (acted_on_until - now).as_secs() + 1;

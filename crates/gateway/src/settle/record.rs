@@ -127,6 +127,11 @@ impl State {
         matches!(self, State::Acknowledged | State::Rejected(_) | State::Conflict)
     }
 
+    /// Whether it says that the application has not booked the message.
+    pub fn denies_booking(self) -> bool {
+        matches!(self.outcome(), Outcome::NotSent | Outcome::Rejected)
+    }
+
     /// Whether both are one decision. A ledger may repeat a rejection with another status.
     pub fn agrees_with(self, other: State) -> bool {
         std::mem::discriminant(&self) == std::mem::discriminant(&other)

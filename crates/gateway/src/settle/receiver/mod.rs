@@ -236,7 +236,7 @@ impl<C: Caller> Receiver<C> {
             return Err(NoOutcome::NotOpen("the application has not taken it".to_owned()));
         }
         record.is_meant_by(ruling)?;
-        if state == State::Void && !may_return {
+        if state.denies_booking() && !may_return {
             let of_earlier_run = *self.began.get_or_insert(now) + record.offer_life();
             let until = self.acted_on_until.get(key).copied().unwrap_or(of_earlier_run);
             NoOutcome::check_run_out(until, now)?;

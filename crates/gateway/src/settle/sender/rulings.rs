@@ -1,7 +1,7 @@
 //! The operator's word on a sent key.
 //!
 //! What the operator has found in the receiver's books stays true only if no offer can still be acted on. So the word
-//! that nobody has a message is taken only once the last offer that may have arrived has run out.
+//! that nobody has booked a message is taken only once the last offer that may have arrived has run out.
 
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::MAX_LATENESS;
@@ -43,7 +43,7 @@ impl<W> Shared<W> {
         let record = &payment.record;
         // A log that has lost records does not know of the offers that they had.
         if let Some(age) = self.book.0.age_of_loss()
-            && word == State::Void
+            && word.denies_booking()
             && (self.book.has_gap(record) || record.marks.is_inherited)
         {
             let left = (record.round_time(u32::MAX) + MAX_LATENESS).saturating_sub(age);
@@ -52,7 +52,7 @@ impl<W> Shared<W> {
         let Some(attempt) = payment.attempt.as_ref().filter(|it| it.may_have_arrived()) else {
             return Ok(());
         };
-        if word == State::Void {
+        if word.denies_booking() {
             NoOutcome::check_run_out(payment.acted_on_until, now)?;
         }
         let why = || NoOutcome::NotOpen("it is still being offered".to_owned());

@@ -17,7 +17,7 @@ use super::payment::Payment;
 use super::turn::Shared;
 use super::{Claim, Sender};
 use crate::settle::book::Last;
-use crate::settle::{Arbiter, EVERY_TRY, Key, NoOutcome, Order, Ruling, State};
+use crate::settle::{Arbiter, EVERY_TRY, Key, NoOutcome, Order, Ruling};
 
 /// How long a try waits for its request, at the usual pace. A seat relays that as soon as it hears of the new leader.
 ///
@@ -126,7 +126,7 @@ impl<W> Shared<W> {
         None
     }
 
-    /// Checks that no former leader can make an offer which would belie the operator's "not sent".
+    /// Checks that no former leader can make an offer which would belie the operator's word that nothing is booked.
     pub fn check_ruling(
         &self,
         payment: &Payment<W>,
@@ -136,7 +136,7 @@ impl<W> Shared<W> {
         let left = self.began + payment.record.round_time(u32::MAX) + MAX_LATENESS - now;
         if self.book.0.is_lead()
             && payment.may_have_ended
-            && ruling.state == State::Void
+            && ruling.state.denies_booking()
             && !left.is_zero()
         {
             let why = format!(

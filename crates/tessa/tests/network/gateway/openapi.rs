@@ -140,12 +140,14 @@ fn replies_are_as_described() {
     ] {
         described.check(&alice, "/v1/messages", &format!("POST /v1/messages?{query}"), key, status);
     }
+    let reject = "PUT /v1/messages/open?outcome=rejected";
+    eventually(10, "its offer runs out", || alice.json(reject, &[&alice.log_header()]).0 == 200);
     for (path, request, status) in [
         ("/v1/messages", "GET /v1/messages?stored=true", 200),
         ("/v1/messages/{key}", "GET /v1/messages/good", 200),
         ("/v1/messages/{key}", "GET /v1/messages/new", 404),
         ("/v1/messages/{key}", "DELETE /v1/messages/new", 200),
-        ("/v1/messages/{key}", "PUT /v1/messages/open?outcome=rejected", 200),
+        ("/v1/messages/{key}", reject, 200),
         ("/v1/messages/{key}", "PUT /v1/messages/good?outcome=rejected", 409),
         ("/v1/receipts/{key}", "GET /v1/receipts/named?timeout=30", 200),
         ("/v1/receipts/{key}", "GET /v1/receipts/long?timeout=30", 200),
