@@ -436,3 +436,13 @@ The same model read these, and held the testers' scripts against the forms in wh
 
 A model that had written none of them read the last changes. With the leases gone, `spreading.rs` allows 70 and 270 store messages for each host, where it allowed 20. `spares.rs` counts no loss above the share. Both follow the new rules.
 US-1's case of a key by address through a second gateway, at one instance with no ledger, has no test of its own. TC-4's tests excuse the repeat's 422, and nothing else.
+
+## With the fixes for SV-9, TC-5 and the operator's `rejected`
+
+Their author changed these, and nobody else has checked them yet.
+
+| Test | Change | Strictness |
+| --- | --- | --- |
+| `known_issue_a_replica_asks_at_once_for_all_of_20_000_pieces_that_it_lacks` | Replaced by two in which the neighbour answers | It demanded one `want` for 20,000. They demand that 80,000 are held, with no time passing |
+| `test_receiver_that_went_back_past_its_upgrade_voids_no_booked_key` | Its reboot mounts a new `/dev/shm` | Nearer to a reboot. Deleting the notes alone still gives the old answer |
+| `test_operators_rejection_names_the_operator`, `replies_are_as_described` | They repeat `rejected` until the offer has run out | Their checks are unchanged |
