@@ -50,6 +50,7 @@ use self::local::Local;
 pub(crate) use self::local::can_sign;
 pub use self::local::port;
 pub(crate) use self::pool::MAX_HELD;
+pub(crate) use self::route::stale_at;
 use self::share::Shares;
 use self::supply::Supply;
 pub use self::trim::Trimmed;

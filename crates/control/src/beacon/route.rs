@@ -162,8 +162,7 @@ pub(super) struct Terms {
 impl Terms {
     /// The terms of a beacon that starts as `segment` does.
     pub fn new(segment: &Segment, latency_us: u32, stamp: Stamp, expiry: Wall) -> Terms {
-        let stale_at = point_in_life(segment.originated_at(), expiry, STALE_AFTER);
-        let routine = segment.hops()[0].beta % 2 == 1;
+        let (stale_at, routine) = (stale_at(segment, expiry), segment.is_routine());
         let (timestamp, keys) = (segment.timestamp(), KeyTags::of(segment));
         Terms { latency_us, timestamp, stale_at, expiry, stamp, routine, keys }
     }
@@ -212,6 +211,11 @@ impl Terms {
     pub fn servable(&self, now: Wall) -> bool {
         now + MAX_SKEW < self.expiry
     }
+}
+
+/// When a beacon that starts as `segment` does, and ends at `expiry`, should have been renewed.
+pub(crate) fn stale_at(segment: &Segment, expiry: Wall) -> Wall {
+    point_in_life(segment.originated_at(), expiry, STALE_AFTER)
 }
 
 /// When `share` has passed of the time for which a beacon can be served.

@@ -13,6 +13,8 @@ use tessa_trust::TrustStore;
 use tessa_wire::status::InterfaceState;
 use tessa_wire::{IfId, Isd, IsdAs};
 
+use super::novelties::Novelties;
+
 /// Whether a core is behind a dead link, and how many microseconds away it is.
 pub(crate) type Distance = (bool, u32);
 
@@ -54,6 +56,7 @@ pub(crate) struct LinkView {
     pub has_unregistered: bool,
     /// When it last stored a segment over a route that it did not have.
     pub gained_at: Mono,
+    pub novelties: Novelties,
     /// What each neighbour has last called its end of the link, by ours.
     pub far_ends: BTreeMap<IfId, IfId>,
     /// A sibling has a later folder, or a trusted key while this replica has none.

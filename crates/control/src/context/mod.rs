@@ -1,6 +1,7 @@
 //! What a replica's modules share, and how they act.
 
 pub mod links;
+pub mod novelties;
 pub mod rounds;
 pub mod sessions;
 

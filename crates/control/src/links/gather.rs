@@ -158,6 +158,9 @@ impl Gather {
             self.standing.on_answer(self.whole_until);
         }
         let is_own_domain = from.isd_as.isd() == cx.me.isd();
+        let (trust, wall) = (&cx.trust, cx.now.wall);
+        let is_known = |isd| !trust.cores(isd, wall).is_empty();
+        cx.links.novelties.on_told(answer.novelties.as_ref(), is_own_domain, is_known, answered_at);
         let expected = answer.expected.iter().filter(|_| is_own_domain);
         reports::expect(cx, expected.map(|(&child, &age)| (child, answered_at - ms(age.into()))));
         match (from.peer, answer.scope()) {
@@ -183,6 +186,9 @@ impl Gather {
     /// Our answers name the cores that we have `lost`.
     pub fn poll(&mut self, cx: &mut Cx, lost: &[u64]) -> Mono {
         let now = cx.now.mono;
+        for (shelf, origin) in cx.store.take_novelties() {
+            cx.links.novelties.on_own(shelf, origin, now);
+        }
         self.lookups_wait |= mem::take(&mut cx.links.wanted);
         let is_asked = |scope| self.open.keys().any(|&(_, asked)| asked == scope);
         let gathers = cx.member.topology.core && cx.watches_links;
@@ -270,6 +276,7 @@ impl Gather {
                 held_ms: (now - asked_at).as_millis() as u32,
                 missed: self.told.news_for(cx, peer, &trcs),
                 apart,
+                novelties: Some(cx.links.novelties.to_tell(now)),
                 ..known_reports(cx, scope)
             };
             send(cx, peer, Kind::Answer(answer.into()));

@@ -18,18 +18,16 @@ use super::sources::{self, Source};
 use super::upstream::Upstreams;
 use super::view::View;
 use crate::context::Cx;
+use crate::context::novelties::MAX_AGE;
 
-/// The oldest that a served part may be, counted from its source through every cache. Age can
-/// only hide newer segments: expiry, trust and links are judged at each answer.
-const MAX_AGE: Duration = Duration::from_secs(3_600);
-
-/// The same for a set that claims to hold every segment.
+/// [`MAX_AGE`] for a set that claims to hold every segment.
 const MAX_AGE_OF_ALL: Duration = Duration::from_secs(60);
 
-/// A part that is used after this long is compared with its source, without making anybody wait.
+/// A part that is used after this long is compared with its source if that [may differ](Part::may_differ), or if it
+/// is half as old as it may be. Nobody waits for that.
 const RECHECK_AFTER: Duration = Duration::from_secs(30);
 
-/// The same, while a link that is down keeps segments out of the set, or a lifted ban may have.
+/// The same, if links that are down have thinned the set, or a repair or a lifted ban may bring segments back.
 const RECHECK_REDUCED_AFTER: Duration = Duration::from_secs(2);
 
 /// A part in which beaconing has segments to replace is read again for a request that comes this much later.
@@ -347,8 +345,16 @@ impl Entry {
 
         let read_at = cx.now.wall - part.age_at(now);
         let is_outdated = cx.trust.last_lifting().is_some_and(|at| read_at < at + DETOURS_WITHIN);
-        let after = if reduced || is_outdated { RECHECK_REDUCED_AFTER } else { RECHECK_AFTER };
-        let is_due = now - fetched.asked >= after && !part.is_watched();
+        // Links' changes, and the detours that follow them, matter only to a part that lacks something.
+        let follows_links = (self.view.thinned || fetched.gaps.reduced)
+            && now - part.age_at(now) < conditions.calm_from(true);
+        let is_urgent = follows_links || is_outdated;
+        let after = if is_urgent { RECHECK_REDUCED_AFTER } else { RECHECK_AFTER };
+        let is_due = now - fetched.asked >= after
+            && !part.is_watched()
+            && (is_urgent
+                || 2 * part.age_at(now) >= oldest(name)
+                || part.may_differ(cx, name.kind));
         (is_due && upstreams.may_recheck(now)).then_some((Need::Refresh, after, false))
     }
 
@@ -482,7 +488,11 @@ fn is_of_a_core(cx: &Cx, name: SetName) -> bool {
 }
 
 fn max_age(request: &Request) -> Duration {
-    request.max_age.min(if request.name.breadth == Breadth::All { MAX_AGE_OF_ALL } else { MAX_AGE })
+    request.max_age.min(oldest(request.name))
+}
+
+fn oldest(name: SetName) -> Duration {
+    if name.breadth == Breadth::All { MAX_AGE_OF_ALL } else { MAX_AGE }
 }
 
 #[cfg(test)]

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use tessa_clock::Mono;
-use tessa_path::set::{Fetched, Need, PARK_FOR, Standing};
+use tessa_path::set::{Fetched, Gaps, Need, PARK_FOR, SetKind, Standing};
+use tessa_path::{Segment, Verified};
 use tessa_wire::IsdAs;
 
+use super::deadlines::DEADLINE;
+use crate::beacon::stale_at;
 use crate::context::Cx;
 
 #[derive(Default)]
@@ -63,6 +66,18 @@ impl Part {
         self.settling
             || self.distrusted.1
             || self.fetched.as_ref().is_some_and(|fetched| fetched.gaps.partial)
+    }
+
+    /// Whether its source may have another answer for a set of this `kind`, with no link having changed.
+    pub fn may_differ(&self, cx: &Cx, kind: SetKind) -> bool {
+        let Some(Fetched { set, gaps, held_up, .. }) = &self.fetched else { return true };
+        let read_at = cx.now.mono - self.age_at(cx.now.mono);
+        let is_stale = |it: &Verified<Segment>| stale_at(it, it.expiry()) <= cx.now.wall;
+        // A novelty is dated by when the question for it left, which is early.
+        cx.links.novelties.last_in(kind).is_some_and(|at| read_at < at + DEADLINE)
+            || Gaps { truncated: false, reduced: false, ..*gaps } != Gaps::default()
+            || *held_up
+            || set.segments().iter().any(is_stale)
     }
 
     /// Whether its source has lately said that a beacon may be stuck. Older word is dropped, since

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tessa_clock::{MAX_SKEW, Mono, Wall};
 use tessa_path::set::{Breadth, Gaps, SegmentSet, SetKind, SetName, Standing};
-use tessa_path::{LinkStates, Segment, Verified};
+use tessa_path::{LinkStates, Risk, Segment, Verified};
 use tessa_wire::IsdAs;
 
 use super::conditions::Conditions;
@@ -40,6 +40,8 @@ pub(super) struct View {
     pub held_up: bool,
     /// The members that may be reached without a core, by what is intact of the segments that are cut.
     pub stranded: BTreeSet<IsdAs>,
+    /// Links that are down have taken so much of it that its sources' other segments are wanted.
+    pub thinned: bool,
     /// Some segments have expired, so their replacements should exist.
     pub expired: bool,
     /// The same, or some are losing trust.
@@ -156,9 +158,15 @@ impl View {
         let is_same = whole.iter().copied().map(name_of).eq(self.whole.iter().map(name_of));
         if !is_same || made_of.is_none() && self.picked_for != near.generation {
             self.whole = whole.into_iter().cloned().collect();
-            self.set = SegmentSet::new(fitting(name.select(&self.whole, &near.approaches, &[])));
+            // Many ask just after a cut, and each checks the signatures of whatever is new to it.
+            let is_cut = self.gaps.reduced && now < conditions.calm_from(true);
+            let incumbents = if is_cut { self.set.segments() } else { &[] };
+            let incumbents = Vec::from_iter(incumbents.iter().map(|it| it.id()));
+            let picked = name.select_keeping(&incumbents, &self.whole, &near.approaches, &[]);
+            self.set = SegmentSet::new(fitting(picked));
             self.gaps.truncated = self.set.segments().len() < self.whole.len();
             self.picked_for = near.generation;
+            self.thinned = self.gaps.reduced && is_thinned(segments, &self.whole);
         }
         // After new keys a member registers its spares first, and with the other cores much later.
         // Whoever gathers their parts knows whether any has come.
@@ -208,6 +216,18 @@ fn trusted<'a>(
     let to_replace = !left_out.is_empty();
     let lacks_pair = owed::pair_of_cores(cx, name, set.segments(), left_out, starting);
     Trusted { set, to_replace, lacks_pair, unheard, ..found }
+}
+
+/// Whether what is `left` is under three quarters of `all`, as for a pool of beacons, or has lost a spare from
+/// one of its origins.
+fn is_thinned(all: &[Verified<Segment>], left: &[Verified<Segment>]) -> bool {
+    let weak_points = |segments: &[Verified<Segment>], origin| {
+        let mut own = segments.iter().filter(|it| it.first() == origin).peekable();
+        own.peek().is_some().then(|| Risk::common(own.map(|it| it.risks())))
+    };
+    let mut origins = BTreeSet::from_iter(all.iter().map(|it| it.first())).into_iter();
+    4 * left.len() < 3 * all.len()
+        || origins.any(|origin| weak_points(left, origin) != weak_points(all, origin))
 }
 
 /// The members below a segment's lowest dead link, and their peers over links that are up.

@@ -9,7 +9,7 @@ use tessa_wire::IsdAs;
 
 use super::Risk;
 use super::sharing::{LINK_COST_US, Sharing};
-use crate::{Segment, Verified};
+use crate::{Segment, SegmentId, Verified};
 
 /// How a member gets to each of its cores: how fast, and what all ways there depend on.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -17,11 +17,13 @@ pub struct Approaches(BTreeMap<IsdAs, (u64, Vec<Risk>)>);
 
 /// How many segments are picked.
 #[derive(Clone, Copy, Debug)]
-pub struct Quota {
+pub struct Quota<'a> {
     /// At most so many.
     pub limit: usize,
     /// Only the fastest and its spares.
     pub only_spares: bool,
+    /// After those, these come before all others.
+    pub incumbents: &'a [SegmentId],
 }
 
 impl Approaches {
@@ -42,7 +44,7 @@ impl Approaches {
         for (_, (cost_us, risks)) in &cores {
             sharing.add(*cost_us, risks.iter().copied());
         }
-        let (ranked, spares) = rank(sharing, cores.len(), count, false);
+        let (ranked, spares) = rank(sharing, cores.len(), count, |_| false);
         ranked.into_iter().take(count.max(spares)).map(|place| *cores[place].0).collect()
     }
 
@@ -55,7 +57,7 @@ impl Approaches {
 /// Picks among segments that all end at one network, from whichever cores.
 pub fn pick_downs(whole: &[Verified<Segment>], quota: Quota) -> Vec<Verified<Segment>> {
     let all = Vec::from_iter(whole);
-    let (ranked, _) = rank_segments(&all, &Approaches::default(), quota.limit, quota.only_spares);
+    let (ranked, _) = rank_segments(&all, &Approaches::default(), quota);
     ranked.into_iter().take(quota.limit).cloned().collect()
 }
 
@@ -76,7 +78,8 @@ pub fn pick_cores(
     places.sort_by_key(|&place| origins[place].len());
     for (done, &place) in places.iter().enumerate() {
         let share = room.div_ceil(places.len() - done);
-        let (ranked, spares) = rank_segments(&origins[place], approaches, share, quota.only_spares);
+        let (ranked, spares) =
+            rank_segments(&origins[place], approaches, Quota { limit: share, ..quota });
         room = room.saturating_sub(ranked.len().min(share));
         turns.extend(ranked.into_iter().enumerate().map(|(turn, segment)| {
             let is_spare = turn < spares;
@@ -90,8 +93,7 @@ pub fn pick_cores(
 fn rank_segments<'a>(
     segments: &[&'a Verified<Segment>],
     approaches: &Approaches,
-    count: usize,
-    only_spares: bool,
+    quota: Quota,
 ) -> (Vec<&'a Verified<Segment>>, usize) {
     let mut sharing = Sharing::with_capacity(segments.len());
     for segment in segments {
@@ -102,7 +104,10 @@ fn rank_segments<'a>(
         let risks = segment.risks().into_iter().chain(before.iter().copied());
         sharing.add(before_us + cost_us(segment), risks);
     }
-    let (ranked, spares) = rank(sharing, segments.len(), count, only_spares);
+    let count = if quota.only_spares { 0 } else { quota.limit };
+    let is_incumbent =
+        Vec::from_iter(segments.iter().map(|it| quota.incumbents.contains(&it.id())));
+    let (ranked, spares) = rank(sharing, segments.len(), count, |item| is_incumbent[item]);
     (ranked.into_iter().map(|place| segments[place]).collect(), spares)
 }
 
@@ -112,12 +117,14 @@ fn rank(
     mut sharing: Sharing,
     items: usize,
     count: usize,
-    only_spares: bool,
+    is_incumbent: impl Fn(usize) -> bool,
 ) -> (Vec<usize>, usize) {
     let (mut ranked, mut costs) = (Vec::new(), Vec::new());
-    let mut cheapest = |sharing: &Sharing, ranked: &[usize], spares_first| {
+    let mut cheapest = |sharing: &Sharing, ranked: &[usize], spares_first: bool| {
         sharing.price(spares_first, &mut costs);
-        (0..items).filter(|item| !ranked.contains(item)).min_by_key(|&item| costs[item])
+        (0..items)
+            .filter(|item| !ranked.contains(item))
+            .min_by_key(|&item| (!spares_first && !is_incumbent(item), costs[item]))
     };
     while let Some(next) = cheapest(&sharing, &ranked, true)
         && (ranked.is_empty() || sharing.is_spare(next))
@@ -126,8 +133,7 @@ fn rank(
         ranked.push(next);
     }
     let spares = ranked.len();
-    while !only_spares
-        && ranked.len() < count
+    while ranked.len() < count
         && let Some(next) = cheapest(&sharing, &ranked, false)
     {
         sharing.take(&[next]);

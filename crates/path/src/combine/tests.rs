@@ -262,11 +262,26 @@ fn a_policy_applies_before_the_limit() {
 
 #[test]
 fn a_subset_keeps_the_fastest_and_the_one_way_around_a_shared_link() {
-    let quota = Quota { limit: 3, only_spares: false };
+    let quota = Quota { limit: 3, only_spares: false, incumbents: &[] };
     let kept = pick_cores(&forty_thousand_combinations().cores, &Approaches::default(), quota);
     let mut latencies: Vec<_> = kept.iter().map(|segment| segment.latency_us() / 1000).collect();
     latencies.sort();
     assert_eq!(latencies, [2, 2, 400]);
+}
+
+#[test]
+fn incumbents_give_way_only_to_the_fastest_and_its_spares() {
+    let cores = forty_thousand_combinations().cores;
+    let pick = |limit, incumbents| {
+        let quota = Quota { limit, only_spares: false, incumbents };
+        Vec::from_iter(pick_cores(&cores, &Approaches::default(), quota).iter().map(|it| it.id()))
+    };
+    let usual = pick(20, &[]);
+    let others = Vec::from_iter(cores.iter().map(|it| it.id()).filter(|it| !usual.contains(it)));
+    let picked = pick(20, &others[..20]);
+    let (spares, rest) = picked.split_at(2);
+    assert_eq!((spares, rest.len()), (&usual[..2], 18));
+    assert!(rest.iter().all(|it| others[..20].contains(it)));
 }
 
 #[test]

@@ -147,6 +147,11 @@ impl Segment {
         self.0.originated_at
     }
 
+    /// Whether its origin says that it replaced the beacon before only for its age.
+    pub fn is_routine(&self) -> bool {
+        self.hops()[0].beta % 2 == 1
+    }
+
     /// When its shortest-lived hop field expires.
     pub fn expiry(&self) -> Wall {
         self.0.expiry

@@ -6,7 +6,7 @@ use tessa_proto::tessa::lookup::{Kind, Question};
 use tessa_wire::{IfId, Isd, IsdAs};
 
 use crate::combine::{Quota, pick_cores, pick_downs};
-use crate::{Approaches, Segment, Verified};
+use crate::{Approaches, Segment, SegmentId, Verified};
 
 /// The most segments in an answer that is not a whole set.
 pub(super) const MAX_SEGMENTS: usize = 64;
@@ -133,10 +133,22 @@ impl SetName {
         approaches: &Approaches,
         avoid: &[(IsdAs, IfId)],
     ) -> Vec<Verified<Segment>> {
+        self.select_keeping(&[], whole, approaches, avoid)
+    }
+
+    /// The same, but `incumbents` give way only to the fastest segments and their spares. Each pick depends on
+    /// those before it, so the loss of a few would otherwise change most.
+    pub fn select_keeping(
+        self,
+        incumbents: &[SegmentId],
+        whole: &[Verified<Segment>],
+        approaches: &Approaches,
+        avoid: &[(IsdAs, IfId)],
+    ) -> Vec<Verified<Segment>> {
         let is_clear = |segment: &&Verified<Segment>| !segment.crosses(avoid);
         let clear = Vec::from_iter(whole.iter().filter(is_clear).cloned());
         let limit = self.limit(!avoid.is_empty());
-        let quota = Quota { limit, only_spares: self.breadth == Breadth::Few };
+        let quota = Quota { limit, only_spares: self.breadth == Breadth::Few, incumbents };
         match self.kind {
             _ if clear.len() <= limit && !quota.only_spares => clear,
             SetKind::Core(_) | SetKind::Origin(_) => pick_cores(&clear, approaches, quota),

@@ -3,7 +3,7 @@
 pub(crate) mod pull;
 pub(crate) mod write;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use std::{io, mem};
 
@@ -11,7 +11,7 @@ use tessa_clock::{MAX_SKEW, Mono, Now, Wall};
 use tessa_path::{LinkStates, Segment, SegmentId, Verified, Version, Withdrawal};
 use tessa_proto::tessa::store::{Entry, StoreMessage, store_message::Kind};
 use tessa_trust::TrustStore;
-use tessa_wire::IsdAs;
+use tessa_wire::{Isd, IsdAs};
 
 use crate::format::Soundness;
 use crate::group::{Group, State};
@@ -47,6 +47,7 @@ pub struct Store {
     pub(crate) last_ticket: Ticket,
     last_request_id: u64,
     outputs: VecDeque<Output>,
+    novelties: BTreeSet<(Shelf, Isd)>,
     pub(crate) counters: Counters,
     /// What [`Store::mirror_trust`] saw last.
     trust_generation: u64,
@@ -138,6 +139,7 @@ impl Store {
             last_ticket: Ticket(0),
             last_request_id: config.seed,
             outputs: VecDeque::new(),
+            novelties: BTreeSet::new(),
             counters: Counters::default(),
             trust_generation: 0,
             trust_losses: 0,
@@ -335,6 +337,12 @@ impl Store {
         output
     }
 
+    /// The shelves and origins' domains of the *novelties* since the last call: changes that a copy of the
+    /// shelf could not foresee. Those are all but routine renewals, and the ends of life or trust.
+    pub fn take_novelties(&mut self) -> BTreeSet<(Shelf, Isd)> {
+        mem::take(&mut self.novelties)
+    }
+
     /// Stores what the trust store has gained, so that siblings and the next start can verify all
     /// that we did.
     fn mirror_trust(&mut self, trust: &TrustStore, now: Now) {
@@ -384,7 +392,14 @@ impl Store {
         if shelved_by.zip(self.member).is_some_and(|(shelver, member)| shelver != member) {
             return false;
         }
+        let is_renewal = matches!(&record, Record::Segment(shelf, new) if new.is_routine()
+            && self.segment(*shelf, new.last(), new.id()).is_some_and(|old| old.timestamp() < new.timestamp()));
         let Some(removed) = self.table.insert(&record, verified_at) else { return false };
+        for novelty in removed.iter().chain((!is_renewal).then_some(&record)) {
+            if let Record::Segment(shelf, segment) = novelty {
+                self.novelties.insert((*shelf, segment.first().isd()));
+            }
+        }
         self.last_verified = self.last_verified.max(verified_at);
         self.sweep_at = self.sweep_at.min(record.expiry() + MAX_SKEW);
         removed.into_iter().for_each(|record| self.emit(Event::Removed(record)));
