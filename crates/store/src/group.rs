@@ -16,6 +16,16 @@ pub enum State {
     Ready,
 }
 
+impl State {
+    fn of(message: &StoreMessage) -> State {
+        match message.state() {
+            proto::State::CatchingUp => State::CatchingUp,
+            proto::State::Partial => State::Partial,
+            proto::State::Ready => State::Ready,
+        }
+    }
+}
+
 /// One member's replicas, as seen by one of them.
 pub(crate) struct Group {
     pub me: u8,
@@ -94,6 +104,13 @@ impl Group {
         StoreMessage { incarnations, state: state.into(), kind }
     }
 
+    /// Whether a sibling's header says just what is known.
+    pub fn has_heard(&self, from: u8, message: &StoreMessage) -> bool {
+        self.is_sibling(from)
+            && self.state(from) == State::of(message)
+            && self.views.iter().map(|view| &view.incarnation).eq(&message.incarnations)
+    }
+
     /// Merges a sibling's header. `None` if it counts a different number of replicas, since its
     /// majorities would not be ours.
     pub fn hear(&mut self, from: u8, message: &StoreMessage) -> Option<News> {
@@ -114,11 +131,7 @@ impl Group {
         let sender = &mut self.views[usize::from(from)];
         news.superseded = message.incarnations[usize::from(from)] < sender.incarnation;
         if !news.superseded {
-            let state = match message.state() {
-                proto::State::CatchingUp => State::CatchingUp,
-                proto::State::Partial => State::Partial,
-                proto::State::Ready => State::Ready,
-            };
+            let state = State::of(message);
             news.advanced = state > sender.state;
             sender.state = state;
         }

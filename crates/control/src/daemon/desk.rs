@@ -133,7 +133,7 @@ impl Desk {
         })
     }
 
-    /// Takes in news of links and gateways' marks at once, and leaves all else for the worker.
+    /// Takes in what is for a short turn, and gateways' marks, at once, and leaves all else for the worker.
     ///
     /// Such news overtakes its sender's beacons and lookups, but not its trust material, nor the
     /// opening of its connection.
@@ -145,11 +145,10 @@ impl Desk {
                 body: Body::Witness(WitnessMessage { kind: Some(Tell(mark)) }),
                 ..
             } => return self.replica.on_told(*host, mark.clone(), self.clock.mono()),
-            Input::Message { from, body: Body::Trust(_), .. } => Some((*from, None)),
             Input::Message { from, body, .. } => {
-                let place = (*from, Some(discriminant(body)));
+                let place = (*from, (!matches!(body, Body::Trust(_))).then(|| discriminant(body)));
                 let is_next = ![place, (*from, None)].iter().any(|it| self.waiting.contains(it));
-                if is_next && Replica::is_link_news(*from, body) {
+                if is_next && self.replica.is_for_short_turn(*from, body) {
                     return self.take(input);
                 }
                 Some(place)

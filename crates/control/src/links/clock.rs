@@ -167,17 +167,8 @@ impl ClockGuard {
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
         let now = cx.now.mono;
         let jumped = cx.now.set_since(self.ours).iter().any(|&step| step > JUMP);
-        if jumped || now >= self.ask_at {
-            (self.ours, self.ask_at, self.judge_again) = (cx.now, cx.next_round(), true);
-            self.readings.retain(|_, reading| now < reading.taken_at + FORGET_AFTER);
-            let neighbours = cx.connected().filter(|&sender| self.is_witness(sender, now));
-            let peers: Vec<_> = neighbours.map(|it| it.peer).chain(siblings(cx)).collect();
-            for peer in peers {
-                if let Peer::Neighbour(interface) = peer {
-                    self.unanswered.entry(interface).or_insert(now);
-                }
-                ask(cx, peer, jumped);
-            }
+        if jumped {
+            self.ask_all(cx, true);
         }
         if now >= self.tell_at {
             self.tell_at = Mono::NEVER;
@@ -199,7 +190,29 @@ impl ClockGuard {
             cx.store.set_clock_confirmed(is_confirmed);
             cx.trust.keep_ended(!is_confirmed, cx.now.wall);
         }
-        self.ask_at.min(self.tell_at)
+        self.tell_at
+    }
+
+    /// Reads all clocks if a round is due, and returns when the next is. [`ClockGuard::poll`] comes before and after.
+    pub fn poll_round(&mut self, cx: &mut Cx) -> Mono {
+        if cx.now.mono >= self.ask_at {
+            self.ask_all(cx, false);
+        }
+        self.ask_at
+    }
+
+    fn ask_all(&mut self, cx: &mut Cx, ask_back: bool) {
+        let now = cx.now.mono;
+        (self.ours, self.ask_at, self.judge_again) = (cx.now, cx.next_round(), true);
+        self.readings.retain(|_, reading| now < reading.taken_at + FORGET_AFTER);
+        let neighbours = cx.connected().filter(|&sender| self.is_witness(sender, now));
+        let peers: Vec<_> = neighbours.map(|it| it.peer).chain(siblings(cx)).collect();
+        for peer in peers {
+            if let Peer::Neighbour(interface) = peer {
+                self.unanswered.entry(interface).or_insert(now);
+            }
+            ask(cx, peer, ask_back);
+        }
     }
 
     /// Whether enough others agree for anything to be deleted by our clock. Siblings may share a wrong

@@ -154,15 +154,19 @@ impl Flood {
 
     pub fn poll(&mut self, cx: &mut Cx) -> Mono {
         let now = cx.now.mono;
-        if cx.watches_links && now >= self.digest_at {
-            self.digest_at = cx.next_round();
-            neighbours(cx).into_values().for_each(|peer| on_connected(cx, peer));
-        }
         if self.changed.contains(&cx.me) || !self.changed.is_empty() && now >= self.not_before {
             self.flood(cx);
         }
-        let digest = if cx.watches_links { self.digest_at } else { Mono::NEVER };
-        if self.changed.is_empty() { digest } else { digest.min(self.not_before) }
+        if self.changed.is_empty() { Mono::NEVER } else { self.not_before }
+    }
+
+    /// Compares with the neighbours if a round is due, and returns when the next is.
+    pub fn poll_round(&mut self, cx: &mut Cx) -> Mono {
+        if cx.watches_links && cx.now.mono >= self.digest_at {
+            self.digest_at = cx.next_round();
+            neighbours(cx).into_values().for_each(|peer| on_connected(cx, peer));
+        }
+        if cx.watches_links { self.digest_at } else { Mono::NEVER }
     }
 
     fn flood(&mut self, cx: &mut Cx) {

@@ -110,6 +110,12 @@ impl Links {
         self.clock.poll(cx);
     }
 
+    /// This module's part of the [round](crate::context::rounds). It belongs to a full turn, as the others'
+    /// parts do, or each neighbour would be woken twice.
+    pub fn poll_round(&mut self, cx: &mut Cx) -> Mono {
+        self.flood.poll_round(cx).min(self.clock.poll_round(cx))
+    }
+
     pub fn on_message(&mut self, cx: &mut Cx, from: Sender, message: LinksMessage) {
         let Some(kind) = message.kind else { return };
         match (kind, from.peer) {

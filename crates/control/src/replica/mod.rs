@@ -264,7 +264,7 @@ impl Replica {
     /// The same for one that was `read` earlier. A question's time runs from then.
     pub fn on_message_read(&mut self, peer: Peer, body: Body, read: Mono, now: Now) {
         self.set_time(now);
-        let is_link_news = Replica::is_link_news(peer, &body);
+        let is_short = self.is_for_short_turn(peer, &body);
         match self.cx.sessions.admit(peer, body) {
             Admission::Deliver(sender, body) => self.deliver(sender, body, read),
             Admission::NotNow => {}
@@ -273,7 +273,7 @@ impl Replica {
                 self.on_closed(peer, now);
             }
         }
-        if is_link_news {
+        if is_short {
             self.turns.has_link_news = true;
             self.pass_on_link_news();
         } else {
@@ -431,10 +431,12 @@ impl Replica {
             (Body::Witness(it), host @ Peer::Host(_)) => modules.marks.on_message(cx, host, it),
             (Body::Store(message), Peer::Sibling(sibling)) => {
                 let now = cx.now;
+                // Even link states that it has already may show that the sibling must be read.
+                if !cx.store.is_brief(sibling, &message) {
+                    self.turns.stir(now.mono);
+                }
                 let (store, mut checks) = cx.store_and_checks();
                 store.on_message(sibling, message, &mut checks, now);
-                // Even link states that it has already may show that the sibling must be read.
-                self.turns.stir(now.mono);
             }
             (Body::Heartbeat(beat @ Heartbeat { able, speaking, .. }), Peer::Sibling(sibling)) => {
                 self.speaker.on_beat(sibling, Beat { able, speaking }, cx.now.mono);

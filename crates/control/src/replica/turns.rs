@@ -1,7 +1,7 @@
 //! The replica's two kinds of turn.
 //!
-//! [`Replica::poll_links`] keeps link states, reports and heartbeats going. It is short, and may rank
-//! with the routers. [`Replica::poll`] does all the rest too, and yields to payments.
+//! [`Replica::poll_links`] keeps link states, reports and heartbeats going, and ends the comparisons that
+//! find no difference. It is short, and may rank with the routers. [`Replica::poll`] does all the rest too, and yields to payments.
 
 use std::time::Duration;
 
@@ -55,10 +55,14 @@ impl Turns {
 
 impl Replica {
     /// Whether a short turn may take this message in.
-    pub fn is_link_news(from: Peer, body: &Body) -> bool {
+    pub fn is_for_short_turn(&self, from: Peer, body: &Body) -> bool {
         match (from, body) {
             (Peer::Host(_), _) => false,
-            (Peer::Sibling(_), Body::Store(message)) => tessa_store::has_only_link_states(message),
+            (Peer::Sibling(sibling), Body::Store(message)) => {
+                tessa_store::has_only_link_states(message)
+                    || self.cx.store.is_brief(sibling, message)
+            }
+            (_, Body::Trust(message)) => self.modules.trust.knows(&self.cx, from, message),
             // It may bring a thousand chains.
             (_, Body::Links(LinksMessage { kind: Some(Kind::Answer(it)) })) => it.missed.is_empty(),
             (_, body) => matches!(body, Body::Links(_) | Body::Heartbeat(_)),
@@ -134,7 +138,8 @@ impl Replica {
                 .min(self.survivor.deadline(cx))
                 .min(self.neighbours.poll(cx))
                 // Trust is first, so that keys travel ahead of what they sign.
-                .min(modules.trust.poll(cx));
+                .min(modules.trust.poll(cx))
+                .min(modules.links.poll_round(cx));
             let links_due = self.speaker.deadline(now.mono).min(modules.links.poll(cx));
             work_due = work_due
                 .min(modules.beaconing.poll(cx))

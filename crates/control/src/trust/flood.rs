@@ -299,6 +299,14 @@ impl Flood {
         }
     }
 
+    /// Whether [`Flood::on_digest`] would do nothing.
+    pub fn agrees(&self, cx: &Cx, from: Peer, theirs: &[u8]) -> bool {
+        self.offered
+            && self.neighbours.contains_key(&from)
+            && self.holdings.generation == cx.trust.generation()
+            && self.holdings.digest == theirs
+    }
+
     /// Equal on both sides if they hold the same.
     pub fn digest(&mut self, cx: &Cx) -> [u8; 16] {
         self.list_holdings(cx);

@@ -249,6 +249,11 @@ impl Trust {
         }
     }
 
+    /// Whether the message only shows that its sender holds what this replica does.
+    pub fn knows(&self, cx: &Cx, from: Peer, message: &TrustMessage) -> bool {
+        matches!(&message.kind, Some(Kind::Digest(theirs)) if self.flood.agrees(cx, from, theirs))
+    }
+
     fn tell_issuer(&mut self, cx: &Cx, announcement: &Announcement) {
         if let Some(issuer) = &mut self.issuer {
             issuer.on_announcement(announcement, cx.now.wall);

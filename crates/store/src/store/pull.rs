@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tessa_clock::{Mono, Now};
-use tessa_proto::tessa::store::{Fetch, Fetched, List, Listing, store_message::Kind};
+use tessa_proto::tessa::store::{Fetch, Fetched, List, Listing, StoreMessage, store_message::Kind};
 
 use crate::group::State;
 use crate::record::{Checks, Head};
@@ -19,6 +19,10 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const PARTIAL_AFTER: Duration = Duration::from_secs(1);
 /// How long a sync that could end as partial waits for a better answer.
 const WAIT_FOR_COMPLETE: Duration = Duration::from_millis(100);
+/// A sync reads as many siblings as a majority needs. If it is still open after this long, it reads all.
+const READ_ALL_AFTER: Duration = Duration::from_millis(50);
+/// A listing of so few heads takes no longer than the message that asks for it.
+const BRIEF_LISTING: u64 = 64;
 /// How long a lease of release b8d33ca1 lasts.
 const FORMER_LEASE: Duration = Duration::from_millis(2_450);
 const HEADS_PER_LISTING: usize = 8_192;
@@ -245,17 +249,40 @@ impl Store {
 
     pub(crate) fn poll_pulls(&mut self, now: Mono) -> Mono {
         let mut next = self.catch_up(now).min(self.finish_syncs(now));
+        let read_all_at = self.pulls.syncs.front().map(|&(_, since)| since + READ_ALL_AFTER);
         for sibling in self.group.siblings() {
             if self.group.is_connected(sibling) {
-                next = next.min(self.poll_source(sibling, now));
+                let is_needed = read_all_at.is_some_and(|at| at <= now || !self.reads_majority());
+                next = next.min(self.poll_source(sibling, is_needed, now));
             }
         }
-        next
+        read_all_at.filter(|&at| now < at).map_or(next, |at| next.min(at))
     }
 
-    fn poll_source(&mut self, sibling: u8, now: Mono) -> Mono {
-        let (ticket, newest_sync) =
-            (self.last_ticket, self.pulls.syncs.back().map(|&(ticket, _)| ticket));
+    /// Whether the pulls that have begun will complete the newest sync. A sibling that still owes an
+    /// answer to an earlier one is not among those, so a dead one delays only the first.
+    fn reads_majority(&self) -> bool {
+        let newest = self.pulls.syncs.back().map(|&(ticket, _)| ticket);
+        let counts = |&sibling: &u8| {
+            self.group.is_connected(sibling)
+                && self.group.state(sibling) == State::Ready
+                && Some(self.pulls.sources[usize::from(sibling)].asked_for) >= newest
+        };
+        self.group.siblings().filter(counts).count() + usize::from(self.state() == State::Ready)
+            >= self.group.majority()
+    }
+
+    /// Whether [`Store::on_message`] would only send a short reply to this, and leave nothing for a poll.
+    pub fn is_brief(&self, from: u8, message: &StoreMessage) -> bool {
+        let is_short = |list: &List| self.table.changes().abs_diff(list.after) <= BRIEF_LISTING;
+        matches!(&message.kind, Some(Kind::List(list)) if is_short(list))
+            && self.group.has_heard(from, message)
+    }
+
+    /// With `is_needed`, it is read for the newest sync.
+    fn poll_source(&mut self, sibling: u8, is_needed: bool, now: Mono) -> Mono {
+        let newest_sync = self.pulls.syncs.back().map(|&(ticket, _)| ticket).filter(|_| is_needed);
+        let ticket = self.last_ticket;
         let reconcile_at = now + self.pulls.reconcile_every;
         let source = self.pulls.source(sibling);
         if let Some(pull) = source.pull.take_if(|pull| now >= pull.ask_again_at) {

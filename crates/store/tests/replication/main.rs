@@ -64,6 +64,20 @@ fn a_sync_finds_what_the_replica_missed() {
 }
 
 #[test]
+fn a_silent_sibling_delays_only_the_first_sync() {
+    for size in [3, 5] {
+        let mut cluster = Cluster::new(size);
+        cluster.hold(size - 1, &[0]);
+        assert_eq!(cluster.sync(size - 1), Some(false));
+        let now = cluster.now;
+        let asked = cluster.store(size - 1).sync(now);
+        cluster.run_ms(30);
+        let last = cluster.replicas[usize::from(size - 1)].events.last();
+        assert!(matches!(last, Some(&Event::Synced { ticket, partial: false }) if ticket == asked));
+    }
+}
+
+#[test]
 fn an_empty_replica_fetches_thousands_of_segments_in_a_few_rounds() {
     let (top, middle, end) = (ia("2-1"), ia("2-2"), ia("2-3"));
     let links = [[Link::child(top, middle); 50], [Link::child(middle, end); 50]];

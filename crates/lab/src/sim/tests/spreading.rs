@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessa_path::testing::ia;
 use tessa_wire::IsdAs;
 
-use super::is_complete;
+use super::{crosses, is_complete};
 use crate::Topology;
 use crate::sim::{Blueprint, Checker, Effort, Fault, NodeId, World};
 
@@ -56,7 +56,10 @@ fn topology() -> Topology {
 impl Network {
     fn new() -> Network {
         let blueprint = Blueprint::new(topology(), Duration::from_secs(21_600)).unwrap();
-        let mut world = World::new(&blueprint, 1);
+        Network::of(World::new(&blueprint, 1))
+    }
+
+    fn of(mut world: World) -> Network {
         let banks = (1..=DOMAINS).flat_map(|d| (1..=BANKS).map(move |b| ia(&bank(d, b))));
         let banks: Vec<_> = banks.collect();
         let hosts = banks.iter().map(|&bank| world.add_host(bank)).collect();
@@ -83,6 +86,13 @@ impl Network {
             }
             self.run_ms(200);
         }
+    }
+
+    /// How many questions replicas ask each other for those.
+    fn questions_for(&mut self, hosts: &[NodeId], seconds: usize) -> f64 {
+        let before = self.world.metric_sum("tessa_lookup_questions_sent_total");
+        self.look_up_for(hosts, seconds);
+        self.world.metric_sum("tessa_lookup_questions_sent_total") - before
     }
 
     /// What the replicas do in ten ticks, once each host has for a while made so many lookups in each.
@@ -234,10 +244,10 @@ fn more_lookups_ask_nothing_more_of_cores_and_judge_no_set_again() {
     let hosts = network.hosts.len() as u64;
     for lookups in [1, 5] {
         let effort = network.effort_under(lookups);
-        // A question and an answer a tick. The same with each of two siblings for a lookup, a few at its core, and the stores' comparison now and then.
+        // A question and an answer a tick. The same with one sibling for a lookup, and the stores' comparison now and then.
         assert!(effort.sent(&["freshness"]) <= 21 * hosts, "{lookups}: {effort:?}");
         assert!(
-            effort.sent(&["store"]) <= (20 + 10 * 5 * lookups) * hosts,
+            effort.sent(&["store"]) <= (20 + 10 * 2 * lookups) * hosts,
             "{lookups}: {effort:?}"
         );
     }
@@ -246,6 +256,64 @@ fn more_lookups_ask_nothing_more_of_cores_and_judge_no_set_again() {
     let again = network.world.metric_sum("tessa_lookup_sets_judged_total") - judged;
     assert!(again <= 3.0 * hosts as f64, "{again} in {} lookups", 20 * hosts);
     assert!(network.checker.ended.iter().all(|(_, answer)| is_complete(answer)));
+}
+
+#[test]
+fn a_siblings_lookups_leave_the_speakers_worker_asleep() {
+    let mut network = Network::new();
+    network.run_ms(60_000);
+    let speaker = network.world.replicas_of(network.banks[0]).start;
+    let before = network.world.nodes[speaker].worker_turns;
+    network.look_up_for(&[network.hosts[0]], 20);
+    let turns = network.world.nodes[speaker].worker_turns - before;
+    assert!(turns < 30, "{turns} turns for 100 lookups");
+}
+
+#[test]
+fn a_calm_network_compares_no_cached_set_with_its_source() {
+    let mut network = Network::new();
+    let hosts = network.hosts.clone();
+    network.run_ms(60_000);
+    assert!(network.questions_for(&hosts, 1) > 0.0);
+    for pause_s in [31, 100] {
+        network.run_ms(pause_s * 1_000);
+        assert_eq!(network.questions_for(&hosts, 2), 0.0);
+    }
+    network.run_ms(1_800_000);
+    assert!(network.questions_for(&hosts[..1], 1) > 0.0, "before it is too old to be served");
+}
+
+#[test]
+fn a_cut_that_leaves_a_cached_set_its_spares_costs_no_question() {
+    let mut network = Network::new();
+    let asker = [network.hosts[0]];
+    network.run_ms(60_000);
+    network.questions_for(&asker, 1);
+    let is_offered = |it: &Network| crosses(&it.checker.ended.last().unwrap().1, &core(2, 3), 4);
+    assert!(is_offered(&network));
+    network.cut(&core(2, 3), 4);
+    assert_eq!(network.questions_for(&asker, 10), 0.0);
+    assert!(!is_offered(&network));
+}
+
+#[test]
+fn a_new_link_reaches_a_cache_that_did_not_listen_when_it_came() {
+    for (member, interface) in [(bank(2, 1), 3), (core(1, 1), 12)] {
+        let blueprint = Blueprint::new(topology(), Duration::from_secs(21_600)).unwrap();
+        let cut = Fault::Cut(blueprint.slot(ia(&member), interface).unwrap());
+        let mut world = World::new(&blueprint, 1);
+        world.begin(cut);
+        let mut network = Network::of(world);
+        let offers = |network: &mut Network| {
+            network.look_up_for(&[network.hosts[0]], 1);
+            crosses(&network.checker.ended.last().unwrap().1, &member, interface)
+        };
+        network.run_ms(60_000);
+        assert!(!offers(&mut network));
+        network.world.end(cut);
+        network.run_ms(60_000);
+        assert!(offers(&mut network), "{member}");
+    }
 }
 
 #[test]
