@@ -137,6 +137,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Which key a host holds](host-keys.md)
 - [What wakes an idle replica](idle-replicas.md)
 - [What replicas do under the peak, and the ways that came too late](calm-by-cause.md)
+- [Replicas compare only what may differ](comparing-on-cause.md)
 - [Starting 2,700 processes, and leaving none behind](lab-processes.md)
 - [Measuring two million messages a second, exactly](measuring.md)
 - [A report without one machine](missing-machines.md)
