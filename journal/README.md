@@ -149,6 +149,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Replacing a replica, and a link that flapped](replacing-a-replica.md)
 - [Revoking a key, and what each machine holds](revocation.md)
 - [What a router costs, and what is left to save](router-roofline.md)
+- [A router that wakes lets the host finish its round](taking-turns.md)
 - [The router's checks change nothing until all have passed](routing-checks.md)
 - [One order over a peer's paths](one-order.md)
 - [Windows that forget an overload](windows.md)
@@ -214,6 +215,8 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 - [One carrier for each machine](one-carrier.md), which costs more than it saves
 - [Moving waits to where they hurt least](short-paths-wait.md): none for recovery, and longer ones for short paths
+- [A member waits once](a-member-waits-once.md), which lowers the mean delay and not the tail
+- [What an unprivileged router can still save](a-routers-wake-up.md): 3%
 - [A budget for trouble](a-budget-for-trouble.md), which froze on late acks, and led to [among-queues](among-queues.md)
 
 For these, [the recovery of 0.4](recovering-0.4.md) says why, and names the patches:

@@ -1,6 +1,8 @@
 //! One node of a lab: a real router, replica or host, with the emulation wrapped round it.
 
 #[allow(unsafe_code)]
+mod rank;
+#[allow(unsafe_code)]
 mod replica;
 mod stopwatch;
 
@@ -16,7 +18,7 @@ use crate::LabDir;
 use crate::emulate::{FaultTable, Links, MachineTable, Port};
 use crate::events::lie::Liar;
 use crate::huge_pages;
-use crate::layout::{NodeSpec, Role};
+use crate::layout::Role;
 use crate::load::{self, Tap};
 
 /// Runs the node called `name`, as a child of the process `keeper`, until either is stopped.
@@ -27,7 +29,7 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
     let spec = dir.spec(name)?;
     huge_pages::collapse_code();
     let table = FaultTable::open(&dir.faults())?;
-    rustix::process::nice(niceness(&spec))?;
+    rank::take(&spec)?;
     let clock = table.clock(spec.index);
     let netdir = dir.network(spec.node.network);
     match spec.node.role {
@@ -72,22 +74,4 @@ pub fn run(dir: &LabDir, name: &str, keeper: i32) -> Result<()> {
         Role::Host => load::host::run(dir, &spec, clock)?,
     }
     Ok(())
-}
-
-/// Who goes first when the nodes that share a machine want more than it has.
-///
-/// With equal shares the busiest routers starve first, their links are taken for dead, and the
-/// news of that starves more. Hosts come after routers, since a message that has not left yet sets
-/// off no timeout. A replica starts like a router, and lowers its worker by itself, to below even the
-/// idlest host. All yield to the lab itself, which must play events on time.
-/// Where the nodes are few, a low rank would only hand a replica's share to other programs, and
-/// leave a host waiting for seconds beside a few busy routers.
-fn niceness(spec: &NodeSpec) -> i32 {
-    match (spec.node.role, spec.core) {
-        _ if spec.is_among_few => 2,
-        (Role::Router, true) => 1,
-        (Role::Router, false) | (Role::Control, _) => 5,
-        // A host adds up to 9 to this, once it knows its load.
-        (Role::Host, _) => 5,
-    }
 }
