@@ -69,6 +69,25 @@ fn a_host_at_three_times_its_capacity_stays_full_refuses_promptly_and_recovers()
     assert!(after.0 == 1000 && after.1 < ms(30));
 }
 
+/// Her socket is read 40 ms late at any load, as on a machine that she shares.
+#[test]
+fn after_a_burst_a_host_takes_again_all_that_it_took_before() {
+    let mut world = slow_alice();
+    world.set_pace(ALICE, Pace { wait: ms(2), each_packet: ms(1) / 10 });
+    let phases = [(1000, 2), (20_000, 1), (1000, 2), (1000, 3)];
+    let [before, burst, _, after] = phases.map(|(rate, seconds)| {
+        let first = world.messages.len();
+        for _ in 0..seconds * 20 {
+            world.stall(ALICE, ms(45));
+            pay(&mut world, rate, ms(50), |_, _| ());
+        }
+        first..world.messages.len()
+    });
+    world.run(6 * SECOND);
+    let refused = [before, burst, after].map(|it| it.len() - delivered(&world, it).0);
+    assert!(refused[0] == 0 && refused[1] > 0 && refused[2] == 0, "{refused:?}");
+}
+
 #[test]
 fn a_host_says_beforehand_which_messages_it_will_refuse_at_once() {
     let (mut world, mut foretold) = (slow_alice(), Vec::new());
