@@ -88,6 +88,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Flattening a message's path](flat-hosts.md)
 - [Hosts toward the floor, and under overload](hosts-toward-the-floor.md)
 - [The last percents of a message's cost](the-last-percents.md)
+- [What comparing paths costs, and why senders do it](comparing-paths.md)
 - [A calm message in hosts, and the lab's collector](a-calm-message.md)
 - [What makes an overloaded host's messages dearer](shedding.md)
 - [Evidence on links, for the whole host](shared-evidence.md)
