@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Agreements, Batch, Bundling, Socket, SocketPair, Traffic, Underlay};
+use crate::{Agreements, Batch, Bundling, Outbox, Socket, SocketPair, Traffic, Underlay};
 
 /// One non-blocking UDP socket that sends and receives packets in batches.
 ///
@@ -44,6 +44,16 @@ impl HostSocket {
     /// Sends what is queued. What the kernel has no room for is dropped and counted.
     pub fn flush(&mut self) {
         self.underlay.flush();
+    }
+
+    /// The same, and then sends the packets of another `outbox` from where they lie. Their routes are of socket 0.
+    pub fn flush_with(&mut self, outbox: &mut Outbox) {
+        if self.underlay.outbox().bytes() > 0 {
+            self.flush();
+        }
+        std::mem::swap(self.underlay.outbox(), outbox);
+        self.flush();
+        std::mem::swap(self.underlay.outbox(), outbox);
     }
 
     /// Hands `each` waiting packets, with the underlay address that they came from. Never blocks.
@@ -207,6 +217,24 @@ mod tests {
         firsts.sort_unstable();
         assert_eq!(firsts, [0, 1, 2, 3, 4, 5]);
         assert!(buffers.len() <= 2, "{} buffers", buffers.len());
+    }
+
+    #[test]
+    fn another_outbox_is_sent_with_what_was_queued_and_left_empty() {
+        let (mut a, mut b) = (socket("127.0.0.1", true, 1500), socket("127.0.0.1", true, 1500));
+        exchange(&mut a, &mut b);
+        let (mut other, route) =
+            (Outbox::default(), SocketPair { socket: 0, remote: b.local_addr() });
+        (1..100).for_each(|n| other.queue(route, |out| out.extend([n; 900])));
+        a.queue(route.remote, |out| out.push(0));
+        a.flush_with(&mut other);
+        let mut got = Vec::new();
+        while got.len() < 100 {
+            assert!(poll(&mut [PollFd::new(b.as_fd(), PollFlags::POLLIN)], 5000u16).unwrap() > 0);
+            b.receive(|_, packet| got.push(packet[0])).unwrap();
+        }
+        got.sort_unstable();
+        assert_eq!((got, other.bytes()), (Vec::from_iter(0..100), 0));
     }
 
     #[test]

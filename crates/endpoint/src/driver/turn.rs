@@ -1,13 +1,14 @@
 //! One round of a host's work: send, sleep, read, and run the timers.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
 use nix::poll::{PollFd, PollFlags};
 use tessa_clock::Mono;
 use tessa_trust::alias::is_alias;
-use tessa_underlay::Batch;
+use tessa_underlay::{Batch, SocketPair};
 use tessa_wire::notice::Load;
 
 use super::asker::{self, HostAsker};
@@ -122,13 +123,17 @@ impl Driver {
         let socket = &mut self.socket;
         let is_behind_nat = self.claimant.is_some();
         let is_router = |addr| routers.iter().any(|it| it.internal_addr == addr);
-        self.engine.flush(now, |mut next_hop, packet| {
-            if is_alias(next_hop.ip()) || is_behind_nat && !is_router(next_hop) {
-                next_hop = self.hairpins.next_hop(next_hop, routers, now.mono);
-            }
-            socket.queue(next_hop, |out| out.extend(packet))
-        });
-        socket.flush();
+        let needs_hairpin = |to: SocketAddr| is_alias(to.ip()) || is_behind_nat && !is_router(to);
+        let queues = self.engine.flush_in_place(now);
+        if queues.queued().any(|(route, _)| needs_hairpin(route.remote)) {
+            queues.drain_packets(|SocketPair { remote: mut next_hop, .. }, packet| {
+                if needs_hairpin(next_hop) {
+                    next_hop = self.hairpins.next_hop(next_hop, routers, now.mono);
+                }
+                socket.queue(next_hop, |out| out.extend(packet))
+            });
+        }
+        socket.flush_with(queues);
         if now.mono >= self.shed_at {
             self.shed_at = now.mono + SHED_EVERY;
             socket.shed();

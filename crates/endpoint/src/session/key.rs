@@ -22,6 +22,12 @@ impl Key {
         tessa_underlay::prefetch(&*self.0);
     }
 
+    /// Has it at hand, a moment before its use. The cipher would wait for each round's part in turn.
+    #[inline]
+    pub fn prefetch_near(&self) {
+        tessa_underlay::prefetch_near(&*self.0);
+    }
+
     /// Encrypts `buffer[start..]` and appends the tag. Each `number` may be used only once.
     pub fn seal(&self, number: u64, clear: &[u8], buffer: &mut Vec<u8>, start: usize) {
         let tag = self.0.seal_in_place_separate_tag(
@@ -40,6 +46,7 @@ impl Key {
         sealed: &[u8],
         scratch: &'a mut Vec<u8>,
     ) -> Option<&'a [u8]> {
+        self.prefetch_near();
         sealed.clone_into(scratch);
         Some(self.0.open_in_place(nonce(number), Aad::from(clear), scratch).ok()?)
     }

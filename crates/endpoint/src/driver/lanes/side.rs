@@ -204,8 +204,7 @@ impl SideLane {
         }
         let inquiry_due = self.engine.inquire(now);
         let socket = &mut self.socket;
-        self.engine.flush(now, |next_hop, packet| socket.queue(next_hop, |out| out.extend(packet)));
-        socket.flush();
+        socket.flush_with(self.engine.flush_in_place(now));
         if now.mono >= self.shed_at {
             self.shed_at = now.mono + SHED_EVERY;
             socket.shed();

@@ -5,13 +5,11 @@ use tessa_underlay::prefetch;
 use super::Sender;
 use super::paths::PathState;
 use super::peer::Peer;
-use super::sessions::{Message, Messages, Session, SessionKey};
+use super::sessions::{Message, Session, SessionKey};
 use crate::engine::ahead::Slots;
 
 /// Few receipts at the peak are for more messages.
 const ACKED_TOGETHER: usize = 4;
-/// Those of the busiest flows are for about so many more.
-const MOST_ACKED: usize = 32;
 
 /// Where the sender's records lie.
 #[derive(Default)]
@@ -20,15 +18,6 @@ pub(super) struct Records {
     peers: Slots<Peer>,
     paths: Slots<PathState>,
     messages: Slots<Message>,
-}
-
-impl Records {
-    /// Starts loading the other messages that a session's receipt acknowledges, which are `below` a number.
-    #[inline]
-    pub fn load_acknowledged(&self, session: &Session, below: u32, messages: &Messages) {
-        let others = session.messages.within(0..below).skip(ACKED_TOGETHER);
-        others.take(MOST_ACKED).for_each(|(_, key)| self.messages.prefetch(messages, key));
-    }
 }
 
 /// What is about to happen in a session.

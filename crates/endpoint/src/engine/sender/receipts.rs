@@ -14,13 +14,12 @@ use crate::packet::{Answer, Verdict};
 impl Sender {
     /// Takes a receipt packet. `None` means that it is not genuine.
     pub fn on_receipt(&mut self, it: &Arrival, scratch: &mut Vec<u8>) -> Option<()> {
-        let Sender { shared, sessions, peers, records, .. } = self;
+        let Sender { shared, sessions, peers, .. } = self;
         let (key, now) = (*sessions.by_id.get(&it.prefix.session)?, shared.now.mono);
         let session = &mut sessions.all[key];
         let Phase::Open(channel) = &mut session.phase else { return None };
         let receipt = channel.open_receipt(it.prefix, it.body, scratch, now)?;
         session.heard = now;
-        records.load_acknowledged(session, receipt.below, &sessions.messages);
         let (peer_key, mut completed, mut returned) = (session.peer, false, Vec::new());
         let peer = &mut peers[peer_key];
         // A packet that has arrived says nothing for a message that comes back with it.

@@ -132,7 +132,7 @@ impl Flight {
     #[inline]
     pub fn prefetch(&self) {
         let (older, newer) = self.awaited.as_slices();
-        tessa_underlay::prefetch(&older[..older.len().min(8)]);
+        tessa_underlay::prefetch(&older[..older.len().min(2)]);
         tessa_underlay::prefetch_at(
             if newer.is_empty() { older } else { newer }.as_ptr_range().end,
         );
