@@ -47,7 +47,14 @@ Rules 1, 4, 5 and 6 touch different messages, so the table's rows are their gain
 The second of those builds also had the naps below, in three members of four. Hosts check most of the same signatures again.
 
 **The link states themselves are about one core-second of it:** one check of each record in each replica. The rest follows from them. About 200 routes have lost their spare and ask anew, and the cores beacon round the cut.
-The first account had signatures at a tenth, since its profile loses the callers of P-256.
+At about 90 µs a check, the signatures were a third of what the cut added.
+
+Two more rules came last. **Neither has a clean run at full size:** in the one that had the first, other tenants took 7 cores, and the peak tipped before the cut.
+
+7. **What a cut has taken from a cached set is replaced 6 s later,** when beaconing has made the detours. An earlier reading must be repeated anyway. That moves the table's second row out of the cut's seconds. A route that cannot wait names the age that it accepts.
+8. **A host finds out in a route's turn whether a link state leaves it short.** It used to read all paths of every route that the link concerned, at once and for each end's record.
+   In that run's profile this took about one core-second within 1.5 s, or 2 ms a host, which is long enough for a host of low rank to lose its core. Now it reads only as far as the fourth path that is up.
+   The price: a route that has lost its spare may wait 4.4 s for its turn, where the first of them waited 0.4 s, and an idle host wakes for each turn.
 
 ## The floor
 
