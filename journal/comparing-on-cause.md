@@ -76,6 +76,11 @@ The idle network makes 8,500 and takes 1.5. Less needs a slower tick, on which t
 It took 54 to 65 s, and nothing here was meant for it. Until paths are ready, a third of the replicas' time is standbys' checks of what their speakers push. After that, a third is the checks of hosts' first lookups.
 [Fewer checks](cost-of-a-start.md) remain the only way to 30 s.
 
+## Failover
+
+Two small workloads broke `failover_1s` on four cores of a busy machine, with and without rules 1 to 7. `hostile-border` did so in 3 runs of 3 with each build. `spares` did so in 1 of 4 with each, and held in a further run with rule 8.
+Five others held. The storms were not run, and neither were the trials, which have no replicas.
+
 ## Wrong guesses
 
 - **"A replica switches huge pages off, and so has lost them for its code."** The lab maps the code first.
