@@ -102,6 +102,28 @@ fn a_delivery_tells_its_label_and_its_networks() {
     assert_eq!(net.outcome(tag), Outcome::NotSent(NotSent::LabelTooLarge(MAX_LABEL + 1)));
 }
 
+#[test]
+fn stragglers_on_many_paths_do_not_make_a_receiver_forget_the_networks_of_the_path_in_use() {
+    let mut net = Net::pair();
+    let take_path = |net: &mut Net, mac: u8| {
+        let (now, alice) = (net.now, net.host(ALICE));
+        let paths = [path_with(ALICE, BOB, [mac; 6])].into();
+        alice.engine.set_paths(alice.route.unwrap(), Ok(paths), now);
+        net.send(ALICE, BOB, 256, 5 * SECOND);
+        net.run(ms(1));
+    };
+    net.host(ALICE).held = Some(Vec::new());
+    (1..=12).for_each(|mac| take_path(&mut net, mac));
+    let stragglers = net.host(ALICE).held.take();
+    take_path(&mut net, 13);
+    net.run(ms(12));
+    net.host(ALICE).held = stragglers;
+    net.release(ALICE);
+    net.pay(ALICE, BOB);
+    assert_eq!(net.host(BOB).engine.stats().no_room, 0);
+    assert_eq!(net.host(BOB).received.len(), 14);
+}
+
 /// As with a `Driver` that takes a turn after each message. It is sent 200 a second, and takes 100.
 #[test]
 fn what_an_application_with_its_own_loop_cannot_take_in_time_is_not_sent() {

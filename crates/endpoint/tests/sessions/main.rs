@@ -19,7 +19,7 @@ use std::time::Duration;
 use tessa_clock::{Mono, Now, Wall};
 use tessa_endpoint::{
     Address, Delivery, EndpointOptions, Engine, Event, IsdAs, NotSent, Outcome, Path, Reply,
-    Request, Settled, Submission, Unknown,
+    Request, RouteKey, Settled, Submission, Unknown,
 };
 use tessa_path::PathHop;
 use tessa_trust::{Domain, Signer, TrustStore};
@@ -61,6 +61,8 @@ struct Host {
     received: Vec<(Mono, Delivery)>,
     /// If set, the packets that it sends gather here and go nowhere.
     held: Option<Vec<Vec<u8>>>,
+    /// The last that it has asked for.
+    route: Option<RouteKey>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -121,8 +123,10 @@ impl Net {
         engine.set_routers([(1, HOST)]);
         engine.add_endpoint(self.options(), self.now).unwrap();
         let (skew, application) = (Duration::ZERO, Application::Acknowledges);
-        self.hosts
-            .insert(member, Host { engine, skew, application, received: Vec::new(), held: None });
+        self.hosts.insert(
+            member,
+            Host { engine, skew, application, received: Vec::new(), held: None, route: None },
+        );
     }
 
     fn options(&self) -> EndpointOptions {
@@ -189,6 +193,7 @@ impl Net {
             }
             while let Some(request) = host.engine.next_request() {
                 if let Request::Want { route, dst, .. } = request {
+                    host.route = Some(route);
                     host.engine.set_paths(route, Ok([path(member, dst)].into()), now);
                 }
             }
@@ -228,9 +233,13 @@ fn address(member: IsdAs) -> Address {
 }
 
 fn path(src: IsdAs, dst: IsdAs) -> Path {
+    path_with(src, dst, [0; 6])
+}
+
+fn path_with(src: IsdAs, dst: IsdAs, mac: [u8; 6]) -> Path {
     let hops = [(src, 0, 1), (HUB, src.0 as u16, dst.0 as u16), (dst, 1, 0)]
         .map(|(isd_as, ingress, egress)| PathHop { isd_as, ingress, egress });
-    let fields = hops.map(|hop| HopField::new(63, hop.ingress, hop.egress, [0; 6]));
+    let fields = hops.map(|hop| HopField::new(63, hop.ingress, hop.egress, mac));
     let raw = RawPath::scion(&[(InfoField { cons_dir: true, ..InfoField::default() }, fields)]);
     Path::new(&hops, raw.unwrap(), Wall::NEVER, 1472, ONE_WAY)
 }

@@ -20,8 +20,8 @@ use crate::protocol::LEAST_ROOM;
 use crate::session::{Authority, Keys, TAG_LEN, millis};
 use crate::{Address, EndpointId, Networks, Reply};
 
-/// The paths whose networks a session remembers. A sender leaves them out on one path only, and its
-/// packets there are seldom overtaken by more than a cover's worth of others.
+/// The paths whose networks a session remembers. A sender leaves them out only on the path that it has named last, so
+/// those are kept that the highest packet numbers have named. Slower copies of earlier packets then push none out.
 const KNOWN_PATHS: usize = 8;
 /// The most verdicts in a goodbye, and the most replies. A sender that misses one asks.
 const GOODBYE_NOTES: usize = 4 * Note::PER_PACKET;
@@ -66,7 +66,10 @@ pub(super) struct Incoming {
     came_by: (PathType, PathBytes),
     via: SocketAddr,
     pub networks: Networks,
-    earlier: Vec<(Box<[u8]>, Networks)>,
+    /// The highest number of a packet that has named them.
+    named_by: u32,
+    /// The same for other paths, the highest number first.
+    earlier: Vec<(Box<[u8]>, Networks, u32)>,
     /// The longest wait in each [`Queue`] since its last receipt.
     waits: [Load; 2],
     notes: SmallVec<[Note; 4]>,
@@ -117,6 +120,7 @@ impl Incoming {
             came_by: (hello.packet.path_type(), PathBytes::from_slice(hello.packet.path_bytes())),
             via: hello.via,
             networks: Networks::new(),
+            named_by: 0,
             earlier: Vec::new(),
             waits: [Load::IDLE; 2],
             notes: SmallVec::new(),
@@ -172,11 +176,14 @@ impl Incoming {
     fn turn(&mut self, came_by: (PathType, PathBytes), via: SocketAddr) {
         let left = std::mem::replace(&mut self.came_by, came_by).1.into_boxed_slice();
         self.via = via;
-        if !self.networks.is_empty() {
-            self.earlier.insert(0, (left, std::mem::take(&mut self.networks)));
+        let (networks, named_by) =
+            (std::mem::take(&mut self.networks), std::mem::take(&mut self.named_by));
+        if !networks.is_empty() {
+            let place = self.earlier.partition_point(|it| it.2 > named_by);
+            self.earlier.insert(place, (left, networks, named_by));
         }
-        if let Some(place) = self.earlier.iter().position(|(it, _)| **it == self.came_by.1[..]) {
-            self.networks = self.earlier.remove(place).1;
+        if let Some(place) = self.earlier.iter().position(|it| *it.0 == self.came_by.1[..]) {
+            (_, self.networks, self.named_by) = self.earlier.remove(place);
         }
         self.earlier.truncate(KNOWN_PATHS);
     }
@@ -188,11 +195,11 @@ impl Incoming {
         !self.is_over && now - self.heard < kept_for && !register.has_successor(self)
     }
 
-    /// Takes the networks that `chunk` names. Returns whether those of its path are known.
-    pub fn learn_networks(&mut self, chunk: &Chunk<'_>) -> bool {
+    /// Takes the networks that the `chunk` in packet `number` names. Returns whether those of its path are known.
+    pub fn learn_networks(&mut self, chunk: &Chunk<'_>, number: u32) -> bool {
         if !chunk.networks.is_empty() {
             let named = chunk.networks.iter().map(|&bytes| IsdAs(u64::from_be_bytes(bytes)));
-            self.networks = named.collect();
+            (self.networks, self.named_by) = (named.collect(), self.named_by.max(number));
         }
         !self.networks.is_empty()
     }
