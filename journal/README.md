@@ -101,6 +101,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 - [Which leases to keep, and how long to wait for a probe](which-leases-to-keep.md)
 - [The work that follows a link state, and what is left of the peak's delay](link-news.md)
 - [The slowest messages across a cut](the-tail.md)
+- [The slowest messages across a cut, traced again](rescues-first.md)
 - [Measuring waits](measuring-waits.md)
 - [Busy notices](busy-notices.md)
 - [Timers that count in reported waits](reported-waits.md)
