@@ -58,6 +58,18 @@ The first of its two runs was overloaded, and refused 45%; the machine's load wa
 **The collector** judged each note through a list, a copy and several decisions on its kind. It now reads notes where they lie, and the four frequent kinds have code of their own. It checks the same.
 It took 0.37 cores at 1,000,000 in the run above, and 0.49 in an earlier, profiled run that was overloaded. **That is no like-for-like figure,** and whether it keeps up at 2,000,000 was not measured.
 
+## What it costs: a lone host that receives
+
+`host_load --members 8 --seconds 4 --cores 2 --threads 1`, at 120,000 a second, with all that was kept and with none, in turn on a shared machine. All runs kept up.
+
+| Cores in the host's thread | With | Without |
+| --- | --- | --- |
+| Sending | 0.51, 0.60 | 0.62, 0.55, 0.66 |
+| Receiving, nine runs each | 0.39 to 0.51; mean 0.44 | 0.36 to 0.45; mean 0.40 |
+
+**So a lone host probably pays a tenth more to receive at that rate.** The cause was not found: in one pair of profiles, the growth was spread over the scheduler, system calls and the receiver.
+My guess is that it reads few packets at a time, so it gains little from loading ahead, and now reads each header twice. Its greatest rate was not measured.
+
 ## The wake-up after 250 ms
 
 `patches/no-wake-for-what-has-come.patch` wakes a session only if a message that the receipt completes is still unsettled, or an earlier one. The switch understates its gain, since most of that falls into the next 0.4 s: I estimate 1.5%.
