@@ -49,11 +49,13 @@ The second of those builds also had the naps below, in three members of four. Ho
 **The link states themselves are about one core-second of it:** one check of each record in each replica. The rest follows from them. About 200 routes have lost their spare and ask anew, and the cores beacon round the cut.
 At about 90 µs a check, the signatures were a third of what the cut added.
 
-Two more rules came last. **Neither has a clean run at full size:** in the one that had the first, other tenants took 7 cores, and the peak tipped before the cut.
+Two more rules came last, and **were taken out again,** as [one patch](patches/replace-after-the-detours.patch) and [another](patches/judge-routes-in-turn.patch). Neither has shown a gain, and the second has a price.
+In the first run with rule 7, other tenants took 7 cores, and the peak tipped before the cut. With both, one of two quiet runs at 1,000,000 a second refused 775,268 messages outside the cut's seconds.
+That does not convict them: a run at 600,000 on a busier machine refused from the repair on, and it is not on record whether it had either.
 
 7. **What a cut has taken from a cached set is replaced 6 s later,** when beaconing has made the detours. An earlier reading must be repeated anyway. That moves the table's second row out of the cut's seconds. A route that cannot wait names the age that it accepts.
 8. **A host finds out in a route's turn whether a link state leaves it short.** It used to read all paths of every route that the link concerned, at once and for each end's record.
-   In that run's profile this took about one core-second within 1.5 s, or 2 ms a host, which is long enough for a host of low rank to lose its core. Now it reads only as far as the fourth path that is up.
+   In that run's profile this took about one core-second within 1.5 s, or 2 ms a host, which is long enough for a host of low rank to lose its core. With the rule it reads only as far as the fourth path that is up.
    The price: a route that has lost its spare may wait 4.4 s for its turn, where the first of them waited 0.4 s, and an idle host wakes for each turn.
 
 ## The floor

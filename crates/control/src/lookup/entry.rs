@@ -345,10 +345,7 @@ impl Entry {
 
         let read_at = cx.now.wall - part.age_at(now);
         let is_outdated = cx.trust.last_lifting().is_some_and(|at| read_at < at + DETOURS_WITHIN);
-        // What a cut has taken is replaced once beaconing has made the detours. Whoever cannot wait says so.
-        if self.view.gaps.reduced && !fetched.gaps.reduced && now < conditions.calm_from(true) {
-            return None;
-        }
+        // Links' changes, and the detours that follow them, matter only to a part that lacks something.
         let follows_links = (self.view.thinned || fetched.gaps.reduced)
             && now - part.age_at(now) < conditions.calm_from(true);
         let is_urgent = follows_links || is_outdated;

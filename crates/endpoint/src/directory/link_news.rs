@@ -1,7 +1,7 @@
 //! Link states: taking them in, and telling senders and routes.
 //!
-//! Senders hear at once. All hosts get a link state together, at the worst moment, so routes are looked at
-//! one after another, and hear of it only if it leaves them short. Only a route with no path left goes first.
+//! Senders hear at once. All hosts get a link state together, at the worst moment, so routes hear of
+//! it only if it leaves them short, and one after another. Only a route with no path left goes first.
 //! On a starved machine the others wait longer still, so that their work does not hold up payments.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -171,14 +171,6 @@ impl Directory {
         for _ in 0..ROUTES_PER_POLL {
             let Some((id, change)) = self.link_news.take_turn(is_starved, now.mono) else { break };
             let (sets, host) = (&self.fetcher.sets, &mut self.host);
-            if change == Change::Down
-                && let Some(route) = self.routes.get(id)
-                && route.paths.iter().filter(|path| host.is_up(path)).count() >= host.options.enough
-                && route.need(host, now.wall) == Need::Refresh
-            {
-                route.was_spared.set(true);
-                continue;
-            }
             self.stats.routes_told += 1;
             self.routes.update(id, &mut self.events, now, |route| match change {
                 Change::Down => route.on_links_down(sets, host, now),
@@ -197,7 +189,15 @@ impl Directory {
                 up.skip(route.doubted.0).take(FEW_PATHS / 2).count()
             };
             if downs.iter().any(|&end| footprint.may_cross(end)) {
-                losers.push((left(host), id));
+                let up = || route.paths.iter().filter(|path| host.is_up(path));
+                if !self.link_news.owes_downs(id)
+                    && up().take(host.options.enough).count() == host.options.enough
+                    && route.need(host, now.wall) == Need::Refresh
+                {
+                    route.was_spared.set(true);
+                } else {
+                    losers.push((left(host), id));
+                }
             }
             if *has_unnamed_ups
                 || ups.iter().any(|(end, _)| route.lost.contains_key(end))

@@ -44,18 +44,6 @@ fn routes_that_are_left_lacking_nothing_hear_nothing_and_ask_nothing() {
 }
 
 #[test]
-fn whether_a_route_lacks_anything_is_found_out_in_its_turn() {
-    let (mut bench, routes) = Bench::with_many_routes();
-    let hop = bench.directory.paths(routes[0])[0].hops()[1];
-    bench.link_state(&hop.isd_as.to_string(), 1, &[hop.egress]);
-    let spared = [SECOND / 100, SECOND * 5].map(|time| {
-        bench.run(time);
-        bench.directory.routes.iter().filter(|(_, route)| route.was_spared.get()).count()
-    });
-    assert_eq!(spared, [0, 100]);
-}
-
-#[test]
 fn a_route_that_was_spared_the_news_remembers_the_link_once_an_answer_takes_its_paths() {
     let (mut bench, routes) = Bench::with_many_routes();
     let hop = bench.directory.paths(routes[0])[0].hops()[1];
