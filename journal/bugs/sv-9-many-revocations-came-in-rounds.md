@@ -23,3 +23,6 @@ The first system test had 60,000 revocations, and the old build passed it in 10.
 | The replica says `unsure` until it has all | A host turns to a sibling, which knows of no offer. And one that hears nobody who is sure goes by what it has |
 | Hosts wait while a replica says that it is filling | It needs new messages to siblings and hosts, and a bound, or a neighbour that offers much and sends slowly stops the member's payments after each restart. Not built |
 | Refund all that was new | A member can sign new revocations without end |
+
+**The system test is unreliable (TE-3).** A model tester saw it take 40 s where it allows 25, on a busy machine. Its clock starts before the neighbour has checked its own 100,000 signatures, and that replica answers nothing for 12 to 21 s meanwhile, as on 9b4edb0d.
+From a neighbour that had made its checks, all came in 13, 15 and 17 s. By reading, the test also passes without looking if that neighbour's metrics time out. It runs only with `--full`, and is not mended.
