@@ -7,7 +7,7 @@ Figures are those of the commits that an entry names. Current ones are in [perfo
 
 ## Entries that describe the product
 
-- [Where the time goes in the main job](where-the-time-goes.md)
+- [Where the time goes in the main job](where-the-time-goes.md), and [after cheaper hosts and replicas](the-peak-after-cheaper-hosts.md)
 - [Full batches grow with the wait](growing-batches.md)
 - [False warnings of dead links fed the collapse](routers-under-delay.md)
 - [Counting a path's routers](counting-routers.md)
