@@ -1,6 +1,7 @@
 //! Giving every node and link end an address.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::RangeInclusive;
 
@@ -25,14 +26,16 @@ impl Layout {
             UdpSocket::bind((Ipv6Addr::LOCALHOST, 0))
                 .context("the topology asks for UDP/IPv6, but this machine has no address ::1")?;
         }
-        let first = fastrand::u32(0x7f01_0000..0x7ffe_0000);
+        // The library's own seed is the time, which two labs that start together can share.
+        let mut random = fastrand::Rng::with_seed(RandomState::new().hash_one(()));
+        let first = random.u32(0x7f01_0000..0x7ffe_0000);
         let usable = (first..).map(Ipv4Addr::from).filter(|ip| !matches!(ip.octets()[3], 0 | 255));
         let own: BTreeMap<IsdAs, Ipv4Addr> = networks.map(|n| n.isd_as).zip(usable).collect();
         let ip = |network, _machine, ipv6| match ipv6 {
             true => Ipv6Addr::LOCALHOST.into(),
             false => own[&network].into(),
         };
-        self.address(ip, Ports::new(LOOPBACK_PORTS, fastrand::u16(LOOPBACK_PORTS)))
+        self.address(ip, Ports::new(LOOPBACK_PORTS, random.u16(LOOPBACK_PORTS)))
     }
 
     /// Gives each node its machine's address, whatever underlay the topology asks for.
